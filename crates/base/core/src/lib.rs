@@ -1,0 +1,14 @@
+//! The words of the contract as types: indexes, commits, documents, filters and limits.
+
+mod commit;
+mod document;
+mod filter;
+mod index;
+pub mod limits;
+mod time;
+
+pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
+pub use document::{DocKey, Revision, SLOTS, SlotRange};
+pub use filter::{Condition, Filter, Scalar};
+pub use index::{Index, PerIndex, UnknownIndex};
+pub use time::{InvalidTime, Timestamp};

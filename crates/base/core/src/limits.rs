@@ -1,0 +1,16 @@
+//! The contract's limits on requests.
+
+/// The largest whole number that every JSON reader holds exactly.
+pub const MAX_REVISION: u64 = (1 << 53) - 1;
+pub const MAX_ID_BYTES: usize = 512;
+pub const MAX_TEXT_BYTES: usize = 8 << 20;
+pub const MAX_FIELDS_BYTES: usize = 64 << 10;
+pub const MAX_DOCUMENT_TOKENS: usize = 4096;
+pub const MAX_BATCH_OPS: usize = 10_000;
+pub const MAX_BATCH_BYTES: usize = 64 << 20;
+pub const MAX_QUERY_WORDS: usize = 1024;
+pub const MAX_QUERY_TOKENS: usize = 256;
+pub const MAX_HITS: usize = 1000;
+pub const MAX_CANDIDATES: usize = 2000;
+pub const MAX_READ_IDS: usize = 1000;
+pub const MAX_TIMEOUT_MS: u64 = 60_000;

@@ -1,0 +1,63 @@
+//! What all calls share.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidemark_core::{Commit, Index};
+
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// A node's advertised `HOST:PORT`, which is also its name in the cluster map.
+pub type Address = Arc<str>;
+
+/// Which of the connections to a peer carries a call, so that bulk data never delays small calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Link {
+    /// Raft, barriers, records and the map: sent at once.
+    Control,
+    /// The steps of searches: under load, many share one write to the socket.
+    Search,
+    /// One index's batches.
+    Batches(Index),
+    /// File copies and other large answers.
+    Bulk,
+}
+
+/// A request with its reply.
+///
+/// Method numbers: 100s consensus, 200s map, 300s log, 400s shard.
+pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: u16;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    fn link(&self) -> Link {
+        Link::Control
+    }
+}
+
+/// Why a node did not serve a call, sorted by what the caller should do next.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Ask another node, or this one later.
+    #[error("not ready: {0}")]
+    NotReady(String),
+    #[error("not the leader")]
+    NotLeader { leader: Option<Address> },
+    /// The node had not reached this commit by the deadline. Another replica may have.
+    #[error("{index} commit {wanted} has not been reached; the node is at {reached}")]
+    Behind { index: Index, wanted: Commit, reached: Commit },
+    #[error("{index} commit {wanted} is no longer kept; the oldest is {oldest}")]
+    Expired { index: Index, wanted: Commit, oldest: Commit },
+    #[error("the node has more work than it can finish in time")]
+    Overloaded,
+    #[error("the node's disk is nearly full")]
+    DiskFull,
+    #[error("the deadline passed")]
+    DeadlinePassed,
+    /// The two nodes hold different histories under one commit number. Neither may be trusted.
+    #[error("{index} commit {commit} differs from the log's; more was lost than the copies cover")]
+    Diverged { index: Index, commit: Commit },
+    /// No node will accept this request.
+    #[error("{0}")]
+    Invalid(String),
+}

@@ -1,0 +1,11 @@
+//! The messages that nodes send each other, encoded with postcard.
+//!
+//! Postcard has no field tags, so a released message never changes shape: a change takes a new method
+//! number, or a new [`PROTOCOL_VERSION`], which nodes compare when they connect.
+
+mod call;
+pub mod map;
+pub mod record;
+pub mod shard;
+
+pub use call::{Address, Call, Link, PROTOCOL_VERSION, Refusal};

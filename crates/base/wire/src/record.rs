@@ -1,0 +1,57 @@
+//! Commit records: the small, ordered entries that say what each commit holds.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, CommitStamp, DocKey, Revision};
+
+use crate::Address;
+
+/// One commit of one index. Puts travel apart, in batches; deletes are all here.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub stamp: CommitStamp,
+    pub previous_hash: u64,
+    /// In order: of two puts with one revision, the later wins.
+    pub batches: Vec<BatchRef>,
+    pub deletes: Vec<Delete>,
+    /// From this commit on, older ones than `floor` need not be readable unless they are held.
+    pub floor: Commit,
+    /// All commits under a hold, ascending, if the set changed with this commit.
+    pub held: Option<Vec<Commit>>,
+}
+
+/// Removes a document's revisions up to and including `revision`, for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delete {
+    pub key: DocKey,
+    pub revision: Revision,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchId(pub [u8; 16]);
+
+/// A batch, and the log nodes that were asked to store it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchRef {
+    pub id: BatchId,
+    pub holders: Vec<Address>,
+    pub bytes: u32,
+}
+
+/// One revision of one document, prepared by a gateway for one index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Put {
+    pub key: DocKey,
+    pub id: String,
+    pub revision: Revision,
+    /// Encoded by the crate that owns the index's format.
+    pub content: Bytes,
+}
+
+/// What one commit's batches hold for one range of slots, in commit order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Changes {
+    pub puts: Vec<Put>,
+    /// Instructions that every partition gets, such as a new codebook. The log does not read them.
+    pub directives: Vec<Bytes>,
+}

@@ -1,0 +1,1 @@
+//! Raft groups that survive empty and old disks, and the seal barrier.

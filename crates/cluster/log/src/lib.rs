@@ -1,0 +1,1 @@
+//! The log node: batch store and sequencers, and their client.

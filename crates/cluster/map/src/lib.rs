@@ -1,0 +1,1 @@
+//! The cluster map: members, placement and repair.

@@ -1,0 +1,1 @@
+//! The shard node: follows the log into one partition and serves it.

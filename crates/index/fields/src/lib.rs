@@ -1,0 +1,1 @@
+//! Field columns and the filters that run on them.

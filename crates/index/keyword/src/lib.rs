@@ -1,0 +1,1 @@
+//! Postings, exact BM25 and its statistics at any retained commit.

@@ -1,0 +1,9 @@
+//! What the segment formats share: checksummed sections and the collector that they score into.
+
+mod collector;
+mod format;
+mod sections;
+
+pub use collector::{Collector, Scored, Stopped};
+pub use format::{Format, Origin};
+pub use sections::{Damaged, SectionWriter, Sections};

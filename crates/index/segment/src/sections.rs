@@ -1,0 +1,166 @@
+//! The container of every segment file: named sections, then their table, then a footer.
+//!
+//! Each section starts at a multiple of 64 bytes. A table entry is an 8-byte name, an offset and a length.
+//! The footer holds the number of sections, the format version, a magic word and a CRC-32 of all before it.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
+    little_endian::{U32, U64},
+};
+
+const VERSION: u32 = 1;
+const MAGIC: [u8; 4] = *b"TMSG";
+const ALIGNMENT: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damaged {
+    #[error("its checksum does not match")]
+    Checksum,
+    #[error("its {0} is malformed")]
+    Malformed(&'static str),
+    /// Not damage to repair: the data must be left alone for a newer program.
+    #[error("it has format version {0}, newer than this program reads; upgrade tidemark")]
+    Newer(u32),
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Entry {
+    name: [u8; 8],
+    offset: U64,
+    length: U64,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Footer {
+    sections: U32,
+    version: U32,
+    magic: [u8; 4],
+}
+
+fn padded(name: &str) -> [u8; 8] {
+    let mut bytes = [0; 8];
+    bytes[..name.len()].copy_from_slice(name.as_bytes());
+    bytes
+}
+
+/// Streams sections to a file or a buffer. Writes go to the section last begun.
+pub struct SectionWriter<'a> {
+    out: &'a mut dyn Write,
+    checksum: crc32fast::Hasher,
+    written: u64,
+    table: Vec<Entry>,
+}
+
+impl<'a> SectionWriter<'a> {
+    pub fn new(out: &'a mut dyn Write) -> Self {
+        Self { out, checksum: crc32fast::Hasher::new(), written: 0, table: Vec::new() }
+    }
+
+    /// Ends the current section and begins one with a name of at most 8 bytes.
+    pub fn begin(&mut self, name: &'static str) -> io::Result<()> {
+        let padding = self.written.next_multiple_of(ALIGNMENT as u64) - self.written;
+        self.emit(&[0; ALIGNMENT][..padding as usize])?;
+        self.table.push(Entry { name: padded(name), offset: self.written.into(), length: 0.into() });
+        Ok(())
+    }
+
+    /// Writes a whole section.
+    pub fn section(&mut self, name: &'static str, bytes: &[u8]) -> io::Result<()> {
+        self.begin(name)?;
+        self.write_all(bytes)
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        let table = std::mem::take(&mut self.table);
+        self.emit(table.as_bytes())?;
+        self.emit(
+            Footer { sections: (table.len() as u32).into(), version: VERSION.into(), magic: MAGIC }
+                .as_bytes(),
+        )?;
+        self.out.write_all(&self.checksum.finalize().to_le_bytes())
+    }
+
+    fn emit(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.checksum.update(bytes);
+        self.written += bytes.len() as u64;
+        self.out.write_all(bytes)
+    }
+}
+
+impl Write for SectionWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.table.last_mut().expect("a section was begun").length += bytes.len() as u64;
+        self.emit(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+/// A verified container. Its bytes have no particular alignment in memory.
+#[derive(Clone)]
+pub struct Sections {
+    bytes: Bytes,
+    table: Vec<Entry>,
+}
+
+impl Sections {
+    /// Reads every byte to verify the checksum.
+    pub fn open(bytes: Bytes) -> Result<Self, Damaged> {
+        let (body, checksum) = bytes.split_last_chunk().ok_or(Damaged::Checksum)?;
+        if crc32fast::hash(body) != u32::from_le_bytes(*checksum) {
+            return Err(Damaged::Checksum);
+        }
+        let (body, footer) = Footer::ref_from_suffix(body).map_err(|_| Damaged::Malformed("footer"))?;
+        if footer.magic != MAGIC {
+            return Err(Damaged::Malformed("footer"));
+        }
+        if footer.version.get() > VERSION {
+            return Err(Damaged::Newer(footer.version.get()));
+        }
+        let (_, table) = <[Entry]>::ref_from_suffix_with_elems(body, footer.sections.get() as usize)
+            .map_err(|_| Damaged::Malformed("section table"))?;
+        Ok(Self { table: table.to_vec(), bytes })
+    }
+
+    pub fn get(&self, name: &'static str) -> Result<Bytes, Damaged> {
+        let entry =
+            self.table.iter().find(|entry| entry.name == padded(name)).ok_or(Damaged::Malformed(name))?;
+        let start = entry.offset.get() as usize;
+        let end = start.checked_add(entry.length.get() as usize).filter(|&end| end <= self.bytes.len());
+        Ok(self.bytes.slice(start..end.ok_or(Damaged::Malformed(name))?))
+    }
+
+    /// The whole container.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sections_read_back_and_any_flipped_bit_is_noticed() {
+        let mut file = Vec::new();
+        let mut out = SectionWriter::new(&mut file);
+        out.section("first", b"abc").unwrap();
+        out.section("second", b"defg").unwrap();
+        out.finish().unwrap();
+        let sections = Sections::open(file.clone().into()).unwrap();
+        assert_eq!(sections.get("second").unwrap(), &b"defg"[..]);
+        assert_eq!(sections.get("third"), Err(Damaged::Malformed("third")));
+        for bit in 0..file.len() * 8 {
+            let mut flipped = file.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(Sections::open(flipped.into()).err(), Some(Damaged::Checksum));
+        }
+    }
+}

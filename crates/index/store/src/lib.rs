@@ -1,0 +1,1 @@
+//! One partition of the three indexes, readable at any retained commit.

@@ -1,0 +1,1 @@
+//! The stand-in workload: generator, loader, writer fleets and search load.
