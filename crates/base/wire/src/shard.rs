@@ -67,6 +67,7 @@ calls! {
 calls! {
     420 Control: GetProgress => Progress;
     421 Bulk: GetCodebook => Option<Bytes>;
+    422 Control: GetUsage => Usage;
 }
 
 /// The pinned commits, and the deletes that bind them.
@@ -274,4 +275,20 @@ pub enum Room {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCodebook {
     pub generation: Generation,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUsage;
+
+/// A shard's running totals since it started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    /// Microseconds spent on each kind of work: `prepare`, `keyword`, `dense`, `token`, `fetch`, and
+    /// `apply_…` and `compact_…` for each index.
+    pub work_micros: Vec<(String, u64)>,
+    /// The whole process.
+    pub cpu_micros: u64,
+    pub resident_bytes: u64,
+    /// The part of `resident_bytes` that cannot be paged out to files.
+    pub anonymous_bytes: u64,
 }
