@@ -1,1 +1,41 @@
 //! The JSON bodies of the HTTP API.
+//!
+//! A request with an unknown key is an error, so that a misspelt option is never ignored. A response may
+//! gain keys, so that an old client works with a newer cluster.
+
+mod error;
+mod filter;
+mod holds;
+mod parse;
+mod read;
+mod search;
+mod session;
+mod status;
+mod vector;
+mod write;
+
+pub use error::{ApiError, ErrorBody, ErrorCode};
+pub use filter::SearchFilter;
+pub use holds::{Hold, HoldList, HoldRequest};
+pub use parse::{parse_request, parse_write};
+pub use read::{
+    DocumentQuery, DocumentResponse, HeldDocument, MissingDocument, MissingQuery, MissingResponse,
+    ReadRequest, ReadResponse,
+};
+pub use search::{Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
+pub use session::Session;
+pub use status::{IndexStatus, NodeRole, NodeState, NodeStatus, Status};
+pub use vector::{Tokens, Vector};
+pub use write::{Fields, Op, OpKind, Wait, WriteRequest, WriteResponse};
+
+/// The schema of a `PerIndex<T>`.
+#[derive(utoipa::ToSchema)]
+#[expect(dead_code, reason = "only its schema is used")]
+struct ByIndex<T> {
+    keyword: T,
+    dense: T,
+    token: T,
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,39 @@
+//! `/v1/holds`
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commits, Timestamp};
+use utoipa::ToSchema;
+
+use crate::ByIndex;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HoldRequest {
+    pub ttl_seconds: u64,
+    #[serde(default)]
+    pub label: String,
+    /// The newest readable commits by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<ByIndex<u64>>)]
+    pub at: Option<Commits>,
+}
+
+/// Keeps three commits readable until it expires.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    pub id: String,
+    #[schema(value_type = ByIndex<u64>)]
+    pub at: Commits,
+    #[schema(value_type = String, format = DateTime)]
+    pub expires: Timestamp,
+    #[serde(default)]
+    pub label: String,
+    /// The size of the replaced rows that it keeps, in one copy. Only in the list.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct HoldList {
+    pub holds: Vec<Hold>,
+}

@@ -1,0 +1,159 @@
+//! `POST /v1/search`
+
+use std::ops::Not;
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Commits, PerIndex, Revision, Timestamp};
+use utoipa::ToSchema;
+
+use crate::{ByIndex, Fields, SearchFilter, Session, Tokens, Vector};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Syntax {
+    /// Terms and connectors.
+    #[default]
+    Legal,
+    /// Words alone, with no operators or quotes.
+    Plain,
+}
+
+/// A search. It needs `text` or `vector`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SearchRequest {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector: Option<Vector>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<Tokens>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<SearchFilter>,
+    /// Hits returned; 10 by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u64>,
+    /// Candidates per gathering stage; 100 by default, or `limit` if that is larger.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub candidates: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
+    /// A staler answer is refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_staleness_ms: Option<u64>,
+    /// The deadline; 2,000 by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+    /// Exactly these commits.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<ByIndex<u64>>)]
+    pub at: Option<Commits>,
+    /// With the same query: the next page of the same ranking.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub syntax: Option<Syntax>,
+    /// Also leave out documents whose three revisions differ.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub same_revision: bool,
+    /// The dense stage scans every vector.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub exact: bool,
+    #[serde(skip_serializing_if = "Not::not")]
+    pub snippets: bool,
+}
+
+impl SearchRequest {
+    pub const DEFAULT_LIMIT: u64 = 10;
+    pub const DEFAULT_CANDIDATES: u64 = 100;
+    pub const DEFAULT_TIMEOUT_MS: u64 = 2000;
+
+    pub fn limit(&self) -> u64 {
+        self.limit.unwrap_or(Self::DEFAULT_LIMIT)
+    }
+
+    pub fn candidates(&self) -> u64 {
+        self.candidates.unwrap_or(Self::DEFAULT_CANDIDATES.max(self.limit()))
+    }
+
+    pub fn timeout_ms(&self) -> u64 {
+        self.timeout_ms.unwrap_or(Self::DEFAULT_TIMEOUT_MS)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SearchResponse {
+    pub hits: Vec<Hit>,
+    #[schema(value_type = ByIndex<Stage>)]
+    pub stages: Stages,
+    #[schema(value_type = String, format = DateTime)]
+    pub oldest_commit_time: Timestamp,
+    /// The largest of the stages' figures.
+    pub staleness_ms: u64,
+    pub session: Session,
+    /// Null once the candidates run out.
+    pub cursor: Option<String>,
+}
+
+impl SearchResponse {
+    /// The commits that repeat this search.
+    pub fn at(&self) -> Commits {
+        self.stages.map(|stage| stage.commit)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Hit {
+    pub id: String,
+    /// The value that orders the hits.
+    pub score: f32,
+    /// A gathering stage's score is null if it did not put this hit forward.
+    #[schema(value_type = StageScores)]
+    pub scores: Scores,
+    #[schema(value_type = ByIndex<u64>)]
+    pub revisions: PerIndex<Revision>,
+    pub fields: Fields,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub snippet: Option<Snippet>,
+}
+
+pub type Scores = PerIndex<Option<f32>>;
+
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "only its schema is used")]
+struct StageScores {
+    keyword: Option<f32>,
+    dense: Option<f32>,
+    token: Option<f32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Snippet {
+    pub text: String,
+    /// Start and end in code points of `text`, the end exclusive.
+    #[schema(value_type = Vec<Vec<u32>>)]
+    pub highlights: Vec<(u32, u32)>,
+}
+
+pub type Stages = PerIndex<Stage>;
+
+/// The pinned view of one index, and how stale it was.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stage {
+    #[schema(value_type = u64)]
+    pub commit: Commit,
+    #[schema(value_type = String, format = DateTime)]
+    pub commit_time: Timestamp,
+    /// The least watermark among the index's writers.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub source_time: Option<Timestamp>,
+    /// When another index first got the oldest unsealed document that this view lacks.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub missing_since: Option<Timestamp>,
+    pub staleness_ms: u64,
+    /// The commit up to which this index's deletes were checked.
+    #[schema(value_type = u64)]
+    pub deletes_through: Commit,
+    /// How many documents would have been candidates, had this index received them.
+    pub left_out: u32,
+}

@@ -1,0 +1,86 @@
+use std::ops::Bound;
+
+use serde_json::json;
+use tidemark_core::{Condition, Revision, Scalar};
+
+use super::*;
+
+fn search(body: serde_json::Value) -> Result<SearchRequest, ApiError> {
+    parse_request(body.to_string().as_bytes())
+}
+
+#[test]
+fn arrays_and_base64_read_alike() {
+    let arrays = search(json!({"vector": [1, -0.5], "tokens": [[1, 2], [3, 4.5]]})).unwrap();
+    let encoded = serde_json::to_value(&arrays).unwrap();
+    assert_eq!(encoded["vector"], "AACAPwAAAL8=");
+    let base64 = search(encoded).unwrap();
+    assert_eq!(base64.vector, Some(Vector(vec![1.0, -0.5])));
+    assert_eq!(base64.tokens.unwrap().checked(2, 2).unwrap(), [1.0, 2.0, 3.0, 4.5]);
+}
+
+#[test]
+fn token_rows_must_have_the_clusters_shape() {
+    let tokens = search(json!({"tokens": [[1, 2], [3, 4]]})).unwrap().tokens.unwrap();
+    assert_eq!(tokens.checked(4, 10).unwrap_err().code, ErrorCode::InvalidRequest);
+    assert_eq!(tokens.checked(2, 1).unwrap_err().code, ErrorCode::TooLarge);
+    assert!(Tokens { dims: None, ..tokens }.checked(3, 10).is_err());
+    assert!(Tokens::default().checked(2, 10).is_err());
+}
+
+#[test]
+fn a_bad_search_names_its_cause() {
+    let cases = [
+        (json!({"txet": "a"}), "unknown field `txet`"),
+        (json!({"limit": "ten"}), "`limit`: invalid type"),
+        (json!({"vector": "AADAfw=="}), "not a finite"),
+        (json!({"vector": [1e39]}), "`vector"),
+        (json!({"vector": "AAA="}), "2 bytes"),
+        (json!({"tokens": [[1, 2], [3]]}), "2 dimensions and another 1"),
+        (json!({"session": "1.2"}), "three commit numbers"),
+        (json!({"at": {"keyword": 1, "dense": 1}}), "missing field `token`"),
+        (json!({"filter": {"filed": {"ge": "2010"}}}), "unknown key \"ge\""),
+        (json!({"filter": {"filed": {"gt": 1, "gte": 2}}}), "one of gt and gte"),
+        (json!({"filter": {"court": null}}), "field \"court\""),
+        (json!(["a"]), "JSON object"),
+    ];
+    for (body, cause) in cases {
+        let error = search(body).unwrap_err();
+        assert!(error.message.contains(cause), "{error}");
+    }
+    assert!(search(json!({"limit": "é".repeat(100_000)})).unwrap_err().message.len() < 1000);
+}
+
+#[test]
+fn filters_become_conditions_and_back() {
+    let filter = json!({"court": ["ca1", true], "pages": {"gt": 9_007_199_254_740_993_u64, "lte": 1e20}});
+    let request = search(json!({"filter": filter})).unwrap();
+    let pages = Condition::Range(
+        Bound::Excluded(Scalar::Integer((1 << 53) + 1)),
+        Bound::Included(Scalar::Float(1e20)),
+    );
+    assert_eq!(request.filter.as_ref().unwrap().0.0[1], ("pages".into(), pages));
+    assert_eq!(serde_json::to_value(&request.filter).unwrap(), filter);
+}
+
+#[test]
+fn a_bad_op_is_named_by_place_and_id() {
+    let body = json!({"ops": [Op::delete("a", Revision(1)), {"op": "put", "revision": -1, "id": "b"}]});
+    let message = parse_write(body.to_string().as_bytes()).unwrap_err().message;
+    assert!(message.starts_with("ops[1] (id \"b\"): `revision`"), "{message}");
+}
+
+#[test]
+fn the_op_limit_is_exact() {
+    let batch = |count| serde_json::to_vec(&WriteRequest::from(vec![Op::delete("a", Revision(1)); count]));
+    assert_eq!(parse_write(&batch(10_000).unwrap()).unwrap().ops.len(), 10_000);
+    assert_eq!(parse_write(&batch(10_001).unwrap()).unwrap_err().code, ErrorCode::TooLarge);
+}
+
+#[test]
+fn responses_may_gain_keys_and_codes() {
+    let body: ErrorBody =
+        serde_json::from_value(json!({"error": {"code": "new", "message": "m", "hint": 1}})).unwrap();
+    assert_eq!(body.error.code, ErrorCode::Unknown);
+    assert_eq!(ErrorCode::TooStale.to_string(), "too_stale");
+}

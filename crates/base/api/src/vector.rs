@@ -1,0 +1,214 @@
+//! Vectors, read straight from an array of numbers or from base64, and written as base64.
+
+use std::fmt;
+
+use base64::{
+    Engine, alphabet,
+    engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
+};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, DeserializeSeed, SeqAccess, Visitor},
+};
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{
+        RefOr,
+        schema::{OneOfBuilder, Schema},
+    },
+};
+
+use crate::ApiError;
+
+const BASE64: GeneralPurpose = GeneralPurpose::new(
+    &alphabet::STANDARD,
+    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
+);
+
+/// One vector. Parsing has checked that its values are finite.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Vector(pub Vec<f32>);
+
+impl Vector {
+    /// The values, if there are as many as the cluster has dimensions.
+    pub fn checked(&self, dims: usize) -> Result<&[f32], ApiError> {
+        match self.0.len() {
+            found if found == dims => Ok(&self.0),
+            found => Err(ApiError::invalid(format!(
+                "`vector` has {found} dimensions, but this cluster's dense vectors have {dims}"
+            ))),
+        }
+    }
+}
+
+/// Token vectors, row after row. Parsing has checked that the values are finite.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Tokens {
+    pub values: Vec<f32>,
+    /// The length of every row. Base64 does not tell it.
+    pub dims: Option<usize>,
+}
+
+impl Tokens {
+    pub fn new(values: Vec<f32>, dims: usize) -> Self {
+        Self { values, dims: Some(dims) }
+    }
+
+    /// The values, if they make from one to `max_rows` rows of the cluster's dimensions.
+    pub fn checked(&self, dims: usize, max_rows: usize) -> Result<&[f32], ApiError> {
+        let count = self.values.len();
+        if let Some(found) = self.dims.filter(|&found| found != dims) {
+            return Err(ApiError::invalid(format!(
+                "`tokens` has vectors of {found} dimensions, but this cluster's token vectors have {dims}"
+            )));
+        }
+        if count == 0 {
+            return Err(ApiError::invalid("`tokens` is empty; send at least one vector"));
+        }
+        if !count.is_multiple_of(dims) {
+            return Err(ApiError::invalid(format!(
+                "`tokens` has {count} values, which is no multiple of this cluster's {dims} token dimensions"
+            )));
+        }
+        if count / dims > max_rows {
+            let rows = count / dims;
+            return Err(ApiError::too_large(format!("`tokens` has {rows} vectors; the limit is {max_rows}")));
+        }
+        Ok(&self.values)
+    }
+}
+
+fn serialize_base64<S: Serializer>(values: &[f32], serializer: S) -> Result<S::Ok, S::Error> {
+    let bytes: Vec<[u8; 4]> = values.iter().map(|value| value.to_le_bytes()).collect();
+    serializer.serialize_str(&BASE64.encode(bytes.as_flattened()))
+}
+
+impl Serialize for Vector {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_base64(&self.0, serializer)
+    }
+}
+
+impl Serialize for Tokens {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_base64(&self.values, serializer)
+    }
+}
+
+/// Appends one vector's values to a buffer.
+struct Append<'a>(&'a mut Vec<f32>);
+
+impl Append<'_> {
+    fn check_finite<E: de::Error>(&self, start: usize) -> Result<(), E> {
+        let added = &self.0[start..];
+        // Without an early exit, this vectorises.
+        if added.iter().fold(true, |finite, value| finite & value.is_finite()) {
+            return Ok(());
+        }
+        let place = added.iter().take_while(|value| value.is_finite()).count();
+        Err(E::custom(format_args!("the value at place {place} is not a finite float32")))
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Append<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Append<'_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a vector: an array of numbers, or a base64 string of little-endian float32")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<(), E> {
+        let bytes = BASE64.decode(text).map_err(|error| E::custom(format_args!("bad base64: {error}")))?;
+        let (words, rest) = bytes.as_chunks();
+        if !rest.is_empty() {
+            let length = bytes.len();
+            return Err(E::custom(format_args!("the base64 holds {length} bytes, but each float32 takes 4")));
+        }
+        let start = self.0.len();
+        self.0.extend(words.iter().map(|&word| f32::from_le_bytes(word)));
+        self.check_finite(start)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut values: A) -> Result<(), A::Error> {
+        let start = self.0.len();
+        while let Some(value) = values.next_element()? {
+            self.0.push(value);
+        }
+        self.check_finite(start)
+    }
+}
+
+impl<'de> Deserialize<'de> for Vector {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut values = Vec::new();
+        Append(&mut values).deserialize(deserializer)?;
+        Ok(Self(values))
+    }
+}
+
+struct TokensVisitor;
+
+impl<'de> Visitor<'de> for TokensVisitor {
+    type Value = Tokens;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an array of vectors, or one base64 string of all the rows")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Tokens, E> {
+        let mut values = Vec::new();
+        Append(&mut values).visit_str(text)?;
+        Ok(Tokens { values, dims: None })
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut rows: A) -> Result<Tokens, A::Error> {
+        let mut tokens = Tokens::default();
+        let mut start = 0;
+        while rows.next_element_seed(Append(&mut tokens.values))?.is_some() {
+            let length = tokens.values.len() - start;
+            let dims = *tokens.dims.get_or_insert(length);
+            if length != dims {
+                let problem = format_args!("one token vector has {dims} dimensions and another {length}");
+                return Err(de::Error::custom(problem));
+            }
+            start += length;
+        }
+        Ok(tokens)
+    }
+}
+
+impl<'de> Deserialize<'de> for Tokens {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(TokensVisitor)
+    }
+}
+
+fn array_or_base64(array: RefOr<Schema>, description: &str) -> RefOr<Schema> {
+    let choice = OneOfBuilder::new().item(array).item(String::schema()).description(Some(description));
+    Schema::OneOf(choice.build()).into()
+}
+
+impl ToSchema for Vector {}
+
+impl PartialSchema for Vector {
+    fn schema() -> RefOr<Schema> {
+        array_or_base64(Vec::<f32>::schema(), "An array of numbers, or base64 of little-endian float32.")
+    }
+}
+
+impl ToSchema for Tokens {}
+
+impl PartialSchema for Tokens {
+    fn schema() -> RefOr<Schema> {
+        let rows = utoipa::openapi::ArrayBuilder::new().items(Vector::schema());
+        array_or_base64(rows.into(), "An array of vectors, or one base64 string of all the rows.")
+    }
+}

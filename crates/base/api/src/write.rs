@@ -1,0 +1,170 @@
+//! `POST /v1/indexes/{index}/write`
+
+use serde::{Deserialize, Deserializer, Serialize, de};
+use serde_json::value::RawValue;
+use tidemark_core::{Commit, Revision, Timestamp, limits::MAX_BATCH_OPS};
+use utoipa::ToSchema;
+
+use crate::{Session, Tokens, Vector};
+
+/// A document's fields, kept as the JSON that was sent. Values are strings, numbers, booleans or lists of
+/// strings.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(transparent)]
+#[schema(value_type = Object)]
+pub struct Fields(pub Box<RawValue>);
+
+impl Fields {
+    pub fn from_json(json: String) -> serde_json::Result<Self> {
+        RawValue::from_string(json).map(Self)
+    }
+
+    pub fn from_value(value: &impl Serialize) -> serde_json::Result<Self> {
+        serde_json::value::to_raw_value(value).map(Self)
+    }
+
+    pub fn json(&self) -> &str {
+        self.0.get()
+    }
+}
+
+impl Default for Fields {
+    fn default() -> Self {
+        Self::from_json("{}".into()).expect("an empty object is JSON")
+    }
+}
+
+impl PartialEq for Fields {
+    fn eq(&self, other: &Self) -> bool {
+        self.json() == other.json()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum OpKind {
+    Put,
+    Delete,
+}
+
+/// A put, with the content that its index takes, or a delete, with none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an op: an object with `op`, `id` and `revision`")]
+pub struct Op {
+    pub op: OpKind,
+    pub id: String,
+    /// From 1 to 2^53-1. It grows with each change to the document.
+    #[schema(value_type = u64)]
+    pub revision: Revision,
+    /// For the keyword index.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
+    /// For the keyword index.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fields: Option<Fields>,
+    /// For the dense index.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector: Option<Vector>,
+    /// For the token index.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<Tokens>,
+}
+
+impl Op {
+    fn bare(op: OpKind, id: String, revision: Revision) -> Self {
+        Self { op, id, revision, text: None, fields: None, vector: None, tokens: None }
+    }
+
+    pub fn delete(id: impl Into<String>, revision: Revision) -> Self {
+        Self::bare(OpKind::Delete, id.into(), revision)
+    }
+
+    pub fn put_text(
+        id: impl Into<String>,
+        revision: Revision,
+        text: impl Into<String>,
+        fields: Option<Fields>,
+    ) -> Self {
+        Self { text: Some(text.into()), fields, ..Self::bare(OpKind::Put, id.into(), revision) }
+    }
+
+    pub fn put_vector(id: impl Into<String>, revision: Revision, vector: Vec<f32>) -> Self {
+        Self { vector: Some(Vector(vector)), ..Self::bare(OpKind::Put, id.into(), revision) }
+    }
+
+    pub fn put_tokens(id: impl Into<String>, revision: Revision, tokens: Tokens) -> Self {
+        Self { tokens: Some(tokens), ..Self::bare(OpKind::Put, id.into(), revision) }
+    }
+}
+
+/// When a write is answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Wait {
+    #[default]
+    Saved,
+    /// Once the commit is readable. The answer also lists `superseded` puts.
+    Searchable,
+}
+
+/// A batch, which lands whole in one commit or not at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WriteRequest {
+    #[serde(deserialize_with = "bounded_ops")]
+    pub ops: Vec<Op>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub writer: Option<String>,
+    /// The writer's watermark: all that its source held up to then has been delivered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub complete_through: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wait: Option<Wait>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
+}
+
+impl From<Vec<Op>> for WriteRequest {
+    fn from(ops: Vec<Op>) -> Self {
+        Self { ops, ..Self::default() }
+    }
+}
+
+/// Stops at the limit, so that a body full of tiny ops takes no more memory than a valid one.
+fn bounded_ops<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Op>, D::Error> {
+    struct OpsVisitor;
+
+    impl<'de> de::Visitor<'de> for OpsVisitor {
+        type Value = Vec<Op>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            f.write_str("an array of ops")
+        }
+
+        fn visit_seq<A: de::SeqAccess<'de>>(self, mut elements: A) -> Result<Vec<Op>, A::Error> {
+            let mut ops = Vec::new();
+            while let Some(op) = elements.next_element()? {
+                if ops.len() == MAX_BATCH_OPS {
+                    return Err(de::Error::custom("too many ops"));
+                }
+                ops.push(op);
+            }
+            Ok(ops)
+        }
+    }
+
+    deserializer.deserialize_seq(OpsVisitor)
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WriteResponse {
+    #[schema(value_type = u64)]
+    pub commit: Commit,
+    #[schema(value_type = String, format = DateTime)]
+    pub commit_time: Timestamp,
+    pub session: Session,
+    /// The ids of puts that lost to a higher revision or a delete. Only with `"wait": "searchable"`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub superseded: Option<Vec<String>>,
+}
