@@ -1,1 +1,148 @@
-//! Clock, disk, network and CPU, passed in so that a seed can replace them.
+//! Everything a node takes from its machine: time, disk, network, randomness and threads.
+//!
+//! Cluster code gets these only through an [`Env`], so the same code runs on a real machine
+//! ([`Env::real`]), in a test under paused time ([`Testbed`]), or in a simulator ([`Env::simulated`]).
+//! The monotonic clock is `tokio::time::Instant`, which tokio itself can pause.
+
+mod clock;
+pub mod disk;
+mod lanes;
+pub mod network;
+mod testbed;
+mod usage;
+
+use std::{io, path::Path, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng, rngs::StdRng};
+use tidemark_core::Timestamp;
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
+
+pub use clock::{Clock, SystemClock, VirtualClock};
+pub use disk::{Disk, File, MemoryDisk, RealDisk, Space, state_file};
+use lanes::Lanes;
+pub use lanes::{Lane, LaneLoad};
+pub use network::{Listener, MemoryNetwork, Network, Stream, TcpNetwork};
+pub use testbed::Testbed;
+pub use usage::ProcessUsage;
+
+/// One node's view of the world. Clones are cheap and share everything.
+#[derive(Clone)]
+pub struct Env(Arc<Parts>);
+
+struct Parts {
+    clock: Arc<dyn Clock>,
+    disk: Arc<dyn Disk>,
+    network: Arc<dyn Network>,
+    random: Mutex<StdRng>,
+    /// Without lanes, jobs run inline.
+    lanes: Option<Lanes>,
+    stopped: CancellationToken,
+}
+
+impl Env {
+    /// The real machine, with `folder` as the disk. Fails if another node is using that folder.
+    pub fn real(folder: &Path) -> io::Result<Self> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Ok(Self::real_with(Arc::new(RealDisk::open(folder)?), cores))
+    }
+
+    /// The real clock and network with any disk, and lanes sized for `cores`.
+    pub fn real_with(disk: Arc<dyn Disk>, cores: usize) -> Self {
+        Self(Arc::new(Parts {
+            clock: Arc::new(SystemClock),
+            disk,
+            network: Arc::new(TcpNetwork),
+            random: Mutex::new(StdRng::from_os_rng()),
+            lanes: Some(Lanes::new(cores.max(1))),
+            stopped: CancellationToken::new(),
+        }))
+    }
+
+    /// An environment with no threads of its own, whose randomness follows from `seed`.
+    pub fn simulated(
+        clock: Arc<dyn Clock>,
+        disk: Arc<dyn Disk>,
+        network: Arc<dyn Network>,
+        seed: u64,
+    ) -> Self {
+        let random = Mutex::new(StdRng::seed_from_u64(seed));
+        Self(Arc::new(Parts { clock, disk, network, random, lanes: None, stopped: CancellationToken::new() }))
+    }
+
+    /// The wall clock. It may be wrong, and may jump either way.
+    pub fn now(&self) -> Timestamp {
+        self.0.clock.now()
+    }
+
+    pub fn random(&self) -> u64 {
+        self.0.random.lock().next_u64()
+    }
+
+    /// An id that no other node or start will draw.
+    pub fn random_id(&self) -> u128 {
+        u128::from(self.random()) << 64 | u128::from(self.random())
+    }
+
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.0.disk.clone()
+    }
+
+    pub fn network(&self) -> Arc<dyn Network> {
+        self.0.network.clone()
+    }
+
+    /// Runs blocking or CPU-heavy work on a lane's threads, in the order it was queued.
+    ///
+    /// A job whose future is dropped before it starts is skipped; one that has started runs to its end. A
+    /// lane's queue is as long as the number of futures waiting on it, which callers must bound.
+    pub async fn run<T: Send + 'static>(&self, lane: Lane, job: impl FnOnce() -> T + Send + 'static) -> T {
+        match &self.0.lanes {
+            Some(lanes) => lanes.run(lane, job).await,
+            None => {
+                // Other tasks get a turn, as they would while a thread ran the job.
+                tokio::task::yield_now().await;
+                job()
+            }
+        }
+    }
+
+    /// How busy a lane is, for shedding load and for metrics.
+    pub fn load(&self, lane: Lane) -> LaneLoad {
+        self.0.lanes.as_ref().map_or(LaneLoad { threads: 1, ..LaneLoad::default() }, |lanes| lanes.load(lane))
+    }
+
+    /// The CPU time that the calling thread has used, at the cost of a system call. Zero in a simulation.
+    pub fn thread_cpu_time(&self) -> Duration {
+        if self.0.lanes.is_some() { usage::thread_cpu_time() } else { Duration::ZERO }
+    }
+
+    /// All zero in a simulation.
+    pub fn process_usage(&self) -> ProcessUsage {
+        if self.0.lanes.is_some() { usage::process_usage() } else { ProcessUsage::default() }
+    }
+
+    /// Spawns a task that ends at [`Env::stop`], if not before. A node's long-lived tasks start here, so
+    /// that a test can stop one node among several on the same runtime.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        let stopped = self.0.stopped.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = stopped.cancelled() => {}
+                () = task => {}
+            }
+        })
+    }
+
+    /// Ends every task started with [`Env::spawn`].
+    pub fn stop(&self) {
+        self.0.stopped.cancel();
+    }
+
+    /// Completes once [`Env::stop`] has been called.
+    pub async fn stopped(&self) {
+        self.0.stopped.cancelled().await;
+    }
+}

@@ -1,0 +1,343 @@
+//! A disk in memory that fails in the ways real ones do.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, ErrorKind},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::{Disk, File, Space, check_path, folder_of};
+
+const ALIGNMENT: usize = 64;
+
+/// Clones are the same disk.
+#[derive(Clone)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+/// The files of a [`MemoryDisk`] at one moment, by path. The default is an empty disk.
+pub type DiskImage = BTreeMap<String, Vec<u8>>;
+
+type Inode = Arc<Mutex<Contents>>;
+
+struct State {
+    names: BTreeMap<String, Inode>,
+    synced_names: BTreeMap<String, Inode>,
+    /// Applied in order to `synced_names`, these give `names`.
+    unsynced_names: Vec<NameChange>,
+    capacity: u64,
+    /// How many more changes succeed, if a failure is planned.
+    changes_left: Option<u64>,
+    changes: u64,
+    /// Files opened before the last crash no longer work.
+    crashes: u64,
+    random: StdRng,
+}
+
+/// A create, a remove, or (with both parts) a rename. It survives a crash whole or not at all.
+struct NameChange {
+    removed: Option<String>,
+    added: Option<(String, Inode)>,
+}
+
+#[derive(Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    /// `bytes[..synced]` is durable.
+    synced: usize,
+    /// The durable contents, if an unsynced truncation has cut into them.
+    before_truncation: Option<Vec<u8>>,
+}
+
+impl Default for MemoryDisk {
+    fn default() -> Self {
+        Self::new(0)
+    }
+}
+
+impl MemoryDisk {
+    /// An empty disk of a terabyte. `seed` decides what its crashes lose.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            names: BTreeMap::new(),
+            synced_names: BTreeMap::new(),
+            unsynced_names: Vec::new(),
+            capacity: 1 << 40,
+            changes_left: None,
+            changes: 0,
+            crashes: 0,
+            random: StdRng::seed_from_u64(seed),
+        })))
+    }
+
+    /// A power loss: each unsynced change is lost, kept or torn. Files that were open stop working.
+    pub fn crash(&self) {
+        let state = &mut *self.0.lock();
+        for change in std::mem::take(&mut state.unsynced_names) {
+            if state.random.random() {
+                change.apply(&mut state.synced_names);
+            }
+        }
+        let files = state.synced_names.iter();
+        let image =
+            files.map(|(path, inode)| (path.clone(), inode.lock().after_crash(&mut state.random))).collect();
+        state.restore(image);
+    }
+
+    /// Lets `changes` more creates, appends, truncations, syncs, renames and removes succeed, and fails the
+    /// rest until the next crash. Trying each number in turn crashes a piece of code at every step.
+    pub fn fail_after(&self, changes: u64) {
+        self.0.lock().changes_left = Some(changes);
+    }
+
+    /// How many changes have succeeded so far.
+    pub fn changes(&self) -> u64 {
+        self.0.lock().changes
+    }
+
+    /// Appends past this many bytes in all fail with `StorageFull`.
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.lock().capacity = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
+    pub fn snapshot(&self) -> DiskImage {
+        self.0.lock().names.iter().map(|(path, inode)| (path.clone(), inode.lock().bytes.clone())).collect()
+    }
+
+    /// Swaps in an old or empty disk. Files that were open stop working.
+    pub fn restore(&self, image: &DiskImage) {
+        self.0.lock().restore(image.clone());
+    }
+
+    /// Damages a file. `bit` wraps around its size. Bytes already mapped don't change.
+    pub fn flip_bit(&self, path: &str, bit: u64) -> io::Result<()> {
+        let inode = self.0.lock().find(path)?;
+        let bytes = &mut inode.lock().bytes;
+        let place = (bit / 8).checked_rem(bytes.len() as u64).ok_or(ErrorKind::UnexpectedEof)?;
+        bytes[place as usize] ^= 1 << (bit % 8);
+        Ok(())
+    }
+
+    fn change(&self, path: &str) -> io::Result<MutexGuard<'_, State>> {
+        check_path(path)?;
+        let mut state = self.0.lock();
+        state.count_change()?;
+        Ok(state)
+    }
+}
+
+impl State {
+    fn count_change(&mut self) -> io::Result<()> {
+        if let Some(left) = &mut self.changes_left {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the simulated disk has failed"))?;
+        }
+        self.changes += 1;
+        Ok(())
+    }
+
+    fn find(&self, path: &str) -> io::Result<Inode> {
+        check_path(path)?;
+        let missing = || io::Error::new(ErrorKind::NotFound, format!("{path}: no such file"));
+        self.names.get(path).cloned().ok_or_else(missing)
+    }
+
+    /// The paths below `folder`, each with the part that follows it.
+    fn below(&self, folder: &str) -> impl Iterator<Item = (&String, &str)> {
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        self.names
+            .range(prefix.clone()..)
+            .map_while(move |(path, _)| Some((path, path.strip_prefix(&prefix)?)))
+    }
+
+    fn change_name(&mut self, change: NameChange) {
+        change.apply(&mut self.names);
+        self.unsynced_names.push(change);
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|inode| inode.lock().bytes.len() as u64).sum()
+    }
+
+    fn restore(&mut self, image: DiskImage) {
+        let durable = |bytes: Vec<u8>| Contents { synced: bytes.len(), bytes, before_truncation: None };
+        self.names =
+            image.into_iter().map(|(path, bytes)| (path, Arc::new(Mutex::new(durable(bytes))))).collect();
+        self.synced_names = self.names.clone();
+        self.unsynced_names.clear();
+        self.changes_left = None;
+        self.crashes += 1;
+    }
+}
+
+impl NameChange {
+    fn apply(&self, names: &mut BTreeMap<String, Inode>) {
+        if let Some(path) = &self.removed {
+            names.remove(path);
+        }
+        names.extend(self.added.clone());
+    }
+
+    fn paths(&self) -> impl Iterator<Item = &String> {
+        self.removed.iter().chain(self.added.iter().map(|(path, _)| path))
+    }
+}
+
+impl Contents {
+    fn after_crash(&self, random: &mut StdRng) -> Vec<u8> {
+        if let Some(old) = self.before_truncation.as_ref().filter(|_| random.random()) {
+            return old.clone();
+        }
+        let mut bytes = self.bytes.clone();
+        let tear = random.random_range(self.synced..=bytes.len());
+        match random.random_range(0..4) {
+            0 => bytes.truncate(self.synced),
+            1 => bytes.truncate(tear),
+            // The new size reached the disk, but not all of the data.
+            2 => bytes[tear..].fill(0),
+            _ => {}
+        }
+        bytes
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.change(path)?
+            .change_name(NameChange { removed: None, added: Some((path.into(), Inode::default())) });
+        self.open(path)
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let state = self.0.lock();
+        Ok(Arc::new(MemoryFile { disk: self.clone(), inode: state.find(path)?, crashes: state.crashes }))
+    }
+
+    fn map(&self, path: &str) -> io::Result<Bytes> {
+        let inode = self.0.lock().find(path)?;
+        let bytes = &inode.lock().bytes;
+        let mut padded = vec![0; bytes.len() + ALIGNMENT];
+        let start = padded.as_ptr().align_offset(ALIGNMENT);
+        padded[start..][..bytes.len()].copy_from_slice(bytes);
+        Ok(Bytes::from(padded).slice(start..start + bytes.len()))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.change(to)?;
+        let added = Some((to.into(), state.find(from)?));
+        state.change_name(NameChange { removed: Some(from.into()), added });
+        Ok(())
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        let mut state = self.change(path)?;
+        let paths: Vec<String> =
+            state.below(path).map(|(path, _)| path.clone()).chain([path.into()]).collect();
+        for path in paths {
+            state.change_name(NameChange { removed: Some(path), added: None });
+        }
+        Ok(())
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        check_path(folder)?;
+        let state = self.0.lock();
+        let names: BTreeSet<&str> =
+            state.below(folder).filter_map(|(_, rest)| rest.split('/').next()).collect();
+        Ok(names.into_iter().map(String::from).collect())
+    }
+
+    fn sync_dir(&self, folder: &str) -> io::Result<()> {
+        let state = &mut *self.change(folder)?;
+        // Going backwards, keep every change to this folder (or to a subfolder that is now gone), and every
+        // earlier change to the same names, so that a rename between folders is not overtaken by its past.
+        let is_here = |path: &String| {
+            let parent = folder_of(path);
+            parent == folder || (parent.starts_with(folder) && state.below(parent).next().is_none())
+        };
+        let mut touched = BTreeSet::new();
+        let mut durable = Vec::new();
+        for change in state.unsynced_names.iter().rev() {
+            let synced = change.paths().any(|path| is_here(path) || touched.contains(path));
+            if synced {
+                touched.extend(change.paths());
+            }
+            durable.push(synced);
+        }
+        for change in state.unsynced_names.extract_if(.., |_| durable.pop() == Some(true)) {
+            change.apply(&mut state.synced_names);
+        }
+        Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let state = self.0.lock();
+        Ok(Space {
+            total_bytes: state.capacity,
+            free_bytes: state.capacity.saturating_sub(state.used_bytes()),
+        })
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    inode: Inode,
+    crashes: u64,
+}
+
+impl MemoryFile {
+    fn disk(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.disk.0.lock();
+        if state.crashes != self.crashes {
+            return Err(io::Error::other("the file was opened before the simulated disk crashed"));
+        }
+        Ok(state)
+    }
+}
+
+impl File for MemoryFile {
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let mut disk = self.disk()?;
+        disk.count_change()?;
+        let fits = disk.capacity.saturating_sub(disk.used_bytes()).min(bytes.len() as u64) as usize;
+        self.inode.lock().bytes.extend_from_slice(&bytes[..fits]);
+        if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let _disk = self.disk()?;
+        let contents = self.inode.lock();
+        let wanted = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..length));
+        Ok(Bytes::copy_from_slice(wanted.ok_or(ErrorKind::UnexpectedEof)?))
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        let _disk = self.disk()?;
+        Ok(self.inode.lock().bytes.len() as u64)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.disk()?.count_change()?;
+        let contents = &mut *self.inode.lock();
+        if (size as usize) < contents.synced {
+            contents.before_truncation.get_or_insert_with(|| contents.bytes[..contents.synced].to_vec());
+            contents.synced = size as usize;
+        }
+        contents.bytes.resize(size as usize, 0);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.disk()?.count_change()?;
+        let mut contents = self.inode.lock();
+        contents.synced = contents.bytes.len();
+        contents.before_truncation = None;
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! A node's data folder, behind one small trait.
+//!
+//! Paths are relative, with `/` between folders; `""` is the data folder itself. All calls block, so async
+//! code makes them inside [`crate::Env::run`].
+//!
+//! A power loss keeps only what was synced. A file's *contents* are synced by [`File::sync`]; its *name*
+//! (after a create, rename or remove) by [`Disk::sync_dir`] on its folder. Anything else may be lost, kept,
+//! or kept in part.
+
+mod memory;
+mod real;
+pub mod state_file;
+
+use std::{io, sync::Arc};
+
+use bytes::Bytes;
+pub use memory::{DiskImage, MemoryDisk};
+pub use real::RealDisk;
+
+pub trait Disk: Send + Sync {
+    /// Makes an empty file, and any missing folders above it. A file of that name is replaced, but those who
+    /// have it open or mapped still see the old one.
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Opens an existing file for reading and appending.
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+
+    /// A whole file, paged in on demand and aligned to at least 64 bytes. The file must never be appended to
+    /// or truncated again. The bytes stay valid after it is removed.
+    fn map(&self, path: &str) -> io::Result<Bytes>;
+
+    /// Atomically renames a file, replacing any file at `to` and making any missing folders above it.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file, or a folder with all that it holds. A missing one is no error. Open files stay readable.
+    fn remove(&self, path: &str) -> io::Result<()>;
+
+    /// The sorted names (not paths) of the files and folders in a folder. A missing folder is empty.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// Makes the folder's names, as they are now, survive a power loss.
+    fn sync_dir(&self, folder: &str) -> io::Result<()>;
+
+    fn space(&self) -> io::Result<Space>;
+
+    /// A copy of a whole file.
+    fn read(&self, path: &str) -> io::Result<Bytes> {
+        let file = self.open(path)?;
+        file.read_at(0, file.size()? as usize)
+    }
+
+    /// Durably replaces a file. After a power loss it holds the old contents or the new, never a mix.
+    /// Two calls for the same path must not overlap.
+    fn replace(&self, path: &str, contents: &[u8]) -> io::Result<()> {
+        let draft = format!("{path}.draft");
+        let file = self.create(&draft)?;
+        file.append(contents)?;
+        file.sync()?;
+        self.rename(&draft, path)?;
+        self.sync_dir(folder_of(path))
+    }
+}
+
+/// An open file. Any number of threads may read while one appends.
+pub trait File: Send + Sync {
+    /// Unbuffered. After an error, such as a full disk, a part of `bytes` may have been added.
+    fn append(&self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Exactly `length` bytes, or an `UnexpectedEof` error.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    fn size(&self) -> io::Result<u64>;
+
+    /// Shortens the file. Later appends go to its new end.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+
+    /// Makes the contents and size survive a power loss. After an error, assume that unsynced data is lost,
+    /// even if a later sync succeeds.
+    fn sync(&self) -> io::Result<()>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+/// The folder that holds `path`.
+pub fn folder_of(path: &str) -> &str {
+    path.rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
+/// Names can come from peers, so no path may lead out of the data folder.
+fn check_path(path: &str) -> io::Result<()> {
+    if path.is_empty() || path.split('/').all(|part| !matches!(part, "" | "." | "..")) {
+        return Ok(());
+    }
+    Err(io::Error::new(io::ErrorKind::InvalidInput, format!("{path:?} is not a path inside the data folder")))
+}

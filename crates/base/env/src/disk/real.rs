@@ -1,0 +1,169 @@
+//! The data folder on a real file system.
+
+use std::{
+    fs::{self, OpenOptions, TryLockError},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::{Disk, File, Space, check_path, folder_of};
+
+const LOCK_FILE: &str = "LOCK";
+
+pub struct RealDisk {
+    root: PathBuf,
+    /// Held while a folder is made, so that nobody relies on it before its name is synced.
+    making_folders: Mutex<()>,
+    /// The kernel drops the lock when the process ends, however it ends.
+    _lock: fs::File,
+}
+
+impl RealDisk {
+    /// Makes the folder if need be, and locks it against other nodes.
+    pub fn open(root: &Path) -> io::Result<Self> {
+        let root = std::path::absolute(root)?;
+        make_folder(&root).map_err(naming(&root))?;
+        let lock = fs::File::create(root.join(LOCK_FILE)).map_err(naming(&root))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { root, making_folders: Mutex::default(), _lock: lock }),
+            Err(TryLockError::Error(error)) => Err(naming(&root)(error)),
+            Err(TryLockError::WouldBlock) => Err(io::Error::new(
+                ErrorKind::ResourceBusy,
+                format!("another node is using {}; give each node its own data folder", root.display()),
+            )),
+        }
+    }
+
+    /// Runs `action` on the full path, and names that path in any error.
+    fn at<T>(&self, path: &str, action: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        check_path(path)?;
+        let path = self.root.join(path);
+        action(&path).map_err(naming(&path))
+    }
+
+    fn make_folder_for(&self, path: &str) -> io::Result<()> {
+        let _making = self.making_folders.lock();
+        self.at(folder_of(path), make_folder)
+    }
+
+    fn open_file(&self, path: &str, new: bool) -> io::Result<Arc<dyn File>> {
+        let file =
+            self.at(path, |path| OpenOptions::new().read(true).append(true).create_new(new).open(path))?;
+        Ok(Arc::new(RealFile { file, path: self.root.join(path) }))
+    }
+}
+
+impl Disk for RealDisk {
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.make_folder_for(path)?;
+        // Truncating the old file instead would pull its pages from under anyone who has mapped it.
+        self.at(path, |path| unless_missing(fs::remove_file(path)))?;
+        self.open_file(path, true)
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.open_file(path, false)
+    }
+
+    fn map(&self, path: &str) -> io::Result<Bytes> {
+        self.at(path, |path| {
+            // SAFETY: the folder's lock keeps other nodes out, and callers promise not to change a mapped file.
+            unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }.map(Bytes::from_owner)
+        })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.make_folder_for(to)?;
+        self.at(from, |from| self.at(to, |to| fs::rename(from, to)))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        if path.is_empty() {
+            // The lock file stays, or a second node could take the folder.
+            return self.list("")?.iter().try_for_each(|name| self.remove(name));
+        }
+        self.at(path, |path| {
+            unless_missing(if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) })
+        })
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let mut names: Vec<String> = self.at(folder, |path| {
+            let name =
+                |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+            unless_missing(fs::read_dir(path).and_then(|entries| entries.map(name).collect()))
+        })?;
+        names.retain(|name| !(folder.is_empty() && name == LOCK_FILE));
+        names.sort();
+        Ok(names)
+    }
+
+    fn sync_dir(&self, folder: &str) -> io::Result<()> {
+        self.at(folder, |path| unless_missing(sync_folder(path)))
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let system = self.at("", |root| Ok(rustix::fs::statvfs(root)?))?;
+        Ok(Space {
+            total_bytes: system.f_blocks * system.f_frsize,
+            free_bytes: system.f_bavail * system.f_frsize,
+        })
+    }
+}
+
+struct RealFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+impl File for RealFile {
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        (&self.file).write_all(bytes).map_err(naming(&self.path))
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, offset).map_err(naming(&self.path))?;
+        Ok(bytes.into())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(naming(&self.path))?.len())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size).map_err(naming(&self.path))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(naming(&self.path))
+    }
+}
+
+/// Makes a folder and those above it, syncing each new name.
+fn make_folder(folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
+    make_folder(parent)?;
+    fs::create_dir_all(folder)?;
+    sync_folder(parent)
+}
+
+fn sync_folder(folder: &Path) -> io::Result<()> {
+    fs::File::open(folder)?.sync_all()
+}
+
+fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
+        other => other,
+    }
+}
+
+fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}

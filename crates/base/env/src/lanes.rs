@@ -1,0 +1,240 @@
+//! Threads for blocking and CPU-heavy work, kept apart by purpose.
+//!
+//! Each lane has its own queue and threads, so no index waits for another and no search waits for a merge.
+//! The kernel shares the cores among them by their nice values.
+//!
+//! Applying writes gets a share that is *guaranteed*, because its threads outrank the search threads and
+//! those are few, however many searches arrive. It is also *capped*: while searches are queueing, an apply
+//! lane rests after each job, so a burst of writes raises lag before it raises search latency. When no
+//! search is waiting, as in a bulk load, the cap costs nothing.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt,
+    panic::{self, AssertUnwindSafe},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidemark_core::Index;
+use tokio::sync::oneshot;
+
+/// The part of a node's cores that one index may use for applying while searches queue. Three indexes in a
+/// burst together leave searches more than half.
+const APPLY_SHARE: f64 = 0.15;
+
+/// A search that waits this long for a thread shows that the cores are short. It is several searches' work,
+/// so a chance clump of arrivals does not count.
+const SEARCH_QUEUEING: Duration = Duration::from_millis(5);
+
+/// Keeps one very long job from adding as much lag again afterwards.
+const LONGEST_REST: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Ordinary searches and reads.
+    Search,
+    /// Slow searches and big requests, so that they never hold up ordinary ones.
+    Heavy,
+    /// Turning one index's writes into stored form: encoding on a gateway, applying on a shard.
+    Apply(Index),
+    /// Merging one index's segments.
+    Compact(Index),
+    /// Training and scrubbing, on what CPU is left over.
+    Background,
+    /// Reading and syncing one index's files.
+    Io(Index),
+    /// Raft's log and the node's small state files. Bulk data never goes here.
+    Raft,
+}
+
+impl Lane {
+    pub fn all() -> impl Iterator<Item = Self> {
+        let per_index = Index::ALL.map(|index| [Self::Apply(index), Self::Compact(index), Self::Io(index)]);
+        [Self::Search, Self::Heavy, Self::Background, Self::Raft]
+            .into_iter()
+            .chain(per_index.into_iter().flatten())
+    }
+
+    fn threads(self, cores: usize) -> usize {
+        match self {
+            Self::Search => cores,
+            Self::Heavy | Self::Apply(_) => cores.div_ceil(2),
+            Self::Compact(_) | Self::Background => cores.div_ceil(4),
+            // These mostly wait for the disk. Raft has four groups, and a thread to spare for each.
+            Self::Io(_) | Self::Raft => 8,
+        }
+    }
+
+    /// Each step gives a thread a fifth less CPU when cores are short. The network's threads stay at 0.
+    fn nice(self) -> i32 {
+        match self {
+            Self::Raft | Self::Io(_) | Self::Apply(_) => 0,
+            Self::Search => 1,
+            Self::Heavy | Self::Compact(_) => 6,
+            Self::Background => 15,
+        }
+    }
+}
+
+impl fmt::Display for Lane {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Search => f.write_str("search"),
+            Self::Heavy => f.write_str("heavy"),
+            Self::Apply(index) => write!(f, "apply-{index}"),
+            Self::Compact(index) => write!(f, "compact-{index}"),
+            Self::Background => f.write_str("background"),
+            Self::Io(index) => write!(f, "io-{index}"),
+            Self::Raft => f.write_str("raft"),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LaneLoad {
+    /// The most jobs that can run at once.
+    pub threads: usize,
+    /// Jobs that have not started.
+    pub queued: usize,
+    /// How long the first of them has waited.
+    pub oldest_wait: Duration,
+    /// The time that all finished jobs took.
+    pub busy: Duration,
+}
+
+pub(crate) struct Lanes(BTreeMap<Lane, Arc<Pool>>);
+
+impl Lanes {
+    pub fn new(cores: usize) -> Self {
+        let queued_searches = Arc::new(AtomicU64::new(0));
+        let pool = |lane| {
+            let queued_searches = queued_searches.clone();
+            Arc::new(Pool { lane, cores, queued_searches, state: Mutex::default(), work: Condvar::new() })
+        };
+        Self(Lane::all().map(|lane| (lane, pool(lane))).collect())
+    }
+
+    pub async fn run<T: Send + 'static>(&self, lane: Lane, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (answer, answered) = oneshot::channel();
+        self.0[&lane].push(Box::new(move || {
+            if !answer.is_closed() {
+                let _ = answer.send(panic::catch_unwind(AssertUnwindSafe(job)));
+            }
+        }));
+        let outcome = answered.await.expect("a lane outlives the futures that wait on it");
+        outcome.unwrap_or_else(|panic| panic::resume_unwind(panic))
+    }
+
+    pub fn load(&self, lane: Lane) -> LaneLoad {
+        let pool = &self.0[&lane];
+        let state = pool.state.lock();
+        LaneLoad {
+            threads: lane.threads(pool.cores),
+            queued: state.queue.len(),
+            oldest_wait: state.queue.front().map_or(Duration::ZERO, |(queued, _)| queued.elapsed()),
+            busy: state.busy,
+        }
+    }
+}
+
+impl Drop for Lanes {
+    fn drop(&mut self) {
+        for pool in self.0.values() {
+            pool.state.lock().closed = true;
+            pool.work.notify_all();
+        }
+    }
+}
+
+type Job = Box<dyn FnOnce() + Send>;
+
+struct Pool {
+    lane: Lane,
+    cores: usize,
+    /// Counts the searches that waited longer than [`SEARCH_QUEUEING`]. All of a node's pools share it.
+    queued_searches: Arc<AtomicU64>,
+    state: Mutex<PoolState>,
+    work: Condvar,
+}
+
+#[derive(Default)]
+struct PoolState {
+    queue: VecDeque<(Instant, Job)>,
+    /// Threads start when first needed, since each role uses only some lanes.
+    started: usize,
+    running: usize,
+    busy: Duration,
+    /// No job starts before this.
+    rests_until: Option<Instant>,
+    closed: bool,
+}
+
+impl Pool {
+    fn push(self: &Arc<Self>, job: Job) {
+        let mut state = self.state.lock();
+        state.queue.push_back((Instant::now(), job));
+        let grow = state.queue.len() + state.running > state.started
+            && state.started < self.lane.threads(self.cores);
+        state.started += usize::from(grow);
+        drop(state);
+        self.work.notify_one();
+        if grow {
+            let pool = self.clone();
+            let builder = thread::Builder::new().name(self.lane.to_string());
+            builder.spawn(move || pool.serve()).expect("the system can start a thread");
+        }
+    }
+
+    fn serve(&self) {
+        lower_priority(self.lane.nice());
+        let mut state = self.state.lock();
+        while !state.closed {
+            if let Some(until) = state.rests_until.filter(|until| *until > Instant::now()) {
+                self.work.wait_until(&mut state, until);
+            } else if let Some((queued, job)) = state.queue.pop_front() {
+                self.execute(&mut state, queued, job);
+            } else {
+                self.work.wait(&mut state);
+            }
+        }
+    }
+
+    fn execute(&self, state: &mut MutexGuard<'_, PoolState>, queued: Instant, job: Job) {
+        let started = Instant::now();
+        if self.lane == Lane::Search && started - queued > SEARCH_QUEUEING {
+            self.queued_searches.fetch_add(1, Relaxed);
+        }
+        let queued_before = self.queued_searches.load(Relaxed);
+        state.running += 1;
+        let running = state.running;
+        MutexGuard::unlocked(state, job);
+        state.running -= 1;
+        let took = started.elapsed();
+        state.busy += took;
+        if matches!(self.lane, Lane::Apply(_)) && self.queued_searches.load(Relaxed) != queued_before {
+            state.rests_until =
+                state.rests_until.max(Some(Instant::now() + rest_after(took, running, self.cores)));
+        }
+    }
+}
+
+/// How long to rest after a job so that `running` such threads together keep to [`APPLY_SHARE`].
+fn rest_after(took: Duration, running: usize, cores: usize) -> Duration {
+    let excess = running as f64 / (cores as f64 * APPLY_SHARE) - 1.0;
+    took.mul_f64(excess.max(0.0)).min(LONGEST_REST)
+}
+
+/// Only Linux gives each thread its own nice value; elsewhere this would slow the whole process.
+fn lower_priority(steps: i32) {
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(steps)
+    {
+        tracing::debug!(%error, "a lane runs at normal priority");
+    }
+}

@@ -1,0 +1,214 @@
+//! A network inside one process, which works under paused time and can be cut.
+//!
+//! A cut behaves as it does for TCP: nothing is reset and nobody is told. Bytes wait, and arrive in order
+//! once the cut is healed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::{self, ErrorKind},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::{Bytes, BytesMut};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf},
+    sync::{mpsc, watch},
+    time::{Instant, sleep_until},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{Listener, Network, Stream};
+
+/// With [`PACKETS_IN_FLIGHT`], a few megabytes, as in a TCP connection's buffers.
+const PACKET_BYTES: usize = 64 << 10;
+const PACKETS_IN_FLIGHT: usize = 64;
+const BACKLOG: usize = 4096;
+
+/// A node is named by the address that it listens on. Clones are the same network.
+#[derive(Clone, Default)]
+pub struct MemoryNetwork {
+    nodes: Arc<Mutex<BTreeMap<String, Node>>>,
+    conditions: watch::Sender<Conditions>,
+}
+
+#[derive(Default)]
+struct Node {
+    listener: Option<mpsc::Sender<DuplexStream>>,
+    killed: CancellationToken,
+}
+
+#[derive(Default)]
+struct Conditions {
+    /// Pairs of sender and receiver.
+    cuts: BTreeSet<(String, String)>,
+    isolated: BTreeSet<String>,
+    delay: Duration,
+}
+
+impl MemoryNetwork {
+    /// The network as the node at `address` sees it. It stops working when that node is killed.
+    pub fn node(&self, address: &str) -> Arc<dyn Network> {
+        let killed = self.nodes.lock().entry(address.into()).or_default().killed.clone();
+        Arc::new(Endpoint { network: self.clone(), address: address.into(), killed })
+    }
+
+    /// Closes a node's listener and connections, as when its process dies.
+    pub fn kill(&self, address: &str) {
+        if let Some(node) = self.nodes.lock().remove(address) {
+            node.killed.cancel();
+        }
+    }
+
+    /// Holds back what `from` sends to `to`. The other direction still works.
+    pub fn cut(&self, from: &str, to: &str) {
+        self.conditions.send_modify(|conditions| conditions.cuts.extend([(from.into(), to.into())]));
+    }
+
+    /// Holds back everything between this node and the others.
+    pub fn isolate(&self, address: &str) {
+        self.conditions.send_modify(|conditions| conditions.isolated.extend([address.into()]));
+    }
+
+    /// Ends every cut and isolation.
+    pub fn heal(&self) {
+        self.conditions.send_modify(|conditions| {
+            *conditions = Conditions { delay: conditions.delay, ..Conditions::default() }
+        });
+    }
+
+    /// The time that bytes take, one way. It starts at zero.
+    pub fn set_delay(&self, delay: Duration) {
+        self.conditions.send_modify(|conditions| conditions.delay = delay);
+    }
+
+    async fn passable(&self, from: &str, to: &str) {
+        let open = |conditions: &Conditions| {
+            let isolated = from != to && [from, to].iter().any(|node| conditions.isolated.contains(*node));
+            !isolated && !conditions.cuts.iter().any(|cut| cut.0 == from && cut.1 == to)
+        };
+        let mut conditions = self.conditions.subscribe();
+        while !open(&conditions.borrow_and_update()) {
+            let _ = conditions.changed().await;
+        }
+    }
+
+    /// Carries one direction of a connection until the sender closes it or the receiver goes away.
+    async fn carry(
+        &self,
+        from: &str,
+        to: &str,
+        mut source: ReadHalf<DuplexStream>,
+        mut sink: WriteHalf<DuplexStream>,
+    ) {
+        let (packets, mut in_flight) = mpsc::channel::<(Instant, Bytes)>(PACKETS_IN_FLIGHT);
+        let send = async move {
+            let mut buffer = BytesMut::with_capacity(4096);
+            while source.read_buf(&mut buffer).await.is_ok_and(|read| read > 0) {
+                let arrival = Instant::now() + self.conditions.borrow().delay;
+                if packets.send((arrival, Bytes::copy_from_slice(&buffer))).await.is_err() {
+                    break;
+                }
+                let wanted = (buffer.len() * 2).min(PACKET_BYTES);
+                buffer.clear();
+                buffer.reserve(wanted);
+            }
+        };
+        let deliver = async move {
+            while let Some((arrival, packet)) = in_flight.recv().await {
+                if arrival > Instant::now() {
+                    sleep_until(arrival).await;
+                }
+                self.passable(from, to).await;
+                if sink.write_all(&packet).await.is_err() {
+                    return;
+                }
+            }
+            self.passable(from, to).await;
+            let _ = sink.shutdown().await;
+        };
+        futures::join!(send, deliver);
+    }
+}
+
+struct Endpoint {
+    network: MemoryNetwork,
+    address: String,
+    killed: CancellationToken,
+}
+
+impl Endpoint {
+    fn check_alive(&self) -> io::Result<()> {
+        if self.killed.is_cancelled() { Err(ErrorKind::NetworkDown.into()) } else { Ok(()) }
+    }
+}
+
+impl Network for Endpoint {
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        Box::pin(async move {
+            self.check_alive()?;
+            let mut nodes = self.network.nodes.lock();
+            let node = nodes.entry(address.into()).or_default();
+            if node.listener.as_ref().is_some_and(|listener| !listener.is_closed()) {
+                return Err(ErrorKind::AddrInUse.into());
+            }
+            let (listener, arrivals) = mpsc::channel(BACKLOG);
+            node.listener = Some(listener);
+            Ok(Box::new(MemoryListener { address: address.into(), arrivals }) as Box<dyn Listener>)
+        })
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
+        Box::pin(async move {
+            let (network, from, to) = (self.network.clone(), self.address.clone(), address.to_owned());
+            network.passable(&from, &to).await;
+            network.passable(&to, &from).await;
+            self.check_alive()?;
+
+            let (client, client_wire) = tokio::io::duplex(PACKET_BYTES);
+            let (server, server_wire) = tokio::io::duplex(PACKET_BYTES);
+            let accept =
+                |node: &Node| node.listener.as_ref()?.try_send(server).ok().map(|()| node.killed.clone());
+            let server_killed =
+                network.nodes.lock().get(address).and_then(accept).ok_or(ErrorKind::ConnectionRefused)?;
+            let client_killed = self.killed.clone();
+            tokio::spawn(async move {
+                let (from_client, to_client) = tokio::io::split(client_wire);
+                let (from_server, to_server) = tokio::io::split(server_wire);
+                let up = network.carry(&from, &to, from_client, to_server);
+                let down = network.carry(&to, &from, from_server, to_client);
+                tokio::select! {
+                    biased;
+                    () = client_killed.cancelled() => {}
+                    () = server_killed.cancelled() => {}
+                    _ = futures::future::join(up, down) => {}
+                }
+            });
+            Ok(Box::new(client) as Box<dyn Stream>)
+        })
+    }
+}
+
+struct MemoryListener {
+    address: String,
+    arrivals: mpsc::Receiver<DuplexStream>,
+}
+
+impl Listener for MemoryListener {
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<Box<dyn Stream>>> {
+        Box::pin(async {
+            let stream = self.arrivals.recv().await.ok_or(ErrorKind::NetworkDown)?;
+            Ok(Box::new(stream) as Box<dyn Stream>)
+        })
+    }
+
+    fn address(&self) -> String {
+        self.address.clone()
+    }
+
+    fn is_loopback(&self) -> bool {
+        true
+    }
+}
