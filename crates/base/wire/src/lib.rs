@@ -3,7 +3,9 @@
 //! Postcard has no field tags, so a released message never changes shape: a change takes a new method
 //! number, or a new [`PROTOCOL_VERSION`], which nodes compare when they connect.
 
+pub mod batch;
 mod call;
+pub mod log;
 pub mod map;
 pub mod record;
 pub mod shard;

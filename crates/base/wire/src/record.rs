@@ -20,6 +20,16 @@ pub struct Record {
     pub held: Option<Vec<Commit>>,
 }
 
+impl Record {
+    /// What `stamp.hash` must be: a hash of everything else in the record, `previous_hash` included.
+    pub fn digest(&self) -> u64 {
+        let Self { stamp, previous_hash, batches, deletes, floor, held } = self;
+        let fields = (CommitStamp { hash: 0, ..*stamp }, previous_hash, batches, deletes, floor, held);
+        let encoded = postcard::to_stdvec(&fields).expect("writing to memory cannot fail");
+        u64::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
 /// Removes a document's revisions up to and including `revision`, for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delete {
@@ -30,7 +40,7 @@ pub struct Delete {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchId(pub [u8; 16]);
 
-/// A batch, and the log nodes that were asked to store it.
+/// A batch, and the log nodes that were asked to store it: first those that had synced it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BatchRef {
     pub id: BatchId,

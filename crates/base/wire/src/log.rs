@@ -1,0 +1,206 @@
+//! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, CommitStamp, Commits, Index, SlotRange, Timestamp};
+
+use crate::{
+    Address, Call, Link,
+    batch::Slice,
+    record::{BatchId, BatchRef, Delete, Record},
+};
+
+/// Asks a log node to keep an encoded batch. The reply comes once it is synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreBatch {
+    pub index: Index,
+    pub batch: Bytes,
+}
+
+impl Call for StoreBatch {
+    const METHOD: u16 = 300;
+    type Reply = ();
+
+    fn link(&self) -> Link {
+        Link::Batches(self.index)
+    }
+}
+
+/// Asks for one range of slots out of many batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchBatches {
+    pub index: Index,
+    pub batches: Vec<BatchId>,
+    pub slots: SlotRange,
+}
+
+impl Call for FetchBatches {
+    const METHOD: u16 = 301;
+    /// In the order asked, with `None` where the node has no sound copy. A large reply stops early.
+    type Reply = Vec<Option<Slice>>;
+
+    fn link(&self) -> Link {
+        Link::Batches(self.index)
+    }
+}
+
+/// Asks an index's leader to put something into its next commit.
+///
+/// After `NotLeader`, `Overloaded` or `Invalid` this attempt is certain not to land. After any other refusal
+/// it still may.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Submit {
+    pub index: Index,
+    pub order: Arc<Order>,
+}
+
+impl Call for Submit {
+    const METHOD: u16 = 302;
+    type Reply = Result<CommitStamp, Rejection>;
+}
+
+/// One request to a sequencer. However often it is sent, it lands in at most one commit.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub id: u128,
+    /// The last commit that it may land in.
+    pub expires: Commit,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    Write(Write),
+    RemoveWriter(String),
+    PlaceHold {
+        id: String,
+        label: String,
+        at: Commits,
+        ttl_ms: u64,
+    },
+    ReleaseHold(String),
+    /// Keeps the records after a commit, but not their batches, or with `None` stops doing so.
+    Follow {
+        name: String,
+        copied: Option<Commit>,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Write {
+    pub batch: Option<BatchRef>,
+    /// How many of the batch's holders had synced it.
+    pub copies: u8,
+    pub deletes: Vec<Delete>,
+    pub watermarks: Vec<(String, Timestamp)>,
+}
+
+/// Why a sequencer left an order out of a commit. It never changes its mind, so the order never takes effect;
+/// but after `OrderExpired`, an earlier attempt may have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the request took too long to reach the log")]
+    OrderExpired,
+    #[error("the index already has {limit} writers; remove those that have stopped")]
+    TooManyWriters { limit: u32 },
+    #[error("there are already {limit} holds; end some, or wait for them to expire")]
+    TooManyHolds { limit: u32 },
+    #[error("the index already has {limit} followers; remove those that have stopped")]
+    TooManyFollowers { limit: u32 },
+    #[error("{index} commit {wanted} is no longer kept; the oldest is {oldest}")]
+    CommitExpired { index: Index, wanted: Commit, oldest: Commit },
+    #[error("{index} commit {wanted} does not exist yet; the newest is {newest}")]
+    CommitAhead { index: Index, wanted: Commit, newest: Commit },
+    /// No such writer, hold or follower.
+    #[error("nothing has that name")]
+    NotFound,
+}
+
+/// Keeps one commit of each index readable past the retention floor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    pub id: String,
+    pub label: String,
+    pub at: Commits,
+    /// For people to read. The hold ends by the sequencers' monotonic clocks, so never sooner than this.
+    pub expires: Timestamp,
+}
+
+/// Asks a voter for the records after a commit, waiting for one if there is none yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRecords {
+    pub index: Index,
+    pub after: Commit,
+}
+
+impl Call for GetRecords {
+    const METHOD: u16 = 303;
+    type Reply = Records;
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Records {
+    /// Consecutive, from the commit after the one named. A large reply stops early.
+    pub records: Vec<Arc<Record>>,
+    /// The newest commit that the voter has.
+    pub newest: Commit,
+    /// The batches up to here are gone, and so are the records unless a follower keeps them.
+    pub trimmed: Commit,
+    /// Whether the voter had to wait for the first record.
+    pub waited: bool,
+}
+
+/// Asks an index's leader about its sequencer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSequencer {
+    pub index: Index,
+}
+
+impl Call for GetSequencer {
+    const METHOD: u16 = 304;
+    type Reply = SequencerStatus;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SequencerStatus {
+    pub leader: Address,
+    pub saved: CommitStamp,
+    /// The oldest commit that is readable without a hold.
+    pub floor: Commit,
+    pub trimmed: Commit,
+    /// The size of the batches that have not been trimmed, counting each once.
+    pub backlog_bytes: u64,
+    pub writers: Vec<(String, Timestamp)>,
+    pub followers: Vec<(String, Commit)>,
+}
+
+/// Asks an index's leader for its holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetHolds {
+    pub index: Index,
+}
+
+impl Call for GetHolds {
+    const METHOD: u16 = 305;
+    type Reply = Vec<Hold>;
+}
+
+/// Asks a log node about its batch store for one index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCopies {
+    pub index: Index,
+}
+
+impl Call for GetCopies {
+    const METHOD: u16 = 306;
+    type Reply = CopiesStatus;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopiesStatus {
+    pub disk_bytes: u64,
+    /// Untrimmed batches that are short of a copy.
+    pub under_replicated: u64,
+}
