@@ -1,1 +1,142 @@
-//! Calls between nodes over framed, optionally encrypted streams.
+//! Calls between nodes.
+//!
+//! A node has one [`Rpc`]. It opens a connection to a peer for each [`Link`] that it uses, and any number of
+//! calls share that connection. A call is sent at most once: retrying, and choosing where, is up to the
+//! caller. `docs/internals/rpc.md` describes the protocol.
+
+mod client;
+mod error;
+mod frame;
+mod handshake;
+mod outbox;
+mod router;
+mod server;
+pub mod tls;
+mod traffic;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use parking_lot::RwLock;
+use tidemark_env::{Env, Listener};
+use tidemark_wire::{Address, Call, Link, Refusal};
+use tokio::time::{Instant, Interval, MissedTickBehavior, timeout_at};
+
+use client::Connection;
+pub use error::{CallError, LinkError, ListenError};
+pub use frame::MAX_MESSAGE_BYTES;
+use frame::{ClusterTag, Header, Kind};
+pub use router::{Context, Router};
+pub use tls::ClusterKey;
+use traffic::Counters;
+pub use traffic::{MethodTraffic, Traffic};
+
+/// How often each end of a connection checks on the other. Silence is counted in ticks, not in time, so a
+/// process that was itself paused does not blame its peers on waking.
+const TICK: Duration = Duration::from_millis(200);
+
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct Rpc(Arc<Node>);
+
+struct Node {
+    env: Env,
+    key: Option<ClusterKey>,
+    cluster: OnceLock<u128>,
+    connections: RwLock<HashMap<(Address, Link), Arc<Connection>>>,
+    counters: Counters,
+}
+
+impl Rpc {
+    /// Without a cluster key: links are in the clear, and the node may listen only on loopback.
+    pub fn new(env: Env) -> Self {
+        Self::with_key(env, None)
+    }
+
+    /// With a key, every link is encrypted, and only peers that hold the same key are accepted.
+    pub fn with_key(env: Env, key: Option<ClusterKey>) -> Self {
+        let (cluster, connections, counters) = Default::default();
+        Self(Arc::new(Node { env, key, cluster, connections, counters }))
+    }
+
+    /// From now on, calls to and from the nodes of any other cluster fail. Returns false, and changes
+    /// nothing, if the node is already in another cluster.
+    pub fn set_cluster(&self, cluster: u128) -> bool {
+        *self.0.cluster.get_or_init(|| cluster) == cluster
+    }
+
+    pub fn cluster(&self) -> Option<u128> {
+        self.0.cluster.get().copied()
+    }
+
+    /// Sends a request and waits for its reply. Dropping the future cancels the peer's handler.
+    pub async fn call<C: Call>(
+        &self,
+        to: &Address,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<C::Reply, CallError> {
+        let remaining = deadline.saturating_duration_since(Instant::now());
+        if remaining.is_zero() {
+            return Err(CallError::Timeout);
+        }
+        let frame = frame::encode(request)?;
+        let sent_bytes = frame.len();
+        let header = Header { method: C::METHOD, remaining, ..self.0.header(Kind::Request, 0) };
+        let mut pending = client::send(&self.0, to, request.link(), header, frame, deadline)?;
+        self.0.counters.count::<C>(|method| {
+            method.calls_made += 1;
+            method.bytes_sent += sent_bytes as u64;
+        });
+        let reply = timeout_at(deadline, pending.reply()).await.map_err(|_| CallError::Timeout)??;
+        self.0.counters.count::<C>(|method| method.bytes_received += frame::size_with_header(&reply));
+        let reply: Result<C::Reply, Refusal> =
+            postcard::from_bytes(&reply).map_err(|_| LinkError::Malformed)?;
+        Ok(reply?)
+    }
+
+    /// Answers the calls that arrive at `listener`, in the background, until the environment is stopped.
+    pub fn serve(&self, listener: Box<dyn Listener>, router: Router) -> Result<(), ListenError> {
+        if self.0.key.is_none() && !listener.is_loopback() {
+            return Err(ListenError::NeedsKey { address: listener.address() });
+        }
+        self.0.env.spawn(server::accept(self.0.clone(), listener, router));
+        Ok(())
+    }
+
+    /// Binds `address` and serves it. Returns the address that was bound, with its real port.
+    pub async fn listen(&self, address: &str, router: Router) -> Result<Address, ListenError> {
+        let listener = self.0.env.network().listen(address).await?;
+        let bound = listener.address().into();
+        self.serve(listener, router)?;
+        Ok(bound)
+    }
+
+    /// What this node has sent and received since it started.
+    pub fn traffic(&self) -> Traffic {
+        self.0.counters.snapshot()
+    }
+}
+
+impl Node {
+    fn cluster_tag(&self) -> ClusterTag {
+        ClusterTag::of(self.cluster.get().copied())
+    }
+
+    fn header(&self, kind: Kind, call: u64) -> Header {
+        Header { kind, call, cluster: self.cluster_tag(), method: 0, remaining: Duration::ZERO }
+    }
+}
+
+fn ticks() -> Interval {
+    let mut ticks = tokio::time::interval_at(Instant::now() + TICK, TICK);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
+}
+
+const fn ticks_in(span: Duration) -> u32 {
+    (span.as_millis() / TICK.as_millis()) as u32
+}

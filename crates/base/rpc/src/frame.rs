@@ -1,0 +1,162 @@
+//! Frames: a fixed header, then one message in postcard.
+//!
+//! | Bytes | Field (little-endian) |
+//! | --- | --- |
+//! | 4 | length of the message |
+//! | 1 | [`Kind`] |
+//! | 8 | call number, counted by the client |
+//! | 4 | the sender's [`ClusterTag`] |
+//! | 2 | method, in a request |
+//! | 4 | microseconds until the deadline, in a request |
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use serde::Serialize;
+use tidemark_wire::Refusal;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::LinkError;
+
+/// The largest batch is 64 MiB of JSON, which can grow by half when it is encoded.
+pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
+
+const HEADER_BYTES: usize = 23;
+
+/// What one read asks for. A longer message is read straight into an allocation of its own.
+const READ_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Request,
+    /// The caller no longer wants the reply.
+    Cancel,
+    /// Holds a `Result<Reply, Refusal>`.
+    Reply,
+    /// The server is there, but has nothing else to say yet.
+    Alive,
+}
+
+/// A few bits of the cluster's random id, or zero from a node that has yet to join one.
+///
+/// It travels in every frame, not in the handshake, because a node may join after its connections are open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ClusterTag(u32);
+
+impl ClusterTag {
+    pub fn of(cluster: Option<u128>) -> Self {
+        Self(cluster.map_or(0, |cluster| (cluster as u32).max(1)))
+    }
+
+    pub fn conflicts_with(self, other: Self) -> bool {
+        self != other && self.0 != 0 && other.0 != 0
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Header {
+    pub kind: Kind,
+    pub call: u64,
+    pub cluster: ClusterTag,
+    pub method: u16,
+    /// Sent in place of the deadline, since no two machines share a clock.
+    pub remaining: Duration,
+}
+
+impl Header {
+    /// Fills in the room left at the front of a frame by [`encode`] or [`empty`].
+    pub fn stamp(self, frame: &mut [u8]) {
+        let (mut header, message) = frame.split_at_mut(HEADER_BYTES);
+        header.put_u32_le(message.len() as u32);
+        header.put_u8(self.kind as u8);
+        header.put_u64_le(self.call);
+        header.put_u32_le(self.cluster.0);
+        header.put_u16_le(self.method);
+        header.put_u32_le(self.remaining.as_micros().try_into().unwrap_or(u32::MAX));
+    }
+
+    fn take(bytes: &mut impl Buf) -> Option<(Self, usize)> {
+        let length = bytes.get_u32_le() as usize;
+        let header = Self {
+            kind: *[Kind::Request, Kind::Cancel, Kind::Reply, Kind::Alive]
+                .get(usize::from(bytes.get_u8()))?,
+            call: bytes.get_u64_le(),
+            cluster: ClusterTag(bytes.get_u32_le()),
+            method: bytes.get_u16_le(),
+            remaining: Duration::from_micros(bytes.get_u32_le().into()),
+        };
+        (length <= MAX_MESSAGE_BYTES).then_some((header, length))
+    }
+}
+
+/// A frame with no message.
+pub(crate) fn empty() -> Vec<u8> {
+    vec![0; HEADER_BYTES]
+}
+
+/// A frame that holds `message`. Measuring it first means that a large one is copied only once.
+pub(crate) fn encode(message: &impl Serialize) -> Result<Vec<u8>, Refusal> {
+    let length = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())
+        .expect("messages can be encoded");
+    if length > MAX_MESSAGE_BYTES {
+        return Err(Refusal::Invalid(format!(
+            "a message of {length} bytes is over the limit of {MAX_MESSAGE_BYTES}"
+        )));
+    }
+    let mut frame = vec![0; HEADER_BYTES + length];
+    postcard::to_slice(message, &mut frame[HEADER_BYTES..]).expect("the message was just measured");
+    Ok(frame)
+}
+
+pub(crate) fn size_with_header(message: &[u8]) -> u64 {
+    (HEADER_BYTES + message.len()) as u64
+}
+
+pub(crate) struct FrameReader<'a, R> {
+    stream: R,
+    buffer: BytesMut,
+    /// Set whenever bytes arrive, so that a peer in the middle of a long frame doesn't look silent.
+    heard: &'a AtomicBool,
+}
+
+impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
+    pub fn new(stream: R, heard: &'a AtomicBool) -> Self {
+        Self { stream, buffer: BytesMut::new(), heard }
+    }
+
+    pub async fn next(&mut self) -> Result<(Header, Bytes), LinkError> {
+        self.fill(HEADER_BYTES).await?;
+        let (header, length) = Header::take(&mut self.buffer).ok_or(LinkError::Malformed)?;
+        if length <= READ_BYTES.max(self.buffer.len()) {
+            self.fill(length).await?;
+            return Ok((header, self.buffer.split_to(length).freeze()));
+        }
+        let mut message = Vec::with_capacity(length).limit(length);
+        message.put(&mut self.buffer);
+        while message.has_remaining_mut() {
+            Self::read(&mut self.stream, self.heard, &mut message).await?;
+        }
+        Ok((header, message.into_inner().into()))
+    }
+
+    async fn fill(&mut self, length: usize) -> Result<(), LinkError> {
+        while self.buffer.len() < length {
+            if self.buffer.capacity() - self.buffer.len() < READ_BYTES / 2 {
+                self.buffer.reserve(READ_BYTES);
+            }
+            Self::read(&mut self.stream, self.heard, &mut self.buffer).await?;
+        }
+        Ok(())
+    }
+
+    async fn read(stream: &mut R, heard: &AtomicBool, into: &mut impl BufMut) -> Result<(), LinkError> {
+        if stream.read_buf(into).await? == 0 {
+            return Err(LinkError::Closed);
+        }
+        heard.store(true, Relaxed);
+        Ok(())
+    }
+}

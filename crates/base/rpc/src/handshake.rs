@@ -1,0 +1,78 @@
+//! What both ends say before the first frame.
+//!
+//! Each sends a greeting in the clear: `TDMK`, the protocol version and a byte of flags. Its layout never
+//! changes, so any two versions can tell that they differ. TLS follows if the nodes have a key. The flags
+//! only make for a clear message: a node with a key never goes on without TLS, whatever the peer claims.
+
+use std::time::Duration;
+
+use tidemark_env::Stream;
+use tidemark_wire::PROTOCOL_VERSION;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::timeout,
+};
+
+use crate::{LinkError, Node};
+
+const MAGIC: [u8; 4] = *b"TDMK";
+const HAS_KEY: u8 = 1;
+const PACED: u8 = 2;
+
+/// TCP would repeat a lost SYN ever more slowly. Starting afresh finds a healed network within this time.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Two round trips and a signature, at a peer that a thousand others may be greeting too.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn connect(node: &Node, address: &str, paced: bool) -> Result<Box<dyn Stream>, LinkError> {
+    let network = node.env.network();
+    let mut stream = within(CONNECT_TIMEOUT, async { Ok(network.connect(address).await?) }).await?;
+    within(HANDSHAKE_TIMEOUT, async {
+        greet(node, &mut stream, paced).await?;
+        match &node.key {
+            Some(key) => Ok(key.connect(stream).await?),
+            None => Ok(stream),
+        }
+    })
+    .await
+}
+
+/// Also returns whether the client asked for paced writes.
+pub(crate) async fn accept(
+    node: &Node,
+    mut stream: Box<dyn Stream>,
+) -> Result<(Box<dyn Stream>, bool), LinkError> {
+    within(HANDSHAKE_TIMEOUT, async {
+        let paced = greet(node, &mut stream, false).await?;
+        match &node.key {
+            Some(key) => Ok((key.accept(stream).await?, paced)),
+            None => Ok((stream, paced)),
+        }
+    })
+    .await
+}
+
+async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = Result<T, LinkError>>,
+) -> Result<T, LinkError> {
+    timeout(limit, step).await.unwrap_or(Err(LinkError::Silent))
+}
+
+async fn greet(node: &Node, stream: &mut Box<dyn Stream>, paced: bool) -> Result<bool, LinkError> {
+    let flags = if node.key.is_some() { HAS_KEY } else { 0 } | if paced { PACED } else { 0 };
+    stream.write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &[flags]].concat()).await?;
+
+    let mut greeting = [0; 9];
+    stream.read_exact(&mut greeting).await?;
+    let [magic @ .., a, b, c, d, flags] = greeting;
+    let version = u32::from_le_bytes([a, b, c, d]);
+    match (node.key.is_some(), flags & HAS_KEY != 0) {
+        _ if magic != MAGIC => Err(LinkError::NotTidemark),
+        _ if version != PROTOCOL_VERSION => Err(LinkError::Version(version)),
+        (false, true) => Err(LinkError::KeyMissingHere),
+        (true, false) => Err(LinkError::KeyMissingThere),
+        _ => Ok(flags & PACED != 0),
+    }
+}

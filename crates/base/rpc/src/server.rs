@@ -1,0 +1,168 @@
+//! The answering end of a connection. Each call runs as a task of its own.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::{AbortHandle, Abortable};
+use parking_lot::Mutex;
+use tidemark_env::{Listener, Stream};
+use tidemark_wire::Refusal;
+use tokio::{
+    io::AsyncRead,
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    Context, LinkError, Node, Router,
+    client::{IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT},
+    frame::{self, FrameReader, Header, Kind},
+    handshake,
+    outbox::Outbox,
+    router::refusal_frame,
+    ticks, ticks_in,
+};
+
+/// Every link of a few thousand peers. Further ones wait in the listener's backlog.
+const MAX_CONNECTIONS: usize = 1 << 14;
+
+/// Accepting fails when the process is out of file descriptors, and would spin without a pause.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+pub(crate) async fn accept(node: Arc<Node>, mut listener: Box<dyn Listener>, router: Router) {
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    while let Ok(place) = places.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok(stream) => {
+                let session = Session {
+                    node: node.clone(),
+                    router: router.clone(),
+                    outbox: Outbox::default(),
+                    running: Mutex::default(),
+                };
+                node.env.spawn(async move {
+                    let Err(error) = Arc::new(session).run(stream).await;
+                    tracing::debug!(%error, "an incoming connection ended");
+                    drop(place);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+struct Session {
+    node: Arc<Node>,
+    router: Router,
+    outbox: Outbox,
+    running: Mutex<BTreeMap<u64, AbortHandle>>,
+}
+
+impl Session {
+    async fn run(self: Arc<Self>, stream: Box<dyn Stream>) -> Result<Infallible, LinkError> {
+        let (stream, paced) = handshake::accept(&self.node, stream).await?;
+        let _open = self.node.counters.count_connection(|traffic| &mut traffic.incoming_connections);
+        let _cancel = CancelAll(&self);
+        let (reader, writer) = tokio::io::split(stream);
+        let heard = AtomicBool::new(false);
+        tokio::select! {
+            biased;
+            outcome = self.reassure(&heard) => outcome,
+            outcome = self.outbox.write_to(writer, paced, &self.node.counters) => outcome,
+            outcome = self.read(FrameReader::new(reader, &heard)) => outcome,
+        }
+    }
+
+    async fn read(
+        self: &Arc<Self>,
+        mut frames: FrameReader<'_, impl AsyncRead + Unpin>,
+    ) -> Result<Infallible, LinkError> {
+        loop {
+            self.outbox.has_room().await;
+            let (header, message) = frames.next().await?;
+            match header.kind {
+                // Any frame shows the client our cluster, and it will report the mismatch.
+                _ if header.cluster.conflicts_with(self.node.cluster_tag()) => self.say_alive(),
+                Kind::Request => self.start(header, message),
+                Kind::Cancel => {
+                    if let Some(handler) = self.running.lock().remove(&header.call) {
+                        handler.abort();
+                    }
+                }
+                Kind::Reply | Kind::Alive => return Err(LinkError::Malformed),
+            }
+        }
+    }
+
+    fn start(self: &Arc<Self>, request: Header, message: Bytes) {
+        let mut running = self.running.lock();
+        if running.len() >= MAX_CALLS_IN_FLIGHT {
+            return self.reply(request.call, refusal_frame(Refusal::Overloaded));
+        }
+        let (handler, registration) = AbortHandle::new_pair();
+        running.insert(request.call, handler);
+        drop(running);
+
+        let session = self.clone();
+        let context = Context { deadline: Instant::now() + request.remaining };
+        let answer = async move {
+            let work = session.router.answer(&session.node, request.method, message, context);
+            // Past the deadline the caller has given up, and nothing need be sent.
+            if let Ok(frame) = timeout_at(context.deadline, work).await {
+                session.reply(request.call, frame);
+            }
+            session.running.lock().remove(&request.call);
+        };
+        tokio::spawn(Abortable::new(answer, registration));
+    }
+
+    fn reply(&self, call: u64, frame: Vec<u8>) {
+        self.outbox.push(self.node.header(Kind::Reply, call), frame);
+    }
+
+    fn say_alive(&self) {
+        self.outbox.push(self.node.header(Kind::Alive, 0), frame::empty());
+    }
+
+    /// Keeps a waiting client from taking us for dead, and ends the connection if the client has vanished.
+    async fn reassure(&self, heard: &AtomicBool) -> Result<Infallible, LinkError> {
+        let mut ticks = ticks();
+        let mut idle_ticks = 0;
+        let mut owed = false;
+        loop {
+            ticks.tick().await;
+            let active = heard.swap(false, Relaxed) || !self.running.lock().is_empty();
+            // What we said during the last tick may have come before what we heard, so a debt is carried over.
+            if !self.outbox.spoke.swap(false, Relaxed) && (active || owed) {
+                self.say_alive();
+                owed = false;
+            } else {
+                owed = active;
+            }
+            idle_ticks = if active { 0 } else { idle_ticks + 1 };
+            if idle_ticks >= ticks_in(2 * IDLE_TIMEOUT) {
+                return Err(LinkError::Silent);
+            }
+        }
+    }
+}
+
+/// Stops a connection's handlers when it ends.
+struct CancelAll<'a>(&'a Session);
+
+impl Drop for CancelAll<'_> {
+    fn drop(&mut self) {
+        self.0.running.lock().values().for_each(AbortHandle::abort);
+    }
+}
