@@ -8,6 +8,7 @@ mod call;
 pub mod log;
 pub mod map;
 pub mod record;
+pub mod replica;
 pub mod shard;
 
 pub use call::{Address, Call, Link, PROTOCOL_VERSION, Refusal};

@@ -1,0 +1,97 @@
+//! Calls between the replicas of one partition: copying files, and passing commits down a tree.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Index, SlotRange};
+
+use crate::{
+    Call, Link,
+    record::{Changes, Record},
+};
+
+/// Asks a peer to set its last checkpoint aside for the caller. Asking again replaces it with a newer one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LendFiles {
+    pub loan: u128,
+    pub slots: SlotRange,
+}
+
+impl Call for LendFiles {
+    const METHOD: u16 = 440;
+    /// In the order to install them.
+    type Reply = Vec<LentFile>;
+
+    fn link(&self) -> Link {
+        Link::Bulk
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LentFile {
+    pub name: String,
+    pub bytes: u64,
+    /// A checksum of the file's two ends. Files end in their own checksums, so equal ones are the same file.
+    pub fingerprint: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLentFile {
+    pub loan: u128,
+    pub name: String,
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl Call for ReadLentFile {
+    const METHOD: u16 = 441;
+    type Reply = Bytes;
+
+    fn link(&self) -> Link {
+        Link::Bulk
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReturnFiles {
+    pub loan: u128,
+}
+
+impl Call for ReturnFiles {
+    const METHOD: u16 = 442;
+    type Reply = ();
+}
+
+/// Asks a peer for the records after a commit, waiting for one if it has none yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayRecords {
+    pub index: Index,
+    pub after: Commit,
+}
+
+impl Call for RelayRecords {
+    const METHOD: u16 = 443;
+    type Reply = Vec<Arc<Record>>;
+}
+
+/// Asks a peer for what it fetched for the commits after `after`, up to `through`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayChanges {
+    pub index: Index,
+    pub slots: SlotRange,
+    pub after: Commit,
+    pub through: Commit,
+    /// The hash of `through`, which the peer must share.
+    pub hash: u64,
+}
+
+impl Call for RelayChanges {
+    const METHOD: u16 = 444;
+    /// One for each commit.
+    type Reply = Vec<Arc<Changes>>;
+
+    fn link(&self) -> Link {
+        Link::Batches(self.index)
+    }
+}
