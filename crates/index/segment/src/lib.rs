@@ -2,8 +2,10 @@
 
 mod collector;
 mod format;
+mod prefetch;
 mod sections;
 
 pub use collector::{Collector, Scored, Stopped};
 pub use format::{Format, Origin};
+pub use prefetch::prefetch;
 pub use sections::{Damaged, SectionWriter, Sections};
