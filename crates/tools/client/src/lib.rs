@@ -1,1 +1,20 @@
 //! A client for the HTTP API.
+//!
+//! A [`Client`] spreads requests over its gateways and tries the next when one fails. It keeps no session:
+//! pass each response's `session` to the next request.
+
+mod deliver;
+mod error;
+mod options;
+mod routes;
+mod transport;
+
+pub use deliver::Delivered;
+pub use error::Error;
+pub use hyper::Method;
+pub use options::ClientOptions;
+pub use tidemark_api as api;
+pub use transport::{Client, Request};
+
+#[cfg(test)]
+mod tests;

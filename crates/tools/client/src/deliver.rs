@@ -1,0 +1,80 @@
+//! Writing until the batch is saved.
+
+use std::time::Duration;
+
+use tidemark_api::{OpKind, WriteRequest, WriteResponse};
+use tidemark_core::{Commit, Index};
+use tokio::time::Instant;
+
+use crate::{Client, Error, Request};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+/// Short, so that writes resume soon after an election.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug)]
+pub struct Delivered {
+    pub response: WriteResponse,
+    /// Attempts that were answered 429.
+    pub throttled: u32,
+    /// Attempts of unknown outcome. After one, the batch may be in an earlier commit too.
+    pub failed: u32,
+    /// The commit of the batch's deletes, if they went ahead alone.
+    pub deletes_ahead: Option<Commit>,
+}
+
+impl Client {
+    /// Sends a batch until it is saved, it is rejected, or `patience` runs out.
+    ///
+    /// A seal must not wait behind a throttle, so the deletes of a throttled batch go ahead alone, without
+    /// its watermark. After an error, those deletes or the whole batch may have been saved.
+    pub async fn deliver(
+        &self,
+        index: Index,
+        write: &WriteRequest,
+        patience: Duration,
+    ) -> Result<Delivered, Error> {
+        let deadline = Instant::now() + patience;
+        let request = Request::write(index, write);
+        let mut deletes_ahead = None;
+        let (mut throttled, mut failed) = (0, 0);
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let error = match self.call_counting(&request, &mut failed).await {
+                Ok(response) => return Ok(Delivered { response, throttled, failed, deletes_ahead }),
+                Err(error) if error.is_transient() => error,
+                Err(error) => return Err(error),
+            };
+            let mut wait = pause;
+            if let Error::Refused { status: 429, retry_after, .. } = &error {
+                throttled += 1;
+                wait = retry_after.unwrap_or_default().max(pause);
+                if deletes_ahead.is_none() {
+                    deletes_ahead = self.send_deletes_alone(index, write, &mut failed).await;
+                }
+            }
+            if Instant::now() >= deadline {
+                return Err(error);
+            }
+            // The jitter keeps writers that were refused together from returning together.
+            let resume = Instant::now() + wait.mul_f64(rand::random_range(1.0..1.5));
+            tokio::time::sleep_until(resume.min(deadline)).await;
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
+    }
+
+    async fn send_deletes_alone(
+        &self,
+        index: Index,
+        write: &WriteRequest,
+        failed: &mut u32,
+    ) -> Option<Commit> {
+        let deletes: Vec<_> = write.ops.iter().filter(|op| op.op == OpKind::Delete).cloned().collect();
+        if deletes.is_empty() {
+            return None;
+        }
+        let response =
+            self.call_counting::<WriteResponse>(&Request::write(index, &deletes.into()), failed).await;
+        response.ok().map(|response| response.commit)
+    }
+}

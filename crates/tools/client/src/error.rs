@@ -1,0 +1,60 @@
+//! What can go wrong with a request.
+
+use std::time::Duration;
+
+use tidemark_api::{ApiError, ErrorCode};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster answered with one of the API's errors.
+    #[error("{error}")]
+    Refused { status: u16, error: ApiError, retry_after: Option<Duration> },
+    /// Nothing was sent.
+    #[error("cannot reach {url}: {cause}. Check that the cluster is running, and that --url names a gateway")]
+    Unreachable { url: String, cause: String },
+    /// The request may have arrived.
+    #[error("no answer from {url}: {cause}")]
+    NoAnswer { url: String, cause: String },
+    /// The answer was not the API's: a proxy's error page, say.
+    #[error("{url} answered {status}, but not as a Tidemark gateway does: {cause}")]
+    Unexpected { url: String, status: u16, cause: String },
+    #[error("{0}")]
+    Options(String),
+}
+
+impl Error {
+    pub fn code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Refused { error, .. } => Some(error.code),
+            _ => None,
+        }
+    }
+
+    /// Whether a write that ended so may have been saved all the same.
+    pub fn outcome_unknown(&self) -> bool {
+        match self {
+            Self::Refused { status, .. } | Self::Unexpected { status, .. } => !(400..500).contains(status),
+            Self::NoAnswer { .. } => true,
+            Self::Unreachable { .. } | Self::Options(_) => false,
+        }
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Refused { status, .. } | Self::Unexpected { status, .. } => {
+                *status == 429 || *status >= 500
+            }
+            Self::Unreachable { .. } | Self::NoAnswer { .. } => true,
+            Self::Options(_) => false,
+        }
+    }
+
+    /// Whether the fault may lie with this gateway alone.
+    pub(crate) fn is_local(&self) -> bool {
+        match self.code() {
+            Some(code) => matches!(code, ErrorCode::Unavailable | ErrorCode::Overloaded),
+            None => self.is_transient(),
+        }
+    }
+}

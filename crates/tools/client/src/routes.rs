@@ -1,0 +1,105 @@
+//! One method for each route.
+
+use std::time::Duration;
+
+use hyper::Method;
+use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
+use tidemark_api::{
+    DocumentResponse, Hold, HoldList, HoldRequest, MissingResponse, ReadRequest, ReadResponse, SearchRequest,
+    SearchResponse, Session, Status, WriteRequest, WriteResponse,
+};
+use tidemark_core::Index;
+use tokio::time::Instant;
+
+use crate::{Client, Error, Request};
+
+/// Added to a search's own deadline, for the network.
+const SEARCH_GRACE: Duration = Duration::from_secs(1);
+const READY_POLL: Duration = Duration::from_millis(50);
+
+fn escaped(text: &str) -> PercentEncode<'_> {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
+impl Request {
+    pub fn search(search: &SearchRequest) -> Self {
+        let timeout = Duration::from_millis(search.timeout_ms()) + SEARCH_GRACE;
+        Self { timeout, ..Self::post("/v1/search", search) }
+    }
+
+    pub fn write(index: Index, write: &WriteRequest) -> Self {
+        Self::post(format!("/v1/indexes/{index}/write"), write)
+    }
+}
+
+impl Client {
+    pub async fn search(&self, search: &SearchRequest) -> Result<SearchResponse, Error> {
+        self.call(&Request::search(search)).await
+    }
+
+    /// Sends a batch once. [`Client::deliver`] keeps trying.
+    pub async fn write(&self, index: Index, write: &WriteRequest) -> Result<WriteResponse, Error> {
+        self.call(&Request::write(index, write)).await
+    }
+
+    pub async fn read(&self, index: Index, read: &ReadRequest) -> Result<ReadResponse, Error> {
+        self.call(&Request::post(format!("/v1/indexes/{index}/read"), read)).await
+    }
+
+    pub async fn document(&self, id: &str, session: Option<Session>) -> Result<DocumentResponse, Error> {
+        let query = session.map_or(String::new(), |session| format!("?session={session}"));
+        self.get(format!("/v1/documents/{}{query}", escaped(id))).await
+    }
+
+    pub async fn missing(&self, index: Index, cursor: Option<&str>) -> Result<MissingResponse, Error> {
+        let query = cursor.map_or(String::new(), |cursor| format!("?cursor={}", escaped(cursor)));
+        self.get(format!("/v1/indexes/{index}/missing{query}")).await
+    }
+
+    pub async fn remove_writer(&self, index: Index, name: &str) -> Result<(), Error> {
+        self.delete(format!("/v1/indexes/{index}/writers/{}", escaped(name))).await
+    }
+
+    pub async fn place_hold(&self, hold: &HoldRequest) -> Result<Hold, Error> {
+        self.call(&Request { repeatable: false, ..Request::post("/v1/holds", hold) }).await
+    }
+
+    pub async fn holds(&self) -> Result<Vec<Hold>, Error> {
+        Ok(self.get::<HoldList>("/v1/holds").await?.holds)
+    }
+
+    pub async fn end_hold(&self, id: &str) -> Result<(), Error> {
+        self.delete(format!("/v1/holds/{}", escaped(id))).await
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get("/v1/status").await
+    }
+
+    /// One gateway's Prometheus metrics.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        Ok(String::from_utf8_lossy(&self.send(&Request::new(Method::GET, "/metrics")).await?).into())
+    }
+
+    /// Waits until a gateway can answer searches, or returns the last error once `patience` has run out.
+    pub async fn wait_until_ready(&self, patience: Duration) -> Result<(), Error> {
+        let deadline = Instant::now() + patience;
+        let request = Request { timeout: patience.max(SEARCH_GRACE), ..Request::new(Method::GET, "/readyz") };
+        loop {
+            match self.send(&request).await {
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    tokio::time::sleep(READY_POLL).await;
+                }
+                outcome => return outcome.map(drop),
+            }
+        }
+    }
+
+    async fn get<T: serde::de::DeserializeOwned>(&self, path: impl Into<String>) -> Result<T, Error> {
+        self.call(&Request::new(Method::GET, path)).await
+    }
+
+    async fn delete(&self, path: String) -> Result<(), Error> {
+        self.send(&Request::new(Method::DELETE, path)).await.map(drop)
+    }
+}

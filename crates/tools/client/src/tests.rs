@@ -1,0 +1,92 @@
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use axum::{extract::Request, http::StatusCode};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tidemark_api::{ErrorCode, Op, WriteRequest};
+use tidemark_core::{Index, Revision, Timestamp};
+
+use crate::{Client, ClientOptions};
+
+/// The path, authorization and body of each request.
+type Seen = Arc<Mutex<Vec<(String, String, Value)>>>;
+
+/// A gateway that refuses with each of `errors` in turn (`None` lets one through), and then saves everything.
+async fn gateway(errors: &[Option<ErrorCode>]) -> (String, Seen) {
+    let errors = Arc::new(Mutex::new(VecDeque::from(errors.to_vec())));
+    let seen = Seen::default();
+    let record = seen.clone();
+    let app = axum::Router::new().fallback(move |request: Request| async move {
+        let (head, body) = request.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        let key = head.headers.get("authorization").map_or("", |value| value.to_str().unwrap());
+        record.lock().push((
+            head.uri.to_string(),
+            key.into(),
+            serde_json::from_slice(&body).unwrap_or_default(),
+        ));
+        let (status, body) = match errors.lock().pop_front().flatten() {
+            Some(code) => (code.http_status(), json!({"error": {"code": code, "message": "no"}})),
+            None => (200, json!({"commit": 7, "commit_time": Timestamp(0), "session": "7.0.0"})),
+        };
+        (StatusCode::from_u16(status).unwrap(), body.to_string())
+    });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, app).await });
+    (url, seen)
+}
+
+fn redaction() -> WriteRequest {
+    let ops = vec![Op::delete("a", Revision(1)), Op::put_text("a", Revision(2), "redacted", None)];
+    WriteRequest { writer: Some("w".into()), complete_through: Some(Timestamp(5)), ..ops.into() }
+}
+
+#[tokio::test]
+async fn throttled_deletes_go_ahead_once_and_without_the_watermark() {
+    let lagging = Some(ErrorCode::IndexLagging);
+    let (url, seen) = gateway(&[lagging, None, lagging, Some(ErrorCode::Unavailable)]).await;
+    let client = Client::for_url(&url).unwrap();
+    let delivered = client.deliver(Index::Keyword, &redaction(), Duration::from_secs(60)).await.unwrap();
+    assert_eq!((delivered.throttled, delivered.failed), (2, 1));
+    let whole = json!(redaction());
+    let alone = json!({"ops": [{"op": "delete", "id": "a", "revision": 1}]});
+    let bodies: Vec<Value> = seen.lock().iter().map(|request| request.2.clone()).collect();
+    assert_eq!(bodies, [&whole, &alone, &whole, &whole, &whole].map(Value::clone));
+}
+
+#[tokio::test]
+async fn a_rejected_batch_is_not_sent_again() {
+    let (url, seen) = gateway(&[Some(ErrorCode::InvalidRequest)]).await;
+    let client = Client::new(&ClientOptions::new([&url, &url])).unwrap();
+    let error = client.deliver(Index::Keyword, &redaction(), Duration::from_secs(60)).await.unwrap_err();
+    assert_eq!((error.code(), seen.lock().len()), (Some(ErrorCode::InvalidRequest), 1));
+}
+
+#[tokio::test]
+async fn requests_move_on_from_a_dead_gateway() {
+    let dead = tokio::net::TcpSocket::new_v4().unwrap();
+    dead.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let (url, seen) = gateway(&[]).await;
+    let client =
+        Client::new(&ClientOptions::new([format!("http://{}", dead.local_addr().unwrap()), url])).unwrap();
+    for _ in 0..4 {
+        client.write(Index::Dense, &redaction()).await.unwrap();
+    }
+    assert_eq!(seen.lock().len(), 4);
+}
+
+#[tokio::test]
+async fn a_later_refusal_does_not_hide_that_a_write_may_be_saved() {
+    let (url, _) = gateway(&[Some(ErrorCode::Unavailable), Some(ErrorCode::IndexLagging)]).await;
+    let client = Client::new(&ClientOptions::new([&url, &url])).unwrap();
+    assert!(client.write(Index::Dense, &redaction()).await.unwrap_err().outcome_unknown());
+}
+
+#[tokio::test]
+async fn ids_are_escaped_and_the_key_is_sent() {
+    let (url, seen) = gateway(&[Some(ErrorCode::NotFound)]).await;
+    let client = Client::new(&ClientOptions { key: Some("k".into()), ..ClientOptions::new([url]) }).unwrap();
+    assert_eq!(client.document("../a?é", None).await.unwrap_err().code(), Some(ErrorCode::NotFound));
+    assert_eq!(seen.lock()[0], ("/v1/documents/%2E%2E%2Fa%3F%C3%A9".into(), "Bearer k".into(), Value::Null));
+}

@@ -1,0 +1,271 @@
+//! Connections, TLS, and failover between gateways.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{Method, Uri, header, header::HeaderValue};
+use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::{
+    client::legacy::{self, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use parking_lot::Mutex;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use serde::{Serialize, de::DeserializeOwned};
+use tidemark_api::ErrorBody;
+use tokio::time::Instant;
+
+use crate::{ClientOptions, Error};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Long enough for the largest batch on a slow link.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(70);
+/// Shorter than a gateway's own limit, so that a request seldom meets a closing connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a gateway that gave no answer goes to the back of the line.
+const AVOID_FOR: Duration = Duration::from_secs(3);
+
+/// A request with its body encoded, so that sending it again costs nothing.
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub method: Method,
+    /// From the first slash, with any query string.
+    pub path: String,
+    pub body: Bytes,
+    /// For each gateway tried.
+    pub timeout: Duration,
+    /// It may go to a second gateway after it may have reached the first.
+    pub repeatable: bool,
+}
+
+impl Request {
+    pub fn new(method: Method, path: impl Into<String>) -> Self {
+        Self { method, path: path.into(), body: Bytes::new(), timeout: DEFAULT_TIMEOUT, repeatable: true }
+    }
+
+    pub fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).expect("request bodies have string keys").into();
+        Self { body, ..Self::new(Method::POST, path) }
+    }
+}
+
+struct Gateway {
+    url: String,
+    avoid_until: Mutex<Option<Instant>>,
+}
+
+struct Shared {
+    http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    gateways: Vec<Gateway>,
+    turn: AtomicUsize,
+    authorization: Option<HeaderValue>,
+}
+
+/// Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    timeout: Option<Duration>,
+}
+
+impl Client {
+    /// A client for one gateway that needs no key.
+    pub fn for_url(url: &str) -> Result<Self, Error> {
+        Self::new(&ClientOptions::new([url]))
+    }
+
+    pub fn new(options: &ClientOptions) -> Result<Self, Error> {
+        let gateways: Vec<Gateway> = options.urls.iter().map(|url| gateway(url)).collect::<Result<_, _>>()?;
+        if gateways.is_empty() {
+            return Err(Error::Options("name at least one gateway".into()));
+        }
+        let mut tcp = HttpConnector::new();
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        tcp.enforce_http(false);
+        let tls = tls_config(options, gateways.iter().any(|gateway| gateway.url.starts_with("https:")))?;
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(tls)
+            .https_or_http()
+            .enable_http1()
+            .wrap_connector(tcp);
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build(connector);
+        let authorization = options.key.as_deref().map(bearer).transpose()?;
+        let turn = AtomicUsize::new(rand::random_range(0..gateways.len()));
+        Ok(Self { shared: Arc::new(Shared { http, gateways, turn, authorization }), timeout: None })
+    }
+
+    /// The same client, waiting no longer than `timeout` for any one gateway.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: self.shared.clone(), timeout: Some(timeout) }
+    }
+
+    /// Sends a request and parses the JSON of its answer.
+    pub async fn call<T: DeserializeOwned>(&self, request: &Request) -> Result<T, Error> {
+        self.call_counting(request, &mut 0).await
+    }
+
+    /// As [`Client::call`], and adds the attempts of unknown outcome to `unknown`.
+    pub(crate) async fn call_counting<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        unknown: &mut u32,
+    ) -> Result<T, Error> {
+        let (gateway, body) = self.fail_over(request, unknown).await?;
+        serde_json::from_slice(&body).map_err(|error| Error::Unexpected {
+            url: gateway.url.clone(),
+            status: 200,
+            cause: error.to_string(),
+        })
+    }
+
+    /// Sends a request and returns the body of a successful answer.
+    pub async fn send(&self, request: &Request) -> Result<Bytes, Error> {
+        Ok(self.fail_over(request, &mut 0).await?.1)
+    }
+
+    /// Tries each gateway at most once. An attempt of unknown outcome is never hidden behind a later
+    /// refusal, which the caller would take to mean "not saved".
+    async fn fail_over(&self, request: &Request, unknown: &mut u32) -> Result<(&Gateway, Bytes), Error> {
+        let mut failure: Option<Error> = None;
+        for gateway in self.line() {
+            let error = match self.attempt(gateway, request).await {
+                Ok(body) => return Ok((gateway, body)),
+                Err(error) => error,
+            };
+            if matches!(error, Error::Unreachable { .. } | Error::NoAnswer { .. }) {
+                *gateway.avoid_until.lock() = Some(Instant::now() + AVOID_FOR);
+            }
+            *unknown += u32::from(error.outcome_unknown());
+            let go_on = error.is_local() && (request.repeatable || !error.outcome_unknown());
+            let says_less = |earlier: &Error| {
+                matches!(error, Error::Unreachable { .. })
+                    || request.changes_state() && earlier.outcome_unknown() && !error.outcome_unknown()
+            };
+            failure = Some(failure.filter(says_less).unwrap_or(error));
+            if !go_on {
+                break;
+            }
+        }
+        Err(failure.expect("there is at least one gateway"))
+    }
+
+    /// Every gateway: those that answered lately first, taking turns at the front.
+    fn line(&self) -> Vec<&Gateway> {
+        let now = Instant::now();
+        let (mut line, avoided): (Vec<_>, Vec<_>) = (self.shared.gateways.iter())
+            .partition(|gateway| gateway.avoid_until.lock().is_none_or(|until| until <= now));
+        let first = self.shared.turn.fetch_add(1, Ordering::Relaxed) % line.len().max(1);
+        line.rotate_left(first);
+        line.extend(avoided);
+        line
+    }
+
+    async fn attempt(&self, gateway: &Gateway, request: &Request) -> Result<Bytes, Error> {
+        let timeout = self.timeout.map_or(request.timeout, |timeout| timeout.min(request.timeout));
+        tokio::time::timeout(timeout, self.exchange(gateway, request)).await.unwrap_or_else(|_| {
+            Err(Error::NoAnswer { url: gateway.url.clone(), cause: format!("waited {timeout:?}") })
+        })
+    }
+
+    async fn exchange(&self, gateway: &Gateway, request: &Request) -> Result<Bytes, Error> {
+        let url = || gateway.url.clone();
+        let mut head = hyper::Request::builder()
+            .method(&request.method)
+            .uri([gateway.url.as_str(), &request.path].concat())
+            .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(authorization) = &self.shared.authorization {
+            head = head.header(header::AUTHORIZATION, authorization);
+        }
+        let message = (head.body(Full::new(request.body.clone())))
+            .map_err(|error| Error::Options(format!("cannot form the request: {error}")))?;
+        let response = self.shared.http.request(message).await.map_err(|error| match error.is_connect() {
+            true => Error::Unreachable { url: url(), cause: root_cause(&error) },
+            false => Error::NoAnswer { url: url(), cause: root_cause(&error) },
+        })?;
+        let (head, body) = response.into_parts();
+        let body =
+            body.collect().await.map_err(|error| Error::NoAnswer { url: url(), cause: root_cause(&error) });
+        let body = body?.to_bytes();
+        if head.status.is_success() {
+            return Ok(body);
+        }
+        let status = head.status.as_u16();
+        let seconds =
+            head.headers.get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        Err(match serde_json::from_slice::<ErrorBody>(&body) {
+            Ok(ErrorBody { error }) => {
+                Error::Refused { status, error, retry_after: seconds.map(Duration::from_secs) }
+            }
+            Err(_) => {
+                let cause = format!("{:?}", String::from_utf8_lossy(&body[..body.len().min(200)]));
+                Error::Unexpected { url: url(), status, cause }
+            }
+        })
+    }
+}
+
+impl Request {
+    fn changes_state(&self) -> bool {
+        self.method != Method::GET && !self.path.ends_with("/search") && !self.path.ends_with("/read")
+    }
+}
+
+fn root_cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}
+
+fn gateway(url: &str) -> Result<Gateway, Error> {
+    let url = url.trim().trim_end_matches('/');
+    match url.parse::<Uri>() {
+        Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) => {
+            Ok(Gateway { url: url.into(), avoid_until: Mutex::default() })
+        }
+        _ => Err(Error::Options(format!("{url:?} is not a gateway's URL, such as http://127.0.0.1:7400"))),
+    }
+}
+
+fn bearer(key: &str) -> Result<HeaderValue, Error> {
+    let mut value = HeaderValue::try_from(format!("Bearer {}", key.trim()))
+        .map_err(|_| Error::Options("the API key has a character that no key has".into()))?;
+    value.set_sensitive(true);
+    Ok(value)
+}
+
+fn tls_config(options: &ClientOptions, needed: bool) -> Result<rustls::ClientConfig, Error> {
+    let builder =
+        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default versions");
+    let mut roots = rustls::RootCertStore::empty();
+    let builder = match &options.ca {
+        Some(path) => {
+            let certificates =
+                CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+            let problem = |cause| Error::Options(format!("cannot read certificates from {path:?}: {cause}"));
+            roots.add_parsable_certificates(certificates.map_err(|error| problem(error.to_string()))?);
+            if roots.is_empty() {
+                return Err(problem("it holds none in PEM form".into()));
+            }
+            builder.with_root_certificates(roots)
+        }
+        None if needed => builder.with_native_roots().map_err(|error| {
+            Error::Options(format!("cannot load the system's certificates ({error}); name some with --ca"))
+        })?,
+        None => builder.with_root_certificates(roots),
+    };
+    Ok(builder.with_no_client_auth())
+}
