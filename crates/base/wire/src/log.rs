@@ -201,6 +201,8 @@ impl Call for GetCopies {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopiesStatus {
     pub disk_bytes: u64,
-    /// Untrimmed batches that are short of a copy.
+    /// The index's untrimmed batches, wherever they are stored.
+    pub untrimmed: u64,
+    /// Those of them that are short of a copy.
     pub under_replicated: u64,
 }

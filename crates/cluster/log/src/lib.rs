@@ -1,1 +1,9 @@
-//! The log node: batch store and sequencers, and their client.
+//! The log: where writes are saved and put in order.
+
+pub mod caretaker;
+mod client;
+mod placement;
+pub mod sequencer;
+pub mod store;
+
+pub use client::{LogClient, LogError, Submission};

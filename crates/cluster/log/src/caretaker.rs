@@ -1,0 +1,120 @@
+//! Keeps one node's batch store in step with an index's records: frees what nobody needs, and fetches what
+//! this node should have. Every log node follows the records, voter or not, and looks after only itself.
+
+mod ledger;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future;
+use parking_lot::Mutex;
+use tidemark_core::Index;
+use tidemark_env::Env;
+use tidemark_wire::{
+    Address, Refusal,
+    log::CopiesStatus,
+    map::{ClusterMap, Member},
+    record::BatchRef,
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use self::ledger::Ledger;
+use crate::{LogClient, placement, store::BatchStore};
+
+/// Ample for the largest batch on a slow link. A call that runs out of it is made again.
+const CALL_TIME: Duration = Duration::from_secs(30);
+
+/// How often the store is checked when there is nothing to repair, or no way to.
+const REPAIR_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Clone)]
+pub struct Caretaker {
+    index: Index,
+    store: BatchStore,
+    client: LogClient,
+    ledger: Arc<Mutex<Ledger>>,
+}
+
+impl Caretaker {
+    pub fn start(
+        env: &Env,
+        index: Index,
+        me: Address,
+        store: BatchStore,
+        client: LogClient,
+        map: watch::Receiver<Arc<ClusterMap>>,
+    ) -> Self {
+        let caretaker = Self { index, store, client, ledger: Arc::default() };
+        env.spawn(caretaker.clone().collect());
+        env.spawn(caretaker.clone().repair(me, map));
+        caretaker
+    }
+
+    pub fn status(&self) -> CopiesStatus {
+        let (untrimmed, under_replicated) = self.ledger.lock().counts();
+        CopiesStatus { disk_bytes: self.store.disk_bytes(), untrimmed, under_replicated }
+    }
+
+    /// A batch goes when its commit is trimmed, or when it has expired and no untrimmed record names it. The
+    /// second is safe because the ledger has every untrimmed record up to the commit that it is judged by,
+    /// and the sequencer orders no batch past its expiry.
+    async fn collect(self) {
+        loop {
+            let after = self.ledger.lock().followed();
+            let reply = self.client.kept_records(self.index, after, Instant::now() + CALL_TIME).await;
+            let mut ledger = self.ledger.lock();
+            match reply {
+                Ok(reply) if ledger.leads_to(&reply.records[0]) => {
+                    reply.records.iter().for_each(|record| ledger.note(record, Instant::now()));
+                    self.store.release(ledger.trim(reply.trimmed));
+                    let expired = self.store.take_expired(ledger.followed());
+                    self.store.release(expired.into_iter().filter(|id| !ledger.contains(*id)));
+                }
+                Ok(_) => {
+                    tracing::warn!(index = %self.index, commit = %after, "the log's history has been replaced");
+                    *ledger = Ledger::default();
+                    self.store.renew_expiries();
+                }
+                Err(Refusal::Expired { oldest, .. }) => self.store.release(ledger.skip_to(oldest)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn repair(self, me: Address, map: watch::Receiver<Arc<ClusterMap>>) {
+        let mut checked_under = None;
+        loop {
+            let nodes: Vec<Member> = placement::log_nodes(&map.borrow()).cloned().collect();
+            let lacks = |batch: &BatchRef| {
+                !self.store.contains(batch.id) && placement::keepers(batch, &nodes).any(|node| *node == me)
+            };
+            let conditions = Some((nodes.clone(), self.store.damaged()));
+            let (more_to_check, missing) = {
+                let mut ledger = self.ledger.lock();
+                if checked_under != conditions {
+                    ledger.check_all_again(Instant::now());
+                    checked_under = conditions;
+                }
+                (ledger.check(Instant::now(), lacks), ledger.next_missing(lacks))
+            };
+            if self.copy(&missing).await || more_to_check {
+                tokio::task::yield_now().await;
+            } else {
+                sleep(REPAIR_PAUSE).await;
+            }
+        }
+    }
+
+    /// Returns whether it stored any of the batches.
+    async fn copy(&self, batches: &[BatchRef]) -> bool {
+        let bytes: u64 = batches.iter().map(|batch| u64::from(batch.bytes)).sum();
+        if batches.is_empty() || self.store.room().await < bytes {
+            return false;
+        }
+        let fetched = self.client.whole_batches(self.index, batches, Instant::now() + CALL_TIME).await;
+        let stored = future::join_all(fetched.into_iter().map(|batch| self.store.store(batch))).await;
+        stored.iter().any(Result::is_ok)
+    }
+}

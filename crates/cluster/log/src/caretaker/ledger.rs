@@ -1,0 +1,112 @@
+//! The batches that an index's untrimmed records name, and which of them this node is missing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Bound::{Excluded, Unbounded},
+    time::Duration,
+};
+
+use tidemark_core::Commit;
+use tidemark_wire::record::{BatchId, BatchRef, Record};
+use tokio::time::Instant;
+
+/// A batch is ordered once two copies are synced. The third gets this long to arrive from the gateway.
+const SETTLING: Duration = Duration::from_secs(1);
+
+/// A few milliseconds' work, after which other tasks get a turn.
+const CHECKS_AT_ONCE: usize = 4096;
+
+/// What one round of repair holds in memory, unless a single batch is larger.
+const REPAIR_BYTES: u64 = 8 << 20;
+
+#[derive(Default)]
+pub struct Ledger {
+    /// Every untrimmed record up to this one has been noted.
+    followed: Commit,
+    /// Of the record at `followed`, unless that was skipped.
+    hash: Option<u64>,
+    batches: BTreeMap<BatchId, BatchRef>,
+    by_commit: VecDeque<(Commit, BatchId)>,
+    /// Batches to look for in the store, each with the time to do it.
+    unchecked: VecDeque<(Instant, BatchId)>,
+    missing: BTreeSet<BatchId>,
+    /// Repair goes round `missing`, so that a batch that nobody has blocks no other.
+    last_tried: Option<BatchId>,
+}
+
+impl Ledger {
+    pub fn followed(&self) -> Commit {
+        self.followed
+    }
+
+    pub fn leads_to(&self, next: &Record) -> bool {
+        self.hash.is_none_or(|hash| hash == next.previous_hash)
+    }
+
+    pub fn note(&mut self, record: &Record, now: Instant) {
+        (self.followed, self.hash) = (record.stamp.commit, Some(record.stamp.hash));
+        for batch in &record.batches {
+            self.batches.insert(batch.id, batch.clone());
+            self.by_commit.push_back((record.stamp.commit, batch.id));
+            self.unchecked.push_back((now + SETTLING, batch.id));
+        }
+    }
+
+    /// Forgets the batches up to a commit, and returns them.
+    pub fn trim(&mut self, through: Commit) -> Vec<BatchId> {
+        let mut trimmed = Vec::new();
+        while let Some((_, id)) = self.by_commit.pop_front_if(|(commit, _)| *commit <= through) {
+            self.batches.remove(&id);
+            self.missing.remove(&id);
+            trimmed.push(id);
+        }
+        trimmed
+    }
+
+    /// Moves past records that were trimmed before they could be read.
+    pub fn skip_to(&mut self, oldest: Commit) -> Vec<BatchId> {
+        (self.followed, self.hash) = (Commit(oldest.0 - 1), None);
+        self.trim(self.followed)
+    }
+
+    pub fn contains(&self, id: BatchId) -> bool {
+        self.batches.contains_key(&id)
+    }
+
+    /// How many batches are untrimmed, and how many are missing.
+    pub fn counts(&self) -> (u64, u64) {
+        (self.batches.len() as u64, self.missing.len() as u64)
+    }
+
+    pub fn check_all_again(&mut self, now: Instant) {
+        self.unchecked = self.by_commit.iter().map(|(_, id)| (now, *id)).collect();
+    }
+
+    /// Checks some of the batches that are due. Returns whether more are.
+    pub fn check(&mut self, now: Instant, lacks: impl Fn(&BatchRef) -> bool) -> bool {
+        for _ in 0..CHECKS_AT_ONCE {
+            let Some((_, id)) = self.unchecked.pop_front_if(|(due, _)| *due <= now) else { return false };
+            if self.batches.get(&id).is_some_and(&lacks) {
+                self.missing.insert(id);
+            }
+        }
+        true
+    }
+
+    /// The missing batches to fetch next.
+    pub fn next_missing(&mut self, lacks: impl Fn(&BatchRef) -> bool) -> Vec<BatchRef> {
+        let start = self.last_tried.unwrap_or(BatchId([0; 16]));
+        let round = self.missing.range((Excluded(start), Unbounded)).chain(self.missing.range(..=start));
+        let (mut chosen, mut bytes) = (Vec::new(), 0);
+        for id in round.take(CHECKS_AT_ONCE).copied().collect::<Vec<_>>() {
+            if !lacks(&self.batches[&id]) {
+                self.missing.remove(&id);
+            } else if bytes < REPAIR_BYTES {
+                bytes += u64::from(self.batches[&id].bytes);
+                chosen.push(self.batches[&id].clone());
+                self.last_tried = Some(id);
+            }
+        }
+        chosen
+    }
+}

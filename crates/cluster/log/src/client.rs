@@ -1,0 +1,115 @@
+//! How gateways and shards use the log nodes. Retries, failover and finding the leader all happen in here.
+
+mod fetch;
+mod holds;
+mod leader;
+mod peers;
+mod records;
+mod submit;
+
+use std::sync::Arc;
+
+use futures::future;
+use tidemark_core::{Index, PerIndex};
+use tidemark_env::{Env, Lane};
+use tidemark_rpc::{CallError, Rpc};
+use tidemark_wire::{
+    Address, Call, Refusal,
+    log::{CopiesStatus, GetCopies, Rejection},
+    map::{ClusterMap, NodeState},
+};
+use tokio::{sync::watch, time::Instant};
+
+pub use self::submit::Submission;
+use self::{leader::Leader, peers::Suspects};
+use crate::placement::{self, COPIES};
+
+/// Encoding or checking this much takes about as long as handing it to another thread and back.
+const INLINE_BYTES: usize = 256 << 10;
+
+/// Why something was not acknowledged. All but `Unknown` mean that it certainly did not take effect.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum LogError {
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    #[error("the log nodes' disks are nearly full; deletes are still accepted")]
+    DiskFull,
+    #[error("the batch takes {bytes} bytes when encoded, which is too many; split it")]
+    TooLarge { bytes: usize },
+    #[error("the log did not save it: {0}")]
+    NotSaved(Refusal),
+    #[error("the log may or may not have saved it: {0}")]
+    Unknown(Refusal),
+}
+
+impl LogError {
+    pub fn maybe_saved(&self) -> bool {
+        matches!(self, Self::Unknown(_))
+    }
+}
+
+/// Clones share what they have learnt about the log nodes.
+#[derive(Clone)]
+pub struct LogClient {
+    env: Env,
+    rpc: Rpc,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    /// Gives this client its own favourite nodes, so that many clients spread evenly.
+    salt: [u8; 8],
+    indexes: Arc<PerIndex<Knowledge>>,
+}
+
+#[derive(Default)]
+struct Knowledge {
+    leader: Leader,
+    slow_for_records: Suspects,
+    slow_for_batches: Suspects,
+}
+
+impl LogClient {
+    pub fn new(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap>>) -> Self {
+        Self { salt: env.random().to_le_bytes(), env, rpc, map, indexes: Arc::default() }
+    }
+
+    /// The state of an index's batches, over the log nodes that answer by the deadline.
+    pub async fn copies(&self, index: Index, deadline: Instant) -> CopiesStatus {
+        let (map, request) = (self.map(), GetCopies { index });
+        let nodes: Vec<_> = placement::log_nodes(&map).collect();
+        let living = nodes.iter().filter(|node| node.state != NodeState::Down);
+        let replies = future::join_all(living.map(|node| self.call(&node.address, &request, deadline))).await;
+        let mut total = CopiesStatus::default();
+        for status in replies.iter().flatten() {
+            total.disk_bytes += status.disk_bytes;
+            total.untrimmed = total.untrimmed.max(status.untrimmed);
+            total.under_replicated += status.under_replicated;
+        }
+        let staying = nodes.iter().filter(|node| !node.draining).count();
+        if replies.iter().flatten().count() < staying.min(COPIES) {
+            total.under_replicated = total.untrimmed;
+        }
+        total.under_replicated = total.under_replicated.min(total.untrimmed);
+        total
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    async fn call<C: Call>(&self, to: &Address, request: &C, deadline: Instant) -> Result<C::Reply, Refusal> {
+        self.rpc.call(to, request, deadline).await.map_err(|error| match error {
+            CallError::Refused(refusal) => refusal,
+            CallError::Timeout => Refusal::DeadlinePassed,
+            unreachable => Refusal::NotReady(format!("log node {to}: {unreachable}")),
+        })
+    }
+
+    /// Runs a job over `bytes` of data, away from the network's threads if that is a lot.
+    async fn compute<T: Send + 'static>(
+        &self,
+        index: Index,
+        bytes: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= INLINE_BYTES { job() } else { self.env.run(Lane::Io(index), job).await }
+    }
+}

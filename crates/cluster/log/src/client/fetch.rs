@@ -1,0 +1,195 @@
+//! Fetching batches: one call for each node, and other nodes for whatever that leaves missing.
+
+use std::{borrow::Borrow, collections::BTreeMap};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tidemark_core::{Commit, Index, SLOTS, SlotRange};
+use tidemark_wire::{
+    Address, Refusal,
+    batch::{BatchError, Slice},
+    log::FetchBatches,
+    record::{BatchId, BatchRef, Changes, Record},
+};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    LogClient,
+    peers::{RETRY_PAUSE, patience},
+};
+use crate::store::REPLY_BYTES;
+
+/// Keeps a request to 64 KiB.
+const MAX_CALL_BATCHES: usize = 4096;
+
+/// Checks a slice and makes it into what the caller wants.
+type Reader<T> = fn(&Slice, BatchId, SlotRange) -> Result<T, BatchError>;
+
+/// The search for one batch.
+struct Wanted<'a, T> {
+    batch: &'a BatchRef,
+    found: Option<T>,
+    asked: Vec<Address>,
+    /// The node that was last asked, unless it has answered or is overdue, and when it will be overdue.
+    awaited: Option<(Address, Instant)>,
+}
+
+impl<'a, T> Wanted<'a, T> {
+    fn new(batch: &'a BatchRef) -> Self {
+        Self { batch, found: None, asked: Vec::new(), awaited: None }
+    }
+
+    /// Holders come first. Any other node may have a repaired copy.
+    fn next_source<'n>(&self, nodes: &'n [Address]) -> Option<&'n Address> {
+        let untried = nodes.iter().filter(|node| !self.asked.contains(node));
+        untried.min_by_key(|node| !self.batch.holders.contains(node))
+    }
+}
+
+impl LogClient {
+    /// What each record's batches hold for `slots`. `Expired` means that they have been trimmed.
+    pub async fn changes(
+        &self,
+        index: Index,
+        records: &[impl Borrow<Record>],
+        slots: SlotRange,
+        deadline: Instant,
+    ) -> Result<Vec<Changes>, Refusal> {
+        let records: Vec<&Record> = records.iter().map(Borrow::borrow).collect();
+        let mut wanted: Vec<_> = records.iter().flat_map(|record| &record.batches).map(Wanted::new).collect();
+        loop {
+            self.search(index, &mut wanted, slots, Slice::decode, deadline).await;
+            let commits =
+                records.iter().flat_map(|record| record.batches.iter().map(|_| record.stamp.commit));
+            let Some((commit, _)) = commits.zip(&wanted).find(|(_, batch)| batch.found.is_none()) else {
+                break;
+            };
+            if let Err(expired @ Refusal::Expired { .. }) =
+                self.records(index, Commit(commit.0 - 1), deadline).await
+            {
+                return Err(expired);
+            }
+            if Instant::now() + RETRY_PAUSE >= deadline {
+                return Err(Refusal::NotReady(format!(
+                    "no log node supplied a batch of {index} commit {commit}"
+                )));
+            }
+            sleep(RETRY_PAUSE).await;
+            wanted.iter_mut().for_each(|batch| batch.asked.clear());
+        }
+
+        let mut parts = wanted.into_iter().filter_map(|batch| batch.found);
+        let merge = |record: &&Record| {
+            let mut changes = Changes::default();
+            for part in parts.by_ref().take(record.batches.len()) {
+                changes.puts.extend(part.puts);
+                changes.directives.extend(part.directives);
+            }
+            changes
+        };
+        Ok(records.iter().map(merge).collect())
+    }
+
+    /// Those of the batches that any log node can supply, whole.
+    pub(crate) async fn whole_batches(
+        &self,
+        index: Index,
+        batches: &[BatchRef],
+        deadline: Instant,
+    ) -> Vec<Bytes> {
+        let join: Reader<Bytes> = |slice, id, slots| {
+            slice.verify(id, slots).map(|()| [&slice.head[..], &slice.runs[..]].concat().into())
+        };
+        let mut wanted: Vec<_> = batches.iter().map(Wanted::new).collect();
+        self.search(index, &mut wanted, SlotRange::ALL, join, deadline).await;
+        wanted.into_iter().filter_map(|batch| batch.found).collect()
+    }
+
+    /// Goes on until each batch is found or every node has failed to supply it.
+    async fn search<T: Send + 'static>(
+        &self,
+        index: Index,
+        wanted: &mut [Wanted<'_, T>],
+        slots: SlotRange,
+        read: Reader<T>,
+        deadline: Instant,
+    ) {
+        let suspects = &self.indexes[index].slow_for_batches;
+        let mut calls = FuturesUnordered::new();
+        while wanted.iter().any(|batch| batch.found.is_none()) {
+            let now = Instant::now();
+            for batch in wanted.iter_mut() {
+                if let Some((node, _)) = batch.awaited.take_if(|(_, overdue)| *overdue <= now) {
+                    suspects.add(&node);
+                }
+            }
+            for (node, places) in assign(wanted, &suspects.order(&self.map(), &self.salt), slots) {
+                let batches = places.iter().map(|&place| wanted[place].batch.id).collect();
+                let request = FetchBatches { index, batches, slots };
+                calls.push(async move { (self.fetch(&node, request, read, deadline).await, node, places) });
+            }
+            let overdue = wanted.iter().filter_map(|batch| Some(batch.awaited.as_ref()?.1)).min();
+            let (reply, node, places) = tokio::select! {
+                biased;
+                finished = calls.next() => match finished {
+                    Some(finished) => finished,
+                    None => return,
+                },
+                () = sleep_until(overdue.unwrap_or(deadline)), if overdue.is_some() => continue,
+            };
+            let answered = reply.as_ref().map_or(places.len(), |parts| parts.len().max(1));
+            let mut parts = reply.inspect_err(|_| suspects.add(&node)).unwrap_or_default().into_iter();
+            for (number, place) in places.into_iter().enumerate() {
+                let batch = &mut wanted[place];
+                batch.awaited.take_if(|(awaited, _)| *awaited == node);
+                if let Some(found) = parts.next().flatten() {
+                    (batch.found, batch.awaited) = (Some(found), None);
+                } else if number >= answered {
+                    batch.asked.retain(|asked| *asked != node);
+                }
+            }
+        }
+    }
+
+    async fn fetch<T: Send + 'static>(
+        &self,
+        node: &Address,
+        request: FetchBatches,
+        read: Reader<T>,
+        deadline: Instant,
+    ) -> Result<Vec<Option<T>>, Refusal> {
+        let slices = self.call(node, &request, deadline).await?;
+        let (FetchBatches { index, batches, slots }, node) = (request, node.clone());
+        let bytes = slices.iter().flatten().map(Slice::bytes).sum();
+        let check = move |(slice, id): (Option<Slice>, BatchId)| {
+            let read = read(&slice?, id, slots);
+            read.inspect_err(|error| tracing::warn!(%node, %error, "a log node sent a bad batch")).ok()
+        };
+        Ok(self.compute(index, bytes, move || slices.into_iter().zip(batches).map(check).collect()).await)
+    }
+}
+
+/// Gives each batch that nobody is fetching to its next source, and returns each node's share.
+fn assign<T>(wanted: &mut [Wanted<T>], nodes: &[Address], slots: SlotRange) -> BTreeMap<Address, Vec<usize>> {
+    let mut shares: BTreeMap<Address, Vec<usize>> = BTreeMap::new();
+    for (place, batch) in wanted.iter().enumerate() {
+        if batch.found.is_none()
+            && batch.awaited.is_none()
+            && let Some(node) = batch.next_source(nodes)
+        {
+            shares.entry(node.clone()).or_default().push(place);
+        }
+    }
+    for (node, places) in &mut shares {
+        places.truncate(MAX_CALL_BATCHES);
+        // Slots are evenly filled on the whole, but one large document can make up most of its batch.
+        let sizes = || places.iter().map(|&place| wanted[place].batch.bytes as usize);
+        let even_share = sizes().sum::<usize>() * usize::from(slots.end - slots.start) / usize::from(SLOTS);
+        let overdue = Instant::now() + patience(sizes().fold(even_share.min(REPLY_BYTES), usize::max));
+        for &place in places.iter() {
+            wanted[place].asked.push(node.clone());
+            wanted[place].awaited = Some((node.clone(), overdue));
+        }
+    }
+    shares
+}

@@ -1,0 +1,167 @@
+//! Calls to an index's sequencer.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tidemark_core::{Commit, CommitStamp, Index};
+use tidemark_wire::{
+    Address, Call, Refusal,
+    log::{Action, GetSequencer, Order, Rejection, SequencerStatus, Submit},
+};
+use tokio::time::{Instant, sleep_until};
+
+use super::{LogClient, LogError, peers::RETRY_PAUSE};
+use crate::sequencer::ORDER_LIFETIME_COMMITS;
+
+/// Several commits' time. After it, other voters are asked whether the leader has changed.
+const LEADER_PATIENCE: Duration = Duration::from_millis(200);
+
+/// An expiry reckoned from a commit this old still leaves five sixths of an order's lifetime.
+const COMMIT_FRESH_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Leader {
+    address: Mutex<Option<Address>>,
+    /// A commit, and a moment before it was replaced.
+    recent: Mutex<Option<(Commit, Instant)>>,
+}
+
+pub struct Asked<R> {
+    pub reply: Result<R, Refusal>,
+    /// Whether a leader may have acted on an attempt other than the one that `reply` answers.
+    pub in_doubt: bool,
+}
+
+impl LogClient {
+    pub async fn status(&self, index: Index, deadline: Instant) -> Result<SequencerStatus, Refusal> {
+        let asked = Instant::now();
+        let status = self.ask_leader(index, &GetSequencer { index }, deadline).await.reply?;
+        *self.indexes[index].leader.recent.lock() = Some((status.saved.commit, asked));
+        Ok(status)
+    }
+
+    /// Stops a writer's watermark from counting.
+    pub async fn remove_writer(
+        &self,
+        index: Index,
+        name: &str,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        self.order(index, Action::RemoveWriter(name.into()), deadline).await
+    }
+
+    /// Keeps the records after `copied` for the follower `name`, to be read with [`Self::kept_records`].
+    /// `None` removes the follower.
+    pub async fn follow(
+        &self,
+        index: Index,
+        name: &str,
+        copied: Option<Commit>,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        self.order(index, Action::Follow { name: name.into(), copied }, deadline).await
+    }
+
+    pub(super) async fn order(
+        &self,
+        index: Index,
+        action: Action,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        let expires = self.expiry(index, deadline).await?;
+        self.send_order(index, Order { id: self.env.random_id(), expires, action }, deadline).await
+    }
+
+    /// The expiry for an order that starts now.
+    pub(super) async fn expiry(&self, index: Index, deadline: Instant) -> Result<Commit, LogError> {
+        let recent =
+            self.indexes[index].leader.recent.lock().filter(|(_, at)| at.elapsed() < COMMIT_FRESH_FOR);
+        let commit = match recent {
+            Some((commit, _)) => commit,
+            None => self.status(index, deadline).await.map_err(LogError::NotSaved)?.saved.commit,
+        };
+        Ok(Commit(commit.0 + ORDER_LIFETIME_COMMITS))
+    }
+
+    pub(super) async fn send_order(
+        &self,
+        index: Index,
+        order: Order,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        let (recent, asked) = (&self.indexes[index].leader.recent, Instant::now());
+        let Asked { reply, in_doubt } =
+            self.ask_leader(index, &Submit { index, order: Arc::new(order) }, deadline).await;
+        let refusal = match reply {
+            Ok(Ok(stamp)) => {
+                *recent.lock() = Some((stamp.commit, asked));
+                return Ok(stamp);
+            }
+            Ok(Err(Rejection::OrderExpired)) => {
+                *recent.lock() = None;
+                Refusal::DeadlinePassed
+            }
+            Ok(Err(rejection)) => return Err(rejection.into()),
+            Err(refusal) => refusal,
+        };
+        Err(if in_doubt { LogError::Unknown(refusal) } else { LogError::NotSaved(refusal) })
+    }
+
+    /// Sends `request` until a leader answers. An attempt that is merely slow is left running while the next
+    /// node is tried, so neither a silent leader nor a slow one holds up the caller longer than it must.
+    pub(super) async fn ask_leader<C: Call>(
+        &self,
+        index: Index,
+        request: &C,
+        deadline: Instant,
+    ) -> Asked<C::Reply> {
+        let known = &self.indexes[index];
+        let mut likeliest = known.leader.address.lock().clone();
+        let (mut attempts, mut pending) = (FuturesUnordered::new(), BTreeSet::new());
+        let (mut due, mut untried) = (Instant::now(), Vec::new());
+        let (mut failures, mut in_doubt) = (0, false);
+        let mut cause = format!("the {index} index's leader did not answer in time");
+        while Instant::now() < deadline {
+            if Instant::now() >= due {
+                let node = likeliest.take().filter(|node| !pending.contains(node)).or_else(|| {
+                    if untried.is_empty() {
+                        untried = known.slow_for_records.order(&self.map(), &self.salt);
+                        untried.retain(|node| !pending.contains(node));
+                        untried.reverse();
+                    }
+                    untried.pop()
+                });
+                if let Some(node) = node.filter(|node| pending.insert(node.clone())) {
+                    attempts.push(async move { (self.call(&node, request, deadline).await, node) });
+                }
+                due = Instant::now() + LEADER_PATIENCE;
+            }
+            let (reply, node) = tokio::select! {
+                biased;
+                Some(finished) = attempts.next() => finished,
+                () = sleep_until(due.min(deadline)) => continue,
+            };
+            pending.remove(&node);
+            match reply {
+                Ok(_) | Err(Refusal::Invalid(_)) => {
+                    *known.leader.address.lock() = Some(node);
+                    return Asked { reply, in_doubt: in_doubt || !pending.is_empty() };
+                }
+                Err(Refusal::NotLeader { leader: None }) => {
+                    cause = format!("the {index} index has no leader; most of its voters must be running");
+                }
+                Err(Refusal::NotLeader { leader }) => likeliest = leader,
+                Err(Refusal::Overloaded) => {
+                    (likeliest, cause) = (Some(node), Refusal::Overloaded.to_string())
+                }
+                Err(Refusal::NotReady(why)) => (in_doubt, cause) = (true, why),
+                Err(_) => in_doubt = true,
+            }
+            // A dead node and then a redirect are the usual way to a leader. More means an election.
+            failures += 1;
+            due = Instant::now() + if failures <= 2 { Duration::ZERO } else { RETRY_PAUSE };
+        }
+        Asked { reply: Err(Refusal::NotReady(cause)), in_doubt: in_doubt || !pending.is_empty() }
+    }
+}

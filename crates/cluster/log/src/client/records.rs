@@ -1,0 +1,109 @@
+//! Following an index's records.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tidemark_core::{Commit, Index};
+use tidemark_wire::{
+    Address, Refusal,
+    log::{GetRecords, Records},
+};
+use tokio::time::{Instant, sleep_until};
+
+use super::{LogClient, peers::RETRY_PAUSE};
+
+/// Two or three commits' time under load. Searches wait for records, so after this another voter is polled
+/// too. The wait doubles each time, so that an idle index is polled on two voters, not all.
+const RECORD_PATIENCE: Duration = Duration::from_millis(50);
+
+/// After this, the voters that refused are tried again.
+const ROUND: Duration = Duration::from_millis(500);
+
+impl LogClient {
+    /// Waits for the records after `after`, and returns at least one. They are consecutive and sound, but the
+    /// caller must check that the first follows from its own history.
+    ///
+    /// `Expired` means that their batches have been trimmed.
+    pub async fn records(&self, index: Index, after: Commit, deadline: Instant) -> Result<Records, Refusal> {
+        let reply = self.kept_records(index, after, deadline).await?;
+        if after < reply.trimmed {
+            return Err(Refusal::Expired { index, wanted: after.next(), oldest: reply.trimmed.next() });
+        }
+        Ok(reply)
+    }
+
+    /// Like [`Self::records`], but also returns those that only a follower keeps, whose batches are gone.
+    pub async fn kept_records(
+        &self,
+        index: Index,
+        after: Commit,
+        deadline: Instant,
+    ) -> Result<Records, Refusal> {
+        loop {
+            match self.poll_voters(&GetRecords { index, after }, deadline.min(Instant::now() + ROUND)).await {
+                done @ (Ok(_) | Err(Refusal::Expired { .. })) => return done,
+                Err(refusal) if Instant::now() + RETRY_PAUSE >= deadline => return Err(refusal),
+                Err(_) => sleep_until(Instant::now() + RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    async fn poll_voters(&self, request: &GetRecords, deadline: Instant) -> Result<Records, Refusal> {
+        let suspects = &self.indexes[request.index].slow_for_records;
+        let nodes = suspects.order(&self.map(), &self.salt);
+        let (mut polls, mut patience) = (FuturesUnordered::new(), RECORD_PATIENCE);
+        let mut cause = Refusal::NotReady("the cluster has no log node".into());
+        for place in 0.. {
+            if let Some(node) = nodes.get(place) {
+                polls.push(async move { (place, self.poll(node, request, deadline).await) });
+            }
+            let (answered, reply) = tokio::select! {
+                biased;
+                finished = polls.next() => match finished {
+                    Some(finished) => finished,
+                    None => break,
+                },
+                () = sleep_until(Instant::now() + patience), if place + 1 < nodes.len() => {
+                    patience *= 2;
+                    continue;
+                }
+            };
+            match reply {
+                Ok(records) => {
+                    // This voter had the record already, so the ones asked before it are slow.
+                    if !records.waited {
+                        nodes[..answered].iter().for_each(|node| suspects.add(node));
+                    }
+                    return Ok(records);
+                }
+                Err(expired @ Refusal::Expired { .. }) => return Err(expired),
+                Err(Refusal::DeadlinePassed) => cause = Refusal::DeadlinePassed,
+                Err(refusal) => {
+                    suspects.add(&nodes[answered]);
+                    cause = refusal;
+                }
+            }
+        }
+        Err(cause)
+    }
+
+    async fn poll(
+        &self,
+        node: &Address,
+        request: &GetRecords,
+        deadline: Instant,
+    ) -> Result<Records, Refusal> {
+        let reply = self.call(node, request, deadline).await?;
+        let records = &reply.records;
+        let sound = !records.is_empty()
+            && records.iter().zip(1..).all(|(record, distance)| {
+                record.stamp.commit.0 == request.after.0 + distance && record.stamp.hash == record.digest()
+            })
+            && records.windows(2).all(|pair| pair[0].stamp.hash == pair[1].previous_hash);
+        if sound {
+            Ok(reply)
+        } else {
+            Err(Refusal::NotReady(format!("log node {node} sent damaged records")))
+        }
+    }
+}

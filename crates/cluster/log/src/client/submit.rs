@@ -1,0 +1,145 @@
+//! Saving writes: store the batch, then order it.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tidemark_core::{CommitStamp, Index, Timestamp};
+use tidemark_wire::{
+    Address, Refusal,
+    batch::{self, BatchError},
+    log::{Action, Order, StoreBatch, Write},
+    record::{BatchId, BatchRef, Delete, Put},
+};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{
+    LogClient, LogError,
+    peers::{RETRY_PAUSE, patience},
+};
+use crate::placement;
+
+/// How much longer the last copy may take once enough are synced. This bounds the memory that a slow node
+/// ties up; past it, that node fetches the batch itself.
+const LAST_COPY_GRACE: Duration = Duration::from_secs(1);
+
+/// Writes that land together in one commit, or not at all.
+#[derive(Clone, Debug, Default)]
+pub struct Submission {
+    pub puts: Vec<Put>,
+    /// Instructions that every partition gets.
+    pub directives: Vec<Bytes>,
+    pub deletes: Vec<Delete>,
+    /// Writers' names, each with its `complete_through`.
+    pub watermarks: Vec<(String, Timestamp)>,
+}
+
+impl LogClient {
+    /// Saves writes. By the time this returns their commit, every barrier that starts will cover it.
+    pub async fn submit(
+        &self,
+        index: Index,
+        submission: Submission,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        let Submission { puts, directives, deletes, watermarks } = submission;
+        let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
+        let mut write = Write { deletes, watermarks, ..Write::default() };
+        if !puts.is_empty() || !directives.is_empty() {
+            let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
+            let encoded = self.compute(index, size, move || batch::encode(id, expires, &puts, &directives));
+            let batch = encoded.await.map_err(|error| match error {
+                BatchError::TooLarge(bytes) => LogError::TooLarge { bytes },
+                other => LogError::NotSaved(Refusal::Invalid(other.to_string())),
+            })?;
+            let bytes = batch.len() as u32;
+            let (synced, pending) = self.store(StoreBatch { index, batch }, id, deadline).await?;
+            write.copies = synced.len() as u8;
+            write.batch = Some(BatchRef { id, holders: synced.into_iter().chain(pending).collect(), bytes });
+        }
+        self.send_order(index, Order { id, expires, action: Action::Write(write) }, deadline).await
+    }
+
+    /// Returns the nodes that have synced the batch, and those that are still at it.
+    async fn store(
+        &self,
+        request: StoreBatch,
+        id: BatchId,
+        deadline: Instant,
+    ) -> Result<(Vec<Address>, BTreeSet<Address>), LogError> {
+        let (index, patience) = (request.index, patience(request.batch.len()));
+        let (mut queue, first) = self.targets(index, id);
+        let needed = placement::copies_needed(queue.len());
+        let can_spare = queue.len().saturating_sub(needed);
+        let (mut calls, mut pending, mut synced) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
+        let (mut to_start, mut full) = (first.max(needed), 0);
+        let mut failed = Vec::new();
+        let mut cause = Refusal::NotReady(format!("fewer than {needed} log nodes stored the batch in time"));
+        let mut due = Instant::now() + patience;
+        while synced.len() < needed {
+            for node in queue.drain(..to_start.min(queue.len())) {
+                pending.insert(node.clone());
+                let (client, request) = (self.clone(), request.clone());
+                calls.push(async move { (client.call(&node, &request, deadline).await, node) });
+            }
+            to_start = 0;
+            if full > can_spare || Instant::now() >= deadline {
+                return Err(if full > 0 { LogError::DiskFull } else { LogError::NotSaved(cause) });
+            }
+            tokio::select! {
+                biased;
+                Some((reply, node)) = calls.next() => {
+                    pending.remove(&node);
+                    let Err(refusal) = reply else {
+                        synced.push(node);
+                        continue;
+                    };
+                    self.indexes[index].slow_for_batches.add(&node);
+                    match refusal {
+                        Refusal::DiskFull => full += 1,
+                        Refusal::DeadlinePassed => {}
+                        refusal => {
+                            cause = refusal;
+                            failed.push(node);
+                        }
+                    }
+                    to_start = 1;
+                    if queue.is_empty() {
+                        due = due.min(Instant::now() + RETRY_PAUSE);
+                    }
+                }
+                () = sleep_until(due.min(deadline)) => {
+                    queue.extend(failed.drain(..));
+                    (to_start, due) = (needed - synced.len(), Instant::now() + patience);
+                }
+            }
+        }
+
+        let (client, mut unfinished) = (self.clone(), pending.clone());
+        self.env.spawn(async move {
+            let finish = async {
+                while let Some((reply, node)) = calls.next().await {
+                    if reply.is_ok() {
+                        unfinished.remove(&node);
+                    }
+                }
+            };
+            let _ = timeout(LAST_COPY_GRACE + patience, finish).await;
+            unfinished.iter().for_each(|node| client.indexes[index].slow_for_batches.add(node));
+        });
+        Ok((synced, pending))
+    }
+
+    /// Every log node in the order to try it, and how many of them to start with.
+    fn targets(&self, index: Index, id: BatchId) -> (VecDeque<Address>, usize) {
+        let map = self.map();
+        let (mut trusted, others) = self.indexes[index].slow_for_batches.sort(&map, &id.0);
+        let mut chosen = Vec::new();
+        placement::spread(&mut chosen, &mut trusted);
+        let first = chosen.len();
+        (chosen.into_iter().chain(trusted).chain(others).map(|node| node.address.clone()).collect(), first)
+    }
+}

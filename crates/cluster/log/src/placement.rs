@@ -1,0 +1,95 @@
+//! Which log nodes should hold a batch.
+
+use tidemark_wire::{
+    Address,
+    map::{ClusterMap, Member, NodeState, Role},
+    record::BatchRef,
+};
+
+/// How many copies of a batch are kept, if the cluster has that many log nodes.
+pub const COPIES: usize = 3;
+
+/// How many copies must be synced before a batch is ordered: enough to outlive any one disk.
+pub fn copies_needed(log_nodes: usize) -> usize {
+    log_nodes.clamp(1, COPIES - 1)
+}
+
+pub fn log_nodes(map: &ClusterMap) -> impl Iterator<Item = &Member> {
+    map.members.iter().filter(|member| member.role == Role::Log)
+}
+
+/// Whether a copy on this node counts.
+pub fn keeps_copies(member: &Member) -> bool {
+    member.state != NodeState::Down && !member.draining
+}
+
+/// A node's place in an order that looks random but follows from `salt`, and that other nodes' coming and
+/// going leaves alone.
+pub fn rank(salt: &[u8], address: &str) -> [u8; 32] {
+    blake3::Hasher::new().update(salt).update(address.as_bytes()).finalize().into()
+}
+
+/// Moves candidates to `chosen` until it has [`COPIES`], each time the first from a least used zone.
+pub fn spread<'a>(chosen: &mut Vec<&'a Member>, candidates: &mut Vec<&'a Member>) {
+    while chosen.len() < COPIES {
+        let crowding = |member: &Member| chosen.iter().filter(|other| other.zone == member.zone).count();
+        let Some(best) = (0..candidates.len()).min_by_key(|&place| crowding(candidates[place])) else {
+            return;
+        };
+        chosen.push(candidates.remove(best));
+    }
+}
+
+/// The nodes that should have `batch` now: its surviving holders, and stand-ins for the others. Every node
+/// with the same map works out the same answer, so repair needs no coordinator.
+pub fn keepers<'a>(batch: &BatchRef, nodes: &'a [Member]) -> impl Iterator<Item = &'a Address> + use<'a> {
+    let (mut chosen, mut others): (Vec<_>, Vec<_>) = nodes
+        .iter()
+        .filter(|node| keeps_copies(node))
+        .partition(|node| batch.holders.contains(&node.address));
+    if chosen.len() < COPIES {
+        others.sort_by_cached_key(|node| rank(&batch.id.0, &node.address));
+        spread(&mut chosen, &mut others);
+    }
+    chosen.into_iter().map(|node| &node.address)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidemark_wire::record::BatchId;
+
+    use super::*;
+
+    /// Nodes a0, a1, a2, b0, … in zones a, b and c.
+    fn nodes() -> Vec<Member> {
+        let node = |zone: char, number| Member {
+            address: format!("{zone}{number}").into(),
+            role: Role::Log,
+            zone: Some(zone.into()),
+            partition: None,
+            state: NodeState::Ready,
+            draining: false,
+        };
+        ('a'..='c').flat_map(|zone| (0..3).map(move |number| node(zone, number))).collect()
+    }
+
+    fn batch(seed: u8) -> BatchRef {
+        BatchRef { id: BatchId([seed; 16]), holders: vec!["a0".into(), "b0".into(), "c0".into()], bytes: 1 }
+    }
+
+    #[test]
+    fn living_holders_keep_their_batch() {
+        assert!(keepers(&batch(0), &nodes()).eq(&batch(0).holders));
+    }
+
+    #[test]
+    fn a_lost_holders_batches_spread_over_the_rest_of_its_zone() {
+        let mut nodes = nodes();
+        nodes[0].state = NodeState::Down;
+        let stand_ins: BTreeSet<&str> =
+            (0..50).map(|seed| &**keepers(&batch(seed), &nodes).nth(2).unwrap()).collect();
+        assert_eq!(stand_ins, BTreeSet::from(["a1", "a2"]));
+    }
+}

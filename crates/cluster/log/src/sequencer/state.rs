@@ -1,0 +1,175 @@
+//! One index's replicated state: a pure function of the ticks that its Raft group has committed.
+
+mod history;
+mod holds;
+mod retention;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, CommitStamp, Index, Timestamp};
+use tidemark_wire::{
+    Address, Refusal,
+    log::{Action, Hold, Order, Records, Rejection, SequencerStatus, Write},
+    record::Record,
+};
+
+pub use self::history::Trim;
+use self::{history::History, holds::Holds, retention::Retention};
+
+/// How many commits ahead an order may expire: 30 s at the fastest pace. Its outcome is kept that long.
+pub const ORDER_LIFETIME_COMMITS: u64 = 1500;
+
+/// Several for each machine of the largest cluster. Every commit looks at each of them.
+pub const MAX_WRITERS: usize = 4096;
+
+/// What the leader proposes. Each tick makes exactly one commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tick {
+    pub index: Index,
+    pub time: Timestamp,
+    /// The leader's last commit, and the milliseconds that its monotonic clock has counted since. They are
+    /// ignored if another commit came between, whose leader may have counted them too.
+    pub since: Option<(Commit, u64)>,
+    pub retention_ms: u64,
+    pub trim: Trim,
+    pub orders: Vec<Arc<Order>>,
+}
+
+pub type Outcome = Result<CommitStamp, Rejection>;
+
+/// What a tick did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ticked {
+    pub stamp: CommitStamp,
+    /// One for each order. A repeated order gets the outcome of its first appearance.
+    pub outcomes: Vec<Outcome>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sequencer {
+    newest: CommitStamp,
+    history: History,
+    retention: Retention,
+    holds: Holds,
+    writers: BTreeMap<String, Timestamp>,
+    /// Every order that was decided and has not expired, by expiry and id.
+    decided: BTreeMap<(Commit, u128), Outcome>,
+}
+
+impl Sequencer {
+    pub fn tick(&mut self, tick: Tick) -> Ticked {
+        let previous = self.newest;
+        let passed_ms = tick.since.filter(|(last, _)| *last == previous.commit).map_or(0, |(_, ms)| ms);
+        let mut record = Record {
+            stamp: CommitStamp {
+                commit: previous.commit.next(),
+                time: tick.time.max(previous.time),
+                elapsed_ms: previous.elapsed_ms + passed_ms,
+                ..CommitStamp::default()
+            },
+            previous_hash: previous.hash,
+            ..Record::default()
+        };
+        let commit = record.stamp.commit;
+        while let Some(oldest) = self.decided.first_entry().filter(|oldest| oldest.key().0 < commit) {
+            drop(oldest.remove());
+        }
+
+        // Orders are judged against the previous floor, so a hold and the floor that passes its commit may
+        // share a record, but the hold never comes later.
+        let mut fresh = BTreeSet::new();
+        let mut results = Vec::new();
+        for order in &tick.orders {
+            let key = (order.expires, order.id);
+            if is_current(order, commit) && !self.decided.contains_key(&key) && fresh.insert(key) {
+                results.push((key, self.carry_out(tick.index, &order.action, &mut record)));
+            }
+        }
+
+        record.stamp.source_time = self.writers.values().min().copied();
+        record.floor = self.retention.advance(&record.stamp, tick.retention_ms);
+        record.held = self.holds.advance(tick.index, record.stamp.elapsed_ms);
+        record.stamp.hash = record.digest();
+        let stamp = record.stamp;
+        self.newest = stamp;
+        self.history.append(record, tick.trim);
+
+        self.decided.extend(results.into_iter().map(|(key, result)| (key, result.map(|()| stamp))));
+        let outcome = |order: &Arc<Order>| {
+            self.decided.get(&(order.expires, order.id)).cloned().unwrap_or(Err(Rejection::OrderExpired))
+        };
+        Ticked { stamp, outcomes: tick.orders.iter().map(outcome).collect() }
+    }
+
+    fn carry_out(&mut self, index: Index, action: &Action, record: &mut Record) -> Result<(), Rejection> {
+        match action {
+            Action::Write(write) => self.write(write, record),
+            Action::RemoveWriter(name) => self.writers.remove(name).map(drop).ok_or(Rejection::NotFound),
+            Action::PlaceHold { id, label, at, ttl_ms } => {
+                let expires = record.stamp.time.plus_millis(*ttl_ms);
+                let hold = Hold { id: id.clone(), label: label.clone(), at: *at, expires };
+                let readable = self.retention.floor()..=self.newest.commit;
+                self.holds.place(index, hold, readable, record.stamp.elapsed_ms.saturating_add(*ttl_ms))
+            }
+            Action::ReleaseHold(id) => self.holds.release(id),
+            Action::Follow { name, copied } => self.history.follow(index, name, *copied),
+        }
+    }
+
+    fn write(&mut self, write: &Write, record: &mut Record) -> Result<(), Rejection> {
+        let names = write.watermarks.iter().map(|(name, _)| name);
+        let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
+        if self.writers.len() + newcomers.len() > MAX_WRITERS {
+            return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
+        }
+        for (name, time) in &write.watermarks {
+            let watermark = self.writers.entry(name.clone()).or_insert(*time);
+            *watermark = (*watermark).max(*time);
+        }
+        record.batches.extend(write.batch.clone());
+        record.deletes.extend(&write.deletes);
+        Ok(())
+    }
+
+    pub fn newest(&self) -> CommitStamp {
+        self.newest
+    }
+
+    /// The records after `after`: none if there are none yet.
+    pub fn records(&self, index: Index, after: Commit) -> Result<Records, Refusal> {
+        let records = self.history.after(after).map_err(|oldest| Refusal::Expired {
+            index,
+            wanted: after.next(),
+            oldest,
+        })?;
+        Ok(Records { records, newest: self.newest.commit, trimmed: self.history.trimmed(), waited: false })
+    }
+
+    pub fn holds(&self) -> Vec<Hold> {
+        self.holds.list()
+    }
+
+    pub fn status(&self, leader: Address) -> SequencerStatus {
+        SequencerStatus {
+            leader,
+            saved: self.newest,
+            floor: self.retention.floor(),
+            trimmed: self.history.trimmed(),
+            backlog_bytes: self.history.backlog_bytes(),
+            writers: self.writers.clone().into_iter().collect(),
+            followers: self.history.followers(),
+        }
+    }
+}
+
+/// Whether an order may land in `commit`. One that expires too far ahead comes from another history.
+fn is_current(order: &Order, commit: Commit) -> bool {
+    (commit.0..=commit.0 + ORDER_LIFETIME_COMMITS).contains(&order.expires.0)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,109 @@
+//! The records that are still kept, and the trimming of the rest.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Index};
+use tidemark_wire::{log::Rejection, record::Record};
+
+/// A follower is a backup, and a cluster has few.
+const MAX_FOLLOWERS: usize = 16;
+
+/// Records, batches and deletes in one reply: about a megabyte, which holds up Raft's link only briefly.
+const MAX_REPLY_ITEMS: usize = 20_000;
+
+/// What may be trimmed, and how much of that is kept anyway for replicas that are briefly away.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Trim {
+    /// Enough replicas of every partition have this commit on their disks.
+    pub checkpointed: Commit,
+    /// No replica is likely to want this commit again. Those after it are the slack.
+    pub unwanted: Commit,
+    /// The slack gives way while the backlog is larger than this.
+    pub slack_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// The records after `dropped`, up to the newest.
+    records: VecDeque<Arc<Record>>,
+    /// At most `trimmed`, and at most what each follower has copied.
+    dropped: Commit,
+    /// The batches up to this commit may be deleted.
+    trimmed: Commit,
+    /// The size of the batches after `trimmed`.
+    backlog_bytes: u64,
+    followers: BTreeMap<String, Commit>,
+}
+
+impl History {
+    pub fn append(&mut self, record: Record, trim: Trim) {
+        while self.trimmed < trim.checkpointed
+            && let Some(next) = self.records.get((self.trimmed.0 - self.dropped.0) as usize)
+            && (self.trimmed < trim.unwanted || self.backlog_bytes > trim.slack_bytes)
+        {
+            self.backlog_bytes -= batch_bytes(next);
+            self.trimmed = next.stamp.commit;
+        }
+        let copied = self.followers.values().copied().fold(self.trimmed, Commit::min);
+        self.records.drain(..(copied.0 - self.dropped.0) as usize);
+        self.dropped = copied;
+
+        self.backlog_bytes += batch_bytes(&record);
+        self.records.push_back(Arc::new(record));
+    }
+
+    /// The next records after `after`, or else the oldest commit that still has one.
+    pub fn after(&self, after: Commit) -> Result<Vec<Arc<Record>>, Commit> {
+        let skipped = after.0.checked_sub(self.dropped.0).ok_or(self.dropped.next())?;
+        let mut items = 0;
+        let has_room = |record: &&Arc<Record>| {
+            let before = items;
+            items += 1 + record.batches.len() + record.deletes.len();
+            before < MAX_REPLY_ITEMS
+        };
+        let first = self.records.len().min(skipped as usize);
+        Ok(self.records.range(first..).take_while(has_room).cloned().collect())
+    }
+
+    pub fn follow(&mut self, index: Index, name: &str, copied: Option<Commit>) -> Result<(), Rejection> {
+        let Some(copied) = copied else {
+            return self.followers.remove(name).map(drop).ok_or(Rejection::NotFound);
+        };
+        let newest = Commit(self.dropped.0 + self.records.len() as u64);
+        if copied > newest {
+            return Err(Rejection::CommitAhead { index, wanted: copied, newest });
+        }
+        if copied < self.dropped {
+            return Err(Rejection::CommitExpired {
+                index,
+                wanted: copied.next(),
+                oldest: self.dropped.next(),
+            });
+        }
+        if self.followers.len() >= MAX_FOLLOWERS && !self.followers.contains_key(name) {
+            return Err(Rejection::TooManyFollowers { limit: MAX_FOLLOWERS as u32 });
+        }
+        self.followers.insert(name.into(), copied);
+        Ok(())
+    }
+
+    pub fn followers(&self) -> Vec<(String, Commit)> {
+        self.followers.clone().into_iter().collect()
+    }
+
+    pub fn trimmed(&self) -> Commit {
+        self.trimmed
+    }
+
+    pub fn backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
+    }
+}
+
+fn batch_bytes(record: &Record) -> u64 {
+    record.batches.iter().map(|batch| u64::from(batch.bytes)).sum()
+}

@@ -1,0 +1,262 @@
+use proptest::{collection::vec, prelude::*};
+use tidemark_core::{Commits, DocKey, Revision};
+use tidemark_wire::record::{BatchId, BatchRef, Delete};
+
+use super::{holds::MAX_HOLDS, *};
+
+const INDEX: Index = Index::Dense;
+const RETENTION_MS: u64 = 1000;
+
+/// A sequencer with a leader that never changes.
+#[derive(Default)]
+struct Log {
+    state: Sequencer,
+    trim: Trim,
+    orders_made: u128,
+}
+
+impl Log {
+    fn next_tick(&self, passed_ms: u64, orders: &[Arc<Order>]) -> Tick {
+        let newest = self.state.newest();
+        Tick {
+            index: INDEX,
+            time: newest.time.plus_millis(passed_ms),
+            since: Some((newest.commit, passed_ms)),
+            retention_ms: RETENTION_MS,
+            trim: self.trim,
+            orders: orders.to_vec(),
+        }
+    }
+
+    fn tick(&mut self, passed_ms: u64, orders: &[Arc<Order>]) -> Vec<Outcome> {
+        self.state.tick(self.next_tick(passed_ms, orders)).outcomes
+    }
+
+    fn idle(&mut self, millis: u64) {
+        for _ in 0..millis / 100 {
+            self.tick(100, &[]);
+        }
+    }
+
+    fn order(&mut self, action: Action) -> Arc<Order> {
+        self.orders_made += 1;
+        Arc::new(Order { id: self.orders_made, expires: Commit(self.state.newest().commit.0 + 10), action })
+    }
+
+    fn run(&mut self, action: Action) -> Outcome {
+        let order = self.order(action);
+        self.tick(20, &[order]).remove(0)
+    }
+
+    fn newest(&self) -> Arc<Record> {
+        self.state.records(INDEX, Commit(self.state.newest().commit.0 - 1)).unwrap().records.remove(0)
+    }
+
+    fn status(&self) -> SequencerStatus {
+        self.state.status("leader".into())
+    }
+}
+
+fn write(number: u8) -> Action {
+    Action::Write(Write {
+        batch: Some(BatchRef { id: BatchId([number; 16]), holders: vec!["a".into()], bytes: 100 }),
+        deletes: vec![Delete { key: DocKey([number; 16]), revision: Revision(1) }],
+        ..Write::default()
+    })
+}
+
+fn watermark(name: &str, time: i64) -> Action {
+    Action::Write(Write { watermarks: vec![(name.into(), Timestamp(time))], ..Write::default() })
+}
+
+fn hold(id: &str, commit: u64, ttl_ms: u64) -> Action {
+    Action::PlaceHold {
+        id: id.into(),
+        label: "brief".into(),
+        at: Commits::from_fn(|_| Commit(commit)),
+        ttl_ms,
+    }
+}
+
+fn follow(copied: Option<u64>) -> Action {
+    Action::Follow { name: "backup".into(), copied: copied.map(Commit) }
+}
+
+#[test]
+fn a_repeated_order_lands_once_and_keeps_its_commit() {
+    let mut log = Log::default();
+    let order = log.order(write(1));
+    let first = log.tick(20, &[order.clone(), order.clone()]);
+    assert_eq!(first, [Ok(log.state.newest()), Ok(log.state.newest())]);
+    assert_eq!((log.newest().batches.len(), log.newest().deletes.len()), (1, 1));
+
+    for commit in 2..=15 {
+        let expected = if commit <= 10 { first[0].clone() } else { Err(Rejection::OrderExpired) };
+        assert_eq!(log.tick(20, std::slice::from_ref(&order)), [expected]);
+        assert!(log.newest().batches.is_empty() && log.newest().deletes.is_empty());
+    }
+}
+
+#[test]
+fn a_delayed_order_lands_up_to_its_expiry_and_no_later() {
+    let mut log = Log::default();
+    let (in_time, late) = (log.order(write(1)), log.order(write(2)));
+    log.idle(900);
+    assert_eq!(log.tick(20, &[in_time])[0].as_ref().unwrap().commit, Commit(10));
+    assert_eq!(log.tick(20, &[late]), [Err(Rejection::OrderExpired)]);
+}
+
+#[test]
+fn source_time_is_the_least_watermark_and_none_goes_back() {
+    let mut log = Log::default();
+    let mut source_time = |action| log.run(action).map(|stamp| stamp.source_time.map(|time| time.0));
+    assert_eq!(source_time(write(1)), Ok(None));
+    assert_eq!(source_time(watermark("a", 50)), Ok(Some(50)));
+    assert_eq!(source_time(watermark("a", 40)), Ok(Some(50)));
+    assert_eq!(source_time(watermark("b", 30)), Ok(Some(30)));
+    assert_eq!(source_time(Action::RemoveWriter("b".into())), Ok(Some(50)));
+    assert_eq!(source_time(Action::RemoveWriter("b".into())), Err(Rejection::NotFound));
+    assert_eq!(source_time(Action::RemoveWriter("a".into())), Ok(None));
+}
+
+#[test]
+fn a_rejected_write_stays_rejected_when_a_delayed_copy_arrives() {
+    let mut log = Log::default();
+    let writers: Vec<_> = (0..MAX_WRITERS).map(|n| log.order(watermark(&n.to_string(), 1))).collect();
+    assert!(log.tick(20, &writers).iter().all(Result::is_ok));
+    let Action::Write(content) = write(1) else { unreachable!() };
+    let extra =
+        log.order(Action::Write(Write { watermarks: vec![("extra".into(), Timestamp(1))], ..content }));
+
+    for _ in 0..2 {
+        let outcomes = log.tick(20, std::slice::from_ref(&extra));
+        assert!(matches!(outcomes[..], [Err(Rejection::TooManyWriters { .. })]));
+        assert!(log.newest().batches.is_empty() && log.newest().deletes.is_empty());
+        let _ = log.run(Action::RemoveWriter("0".into()));
+    }
+    assert!(log.run(watermark("extra", 1)).is_ok());
+}
+
+#[test]
+fn a_hold_is_announced_and_outlives_the_floor() {
+    let mut log = Log::default();
+    log.idle(500);
+    assert!(matches!(log.run(hold("ahead", 6, 10_000)), Err(Rejection::CommitAhead { .. })));
+    log.run(hold("first", 2, 10_000)).unwrap();
+    assert_eq!(log.newest().held, Some(vec![Commit(2)]));
+
+    log.idle(3000);
+    assert!(log.newest().floor > Commit(3) && log.newest().held.is_none());
+    assert!(matches!(log.run(hold("late", 3, 10_000)), Err(Rejection::CommitExpired { .. })));
+    log.run(hold("second", 2, 10_000)).unwrap();
+    log.run(Action::ReleaseHold("first".into())).unwrap();
+    assert_eq!(log.newest().held, None);
+    log.run(Action::ReleaseHold("second".into())).unwrap();
+    assert_eq!(log.newest().held, Some(vec![]));
+    assert!(matches!(log.run(hold("third", 2, 10_000)), Err(Rejection::CommitExpired { .. })));
+}
+
+#[test]
+fn a_clock_that_jumps_ahead_ends_no_hold_and_moves_no_floor() {
+    let mut log = Log::default();
+    log.idle(500);
+    log.run(hold("cited", 2, 2000)).unwrap();
+    log.state.tick(Tick { time: Timestamp(1 << 50), ..log.next_tick(100, &[]) });
+    assert_eq!(log.newest().floor, Commit::ZERO);
+    log.idle(1800);
+    assert_eq!(log.state.holds().len(), 1);
+    log.idle(100);
+    assert_eq!((log.state.holds(), log.newest().held.clone()), (vec![], Some(vec![])));
+}
+
+#[test]
+fn holds_are_bounded() {
+    let mut log = Log::default();
+    let orders: Vec<_> = (0..=MAX_HOLDS).map(|n| log.order(hold(&n.to_string(), 0, 1000))).collect();
+    let mut outcomes = log.tick(20, &orders);
+    assert!(matches!(outcomes.pop(), Some(Err(Rejection::TooManyHolds { .. }))));
+    assert!(outcomes.iter().all(Result::is_ok));
+}
+
+#[test]
+fn trimming_keeps_its_slack_unless_the_backlog_is_large() {
+    let mut log = Log::default();
+    (1..=10).for_each(|number| drop(log.run(write(number))));
+    log.trim = Trim { checkpointed: Commit(8), unwanted: Commit::ZERO, slack_bytes: 1000 };
+    log.idle(1000);
+    assert_eq!((log.status().trimmed, log.status().backlog_bytes), (Commit::ZERO, 1000));
+    log.trim.slack_bytes = 700;
+    log.idle(100);
+    assert_eq!((log.status().trimmed, log.status().backlog_bytes), (Commit(3), 700));
+    log.trim.unwanted = Commit(9);
+    log.idle(100);
+    assert_eq!((log.status().trimmed, log.status().backlog_bytes), (Commit(8), 200));
+
+    let expired = Refusal::Expired { index: INDEX, wanted: Commit(8), oldest: Commit(9) };
+    assert_eq!(log.state.records(INDEX, Commit(7)), Err(expired));
+    assert_eq!(log.state.records(INDEX, Commit(8)).unwrap().records[0].stamp.commit, Commit(9));
+    assert!(log.state.records(INDEX, Commit(1 << 60)).unwrap().records.is_empty());
+}
+
+#[test]
+fn a_follower_keeps_records_but_not_batches() {
+    let mut log = Log::default();
+    (1..=5).for_each(|number| drop(log.run(write(number))));
+    log.run(follow(Some(2))).unwrap();
+    log.trim.checkpointed = Commit(5);
+    log.idle(100);
+    assert_eq!((log.status().trimmed, log.status().backlog_bytes), (Commit(5), 0));
+    assert_eq!(log.state.records(INDEX, Commit(2)).unwrap().records[0].deletes[0].key, DocKey([3; 16]));
+    assert!(matches!(log.run(follow(Some(1))), Err(Rejection::CommitExpired { .. })));
+    log.run(follow(None)).unwrap();
+    assert!(log.state.records(INDEX, Commit(2)).is_err());
+}
+
+#[test]
+fn an_idle_sequencer_does_not_grow() {
+    let mut log = Log::default();
+    let mut size_after = |minutes| {
+        for _ in 0..minutes {
+            log.idle(60_000);
+            let newest = log.state.newest().commit;
+            log.trim = Trim { checkpointed: newest, unwanted: newest, slack_bytes: 0 };
+        }
+        postcard::to_stdvec(&log.state).unwrap().len()
+    };
+    // Only the numbers get longer.
+    assert!(size_after(60) * 11 / 10 > size_after(120));
+}
+
+proptest! {
+    /// Ticks take any time to commit, under leaders that come and go and clocks that say anything.
+    #[test]
+    fn history_is_chained_and_every_commit_gets_its_retention(
+        steps in vec((0..300u64, 0..700u64, any::<i32>(), prop::bool::weighted(0.1)), 1..150),
+    ) {
+        let mut log = Log::default();
+        let (mut now_ms, mut counted_from, mut committed_at) = (0, 0, vec![0]);
+        let mut previous = Arc::new(Record::default());
+        for (pause_ms, commit_ms, clock, new_leader) in steps {
+            now_ms += pause_ms;
+            let mut tick = Tick { time: Timestamp(clock.into()), ..log.next_tick(now_ms - counted_from, &[]) };
+            if new_leader {
+                tick.since = Some((Commit::NEVER, u64::MAX));
+                log.state = postcard::from_bytes(&postcard::to_stdvec(&log.state).unwrap()).unwrap();
+            }
+            log.state.tick(tick);
+            let record = log.newest();
+            prop_assert_eq!(record.previous_hash, previous.stamp.hash);
+            prop_assert_eq!(record.stamp.hash, record.digest());
+            prop_assert!(record.stamp.time >= previous.stamp.time && record.floor >= previous.floor);
+            if record.floor > Commit::ZERO {
+                prop_assert!(now_ms - committed_at[record.floor.0 as usize] >= RETENTION_MS);
+            }
+            counted_from = if new_leader { now_ms + commit_ms } else { now_ms };
+            now_ms += commit_ms;
+            committed_at.push(now_ms);
+            previous = record;
+        }
+        log.idle(RETENTION_MS + 300);
+        prop_assert!(log.newest().floor > previous.stamp.commit);
+    }
+}

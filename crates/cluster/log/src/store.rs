@@ -1,0 +1,204 @@
+//! One index's batches on one log node.
+//!
+//! One task appends all waiting batches to the newest file and syncs them together. Nothing on disk says which
+//! batches are still wanted: a start takes in all that are sound, and the caretaker releases them again.
+
+mod catalog;
+mod files;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_core::{Commit, Index, SlotRange};
+use tidemark_env::{Env, Lane};
+use tidemark_wire::{
+    Refusal,
+    batch::{self, Layout, Slice},
+    record::BatchId,
+};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+
+pub use self::files::OpenError;
+use self::{
+    catalog::{Catalog, Entry},
+    files::{Appender, Folder},
+};
+
+/// Room for the largest batch and a second or two of ordinary ones. Past it, gateways use other nodes or wait.
+const QUEUE_BYTES: usize = batch::MAX_BYTES + (32 << 20);
+
+/// The batches that share one sync. More would gain nothing, and delay the first of them.
+const GROUP_BATCHES: usize = 256;
+
+/// A reply stops once it has this much, so that it holds its link for tens of milliseconds at most.
+pub const REPLY_BYTES: usize = 4 << 20;
+
+#[derive(Clone)]
+pub struct BatchStore {
+    env: Env,
+    folder: Folder,
+    shared: Arc<Shared>,
+    /// Bounded by `queue_room`.
+    queue: mpsc::UnboundedSender<Waiting>,
+    queue_room: Arc<Semaphore>,
+}
+
+struct Shared {
+    catalog: Mutex<Catalog>,
+    /// Tells the writer that a file may have become empty.
+    released: Notify,
+}
+
+struct Waiting {
+    batch: Bytes,
+    done: oneshot::Sender<Result<(), Refusal>>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl BatchStore {
+    /// Reads and checks every file, and starts the writer.
+    pub async fn open(env: &Env, index: Index) -> Result<Self, OpenError> {
+        let folder = Folder::new(env.disk(), index);
+        let recovering = folder.clone();
+        let (catalog, appender) = env.run(Lane::Io(index), move || recovering.recover()).await?;
+        let (queue, waiting) = mpsc::unbounded_channel();
+        let store = Self {
+            env: env.clone(),
+            folder,
+            shared: Arc::new(Shared { catalog: Mutex::new(catalog), released: Notify::new() }),
+            queue,
+            queue_room: Arc::new(Semaphore::new(QUEUE_BYTES)),
+        };
+        store.shared.released.notify_one();
+        env.spawn(store.clone().write_groups(appender, waiting));
+        Ok(store)
+    }
+
+    /// Returns once the batch is synced.
+    pub async fn store(&self, batch: Bytes) -> Result<(), Refusal> {
+        let weight = batch.len().clamp(1024, batch::MAX_BYTES) as u32;
+        let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
+        let (done, outcome) = oneshot::channel();
+        let _ = self.queue.send(Waiting { batch, done, _room: room });
+        outcome.await.unwrap_or_else(|_| Err(Refusal::NotReady("the node is stopping".into())))
+    }
+
+    async fn write_groups(self, mut appender: Appender, mut waiting: mpsc::UnboundedReceiver<Waiting>) {
+        loop {
+            let mut group = Vec::new();
+            tokio::select! {
+                biased;
+                () = self.shared.released.notified() => {}
+                _ = waiting.recv_many(&mut group, GROUP_BATCHES) => {}
+            }
+            let shared = self.shared.clone();
+            let job = move || {
+                let empty_files = shared.catalog.lock().take_empty_files();
+                appender.remove(&empty_files);
+                write_group(&mut appender, &shared.catalog, group);
+                appender
+            };
+            appender = self.env.run(self.folder.lane(), job).await;
+        }
+    }
+
+    /// Cuts `slots` out of each batch in turn, until the reply is large enough.
+    pub async fn fetch(&self, ids: &[BatchId], slots: SlotRange) -> Vec<Option<Slice>> {
+        let mut entries: Vec<Option<Entry>> = Vec::new();
+        {
+            let (catalog, mut bytes) = (self.shared.catalog.lock(), 0);
+            for entry in ids.iter().map(|id| catalog.get(*id)) {
+                if bytes >= REPLY_BYTES {
+                    break;
+                }
+                bytes += entry.map_or(1, |entry| entry.layout.head().len() + entry.layout.runs(slots).len());
+                entries.push(entry.cloned());
+            }
+        }
+        let on_disk = entries.iter().flatten().any(|entry| entry.cached.is_none());
+        let store = self.clone();
+        let cut = move || entries.into_iter().map(|entry| store.cut(&entry?, slots)).collect();
+        if on_disk { self.env.run(self.folder.lane(), cut).await } else { cut() }
+    }
+
+    fn cut(&self, entry: &Entry, slots: SlotRange) -> Option<Slice> {
+        if let Some(batch) = &entry.cached {
+            return Some(entry.layout.slice(batch, slots));
+        }
+        let read = self.folder.read(entry, slots);
+        if let Err(error) = &read
+            && files::is_damage(error)
+            && self.shared.catalog.lock().forget_damaged(entry)
+        {
+            tracing::warn!(%error, file = self.folder.path(entry.file), "dropped a damaged batch");
+            self.shared.released.notify_one();
+        }
+        read.ok()
+    }
+
+    /// Forgets batches. A file goes once all of its batches have.
+    pub fn release(&self, ids: impl IntoIterator<Item = BatchId>) {
+        let mut catalog = self.shared.catalog.lock();
+        if ids.into_iter().fold(false, |emptied, id| catalog.forget(id) | emptied) {
+            self.shared.released.notify_one();
+        }
+    }
+
+    /// The batches that can no longer be ordered after `commit`. Each is named once.
+    pub fn take_expired(&self, commit: Commit) -> Vec<BatchId> {
+        self.shared.catalog.lock().take_expired(commit)
+    }
+
+    /// Makes [`Self::take_expired`] name every batch again.
+    pub fn renew_expiries(&self) {
+        self.shared.catalog.lock().renew_expiries();
+    }
+
+    pub fn contains(&self, id: BatchId) -> bool {
+        self.shared.catalog.lock().get(id).is_some()
+    }
+
+    /// How many batches have turned out to be damaged since the start.
+    pub fn damaged(&self) -> u64 {
+        self.shared.catalog.lock().damaged()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.shared.catalog.lock().disk_bytes()
+    }
+
+    /// How many more bytes of batches the disk would take.
+    pub async fn room(&self) -> u64 {
+        let folder = self.folder.clone();
+        self.env.run(self.folder.lane(), move || folder.room().unwrap_or(0)).await
+    }
+}
+
+fn write_group(appender: &mut Appender, catalog: &Mutex<Catalog>, group: Vec<Waiting>) {
+    let mut appended = Vec::new();
+    for waiting in group.into_iter().filter(|waiting| !waiting.done.is_closed()) {
+        match Layout::parse(&waiting.batch) {
+            Ok(layout) if layout.bytes() == waiting.batch.len() => appended.push((waiting, layout)),
+            Ok(_) => drop(waiting.done.send(Err(Refusal::Invalid("bytes follow the batch".into())))),
+            Err(error) => drop(waiting.done.send(Err(Refusal::Invalid(error.to_string())))),
+        }
+    }
+    if appended.is_empty() {
+        return;
+    }
+    let batches: Vec<&[u8]> = appended.iter().map(|(waiting, _)| &waiting.batch[..]).collect();
+    let mut place = appender.append(&batches);
+    let mut catalog = catalog.lock();
+    for (waiting, layout) in appended {
+        if let Ok((file, offset)) = &mut place {
+            let cached = Some(waiting.batch.clone());
+            catalog.insert(Entry { file: *file, offset: *offset, layout: Arc::new(layout), cached });
+            *offset += waiting.batch.len() as u64;
+        }
+        let _ = waiting.done.send(place.clone().map(drop));
+    }
+}
+
+#[cfg(test)]
+mod tests;

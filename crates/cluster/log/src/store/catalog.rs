@@ -1,0 +1,112 @@
+//! What the batch store holds, and where.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use tidemark_core::Commit;
+use tidemark_wire::{batch::Layout, record::BatchId};
+
+/// About a second of an index's writes: shards that keep up never cause a read.
+const CACHE_BYTES: usize = 24 << 20;
+
+#[derive(Clone)]
+pub struct Entry {
+    pub file: u64,
+    pub offset: u64,
+    pub layout: Arc<Layout>,
+    pub cached: Option<Bytes>,
+}
+
+#[derive(Default)]
+struct FileUse {
+    bytes: u64,
+    batches: u64,
+}
+
+#[derive(Default)]
+pub struct Catalog {
+    batches: BTreeMap<BatchId, Entry>,
+    files: BTreeMap<u64, FileUse>,
+    /// The batches whose expiry has not been reported yet.
+    expiries: BTreeSet<(Commit, BatchId)>,
+    /// The cached batches and their sizes, oldest first.
+    recent: VecDeque<(BatchId, usize)>,
+    recent_bytes: usize,
+    damaged: u64,
+}
+
+impl Catalog {
+    pub fn note_file(&mut self, file: u64, bytes: u64) {
+        self.files.entry(file).or_default().bytes = bytes;
+    }
+
+    /// Replaces any earlier copy.
+    pub fn insert(&mut self, entry: Entry) {
+        let (id, bytes) = (entry.layout.id, entry.layout.bytes());
+        self.forget(id);
+        let file = self.files.entry(entry.file).or_default();
+        file.bytes = file.bytes.max(entry.offset + bytes as u64);
+        file.batches += 1;
+        self.expiries.insert((entry.layout.expires, id));
+        if entry.cached.is_some() {
+            self.recent.push_back((id, bytes));
+            self.recent_bytes += bytes;
+        }
+        self.batches.insert(id, entry);
+
+        while self.recent_bytes > CACHE_BYTES
+            && let Some((oldest, bytes)) = self.recent.pop_front()
+        {
+            self.recent_bytes -= bytes;
+            self.batches.entry(oldest).and_modify(|entry| entry.cached = None);
+        }
+    }
+
+    pub fn get(&self, id: BatchId) -> Option<&Entry> {
+        self.batches.get(&id)
+    }
+
+    /// Returns whether that left its file empty.
+    pub fn forget(&mut self, id: BatchId) -> bool {
+        let Some(entry) = self.batches.remove(&id) else { return false };
+        self.expiries.remove(&(entry.layout.expires, id));
+        let file = self.files.get_mut(&entry.file).expect("a file outlives its batches");
+        file.batches -= 1;
+        file.batches == 0
+    }
+
+    /// Returns false if this copy had already been released or replaced, which explains a failed read.
+    pub fn forget_damaged(&mut self, entry: &Entry) -> bool {
+        let id = entry.layout.id;
+        let current = self.get(id).is_some_and(|now| (now.file, now.offset) == (entry.file, entry.offset));
+        if current {
+            self.forget(id);
+            self.damaged += 1;
+        }
+        current
+    }
+
+    pub fn take_empty_files(&mut self) -> Vec<u64> {
+        self.files.extract_if(.., |_, file| file.batches == 0).map(|(number, _)| number).collect()
+    }
+
+    pub fn take_expired(&mut self, commit: Commit) -> Vec<BatchId> {
+        let through = (commit, BatchId([u8::MAX; 16]));
+        self.expiries.extract_if(..=through, |_| true).map(|(_, id)| id).collect()
+    }
+
+    pub fn renew_expiries(&mut self) {
+        self.expiries = self.batches.iter().map(|(id, entry)| (entry.layout.expires, *id)).collect();
+    }
+
+    pub fn damaged(&self) -> u64 {
+        self.damaged
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.bytes).sum()
+    }
+}

@@ -1,0 +1,189 @@
+//! The batch store's files: batches end to end, exactly as gateways encoded them.
+//!
+//! A file is appended to by one run of the process only, and is abandoned at its first error. So a torn batch
+//! is always at a file's end, and no file is ever truncated or rewritten.
+
+use std::{io, ops::Range, sync::Arc};
+
+use tidemark_core::{Index, SlotRange};
+use tidemark_env::{Disk, File, Lane};
+use tidemark_wire::{
+    Refusal,
+    batch::{BatchError, Layout, MAGIC, Slice},
+};
+
+use super::catalog::{Catalog, Entry};
+
+/// Space is freed a file at a time; this is a second or two of writes.
+const FILE_BYTES: u64 = 32 << 20;
+
+/// Batches leave this much free, or an eighth of a small disk, so that Raft can go on saving deletes and the
+/// trim points that free the rest.
+const RESERVE_BYTES: u64 = 512 << 20;
+
+const SUFFIX: &str = ".batches";
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("cannot read {path}: {source}")]
+    Io { path: String, source: io::Error },
+    #[error("{path}: {source}")]
+    Newer { path: String, source: BatchError },
+}
+
+#[derive(Clone)]
+pub struct Folder {
+    disk: Arc<dyn Disk>,
+    index: Index,
+}
+
+impl Folder {
+    pub fn new(disk: Arc<dyn Disk>, index: Index) -> Self {
+        Self { disk, index }
+    }
+
+    pub fn lane(&self) -> Lane {
+        Lane::Io(self.index)
+    }
+
+    fn name(&self) -> String {
+        format!("batches/{}", self.index)
+    }
+
+    pub fn path(&self, file: u64) -> String {
+        format!("{}/{file:012}{SUFFIX}", self.name())
+    }
+
+    pub fn room(&self) -> io::Result<u64> {
+        let space = self.disk.space()?;
+        Ok(space.free_bytes.saturating_sub(RESERVE_BYTES.min(space.total_bytes / 8)))
+    }
+
+    pub fn recover(self) -> Result<(Catalog, Appender), OpenError> {
+        let names =
+            self.disk.list(&self.name()).map_err(|source| OpenError::Io { path: self.name(), source })?;
+        let (mut catalog, mut next_file) = (Catalog::default(), 0);
+        for file in names.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse::<u64>().ok()) {
+            let path = self.path(file);
+            let bytes =
+                self.disk.read(&path).map_err(|source| OpenError::Io { path: path.clone(), source })?;
+            let batches = scan(&bytes).map_err(|source| OpenError::Newer { path: path.clone(), source })?;
+            let skipped = bytes.len() - batches.iter().map(|(_, layout)| layout.bytes()).sum::<usize>();
+            if skipped > 0 {
+                tracing::warn!(path, bytes = skipped, "skipped torn or damaged batches");
+            }
+            catalog.note_file(file, bytes.len() as u64);
+            for (offset, layout) in batches {
+                catalog.insert(Entry { file, offset: offset as u64, layout: Arc::new(layout), cached: None });
+            }
+            next_file = next_file.max(file + 1);
+        }
+        Ok((catalog, Appender { folder: self, open: None, next_file }))
+    }
+
+    /// Reads a slice and checks it, so that damage is noticed by the node that can mend it.
+    pub fn read(&self, entry: &Entry, slots: SlotRange) -> io::Result<Slice> {
+        let file = self.disk.open(&self.path(entry.file))?;
+        let read = |part: Range<usize>| file.read_at(entry.offset + part.start as u64, part.len());
+        let slice = Slice { head: read(entry.layout.head())?, runs: read(entry.layout.runs(slots))? };
+        slice
+            .verify(entry.layout.id, slots)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        Ok(slice)
+    }
+}
+
+/// Whether a failed read shows that the copy is gone. Other errors, such as too many open files, may pass.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound
+    )
+}
+
+/// Finds the sound batches in a file. Damage costs only the batch that it hits.
+fn scan(bytes: &[u8]) -> Result<Vec<(usize, Layout)>, BatchError> {
+    let (mut batches, mut offset, mut searching) = (Vec::new(), 0, false);
+    while offset < bytes.len() {
+        match Layout::parse(&bytes[offset..]) {
+            Ok(layout) => {
+                let end = offset + layout.bytes();
+                batches.push((offset, layout));
+                (offset, searching) = (end, false);
+            }
+            // What a search finds may be a document's content, which must not be able to stop a start.
+            Err(newer @ BatchError::Newer(_)) if !searching => return Err(newer),
+            Err(_) => {
+                let mut later = bytes[offset + 1..].windows(MAGIC.len());
+                let Some(distance) = later.position(|window| window == MAGIC) else { break };
+                (offset, searching) = (offset + 1 + distance, true);
+            }
+        }
+    }
+    Ok(batches)
+}
+
+pub struct Appender {
+    folder: Folder,
+    open: Option<OpenFile>,
+    next_file: u64,
+}
+
+struct OpenFile {
+    number: u64,
+    file: Arc<dyn File>,
+    bytes: u64,
+}
+
+impl Appender {
+    /// Appends and syncs batches. Returns their file and the offset of the first.
+    pub fn append(&mut self, batches: &[&[u8]]) -> Result<(u64, u64), Refusal> {
+        self.try_append(batches).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Refusal::DiskFull,
+            _ => Refusal::NotReady(format!("cannot write to {}: {error}", self.folder.name())),
+        })
+    }
+
+    fn try_append(&mut self, batches: &[&[u8]]) -> io::Result<(u64, u64)> {
+        let bytes: u64 = batches.iter().map(|batch| batch.len() as u64).sum();
+        if bytes > self.folder.room()? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let mut open = match self.open.take().filter(|open| open.bytes < FILE_BYTES) {
+            Some(open) => open,
+            None => self.create()?,
+        };
+        let written =
+            batches.iter().try_for_each(|batch| open.file.append(batch)).and_then(|()| open.file.sync());
+        if let Err(error) = written {
+            tracing::warn!(%error, path = self.folder.path(open.number), "cannot append batches");
+            // The catalog has never heard of a file whose first group failed, so it would never free it.
+            if open.bytes == 0 {
+                self.remove(&[open.number]);
+            }
+            return Err(error);
+        }
+        let place = (open.number, open.bytes);
+        open.bytes += bytes;
+        self.open = Some(open);
+        Ok(place)
+    }
+
+    fn create(&mut self) -> io::Result<OpenFile> {
+        let number = self.next_file;
+        let file = self.folder.disk.create(&self.folder.path(number))?;
+        self.folder.disk.sync_dir(&self.folder.name())?;
+        self.next_file += 1;
+        Ok(OpenFile { number, file, bytes: 0 })
+    }
+
+    /// Not synced: a file that a power loss brings back is released again.
+    pub fn remove(&mut self, files: &[u64]) {
+        self.open.take_if(|open| files.contains(&open.number));
+        for path in files.iter().map(|file| self.folder.path(*file)) {
+            if let Err(error) = self.folder.disk.remove(&path) {
+                tracing::warn!(%error, path, "cannot remove a file of trimmed batches");
+            }
+        }
+    }
+}

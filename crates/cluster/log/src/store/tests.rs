@@ -1,0 +1,153 @@
+use std::time::Duration;
+
+use futures::future;
+use proptest::{collection::vec, prelude::*};
+use tidemark_core::{DocKey, Revision};
+use tidemark_env::{Disk, Testbed};
+use tidemark_wire::record::Put;
+
+use super::*;
+
+const NODE: &str = "log:1";
+const INDEX: Index = Index::Token;
+const FIRST_FILE: &str = "batches/token/000000000000.batches";
+
+fn id(number: u8) -> BatchId {
+    BatchId([number; 16])
+}
+
+/// Ten puts of `bytes` each. It expires at commit `number`.
+fn batch(number: u8, bytes: usize) -> Bytes {
+    let put = |place: u8| {
+        let id = format!("{number}-{place}");
+        Put { key: DocKey::of(&id), id, revision: Revision(1), content: vec![place; bytes].into() }
+    };
+    batch::encode(id(number), Commit(number.into()), &(0..10).map(put).collect::<Vec<_>>(), &[]).unwrap()
+}
+
+async fn open(bed: &Testbed) -> BatchStore {
+    BatchStore::open(&bed.env(NODE), INDEX).await.unwrap()
+}
+
+async fn whole(store: &BatchStore, number: u8) -> Option<Bytes> {
+    let slice = store.fetch(&[id(number)], SlotRange::ALL).await.remove(0)?;
+    Some([slice.head, slice.runs].concat().into())
+}
+
+async fn settle() {
+    tokio::time::sleep(Duration::from_millis(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_loss_at_any_step_keeps_every_acknowledged_batch() {
+    for (seed, steps) in (0..20).flat_map(|seed| (0..16).map(move |steps| (seed, steps))) {
+        let bed = Testbed::new(seed);
+        let store = open(&bed).await;
+        bed.disk(NODE).fail_after(steps);
+        let mut outcomes = Vec::new();
+        for group in [0..3, 3..6, 6..9] {
+            outcomes.extend(future::join_all(group.map(|number| store.store(batch(number, 500)))).await);
+        }
+        assert!(steps < 15 || outcomes.iter().all(Result::is_ok), "batches did not share their syncs");
+        bed.crash(NODE);
+
+        let store = open(&bed).await;
+        store.store(batch(9, 500)).await.unwrap();
+        for (number, outcome) in (0..).zip(outcomes.iter().chain([&Ok(())])) {
+            let kept = whole(&store, number).await;
+            assert!(
+                kept == Some(batch(number, 500)) || (kept.is_none() && outcome.is_err()),
+                "{seed} {steps}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flipped_bit_costs_only_its_own_batch() {
+    let size = batch(0, 8).len() as u64;
+    for (bit, while_running) in (size * 8..size * 16).step_by(13).zip([false, true].into_iter().cycle()) {
+        let bed = Testbed::new(bit);
+        let store = open(&bed).await;
+        future::try_join_all((0..3).map(|number| store.store(batch(number, 8)))).await.unwrap();
+        bed.crash(NODE);
+        let running = if while_running { Some(open(&bed).await) } else { None };
+        bed.disk(NODE).flip_bit(FIRST_FILE, bit).unwrap();
+        let store = match running {
+            Some(store) => store,
+            None => open(&bed).await,
+        };
+
+        let kept = future::join_all((0..3).map(|number| whole(&store, number))).await;
+        assert_eq!(kept, [Some(batch(0, 8)), None, Some(batch(2, 8))]);
+        assert_eq!((store.contains(id(1)), store.damaged()), (false, u64::from(while_running)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_damaged_on_its_way_is_refused() {
+    let store = open(&Testbed::new(1)).await;
+    let mut damaged = batch(1, 100).to_vec();
+    damaged[500] ^= 1;
+    assert!(matches!(store.store(damaged.into()).await, Err(Refusal::Invalid(_))));
+    assert_eq!(store.disk_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_filling_disk_keeps_its_reserve_and_recovers_when_batches_are_released() {
+    let bed = Testbed::new(1);
+    let disk = bed.disk(NODE);
+    disk.set_capacity(800_000);
+    let store = open(&bed).await;
+    let mut stored = 0;
+    while store.store(batch(stored, 1000)).await.is_ok() {
+        stored += 1;
+    }
+    assert_eq!(store.store(batch(stored, 1000)).await, Err(Refusal::DiskFull));
+    assert!((100_000..120_000).contains(&disk.space().unwrap().free_bytes));
+
+    store.release((1..stored).map(id));
+    settle().await;
+    assert_eq!(whole(&store, 0).await, Some(batch(0, 1000)));
+    store.release([id(0)]);
+    settle().await;
+    assert_eq!((disk.used_bytes(), store.disk_bytes()), (0, 0));
+    store.store(batch(stored, 1000)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_batches_roll_files_and_come_back_in_bounded_replies() {
+    let bed = Testbed::new(1);
+    let store = open(&bed).await;
+    for number in 0..12 {
+        store.store(batch(number, 300_000)).await.unwrap();
+    }
+    store.store(batch(12, 6_700_000)).await.unwrap();
+    assert_eq!(bed.disk(NODE).list("batches/token").unwrap().len(), 2);
+    assert_eq!(store.fetch(&(0..13).map(id).collect::<Vec<_>>(), SlotRange::ALL).await.len(), 2);
+    assert!(whole(&store, 12).await == Some(batch(12, 6_700_000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_expired_batch_is_named_once() {
+    let store = open(&Testbed::new(1)).await;
+    future::try_join_all((1..4).map(|number| store.store(batch(number, 1)))).await.unwrap();
+    assert_eq!(store.take_expired(Commit(2)), [id(1), id(2)]);
+    assert_eq!(store.take_expired(Commit(3)), [id(3)]);
+    store.renew_expiries();
+    assert_eq!(store.take_expired(Commit(1)), [id(1)]);
+}
+
+proptest! {
+    #[test]
+    fn batches_are_found_among_any_noise(noise in vec(vec(any::<u8>(), 0..100), 1..6), torn in 0..300usize) {
+        let bed = Testbed::new(1);
+        let file = bed.disk(NODE).create(FIRST_FILE).unwrap();
+        for (number, noise) in (0..).zip(&noise) {
+            file.append(&[&batch(99, 8)[..torn], noise, &batch(number, 8)].concat()).unwrap();
+        }
+        let (catalog, _) = Folder::new(Arc::new(bed.disk(NODE)), INDEX).recover().unwrap();
+        prop_assert!((0..noise.len() as u8).all(|number| catalog.get(id(number)).is_some()));
+        prop_assert!(catalog.get(id(99)).is_none());
+    }
+}
