@@ -1,1 +1,13 @@
 //! Field columns and the filters that run on them.
+//!
+//! Each field of a segment has a sorted dictionary of its values, so a condition becomes a few ranges of
+//! dictionary places. A field that most rows have once, with few distinct values, is a column of one or
+//! two bytes a row. Any other field lists its rows by value, and so costs nothing in the rows that lack it.
+
+mod matcher;
+mod segment;
+mod term;
+mod write;
+
+pub use matcher::Matcher;
+pub use segment::FieldsSegment;

@@ -1,0 +1,187 @@
+//! Building and merging field sections.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+};
+
+use serde_json::{Map, Value};
+use tidemark_segment::{Origin, SectionWriter};
+use zerocopy::{IntoBytes, little_endian::U32};
+
+use crate::{
+    FieldsSegment,
+    segment::{DATA, FIELDS, Field, FieldEntry, NAMES, ROWS, TERM_BYTES, TERMS, TermEntry},
+    term,
+};
+
+/// A field is a column only if one row in this many has it, which bounds the bytes spent on absences.
+const SPARSEST_COLUMN: usize = 8;
+const DROPPED: u32 = u32::MAX;
+
+impl FieldsSegment {
+    /// Writes the sections for these rows, each a JSON object or empty.
+    pub fn build<'a>(rows: impl IntoIterator<Item = &'a str>, out: &mut SectionWriter<'_>) -> io::Result<()> {
+        let mut fields = BTreeMap::<String, Vec<(Vec<u8>, u32)>>::new();
+        let mut row = 0;
+        for json in rows {
+            // The gateway has checked the JSON. Failing here would stop the index at this commit for good.
+            for (name, value) in serde_json::from_str::<Map<String, Value>>(json).unwrap_or_default() {
+                let values = fields.entry(name).or_default();
+                term::of_json(value, &mut |term| values.push((term, row)));
+            }
+            row += 1;
+        }
+        let mut writer = Writer::new(row as usize, out)?;
+        for (name, mut values) in fields {
+            values.sort_unstable();
+            values.dedup();
+            let (terms, places) = dictionary(values.iter().map(|(term, _)| &term[..]).collect());
+            let values: Vec<_> = values.iter().map(|&(_, row)| row).zip(places).collect();
+            writer.field(name.as_bytes(), &terms, &values)?;
+        }
+        writer.finish()
+    }
+
+    /// Writes the sections for rows taken from `inputs`. Values that only dropped rows had leave no trace.
+    pub fn merge(inputs: &[&Self], origins: &[Origin], out: &mut SectionWriter<'_>) -> io::Result<()> {
+        let mut new_rows: Vec<Vec<u32>> = inputs.iter().map(|input| vec![DROPPED; input.rows()]).collect();
+        for (new_row, origin) in (0..).zip(origins) {
+            new_rows[origin.segment as usize][origin.row as usize] = new_row;
+        }
+        let mut parts: Vec<(Field<'_>, &[u32])> = (inputs.iter().zip(&new_rows))
+            .flat_map(|(input, new_rows)| input.fields().map(|field| (field, &new_rows[..])))
+            .collect();
+        parts.sort_by_key(|(field, _)| field.name);
+
+        let mut writer = Writer::new(origins.len(), out)?;
+        for parts in parts.chunk_by(|(a, _), (b, _)| a.name == b.name) {
+            let all_terms =
+                parts.iter().flat_map(|(field, _)| (0..field.term_count()).map(|t| field.term(t)));
+            let (terms, places) = dictionary(all_terms.collect());
+            let (mut values, mut first_term) = (Vec::new(), 0);
+            for (field, new_rows) in parts {
+                field.for_each_value(|row, term| {
+                    if new_rows[row] != DROPPED {
+                        values.push((new_rows[row], places[first_term + term]));
+                    }
+                });
+                first_term += field.term_count();
+            }
+            writer.field(parts[0].0.name, &terms, &values)?;
+        }
+        writer.finish()
+    }
+}
+
+/// The distinct terms in order, and the place among them of each term given.
+fn dictionary(terms: Vec<&[u8]>) -> (Vec<&[u8]>, Vec<u32>) {
+    let mut order: Vec<usize> = (0..terms.len()).collect();
+    // The terms come in a few sorted runs, which the stable sort merges.
+    order.sort_by_key(|&given| terms[given]);
+    let (mut distinct, mut places) = (Vec::new(), vec![0; terms.len()]);
+    for given in order {
+        if distinct.last() != Some(&terms[given]) {
+            distinct.push(terms[given]);
+        }
+        places[given] = distinct.len() as u32 - 1;
+    }
+    (distinct, places)
+}
+
+/// Streams each field's data, and keeps the dictionaries for the end.
+struct Writer<'w, 'out> {
+    out: &'w mut SectionWriter<'out>,
+    rows: usize,
+    data_bytes: u64,
+    fields: Vec<FieldEntry>,
+    names: Vec<u8>,
+    terms: Vec<TermEntry>,
+    term_bytes: Vec<u8>,
+}
+
+impl<'w, 'out> Writer<'w, 'out> {
+    fn new(rows: usize, out: &'w mut SectionWriter<'out>) -> io::Result<Self> {
+        out.section(ROWS, &(rows as u32).to_le_bytes())?;
+        out.begin(DATA)?;
+        Ok(Self {
+            out,
+            rows,
+            data_bytes: 0,
+            fields: vec![],
+            names: vec![],
+            terms: vec![],
+            term_bytes: vec![],
+        })
+    }
+
+    /// Adds a field from its distinct (row, place in `terms`) pairs. Unused terms are left out.
+    fn field(&mut self, name: &[u8], terms: &[&[u8]], values: &[(u32, u32)]) -> io::Result<()> {
+        if u32::try_from(values.len()).map_err(io::Error::other)? == 0 {
+            return Ok(());
+        }
+        let mut counts = vec![0_u32; terms.len()];
+        values.iter().for_each(|&(_, term)| counts[term as usize] += 1);
+
+        let (mut codes, mut starts) = (Vec::new(), Vec::new());
+        let (mut used, mut listed) = (0, 0);
+        for (term, count) in terms.iter().zip(counts) {
+            codes.push(used);
+            starts.push(listed);
+            if count > 0 {
+                used += 1;
+                listed += count;
+                self.term_bytes.extend_from_slice(term);
+                let bytes_end = (self.term_bytes.len() as u64).into();
+                self.terms.push(TermEntry { bytes_end, rows_end: listed.into() });
+            }
+        }
+
+        let (width, data) = match self.column(values, &codes, used) {
+            Some(column) if used <= u8::MAX.into() => (1, column.iter().map(|&code| code as u8).collect()),
+            Some(column) => (2, column.iter().flat_map(|code| code.to_le_bytes()).collect()),
+            None => (0, lists(values, starts)),
+        };
+        self.out.write_all(&data)?;
+        self.data_bytes += data.len() as u64;
+        self.names.extend_from_slice(name);
+        self.fields.push(FieldEntry {
+            name_end: (self.names.len() as u64).into(),
+            terms_end: (self.terms.len() as u64).into(),
+            data_end: self.data_bytes.into(),
+            width,
+        });
+        Ok(())
+    }
+
+    /// Each row's code, unless the field is too sparse, too varied or a list.
+    fn column(&self, values: &[(u32, u32)], codes: &[u32], distinct: u32) -> Option<Vec<u16>> {
+        if values.len() * SPARSEST_COLUMN < self.rows || distinct > u16::MAX.into() {
+            return None;
+        }
+        let mut column = vec![u16::MAX; self.rows];
+        for &(row, term) in values {
+            if std::mem::replace(&mut column[row as usize], codes[term as usize] as u16) != u16::MAX {
+                return None;
+            }
+        }
+        Some(column)
+    }
+
+    fn finish(self) -> io::Result<()> {
+        self.out.section(FIELDS, self.fields.as_bytes())?;
+        self.out.section(NAMES, &self.names)?;
+        self.out.section(TERMS, self.terms.as_bytes())?;
+        self.out.section(TERM_BYTES, &self.term_bytes)
+    }
+}
+
+/// The rows of each term in turn, given where each term's list starts.
+fn lists(values: &[(u32, u32)], mut next: Vec<u32>) -> Vec<u8> {
+    let mut rows = vec![U32::ZERO; values.len()];
+    for &(row, term) in values {
+        rows[next[term as usize] as usize] = row.into();
+        next[term as usize] += 1;
+    }
+    rows.as_bytes().to_vec()
+}
