@@ -1,9 +1,11 @@
 //! The cluster map, and what nodes report to its keeper.
 
+use std::{collections::BTreeSet, fmt};
+
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commits, PerIndex};
 
-use crate::Address;
+use crate::{Address, Call};
 
 /// What `init` fixes for the life of a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,16 @@ pub enum Role {
     Gateway,
 }
 
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Log => "log",
+            Self::Shard => "shard",
+            Self::Gateway => "gateway",
+        })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
@@ -44,6 +56,8 @@ pub struct Member {
     pub state: NodeState,
     /// The node is leaving: it still serves, but gets no new data.
     pub draining: bool,
+    /// A log node that votes in the Raft groups, or is about to.
+    pub voter: bool,
 }
 
 /// Who is in the cluster. An old map can delay a request but never make an answer wrong.
@@ -52,14 +66,136 @@ pub struct ClusterMap {
     pub cluster: u128,
     pub version: u64,
     pub settings: Settings,
+    /// Sorted by address.
     pub members: Vec<Member>,
+}
+
+impl ClusterMap {
+    pub fn member(&self, address: &str) -> Option<&Member> {
+        let place = self.members.binary_search_by(|member| (*member.address).cmp(address)).ok()?;
+        Some(&self.members[place])
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(move |member| member.role == role)
+    }
+
+    /// The shards that are given this partition, in any state.
+    pub fn replicas(&self, partition: u16) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(move |member| member.partition == Some(partition))
+    }
+}
+
+/// What a node was started as.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    pub address: Address,
+    pub role: Role,
+    pub zone: Option<String>,
+    /// A shard that takes no partition until one is short of replicas.
+    pub spare: bool,
 }
 
 /// What a node tells the map's keeper about itself, every second or so.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub ready: bool,
+    /// The partition that a shard's report is about. It counts only while the map gives it that one.
+    pub partition: Option<u16>,
     /// The commits that a shard would reopen at after a power loss, verified since it last started.
     pub checkpointed: Option<Commits>,
     pub documents: PerIndex<u64>,
+}
+
+/// To the map's leader. A node's first heartbeat is also how it joins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub identity: Identity,
+    /// Drawn at random each time the node starts.
+    pub start: u64,
+    pub report: Report,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    pub version: u64,
+    pub trim_point: TrimPoint,
+}
+
+/// How far the log may be trimmed, up to and including these commits. Zero while that is not known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrimPoint {
+    /// Enough replicas of every partition have checkpointed this far. Nothing later may be trimmed.
+    pub checkpointed: Commits,
+    /// So has every live replica. Trimming between the two is safe, but makes one copy a peer's files.
+    pub unwanted: Commits,
+}
+
+impl Call for Heartbeat {
+    const METHOD: u16 = 200;
+    type Reply = HeartbeatReply;
+}
+
+/// To any voter: waits up to `wait_ms` for a map newer than `known`, which is 0 if none is known.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WatchMap {
+    pub known: u64,
+    pub wait_ms: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapUpdate {
+    /// Unless `whole`, it lists only the members that changed.
+    pub map: ClusterMap,
+    pub whole: bool,
+    /// Of all the members, so that a change applied to the wrong map is noticed.
+    pub checksum: u32,
+}
+
+impl Call for WatchMap {
+    const METHOD: u16 = 201;
+    type Reply = Option<MapUpdate>;
+}
+
+/// To the map's leader, once the Raft groups exist: writes the first map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InitCluster {
+    pub cluster: u128,
+    /// Tells a retry by the same `init` from a second `init`.
+    pub attempt: u64,
+    pub settings: Settings,
+    pub voters: BTreeSet<Address>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum InitOutcome {
+    Created,
+    AlreadyExists(Settings),
+}
+
+impl Call for InitCluster {
+    const METHOD: u16 = 202;
+    type Reply = InitOutcome;
+}
+
+/// To the map's leader: an operator's decision about one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Administer {
+    pub address: Address,
+    pub action: NodeAction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeAction {
+    /// Hands the node's partition or vote to another. Once it has neither and is stopped, it leaves the map.
+    Drain,
+    /// Takes back a drain.
+    Undrain,
+    /// Takes a node that is down off the map.
+    Forget,
+}
+
+impl Call for Administer {
+    const METHOD: u16 = 203;
+    type Reply = ();
 }

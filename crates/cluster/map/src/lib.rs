@@ -1,1 +1,23 @@
-//! The cluster map: members, placement and repair.
+//! The cluster map: who the members are, what state they are in, and which shard holds which partition.
+//!
+//! Every node runs a [`MapClient`]. `docs/internals/cluster-map.md` gives the rules.
+
+mod admin;
+mod client;
+mod leader_finder;
+
+use std::time::Duration;
+
+pub use admin::{AdminError, administer};
+pub use client::{JoinError, MapClient};
+use tidemark_wire::map::Member;
+pub use tidemark_wire::map::{Identity, NodeAction};
+
+/// A thousand nodes then cost the leader about a twentieth of a core.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Lets a client check that a change, applied to its copy of the map, gave the keeper's map.
+fn checksum<'a>(members: impl Iterator<Item = &'a Member>) -> u32 {
+    let encode = |bytes, member| postcard::to_extend(member, bytes).expect("a member can be encoded");
+    crc32fast::hash(&members.fold(Vec::new(), encode))
+}

@@ -1,0 +1,102 @@
+//! Keeps the node's copy of the map current, by long polls that bring only what changed.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_wire::{
+    Address,
+    map::{ClusterMap, MapUpdate, WatchMap},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use super::{JoinError, Shared, membership::Membership};
+use crate::checksum;
+
+/// Also bounds how long a voter that has been cut off from the others can leave this node's map stale.
+const POLL_WAIT_MS: u32 = 3000;
+const POLL_TIMEOUT: Duration = Duration::from_millis(POLL_WAIT_MS as u64 + 2000);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Returns only if the node cannot join.
+pub(super) async fn run(shared: &Shared) -> JoinError {
+    let mut published: Option<watch::Sender<Arc<ClusterMap>>> = None;
+    let mut base: Option<Arc<ClusterMap>> = None;
+    // Nodes start at different voters, and stay with one for as long as it keeps up.
+    let mut choice = shared.env.random() as u16 as usize;
+    // Until a heartbeat has been answered there may be no cluster, and nothing to ask for.
+    let _ = shared.leader_version.subscribe().wait_for(Option::is_some).await;
+    loop {
+        let voters = shared.log_nodes();
+        let source = &voters[choice % voters.len()];
+        let known = base.as_ref().map_or(0, |map| map.version);
+        let request = WatchMap { known, wait_ms: POLL_WAIT_MS };
+        let reply = shared.rpc.call(source, &request, Instant::now() + POLL_TIMEOUT).await;
+        let leader_version = *shared.leader_version.borrow();
+        match reply {
+            // Starting afresh must not take the map back to a lagging voter's.
+            Ok(Some(update))
+                if base.is_some() || leader_version.is_some_and(|least| update.map.version >= least) =>
+            {
+                base = apply(base.as_deref(), update).map(Arc::new);
+                if let Some(map) = base.clone()
+                    && let Err(error) = publish(shared, source, map, &mut published).await
+                {
+                    return error;
+                }
+            }
+            Ok(None) if leader_version == Some(known) => {}
+            // A whole poll after we got this version, the leader has an older one: a forced recovery undid it.
+            Ok(None) if leader_version.is_some_and(|version| version < known) => base = None,
+            _ => {
+                choice += 1;
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+}
+
+/// The map after `update`, or `None` if the update was made for another map than `base`.
+fn apply(base: Option<&ClusterMap>, update: MapUpdate) -> Option<ClusterMap> {
+    let mut map = update.map;
+    if !update.whole {
+        let unchanged = base?.members.iter().filter(|member| map.member(&member.address).is_none());
+        map.members.extend(unchanged.cloned().collect::<Vec<_>>());
+        map.members.sort_by(|a, b| a.address.cmp(&b.address));
+    }
+    (checksum(map.members.iter()) == update.checksum).then_some(map)
+}
+
+async fn publish(
+    shared: &Shared,
+    source: &Address,
+    map: Arc<ClusterMap>,
+    published: &mut Option<watch::Sender<Arc<ClusterMap>>>,
+) -> Result<(), JoinError> {
+    if !shared.rpc.set_cluster(map.cluster) {
+        return Err(JoinError::ForeignFolder(source.clone()));
+    }
+    // The folder is tied to the cluster before the node can put any of the cluster's data in it.
+    let voters =
+        map.members.iter().filter(|member| member.voter).map(|member| member.address.clone()).collect();
+    let membership = Membership { cluster: map.cluster, role: shared.me.role, voters };
+    let previous = shared.membership.lock().replace(membership.clone());
+    if previous.as_ref() != Some(&membership)
+        && let Err(error) = membership.save(&shared.env).await
+    {
+        if previous.is_none() {
+            return Err(error);
+        }
+        tracing::warn!(%error, "the new voters could not be saved; a restart will rely on the seeds");
+    }
+
+    if let Some(published) = published {
+        published.send_replace(map);
+    } else if map.member(&shared.me.address).is_some_and(|me| me.role == shared.me.role) {
+        tracing::info!(cluster = format_args!("{:032x}", map.cluster), "joined the cluster");
+        let receiver = published.insert(watch::Sender::new(map)).subscribe();
+        shared.joined.send_replace(Some(Ok(receiver)));
+    }
+    Ok(())
+}

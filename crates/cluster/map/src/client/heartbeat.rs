@@ -1,0 +1,46 @@
+//! Sends the node's report to the map's leader.
+
+use std::time::Duration;
+
+use tidemark_rpc::LinkError;
+use tidemark_wire::map::Heartbeat;
+use tokio::time::{Instant, timeout};
+
+use super::{JoinError, Shared};
+use crate::{HEARTBEAT_INTERVAL, leader_finder::LeaderFinder};
+
+/// Short, so that a node gets past a silent leader before the next one takes the node for down.
+const CALL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// How often a node that can't reach a leader says so in its log.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Returns only if the node is turned away before it has joined.
+pub(super) async fn run(shared: &Shared) -> JoinError {
+    let mut finder = LeaderFinder::new(shared.rpc.clone(), shared.log_nodes());
+    let mut quiet_since = Instant::now();
+    loop {
+        let report = shared.report.lock().clone();
+        let heartbeat = Heartbeat { identity: shared.me.clone(), start: shared.start, report };
+        match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
+            Ok(reply) => {
+                quiet_since = Instant::now();
+                shared.leader_version.send_replace(Some(reply.version));
+                shared.trim_point.send_replace(reply.trim_point);
+                let _ = timeout(HEARTBEAT_INTERVAL, shared.report_now.notified()).await;
+            }
+            Err((asked, cause)) => {
+                shared.leader_version.send_replace(None);
+                match finder.rejection_among(&shared.seeds).filter(|_| !shared.has_joined()) {
+                    Some((seed, LinkError::OtherCluster)) => return JoinError::ForeignFolder(seed),
+                    Some((seed, error)) => return JoinError::Rejected(seed, error),
+                    None => finder.candidates = shared.log_nodes(),
+                }
+                if quiet_since.elapsed() >= COMPLAINT_INTERVAL {
+                    quiet_since = Instant::now();
+                    tracing::warn!(%asked, %cause, "waiting for the log nodes; a new cluster needs `tidemark init`");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! A node's side of the map: it reports to the leader, and follows the map from any voter.
+
+mod follow;
+mod heartbeat;
+mod membership;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidemark_env::{Env, state_file::StateFileError};
+use tidemark_rpc::{LinkError, Rpc};
+use tidemark_wire::{
+    Address,
+    map::{ClusterMap, Identity, NodeAction, Report, Role, TrimPoint},
+};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
+
+use crate::AdminError;
+use membership::Membership;
+
+/// Why a node cannot be part of the cluster. Each needs an operator, so the node should exit.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum JoinError {
+    #[error("a node needs the address of at least one log node to join")]
+    NoSeeds,
+    #[error(
+        "the data folder belongs to another cluster than {0} does; join that cluster, or use an empty folder"
+    )]
+    ForeignFolder(Address),
+    #[error("the data folder belongs to a {0} node; start it in that role, or use an empty folder")]
+    OtherRole(Role),
+    #[error("cannot join through {0}: {1}")]
+    Rejected(Address, LinkError),
+    #[error(transparent)]
+    Disk(Arc<StateFileError>),
+}
+
+/// Clones are the same client. Its tasks run until the environment is stopped.
+#[derive(Clone)]
+pub struct MapClient(Arc<Shared>);
+
+type Joined = Result<watch::Receiver<Arc<ClusterMap>>, JoinError>;
+
+struct Shared {
+    env: Env,
+    rpc: Rpc,
+    me: Identity,
+    start: u64,
+    seeds: Vec<Address>,
+    /// As last saved.
+    membership: Mutex<Option<Membership>>,
+    /// Set once, by the first map that lists this node or by the reason that there will be none.
+    joined: watch::Sender<Option<Joined>>,
+    report: Mutex<Report>,
+    report_now: Notify,
+    trim_point: watch::Sender<TrimPoint>,
+    /// The version of the leader's map at the last heartbeat, if that was answered.
+    leader_version: watch::Sender<Option<u64>>,
+}
+
+impl MapClient {
+    /// Checks the data folder and starts to join, without waiting for the cluster. Call it before the node
+    /// serves or calls anything else, so that a folder from another cluster is never heard.
+    pub async fn join(env: Env, rpc: Rpc, seeds: Vec<Address>, me: Identity) -> Result<Self, JoinError> {
+        let first_seed = seeds.first().ok_or(JoinError::NoSeeds)?;
+        let membership = Membership::load(&env).await?;
+        if let Some(saved) = &membership {
+            if saved.role != me.role {
+                return Err(JoinError::OtherRole(saved.role));
+            }
+            if !rpc.set_cluster(saved.cluster) {
+                return Err(JoinError::ForeignFolder(first_seed.clone()));
+            }
+        }
+        let shared = Arc::new(Shared {
+            start: env.random(),
+            membership: Mutex::new(membership),
+            joined: watch::Sender::new(None),
+            report: Mutex::default(),
+            report_now: Notify::new(),
+            trim_point: watch::Sender::default(),
+            leader_version: watch::Sender::new(None),
+            env: env.clone(),
+            rpc,
+            me,
+            seeds,
+        });
+        let client = Self(shared.clone());
+        env.spawn(async move {
+            let error = tokio::select! {
+                biased;
+                error = heartbeat::run(&shared) => error,
+                error = follow::run(&shared) => error,
+            };
+            shared.joined.send_replace(Some(Err(error)));
+        });
+        Ok(client)
+    }
+
+    /// Waits until the cluster exists and its map lists this node. A shard's partition can change later.
+    pub async fn map(&self) -> Result<watch::Receiver<Arc<ClusterMap>>, JoinError> {
+        let mut joined = self.0.joined.subscribe();
+        loop {
+            if let Some(outcome) = joined.borrow_and_update().clone() {
+                return outcome;
+            }
+            joined.changed().await.expect("the client holds the sender");
+        }
+    }
+
+    /// Sets what the next heartbeats say. A change of readiness or partition is sent at once.
+    pub fn set_report(&self, report: Report) {
+        let mut current = self.0.report.lock();
+        if (current.ready, current.partition) != (report.ready, report.partition) {
+            self.0.report_now.notify_one();
+        }
+        *current = report;
+    }
+
+    /// What the leader last said may be trimmed. It falls back, even to zero, when replicas are lost.
+    pub fn trim_point(&self) -> watch::Receiver<TrimPoint> {
+        self.0.trim_point.subscribe()
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.0.me
+    }
+
+    /// The cluster's voters as last known, or the seeds before that.
+    pub fn log_nodes(&self) -> Vec<Address> {
+        self.0.log_nodes()
+    }
+
+    /// See [`crate::administer`].
+    pub async fn administer(
+        &self,
+        address: Address,
+        action: NodeAction,
+        deadline: Instant,
+    ) -> Result<(), AdminError> {
+        crate::administer(&self.0.rpc, &self.log_nodes(), address, action, deadline).await
+    }
+}
+
+impl Shared {
+    fn has_joined(&self) -> bool {
+        self.joined.borrow().is_some()
+    }
+
+    /// Until it has joined, a node tries the seeds as well as the voters it remembers: either may be outdated.
+    fn log_nodes(&self) -> Vec<Address> {
+        let mut nodes = self.membership.lock().as_ref().map_or_else(Vec::new, |saved| saved.voters.clone());
+        if nodes.is_empty() || !self.has_joined() {
+            nodes.extend(self.seeds.iter().cloned());
+            nodes.sort();
+            nodes.dedup();
+        }
+        nodes
+    }
+}
