@@ -1,21 +1,22 @@
-//! Int8 vectors: kernels, codebooks, dense cells and MaxSim.
+//! The dense and token indexes' formats and scoring, and the codebooks that divide dense rows into cells.
+//!
+//! Dot products are sums of integers, and the few float steps after them run in a fixed order, so every
+//! processor gives the same bits. `docs/internals/vector-indexes.md` describes the whole.
 
-use serde::{Deserialize, Serialize};
+mod cells;
+mod dense;
+mod kernel;
+mod quantize;
+mod token;
+mod train;
 
-/// One or more int8 rows, each with its own scale.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Vectors {
-    pub values: bytes::Bytes,
-    pub scales: Vec<f32>,
-}
+pub use cells::{Codebook, Codebooks, Directive, Effect, Filing, Generation, Moved, Probes, Reach};
+pub use dense::{DenseCollector, DenseSearch, DenseSegment, encode_dense};
+pub use quantize::{InvalidVector, MAX_DIMS, Vectors, check};
+pub use token::{MaxSim, TokenSegment, encode_tokens};
+pub use train::{Corpus, Sample, Trainer, train};
 
-/// Numbers an index's codebooks. Generation 0 has one cell, which holds every row.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Generation(pub u32);
-
-/// The cells of one codebook that lie nearest a query, best first.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Probes {
-    pub generation: Generation,
-    pub cells: Vec<u16>,
+/// Reads bytes in place as a slice of little-endian entries.
+fn entries<T: zerocopy::FromBytes + zerocopy::Immutable + zerocopy::Unaligned>(bytes: &[u8]) -> &[T] {
+    <[T] as zerocopy::FromBytes>::ref_from_prefix(bytes).expect("any bytes begin with a slice").0
 }

@@ -1,0 +1,158 @@
+//! A trained set of cells, and its bytes.
+
+use std::{collections::BTreeMap, fmt, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_segment::{Damaged, SectionWriter, Sections};
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
+    little_endian::{F32, U32},
+};
+
+use super::{Centroids, Probes, Ruler};
+use crate::{
+    MAX_DIMS, Vectors,
+    dense::row_width,
+    entries,
+    kernel::{BLOCK_CELLS, Kernel},
+    quantize::narrowed,
+};
+
+const VERSION: u32 = 1;
+const HEADER: &str = "c.header";
+const CENTROIDS: &str = "c.cells";
+/// For each cell, how far its rows typically reach along its centroid.
+const LENGTHS: &str = "c.length";
+/// A gateway sends at most this many cells with a query. A shard that needs more ranks them itself.
+const HINT_CELLS: usize = 256;
+
+/// Numbers an index's codebooks. Generation 0 has no codebook: its one cell holds every row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Generation(pub u32);
+
+pub type Codebooks = BTreeMap<Generation, Arc<Codebook>>;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Header {
+    version: U32,
+    generation: U32,
+    dims: U32,
+    fit: F32,
+}
+
+/// The centroids of one generation's cells. It never changes.
+pub struct Codebook {
+    header: Header,
+    centroids: Centroids,
+    /// Turns a dot product with a centroid into the score of a typical row of its cell, in units of `longest`.
+    probe_scales: Vec<f32>,
+    longest: f32,
+    bytes: Bytes,
+}
+
+impl Codebook {
+    pub(crate) fn new(
+        generation: Generation,
+        dims: usize,
+        centroids: &[u8],
+        lengths: &[f32],
+        fit: f32,
+    ) -> Self {
+        let header = Header {
+            version: VERSION.into(),
+            generation: generation.0.into(),
+            dims: (dims as u32).into(),
+            fit: fit.into(),
+        };
+        let lengths: Vec<F32> = lengths.iter().map(|&length| length.into()).collect();
+        let mut bytes = Vec::new();
+        let mut out = SectionWriter::new(&mut bytes);
+        [(HEADER, header.as_bytes()), (CENTROIDS, centroids), (LENGTHS, lengths.as_bytes())]
+            .into_iter()
+            .try_for_each(|(name, section)| out.section(name, section))
+            .and_then(|()| out.finish())
+            .expect("writing to memory cannot fail");
+        Self::open(bytes.into()).expect("training makes whole blocks of cells")
+    }
+
+    pub fn open(bytes: Bytes) -> Result<Self, Damaged> {
+        let sections = Sections::open(bytes.clone())?;
+        let (header, _) =
+            Header::read_from_prefix(&sections.get(HEADER)?).map_err(|_| Damaged::Malformed(HEADER))?;
+        if header.version.get() > VERSION {
+            return Err(Damaged::Newer(header.version.get()));
+        }
+        let (rows, dims) = (sections.get(CENTROIDS)?, header.dims.get() as usize);
+        let lengths: Vec<f32> =
+            entries::<F32>(&sections.get(LENGTHS)?).iter().map(|length| length.get()).collect();
+        let well_formed = (1..=MAX_DIMS).contains(&dims)
+            && (1..=u16::MAX.into()).contains(&lengths.len())
+            && lengths.len().is_multiple_of(BLOCK_CELLS)
+            && lengths.iter().all(|length| length.is_finite())
+            && rows.len() == lengths.len() * row_width(dims)
+            && !rows.contains(&(i8::MIN as u8));
+        if !well_formed {
+            return Err(Damaged::Malformed(CENTROIDS));
+        }
+        let centroids = Centroids::new(&rows, row_width(dims));
+        let longest = lengths.iter().fold(f32::MIN_POSITIVE, |longest, length| longest.max(length.abs()));
+        let probe_scales = lengths
+            .iter()
+            .zip(centroids.unit_scales())
+            .map(|(length, unit)| length / longest * unit)
+            .collect();
+        Ok(Self { header, centroids, probe_scales, longest, bytes })
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn generation(&self) -> Generation {
+        Generation(self.header.generation.get())
+    }
+
+    pub fn dims(&self) -> usize {
+        self.header.dims.get() as usize
+    }
+
+    pub fn cells(&self) -> usize {
+        self.centroids.cells()
+    }
+
+    /// The cells nearest a query, for a gateway to send along with it.
+    pub fn probes(&self, query: &Vectors) -> Probes {
+        let (ruler, levels) = self.levels(query);
+        Probes::new(self.generation(), ruler, &levels, HINT_CELLS)
+    }
+
+    /// The mean cosine between a row and its centroid, among rows that training had not seen.
+    pub(crate) fn fit(&self) -> f32 {
+        self.header.fit.get()
+    }
+
+    pub(crate) fn centroids(&self) -> &Centroids {
+        &self.centroids
+    }
+
+    /// The query's ruler, and each cell's level on it.
+    pub(crate) fn levels(&self, query: &Vectors) -> (Ruler, Vec<u8>) {
+        let (wide, wide_scale) = query.first(row_width(self.dims()));
+        let wide: Vec<f32> = wide.into_iter().map(f32::from).collect();
+        let (narrow, narrow_scale) = narrowed(&wide);
+        let scores = self.centroids.scores(&narrow.collect::<Vec<_>>(), &self.probe_scales);
+        let unit = f64::from(wide_scale) * f64::from(narrow_scale) * f64::from(self.longest);
+        Kernel::best().run(
+            #[inline(always)]
+            || Ruler::measure(&scores, unit),
+        )
+    }
+}
+
+impl fmt::Debug for Codebook {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "codebook {} of {} cells", self.generation().0, self.cells())
+    }
+}

@@ -1,0 +1,174 @@
+//! Which codebook each document is filed under, and the directives that change that.
+//!
+//! Directives travel in the dense index's commits, so every replica of every partition takes the same steps
+//! at the same commits. One that does not fit the state is ignored: they may be lost, repeated or raced.
+
+use std::{fmt, ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidemark_core::DocKey;
+
+use super::{Codebook, Codebooks, Generation, Reach};
+use crate::dense::{Place, Row};
+
+/// An instruction to every partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Directive {
+    /// Starts the next generation, unless documents are still moving to the last.
+    Install { codebook: Bytes, reach: Reach },
+    /// Moves to the newest generation the documents whose last key byte is below `below`.
+    Move { generation: Generation, below: u16 },
+    /// Changes how far searches probe the newest generation.
+    Tune { generation: Generation, reach: Reach },
+}
+
+/// Leads every directive with its format's version.
+#[derive(Serialize, Deserialize)]
+enum Versioned {
+    First(Directive),
+}
+
+impl Directive {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(&Versioned::First(self.clone())).expect("a directive is plain data").into()
+    }
+}
+
+impl fmt::Display for Directive {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Install { codebook, .. } => write!(f, "install a codebook of {} bytes", codebook.len()),
+            Self::Move { generation, below } => {
+                write!(f, "move {below}/256 of the rows to codebook {}", generation.0)
+            }
+            Self::Tune { generation, .. } => write!(f, "change how far codebook {} is probed", generation.0),
+        }
+    }
+}
+
+/// What a directive did, and so what the store must do in the same commit.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    Ignored,
+    Tuned,
+    /// Keep this codebook.
+    Installed(Arc<Codebook>),
+    /// End these documents' live rows and insert them again.
+    Moved(Moved),
+}
+
+/// The documents of one step of a move.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Moved(Range<u16>);
+
+impl Moved {
+    pub fn contains(&self, key: DocKey) -> bool {
+        self.0.contains(&share(key))
+    }
+}
+
+/// The last byte has no bearing on the slot, so each step of a move falls evenly on all partitions.
+fn share(key: DocKey) -> u16 {
+    key.0[15].into()
+}
+
+/// The generations in use at one commit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filing {
+    newest: Generation,
+    reach: Reach,
+    moving: Option<Moving>,
+}
+
+/// Documents whose share is `below` or more are still in the generation before the newest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Moving {
+    below: u16,
+    old_reach: Reach,
+}
+
+impl Filing {
+    /// A move is complete when it reaches this.
+    pub const SHARES: u16 = 256;
+
+    /// Oldest first.
+    pub fn generations(&self) -> Vec<Generation> {
+        self.reaches().map(|(generation, _)| generation).collect()
+    }
+
+    pub fn newest(&self) -> Generation {
+        self.newest
+    }
+
+    /// How many shares have moved, if a move is under way.
+    pub fn moved(&self) -> Option<u16> {
+        self.moving.map(|moving| moving.below)
+    }
+
+    pub fn apply(&mut self, directive: &Bytes, dims: usize) -> Effect {
+        let Ok(Versioned::First(directive)) = postcard::from_bytes(directive) else { return Effect::Ignored };
+        match (directive, self.moving) {
+            (Directive::Install { codebook, reach }, None) => match Codebook::open(codebook) {
+                Ok(codebook) if codebook.generation().0 == self.newest.0 + 1 && codebook.dims() == dims => {
+                    let moving = Some(Moving { below: 0, old_reach: self.reach });
+                    *self = Self { newest: codebook.generation(), reach, moving };
+                    Effect::Installed(Arc::new(codebook))
+                }
+                _ => Effect::Ignored,
+            },
+            (Directive::Move { generation, below }, Some(moving))
+                if generation == self.newest && below > moving.below =>
+            {
+                self.moving = (below < Self::SHARES).then_some(Moving { below, ..moving });
+                Effect::Moved(Moved(moving.below..below))
+            }
+            (Directive::Tune { generation, reach }, _) if generation == self.newest => {
+                self.reach = reach;
+                Effect::Tuned
+            }
+            _ => Effect::Ignored,
+        }
+    }
+
+    /// Files each dense content where it belongs at this commit, using the gateway's hint if that fits.
+    pub fn file(&self, codebooks: &Codebooks, puts: &mut [(DocKey, Bytes)]) {
+        for generation in self.generations() {
+            let mut unplaced = Vec::new();
+            for (_, content) in puts.iter_mut().filter(|(key, _)| self.generation_of(*key) == generation) {
+                // Building the segment reports malformed contents.
+                let Some(row) = Row::read(content) else { continue };
+                match row.place_in(generation) {
+                    Some(place) if place == row.place() => {}
+                    Some(place) => *content = row.refiled(place),
+                    None => unplaced.push(content),
+                }
+            }
+            if !unplaced.is_empty() {
+                let rows: Vec<Row<'_>> = unplaced.iter().flat_map(|content| Row::read(content)).collect();
+                let cells = codebooks[&generation]
+                    .centroids()
+                    .nearest(&rows.iter().map(|row| row.coarse).collect::<Vec<_>>());
+                let refiled: Vec<Bytes> = rows
+                    .iter()
+                    .zip(cells)
+                    .map(|(row, cell)| row.refiled(Place::new(generation, cell)))
+                    .collect();
+                unplaced.into_iter().zip(refiled).for_each(|(content, refiled)| *content = refiled);
+            }
+        }
+    }
+
+    pub(crate) fn reach(&self) -> Reach {
+        self.reach
+    }
+
+    pub(crate) fn reaches(&self) -> impl Iterator<Item = (Generation, Reach)> {
+        let old = self.moving.map(|moving| (Generation(self.newest.0 - 1), moving.old_reach));
+        old.into_iter().chain([(self.newest, self.reach)])
+    }
+
+    fn generation_of(&self, key: DocKey) -> Generation {
+        Generation(self.newest.0 - u32::from(self.moving.is_some_and(|moving| share(key) >= moving.below)))
+    }
+}

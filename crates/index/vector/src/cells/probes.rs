@@ -1,0 +1,104 @@
+//! Which cells a query scans.
+//!
+//! A query's scores for all centroids have a mean and a spread, which make a **ruler** of 256 **levels**.
+//! Cells and rows are both measured on it, so nothing depends on the lengths or the number of vectors. A
+//! search scans cells from the highest level down. The worse its k-th best row so far, the further off a
+//! better one may be filed, and [`Reach`] says how far. A filter, sealed neighbours, more candidates and a
+//! query unlike the documents all lower the k-th score, so this one rule widens the search for each.
+
+use serde::{Deserialize, Serialize};
+
+use super::Generation;
+use crate::kernel::BLOCK_CELLS;
+
+pub(crate) const LEVELS: usize = 256;
+const LEVELS_PER_DEVIATION: f32 = 16.0;
+const LEVEL_OF_MEAN: f32 = 64.0;
+
+/// Maps one query's scores to levels.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ruler {
+    levels_per_score: f64,
+    level_of_zero: f32,
+}
+
+impl Ruler {
+    /// Takes the centroids' scores, in multiples of `unit`. Returns the ruler and their levels.
+    #[inline(always)]
+    pub fn measure(scores: &[f32], unit: f64) -> (Self, Vec<u8>) {
+        let mean = mean_of(scores, |score| score);
+        let deviation = mean_of(scores, |score| (score - mean) * (score - mean)).sqrt();
+        // If the query tells no cell from another, all have one level and are scanned together.
+        let slope = if deviation > 0.0 { LEVELS_PER_DEVIATION / deviation } else { 0.0 };
+        let level_of_zero = LEVEL_OF_MEAN - mean * slope;
+        let mut levels = vec![0; scores.len()];
+        for (level, score) in levels.iter_mut().zip(scores) {
+            // Adding 2^23 leaves the rounded number in the low bits. Unlike a cast, it compiles to SIMD.
+            *level = ((score * slope + level_of_zero).clamp(0.0, 255.0) + 8_388_608.0).to_bits() as u8;
+        }
+        (Self { levels_per_score: f64::from(slope) / unit, level_of_zero }, levels)
+    }
+
+    pub fn level(self, score: f32) -> u8 {
+        (f64::from(score) * self.levels_per_score + f64::from(self.level_of_zero)) as u8
+    }
+}
+
+/// Adds in sixteen fixed lanes, which gives the same bits with or without SIMD.
+#[inline(always)]
+fn mean_of(scores: &[f32], term: impl Fn(f32) -> f32) -> f32 {
+    let mut lanes = [0.0; BLOCK_CELLS];
+    for block in scores.as_chunks::<BLOCK_CELLS>().0 {
+        lanes.iter_mut().zip(block).for_each(|(lane, &score)| *lane += term(score));
+    }
+    lanes.iter().sum::<f32>() / scores.len() as f32
+}
+
+/// The cells of one codebook that lie nearest a query.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Probes {
+    pub generation: Generation,
+    pub(crate) ruler: Ruler,
+    /// The highest level of any cell.
+    pub(crate) top: u8,
+    /// Every cell at this level or above is listed.
+    pub(crate) lowest: u16,
+    /// Each cell with its level.
+    pub(crate) cells: Vec<(u16, u8)>,
+}
+
+impl Probes {
+    /// Lists as many whole levels as fit in `most` cells.
+    pub(crate) fn new(generation: Generation, ruler: Ruler, levels: &[u8], most: usize) -> Self {
+        let count_from = |lowest: usize| -> usize {
+            // Counting in bytes lets the compiler take a register's worth of cells a step.
+            let count =
+                |chunk: &[u8]| chunk.iter().fold(0_u8, |n, &level| n + u8::from(level >= lowest as u8));
+            levels.chunks(128).map(|chunk| usize::from(count(chunk))).sum()
+        };
+        let all_levels: [usize; LEVELS] = std::array::from_fn(|level| level);
+        let lowest = all_levels.partition_point(|&level| count_from(level) > most) as u16;
+        let cells =
+            (0..).zip(levels.iter().copied()).filter(|&(_, level)| u16::from(level) >= lowest).collect();
+        Self { generation, ruler, top: levels.iter().copied().max().unwrap_or(0), lowest, cells }
+    }
+}
+
+/// For each level of the k-th best row, the lowest level of cell that a search must scan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach(pub(crate) [u8; Self::BANDS]);
+
+impl Reach {
+    /// Scans every cell.
+    pub const EVERYTHING: Self = Self([0; Self::BANDS]);
+    pub(crate) const BANDS: usize = 32;
+    pub(crate) const BAND_LEVELS: usize = LEVELS / Self::BANDS;
+
+    /// The table has an entry for the middle of each band of levels, and straight lines join them.
+    pub(crate) fn floor(&self, row_level: u8) -> u8 {
+        let place = usize::from(row_level).saturating_sub(Self::BAND_LEVELS / 2);
+        let (band, past) = (place / Self::BAND_LEVELS, place % Self::BAND_LEVELS);
+        let [below, above] = [band, (band + 1).min(Self::BANDS - 1)].map(|band| usize::from(self.0[band]));
+        ((below * (Self::BAND_LEVELS - past) + above * past) / Self::BAND_LEVELS) as u8
+    }
+}

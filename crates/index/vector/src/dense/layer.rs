@@ -1,0 +1,131 @@
+//! One generation's part in a search: its cells by level, and the two ways to find their rows.
+
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+
+use super::{DenseSearch, DenseSegment};
+use crate::{Codebook, Generation, Probes, Reach, cells::LEVELS, kernel::Kernel};
+
+/// A round goes down this many levels at most, so the k-th score is looked at again before it goes far.
+const ROUND_LEVELS: u16 = 8;
+
+pub(super) struct Layer<'a> {
+    pub generation: Generation,
+    reach: Reach,
+    codebook: Option<&'a Codebook>,
+    search: &'a DenseSearch<'a>,
+    probes: Probes,
+    /// Every cell's level, worked out only if the search goes past `probes`.
+    levels: Option<Vec<u8>>,
+    /// The cells at this level and above have been scanned.
+    scanned: u16,
+}
+
+/// The rows of one segment that may pass the filter, ordered by the level of their cells.
+pub(super) struct Listed {
+    rows: Vec<u32>,
+    /// Where each level's rows start, and then where the last level's end.
+    bounds: Vec<u32>,
+}
+
+impl Listed {
+    pub fn rows(&self, levels: &Range<u16>) -> &[u32] {
+        &self.rows
+            [self.bounds[usize::from(levels.start)] as usize..self.bounds[usize::from(levels.end)] as usize]
+    }
+}
+
+impl<'a> Layer<'a> {
+    pub fn new(search: &'a DenseSearch<'a>, generation: Generation, reach: Reach) -> Self {
+        let codebook = (generation != Generation(0)).then(|| &*search.codebooks[&generation]);
+        let hint = search.probes.iter().find(|probes| probes.generation == generation);
+        let (probes, levels) = match (codebook, hint) {
+            (None, _) => (Probes::default(), Some(vec![0])),
+            (Some(_), Some(hint)) => (hint.clone(), None),
+            (Some(codebook), None) => {
+                let (ruler, levels) = codebook.levels(search.query);
+                (Probes::new(generation, ruler, &levels, 0), Some(levels))
+            }
+        };
+        Self { generation, reach, codebook, search, scanned: u16::from(probes.top) + 1, probes, levels }
+    }
+
+    /// The levels to scan next, if the k-th best score so far calls for more.
+    pub fn next_round(&mut self, kth_score: f32) -> Option<Range<u16>> {
+        let floor =
+            if kth_score.is_finite() { self.reach.floor(self.probes.ruler.level(kth_score)) } else { 0 };
+        let round = self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())..self.scanned;
+        (!round.is_empty()).then(|| {
+            self.scanned = round.start;
+            round
+        })
+    }
+
+    pub fn scanned(&self) -> Range<u16> {
+        self.scanned..LEVELS as u16
+    }
+
+    /// The cells at these levels, as a [`super::directory::CellSet`].
+    pub fn cells(&mut self, levels: &Range<u16>) -> Vec<(usize, u64)> {
+        let mut words = Vec::<(usize, u64)>::new();
+        if self.levels.is_none() && levels.start >= self.probes.lowest {
+            for &(cell, _) in self.probes.cells.iter().filter(|&&(_, level)| levels.contains(&level.into())) {
+                let (word, bit) = (usize::from(cell / 64), 1 << (cell % 64));
+                match words.last_mut() {
+                    Some((last, bits)) if *last == word => *bits |= bit,
+                    _ => words.push((word, bit)),
+                }
+            }
+        } else {
+            let (all, first, count) = (self.levels(), levels.start, levels.end - levels.start);
+            Kernel::best().run(
+                #[inline(always)]
+                || {
+                    for (word, cells) in all.chunks(64).enumerate() {
+                        let wanted = |(bit, &level): (usize, &u8)| {
+                            u64::from(u16::from(level).wrapping_sub(first) < count) << bit
+                        };
+                        let bits = cells.iter().enumerate().map(wanted).fold(0, |bits, bit| bits | bit);
+                        if bits != 0 {
+                            words.push((word, bits));
+                        }
+                    }
+                },
+            );
+        }
+        words
+    }
+
+    /// Orders this generation's rows in `matching` by level.
+    pub fn list(&mut self, segment: &DenseSegment, matching: &FixedBitSet) -> Listed {
+        let (own, levels) = (segment.directory.rows_of(self.generation), self.levels());
+        let mut bounds = vec![0_u32; LEVELS + 2];
+        let mut found = Vec::with_capacity(matching.count_ones(..));
+        Kernel::best().run(
+            #[inline(always)]
+            || {
+                for row in matching.ones().map(|row| row as u32).filter(|row| own.contains(row)) {
+                    let level = levels[usize::from(segment.directory.cell_of(row))];
+                    bounds[usize::from(level) + 2] += 1;
+                    found.push((row, level));
+                }
+            },
+        );
+        // A counting sort, in which each level's next free place ends up as the start of the level above.
+        (2..bounds.len()).for_each(|place| bounds[place] += bounds[place - 1]);
+        let mut rows = vec![0; found.len()];
+        for (row, level) in found {
+            let next = &mut bounds[usize::from(level) + 1];
+            rows[*next as usize] = row;
+            *next += 1;
+        }
+        Listed { rows, bounds }
+    }
+
+    fn levels(&mut self) -> &[u8] {
+        self.levels.get_or_insert_with(|| {
+            self.codebook.expect("generation 0 has its level").levels(self.search.query).1
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! A dense put's content.
+//!
+//! A vector is 16-bit, split into two planes of bytes: `value = 256 * coarse + fine`. Scans read the coarse
+//! plane alone, and fetch the fine one for the few rows that could be chosen. So a scan costs what int8
+//! does, yet scores are within 0.002 of exact for any vector, where int8 can be 0.25 off for a spiky one.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zerocopy::{
+    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
+    little_endian::{F32, U16, U32},
+};
+
+use crate::{
+    Codebook, Generation, InvalidVector, Vectors, check,
+    kernel::ROW_STEP,
+    quantize::{peak_scale, rounded},
+};
+
+/// The largest value whose coarse byte is within 127 of zero, with either sign.
+const PEAK: i16 = 127 * 256 + 127;
+
+/// The bytes of one plane of a row.
+pub(crate) fn row_width(dims: usize) -> usize {
+    dims.next_multiple_of(ROW_STEP)
+}
+
+/// Where a row is filed. The default is the one cell of generation 0.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+    Unaligned,
+)]
+#[repr(C)]
+pub(crate) struct Place {
+    generation: U32,
+    cell: U16,
+}
+
+impl Place {
+    pub fn new(generation: Generation, cell: u16) -> Self {
+        Self { generation: generation.0.into(), cell: cell.into() }
+    }
+
+    pub fn generation(self) -> Generation {
+        Generation(self.generation.get())
+    }
+
+    pub fn cell(self) -> u16 {
+        self.cell.get()
+    }
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub(crate) struct Header {
+    /// A segment files the row under the first. The second serves a put that races a move.
+    pub places: [Place; 2],
+    pub dims: U16,
+    pub scale: F32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Row<'a> {
+    pub header: Header,
+    pub coarse: &'a [u8],
+    pub fine: &'a [u8],
+}
+
+impl<'a> Row<'a> {
+    pub fn read(content: &'a [u8]) -> Option<Self> {
+        let (header, planes) = Header::read_from_prefix(content).ok()?;
+        let (coarse, fine) = planes.split_at_checked(row_width(header.dims.get().into()))?;
+        (coarse.len() == fine.len()).then_some(Self { header, coarse, fine })
+    }
+
+    pub fn place(&self) -> Place {
+        self.header.places[0]
+    }
+
+    /// The row's place in a generation, if it is known without the codebook.
+    pub fn place_in(&self, generation: Generation) -> Option<Place> {
+        self.header
+            .places
+            .into_iter()
+            .chain([Place::default()])
+            .find(|place| place.generation() == generation)
+    }
+
+    pub fn refiled(mut self, place: Place) -> Bytes {
+        self.header.places = [place, Place::default()];
+        [self.header.as_bytes(), self.coarse, self.fine].concat().into()
+    }
+
+    pub fn vector(&self) -> Vectors {
+        let values =
+            self.coarse.iter().zip(self.fine).map(|(&a, &b)| 256 * i16::from(a as i8) + i16::from(b as i8));
+        Vectors::new(values.take(self.header.dims.get().into()), vec![self.header.scale.get()])
+    }
+}
+
+/// Makes a dense put's content from each of these vectors, laid end to end. Its cells in the newest two of
+/// `codebooks` go along, which saves every replica from working them out.
+pub fn encode_dense(
+    values: &[f32],
+    dims: usize,
+    codebooks: &[Arc<Codebook>],
+) -> Result<Vec<Bytes>, InvalidVector> {
+    check(values, dims)?;
+    let width = row_width(dims);
+    let content_bytes = size_of::<Header>() + 2 * width;
+    let mut all = vec![0; values.len() / dims * content_bytes];
+    let (mut headers, mut coarse_rows) = (Vec::new(), Vec::new());
+    for (vector, content) in values.chunks(dims).zip(all.chunks_mut(content_bytes)) {
+        let (header, planes) = Header::mut_from_prefix(content).expect("there is room for it");
+        let (coarse, fine) = planes.split_at_mut(width);
+        let scale = peak_scale(vector, PEAK);
+        for ((coarse, fine), value) in coarse.iter_mut().zip(fine).zip(rounded(vector, scale)) {
+            (*coarse, *fine) = (((value + 128) >> 8) as u8, value as u8);
+        }
+        (header.dims, header.scale) = ((dims as u16).into(), scale.into());
+        headers.push(header);
+        coarse_rows.push(&*coarse);
+    }
+    for (hint, codebook) in
+        codebooks.iter().rev().filter(|codebook| codebook.dims() == dims).take(2).enumerate()
+    {
+        for (header, cell) in headers.iter_mut().zip(codebook.centroids().nearest(&coarse_rows)) {
+            header.places[hint] = Place::new(codebook.generation(), cell);
+        }
+    }
+    let all = Bytes::from(all);
+    Ok(all.chunks(content_bytes).map(|content| all.slice_ref(content)).collect())
+}

@@ -1,0 +1,116 @@
+//! The three inner loops, each in plain Rust and in SIMD chosen at run time. All give the same bits.
+
+mod portable;
+#[cfg(test)]
+mod tests;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+/// Dense rows are padded with zeros to a multiple of this many dimensions.
+pub(crate) const ROW_STEP: usize = 16;
+/// Centroids are stored in blocks of this many.
+pub(crate) const BLOCK_CELLS: usize = 16;
+/// Query token vectors are scored in blocks of this many.
+pub(crate) const BLOCK_TOKENS: usize = 8;
+const CACHE_LINE: usize = 64;
+
+/// Four dimensions of each of a block's centroids. No value is -128.
+pub(crate) type CellQuads = [[i8; 4]; BLOCK_CELLS];
+/// Two dimensions of each of a block's query vectors.
+pub(crate) type TokenPairs = [[i16; 2]; BLOCK_TOKENS];
+
+/// An instruction set that this processor is known to have.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Kernel(Level);
+
+#[derive(Clone, Copy, Debug)]
+enum Level {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Avx2,
+    #[cfg(target_arch = "x86_64")]
+    Vnni,
+}
+
+impl Kernel {
+    pub fn best() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
+            let vnni = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vnni");
+            return Self(if vnni { Level::Vnni } else { Level::Avx2 });
+        }
+        Self(Level::Portable)
+    }
+
+    /// Runs plain code, which must be marked `#[inline(always)]`, compiled for this instruction set.
+    #[inline(always)]
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> T {
+        match self.0 {
+            Level::Portable => work(),
+            // SAFETY: both levels include AVX2.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 | Level::Vnni => unsafe { x86::run(work) },
+        }
+    }
+
+    /// Writes the dot products of `query` with the first `dots.len()` of these rows of `plane`, whose rows
+    /// are as long as the query. Any further `rows` are those that come next, to be prefetched.
+    pub fn row_dots(self, query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
+        assert!(query.len().is_multiple_of(ROW_STEP) && dots.len() <= rows.len());
+        match self.0 {
+            Level::Portable => portable::row_dots(query, plane, rows, dots),
+            // SAFETY: both levels include AVX2.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 | Level::Vnni => unsafe { x86::row_dots(query, plane, rows, dots) },
+        }
+    }
+
+    /// Writes, for each of `N` rows in turn, its dot product with each centroid times that centroid's scale.
+    pub fn cell_scores<const N: usize>(
+        self,
+        rows: [&[u8]; N],
+        cells: &[CellQuads],
+        scales: &[f32],
+        out: &mut [f32],
+    ) {
+        let rows = rows.map(|row| row.as_chunks().0);
+        assert_eq!((cells.len() * BLOCK_CELLS, out.len()), (scales.len() * rows[0].len(), scales.len() * N));
+        match self.0 {
+            Level::Portable => portable::cell_scores(rows, cells, scales, out),
+            // SAFETY: the processor has AVX2.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 => unsafe { x86::cell_scores(rows, cells, scales, out) },
+            // SAFETY: the processor has AVX-512 with VNNI.
+            #[cfg(target_arch = "x86_64")]
+            Level::Vnni => unsafe { x86::cell_scores_vnni(rows, cells, scales, out) },
+        }
+    }
+
+    /// For each query vector of a block, its best scaled dot product with any of a document's tokens.
+    pub fn best_dots(self, query: &[TokenPairs], tokens: &[[i16; 2]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
+        match self.0 {
+            Level::Portable => portable::best_dots(query, tokens, scales),
+            // SAFETY: both levels include AVX2.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 | Level::Vnni => unsafe { x86::best_dots(query, tokens, scales) },
+        }
+    }
+}
+
+/// How many rows of this width to ask for ahead of the one being scored: about 4 KiB.
+pub(crate) fn rows_ahead(width: usize) -> usize {
+    (4096 / width).clamp(4, 64)
+}
+
+/// Asks for these bytes to be brought into the cache.
+#[inline(always)]
+pub(crate) fn prefetch(bytes: &[u8]) {
+    for _line in bytes.iter().step_by(CACHE_LINE) {
+        // SAFETY: every x86-64 processor has the instruction, and it changes nothing that can be observed.
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_line).cast());
+        }
+    }
+}

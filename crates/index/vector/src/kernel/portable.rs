@@ -1,0 +1,50 @@
+//! The kernels as plain loops: the fallback, and the reference for the others.
+
+use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, TokenPairs};
+
+pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
+    for (dot, &row) in dots.iter_mut().zip(rows) {
+        let row = &plane[row as usize * query.len()..][..query.len()];
+        *dot = query.iter().zip(row).map(|(&a, &b)| i32::from(a) * i32::from(b as i8)).sum();
+    }
+}
+
+pub fn cell_scores<const N: usize>(
+    rows: [&[[u8; 4]]; N],
+    cells: &[CellQuads],
+    scales: &[f32],
+    out: &mut [f32],
+) {
+    for (row, out) in rows.iter().zip(out.chunks_mut(scales.len())) {
+        let blocks = cells.chunks(row.len()).zip(scales.chunks(BLOCK_CELLS));
+        for ((block, scales), out) in blocks.zip(out.chunks_mut(BLOCK_CELLS)) {
+            let mut dots = [0; BLOCK_CELLS];
+            for (own, quads) in row.iter().zip(block) {
+                for (dot, quad) in dots.iter_mut().zip(quads) {
+                    *dot +=
+                        own.iter().zip(quad).map(|(&a, &b)| i32::from(a as i8) * i32::from(b)).sum::<i32>();
+                }
+            }
+            for ((out, dot), scale) in out.iter_mut().zip(dots).zip(scales) {
+                *out = dot as f32 * scale;
+            }
+        }
+    }
+}
+
+pub fn best_dots(query: &[TokenPairs], tokens: &[[i16; 2]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
+    let mut best = [f32::NEG_INFINITY; BLOCK_TOKENS];
+    for (token, scale) in tokens.chunks_exact(query.len()).zip(scales) {
+        let mut dots = [0; BLOCK_TOKENS];
+        for (own, pairs) in token.iter().zip(query) {
+            for (dot, pair) in dots.iter_mut().zip(pairs) {
+                *dot += i32::from(own[0]) * i32::from(pair[0]) + i32::from(own[1]) * i32::from(pair[1]);
+            }
+        }
+        for (best, dot) in best.iter_mut().zip(dots) {
+            let score = dot as f32 * scale;
+            *best = if *best > score { *best } else { score };
+        }
+    }
+    best
+}

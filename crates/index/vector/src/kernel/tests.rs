@@ -1,0 +1,73 @@
+//! Each kernel that this processor has gives the bits of the plain loop.
+
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const PLAIN: Kernel = Kernel(Level::Portable);
+
+fn kernels() -> Vec<Kernel> {
+    match Kernel::best().0 {
+        #[cfg(target_arch = "x86_64")]
+        Level::Vnni => vec![Kernel(Level::Avx2), Kernel(Level::Vnni)],
+        level => vec![Kernel(level)],
+    }
+}
+
+/// Values up to `limit`, half of them at an extreme, where a kernel would saturate.
+fn values(random: &mut StdRng, count: usize, limit: i16) -> Vec<i16> {
+    (0..count)
+        .map(|_| (random.random_range(-2.0..2.0_f32).clamp(-1.0, 1.0) * f32::from(limit)) as i16)
+        .collect()
+}
+
+fn bytes(random: &mut StdRng, count: usize) -> Vec<u8> {
+    values(random, count, 127).into_iter().map(|value| value as u8).collect()
+}
+
+fn scales(random: &mut StdRng, count: usize) -> Vec<f32> {
+    (0..count).map(|_| random.random_range(0.0..3.0)).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn row_dots_agree(seed: u64, steps in 1_usize..=256, count in 0_usize..90) {
+        let (random, width) = (&mut StdRng::seed_from_u64(seed), steps * ROW_STEP);
+        let query = values(random, width, (32_000.0 / (width as f32).sqrt()) as i16);
+        let plane: Vec<u8> = (0..20 * width).map(|_| random.random()).collect();
+        let rows: Vec<u32> = (0..count + 3).map(|_| random.random_range(0..20)).collect();
+        let dots = |kernel: Kernel| {
+            let mut dots = vec![0; count];
+            kernel.row_dots(&query, &plane, &rows, &mut dots);
+            dots
+        };
+        kernels().into_iter().for_each(|kernel| assert_eq!(dots(kernel), dots(PLAIN), "{kernel:?}"));
+    }
+
+    #[test]
+    fn cell_scores_agree(seed: u64, steps in 1_usize..=256, blocks in 1_usize..4) {
+        let (random, width) = (&mut StdRng::seed_from_u64(seed), steps * ROW_STEP);
+        let rows: [Vec<u8>; 3] = std::array::from_fn(|_| bytes(random, width));
+        let (cells, scales) = (bytes(random, blocks * BLOCK_CELLS * width), scales(random, blocks * BLOCK_CELLS));
+        let scores = |kernel: Kernel| {
+            let mut out = vec![0.0; 3 * scales.len()];
+            kernel.cell_scores(rows.each_ref().map(Vec::as_slice), crate::entries(&cells), &scales, &mut out);
+            out.into_iter().map(f32::to_bits).collect::<Vec<_>>()
+        };
+        kernels().into_iter().for_each(|kernel| assert_eq!(scores(kernel), scores(PLAIN), "{kernel:?}"));
+    }
+
+    #[test]
+    fn best_dots_agree(seed: u64, pairs in 1_usize..200, count in 1_usize..20) {
+        let (random, limit) = (&mut StdRng::seed_from_u64(seed), (22_000.0 / (pairs as f32).sqrt()) as i16);
+        let (query, tokens) = (values(random, pairs * 2 * BLOCK_TOKENS, limit), values(random, pairs * 2 * count, limit));
+        let scales = scales(random, count);
+        let best = |kernel: Kernel| {
+            kernel.best_dots(query.as_chunks().0.as_chunks().0, tokens.as_chunks().0, &scales).map(f32::to_bits)
+        };
+        kernels().into_iter().for_each(|kernel| assert_eq!(best(kernel), best(PLAIN), "{kernel:?}"));
+    }
+}

@@ -1,0 +1,82 @@
+//! Token segments: the documents' contents end to end, and where each one ends.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
+use zerocopy::{IntoBytes, little_endian::U64};
+
+use super::document::Document;
+use crate::{Vectors, entries};
+
+const CONTENTS: &str = "t.data";
+/// Where each row's content starts, and then where the last ends.
+const BOUNDS: &str = "t.bounds";
+
+pub struct TokenSegment {
+    contents: Bytes,
+    bounds: Bytes,
+}
+
+impl TokenSegment {
+    /// A row's token vectors, as stored.
+    pub fn vectors(&self, row: u32) -> Vectors {
+        stored(self.bytes(row)).vectors()
+    }
+
+    /// The content of a put that would store this row again.
+    pub fn content(&self, row: u32) -> Bytes {
+        Bytes::copy_from_slice(self.bytes(row))
+    }
+
+    pub(super) fn bytes(&self, row: u32) -> &[u8] {
+        let bounds = &entries::<U64>(&self.bounds)[row as usize..];
+        &self.contents[bounds[0].get() as usize..bounds[1].get() as usize]
+    }
+}
+
+pub(super) fn stored(content: &[u8]) -> Document<'_> {
+    Document::read(content).expect("contents are checked when a segment is built")
+}
+
+fn write<'a>(contents: impl Iterator<Item = &'a [u8]>, out: &mut SectionWriter<'_>) -> io::Result<()> {
+    let (mut bounds, mut end) = (vec![U64::ZERO], 0);
+    out.begin(CONTENTS)?;
+    for content in contents {
+        out.write_all(content)?;
+        end += content.len() as u64;
+        bounds.push(end.into());
+    }
+    out.section(BOUNDS, bounds.as_bytes())
+}
+
+impl Format for TokenSegment {
+    fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
+        if contents.iter().any(|content| Document::read(content).is_none()) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, Damaged::Malformed("token content")));
+        }
+        write(contents.iter().map(|content| &content[..]), out)?;
+        Ok((0..contents.len() as u32).collect())
+    }
+
+    fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
+        let origins: Vec<Origin> = (0..)
+            .zip(inputs)
+            .flat_map(|(segment, (_, rows))| rows.iter().map(move |&row| Origin { segment, row }))
+            .collect();
+        write(origins.iter().map(|origin| inputs[origin.segment as usize].0.bytes(origin.row)), out)?;
+        Ok(origins)
+    }
+
+    fn open(sections: &Sections) -> Result<Self, Damaged> {
+        let (contents, bounds) = (sections.get(CONTENTS)?, sections.get(BOUNDS)?);
+        if entries::<U64>(&bounds).last().map(|end| end.get()) != Some(contents.len() as u64) {
+            return Err(Damaged::Malformed(BOUNDS));
+        }
+        Ok(Self { contents, bounds })
+    }
+
+    fn row_bytes(&self, row: u32) -> u64 {
+        (self.bytes(row).len() + size_of::<U64>()) as u64
+    }
+}

@@ -1,0 +1,91 @@
+//! The trainer's copy of some of a partition's rows.
+
+use super::Stop;
+use crate::{
+    Codebooks, DenseSegment, Filing,
+    cells::Centroids,
+    dense::{Row, row_width},
+};
+
+/// Rows given their cells between two checks for a stop: some milliseconds.
+const ASSIGN_ROWS: usize = 2048;
+
+/// One partition of the dense index, at its newest commit. Ids are hashed, so it is a fair sample of all.
+pub trait Corpus {
+    fn filing(&self) -> (Filing, Codebooks);
+
+    fn documents(&self) -> u64;
+
+    /// Adds about this many live rows, evenly spread.
+    fn sample(&self, rows: usize, into: &mut Sample);
+
+    /// Adds about this many of the live rows that were born last.
+    fn newest(&self, rows: usize, into: &mut Sample);
+}
+
+/// Rows in their coarse plane alone, which is all that choosing a cell looks at.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Sample {
+    pub(super) dims: usize,
+    pub(super) plane: Vec<u8>,
+    pub(super) scales: Vec<f32>,
+    pub(super) cells: Vec<u16>,
+}
+
+impl Sample {
+    pub fn new(dims: usize) -> Self {
+        Self { dims, plane: Vec::new(), scales: Vec::new(), cells: Vec::new() }
+    }
+
+    pub fn push(&mut self, segment: &DenseSegment, row: u32) {
+        let Row { header, coarse, .. } = segment.row(row);
+        assert_eq!(coarse.len(), self.width(), "a cluster's vectors have one number of dimensions");
+        self.plane.extend_from_slice(coarse);
+        self.scales.push(header.scale.get() * 256.0);
+        self.cells.push(header.places[0].cell());
+    }
+
+    pub fn len(&self) -> usize {
+        self.scales.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.scales.is_empty()
+    }
+
+    pub(super) fn width(&self) -> usize {
+        row_width(self.dims)
+    }
+
+    pub(super) fn row(&self, row: usize) -> &[u8] {
+        &self.plane[row * self.width()..][..self.width()]
+    }
+
+    /// A row at unit length, or zeros.
+    pub(super) fn direction(&self, row: usize) -> impl Iterator<Item = f32> {
+        let inverse = 1.0 / Centroids::length(self.row(row)).max(1.0);
+        self.row(row).iter().map(move |&value| f32::from(value as i8) * inverse)
+    }
+
+    pub(super) fn extend(&mut self, other: &Self, rows: impl IntoIterator<Item = usize>) {
+        for row in rows {
+            self.plane.extend_from_slice(other.row(row));
+            self.scales.push(other.scales[row]);
+            self.cells.push(other.cells[row]);
+        }
+    }
+
+    /// Files the rows under other centroids.
+    pub(super) fn assign(&mut self, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
+        let rows: Vec<&[u8]> = self.plane.chunks(self.width()).collect();
+        for (rows, cells) in rows.chunks(ASSIGN_ROWS).zip(self.cells.chunks_mut(ASSIGN_ROWS)) {
+            (!stop()).then(|| cells.copy_from_slice(&centroids.nearest(rows)))?;
+        }
+        Some(())
+    }
+
+    /// The cosine between each row and its centroid.
+    pub(super) fn fits(&self, centroids: &Centroids) -> Vec<f32> {
+        self.cells.iter().enumerate().map(|(row, &cell)| centroids.cosine(self.row(row), cell)).collect()
+    }
+}

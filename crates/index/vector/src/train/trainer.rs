@@ -1,0 +1,219 @@
+//! The policy that keeps a dense index's cells fit for its contents, with no operator step.
+//!
+//! It reads all that matters from the partition at each step, so any replica can take over at any moment.
+
+use std::time::Duration;
+
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use tidemark_core::SlotRange;
+
+use super::{
+    Corpus, Sample, Stop, k_means,
+    trial::{Trial, mean},
+};
+use crate::{Codebook, Directive, Filing, Generation, Reach, dense::row_width, kernel::BLOCK_CELLS};
+
+/// A partition with fewer rows is scanned whole in about the time that probing would take.
+const LEAST_ROWS: usize = 16_384;
+/// Half of a cell's rows train it, and the other half measure recall.
+const ROWS_A_CELL: usize = 64;
+/// For 64 dimensions. Beyond this, choosing cells costs more than smaller cells save.
+const MOST_CELLS: usize = 16_384;
+/// Bounds the memory of the rows that a codebook is trained and measured on.
+const TRAINING_BYTES: usize = 192 << 20;
+/// Bounds the time of an audit to about two seconds.
+const AUDIT_BYTES: usize = 24 << 20;
+/// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
+const FRESH_SHARE: usize = 12;
+/// A step of a move files about this many bytes of rows again, which takes some tens of milliseconds.
+const MOVE_BYTES: usize = 640 << 10;
+/// An audit widens the reach when any kind of query falls below this.
+const ALARM_RECALL: f32 = 0.955;
+/// An audit narrows the reach when that would save this share of the scanning.
+const WORTHWHILE_SAVING: f32 = 0.25;
+/// Rows have drifted when they lie this much further from their centroids than the trained ones did.
+const DRIFT: f32 = 1.15;
+/// The pause after an audit: from the first for a small sample to the sum for the largest.
+const AUDIT_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
+/// Training for drift waits this long after the last, doubling while the drift goes on.
+const RETRAINING_PAUSE: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(3600));
+
+pub struct Trainer {
+    dims: usize,
+    random: StdRng,
+    next_audit: Duration,
+    /// The state at the last audit. While it is unchanged there is nothing to measure.
+    audited: Option<(Filing, usize, Sample)>,
+    drifted: bool,
+    trained_at: Option<Duration>,
+    retraining_pause: Duration,
+}
+
+impl Trainer {
+    pub fn new(dims: usize, _slots: SlotRange, seed: u64) -> Self {
+        Self {
+            dims,
+            random: StdRng::seed_from_u64(seed),
+            next_audit: Duration::ZERO,
+            audited: None,
+            drifted: false,
+            trained_at: None,
+            retraining_pause: RETRAINING_PAUSE.0,
+        }
+    }
+
+    /// Does the work that is due at `now`, by any monotonic clock; training can take half a minute. Commit
+    /// the directive, if there is one, and step again once it is applied. Otherwise wait a second or so.
+    pub fn step(&mut self, corpus: &dyn Corpus, now: Duration, stop: &dyn Fn() -> bool) -> Option<Directive> {
+        let ((filing, codebooks), documents) = (corpus.filing(), corpus.documents() as usize);
+        let generation = filing.newest();
+        if let Some(moved) = filing.moved() {
+            let shares = MOVE_BYTES / row_width(self.dims) * usize::from(Filing::SHARES) / documents.max(1);
+            let below = (usize::from(moved) + shares.max(1)).min(Filing::SHARES.into()) as u16;
+            return Some(Directive::Move { generation, below });
+        }
+        if documents < LEAST_ROWS {
+            let reach = Reach::EVERYTHING;
+            return (filing.reach() != reach).then_some(Directive::Tune { generation, reach });
+        }
+        let cells = self.cells_for(documents);
+        let Some(codebook) = codebooks.get(&generation) else {
+            return self.retrain(corpus, generation, cells, now, stop);
+        };
+        let outgrown = cells >= 8 * codebook.cells() || cells * 8 <= codebook.cells();
+        let rested = self.trained_at.is_none_or(|then| now >= then + self.retraining_pause);
+        if self.drifted && rested {
+            self.retraining_pause = (2 * self.retraining_pause).min(RETRAINING_PAUSE.1);
+            return self.retrain(corpus, generation, cells, now, stop);
+        }
+        if outgrown {
+            return self.retrain(corpus, generation, cells, now, stop);
+        }
+        if now < self.next_audit {
+            return None;
+        }
+        // During a load, a codebook for the present size would be outgrown as soon as it was in place.
+        let growing = self.audited.as_ref().is_none_or(|(_, before, _)| documents > before + before / 50);
+        if 2 * cells >= 3 * codebook.cells() && (!growing || cells == self.cells_for(usize::MAX)) {
+            return self.retrain(corpus, generation, cells, now, stop);
+        }
+        self.audit(corpus, &filing, codebook, now, stop)
+    }
+
+    /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells.
+    fn cells_for(&self, documents: usize) -> usize {
+        let most = (MOST_CELLS * MOST_CELLS * 64 / row_width(self.dims).max(64)).isqrt();
+        (documents / ROWS_A_CELL).min(most).next_multiple_of(BLOCK_CELLS)
+    }
+
+    fn retrain(
+        &mut self,
+        corpus: &dyn Corpus,
+        last: Generation,
+        cells: usize,
+        now: Duration,
+        stop: Stop<'_>,
+    ) -> Option<Directive> {
+        let (spread, fresh) =
+            self.samples(corpus, (cells * ROWS_A_CELL).min(TRAINING_BYTES / row_width(self.dims)));
+        let directive = install(Generation(last.0 + 1), &spread, &fresh, cells, &mut self.random, stop)?;
+        (self.drifted, self.trained_at) = (false, Some(now));
+        Some(directive)
+    }
+
+    fn samples(&self, corpus: &dyn Corpus, rows: usize) -> (Sample, Sample) {
+        let (mut spread, mut fresh) = (Sample::new(self.dims), Sample::new(self.dims));
+        corpus.sample(rows, &mut spread);
+        // Were most rows sampled, the newest would be there twice and leak into the measurement.
+        let unsampled = (corpus.documents() as usize).saturating_sub(spread.len());
+        corpus.newest((rows / FRESH_SHARE).min(unsampled), &mut fresh);
+        (spread, fresh)
+    }
+
+    /// Measures recall on the rows as they are filed, and looks for drift.
+    fn audit(
+        &mut self,
+        corpus: &dyn Corpus,
+        filing: &Filing,
+        codebook: &Codebook,
+        now: Duration,
+        stop: Stop<'_>,
+    ) -> Option<Directive> {
+        let (documents, most_rows) = (corpus.documents() as usize, AUDIT_BYTES / row_width(self.dims));
+        let rows = documents.min(most_rows);
+        let mut fresh = Sample::new(self.dims);
+        corpus.newest(rows / FRESH_SHARE, &mut fresh);
+        let state = (*filing, documents, fresh);
+        self.next_audit = now + AUDIT_PAUSE.0;
+        if self.audited.as_ref() == Some(&state) {
+            return None;
+        }
+        self.next_audit += AUDIT_PAUSE.1.mul_f64(rows as f64 / most_rows as f64);
+        let (mut sample, fresh) = (Sample::new(self.dims), &state.2);
+        corpus.sample(rows, &mut sample);
+        // Another trainer may have begun a move, and then the sampled cells are not all this codebook's.
+        if corpus.filing().0 != *filing {
+            return None;
+        }
+        let has_drifted = |rows: &Sample| {
+            let distance = mean(rows.fits(codebook.centroids()).into_iter().map(|fit| 1.0 - fit));
+            distance > DRIFT * (1.0 - codebook.fit()) + 1e-4
+        };
+        self.drifted = has_drifted(fresh) || has_drifted(&sample);
+        if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
+            self.retraining_pause = RETRAINING_PAUSE.0;
+        }
+        sample.extend(fresh, 0..fresh.len());
+        let trial = Trial::run(codebook, &sample, fresh.len(), &mut self.random, stop)?;
+        let (current, reach) = (filing.reach(), trial.fit());
+        let too_narrow = trial.worst_recall(&current) < ALARM_RECALL;
+        let too_wide = trial.cost(&reach) < (1.0 - WORTHWHILE_SAVING) * trial.cost(&current);
+        self.audited = Some(state);
+        (too_narrow || too_wide).then_some(Directive::Tune { generation: filing.newest(), reach })
+    }
+}
+
+/// Trains a codebook of about `cells` cells on a sample, and returns the directive that installs it.
+/// Returns nothing if it is stopped or the sample has fewer than two rows.
+pub fn train(
+    generation: Generation,
+    sample: &Sample,
+    cells: usize,
+    seed: u64,
+    stop: &dyn Fn() -> bool,
+) -> Option<Directive> {
+    let cells = cells.clamp(1, MOST_CELLS).next_multiple_of(BLOCK_CELLS);
+    install(generation, sample, &Sample::new(sample.dims), cells, &mut StdRng::seed_from_u64(seed), stop)
+}
+
+/// Trains on half of each sample and measures on the other half, as other partitions' rows are unseen too.
+fn install(
+    generation: Generation,
+    spread: &Sample,
+    fresh: &Sample,
+    cells: usize,
+    random: &mut StdRng,
+    stop: Stop<'_>,
+) -> Option<Directive> {
+    let (mut training, mut unseen) = (Sample::new(spread.dims), Sample::new(spread.dims));
+    for sample in [spread, fresh] {
+        let mut order: Vec<usize> = (0..sample.len()).collect();
+        order.shuffle(random);
+        let (first, second) = order.split_at(sample.len() / 2);
+        training.extend(sample, first.iter().copied());
+        unseen.extend(sample, second.iter().copied());
+    }
+    if training.is_empty() {
+        return None;
+    }
+    let rows = k_means::centroids(&mut training, cells, random, stop)?;
+    let centroids = crate::cells::Centroids::new(&rows, spread.width());
+    unseen.assign(&centroids, stop)?;
+    let fit = mean(unseen.fits(&centroids).into_iter().take(spread.len().div_ceil(2)));
+    // A row's own direction is only partly its centroid's.
+    let lengths: Vec<f32> =
+        k_means::lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)).collect();
+    let codebook = Codebook::new(generation, spread.dims, &rows, &lengths, fit);
+    let reach = Trial::run(&codebook, &unseen, fresh.len().div_ceil(2), random, stop)?.fit();
+    Some(Directive::Install { codebook: codebook.bytes().clone(), reach })
+}

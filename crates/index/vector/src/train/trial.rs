@@ -1,0 +1,250 @@
+//! Measuring recall by brute force on a sample, and fitting a [`Reach`] to the measurements.
+//!
+//! The trainer never sees real queries, so it makes up several kinds, and follows each to several depths: a
+//! deep list in the sample stands for a filtered search, or for many candidates. Each kind must reach the
+//! target at each depth on its own, so that easy queries cannot hide hard ones.
+
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+
+use super::{Sample, Stop};
+use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
+
+/// The promise is 0.95. The rest covers sampling error and queries unlike the made-up ones.
+const TARGET_RECALL: f32 = 0.97;
+const DEPTHS: [usize; 6] = [6, 20, 64, 256, 1024, 4096];
+const QUERIES_OF_A_KIND: usize = 160;
+/// A band of levels is fitted only if it has this many outcomes.
+const LEAST_OUTCOMES: usize = 24;
+/// One row in this many counts as badly served by the codebook.
+const STRAY_SHARE: usize = 50;
+/// Rows scored against every query before moving on, so that they are read from memory once.
+const BLOCK_BYTES: usize = 128 << 10;
+
+/// How a query is made from rows of the sample.
+#[derive(Clone, Copy)]
+enum Kind {
+    Document,
+    /// A document with as much noise again.
+    Noisy,
+    /// Between two documents.
+    Blend,
+    /// The difference of two documents, which resembles none.
+    Foreign,
+    /// Near one of the newest documents.
+    Fresh,
+    /// Near one of the documents furthest from their centroids.
+    Stray,
+}
+
+const KINDS: [Kind; 6] = [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Foreign, Kind::Fresh, Kind::Stray];
+
+/// Where one query's true best rows, to one depth, were filed.
+struct Outcome {
+    /// The level of the last of them.
+    row_level: u8,
+    /// For each level, the share of them in cells below it: what stopping there would miss.
+    missed: [f32; LEVELS],
+    /// For each level, the share of all cells at or above it.
+    scanned: [f32; LEVELS],
+}
+
+impl Outcome {
+    fn band(&self) -> usize {
+        usize::from(self.row_level) / Reach::BAND_LEVELS
+    }
+
+    fn floor(&self, reach: &Reach) -> usize {
+        reach.floor(self.row_level).into()
+    }
+}
+
+pub(super) struct Trial {
+    /// The outcomes of each kind of query at each depth.
+    classes: Vec<Vec<Outcome>>,
+}
+
+impl Trial {
+    /// Searches a sample that is filed under `codebook`, and whose last `fresh` rows are the newest.
+    pub fn run(
+        codebook: &Codebook,
+        sample: &Sample,
+        fresh: usize,
+        random: &mut StdRng,
+        stop: Stop<'_>,
+    ) -> Option<Self> {
+        let depths: Vec<usize> = DEPTHS.into_iter().filter(|depth| depth * 4 <= sample.len()).collect();
+        let Some(&deepest) = depths.last() else { return Some(Self { classes: Vec::new() }) };
+        let fits = sample.fits(codebook.centroids());
+        let mut by_fit: Vec<usize> = (0..sample.len()).collect();
+        let strays = by_fit
+            .select_nth_unstable_by(sample.len() / STRAY_SHARE + 1, |&a, &b| fits[a].total_cmp(&fits[b]))
+            .0;
+
+        let mut classes = Vec::new();
+        for kind in KINDS {
+            let queries: Vec<Query> =
+                (0..QUERIES_OF_A_KIND).map(|_| Query::new(kind, sample, fresh, strays, random)).collect();
+            let mut outcomes: Vec<Vec<Outcome>> = depths.iter().map(|_| Vec::new()).collect();
+            for (query, best) in queries.iter().zip(best_rows(&queries, sample, deepest, stop)?) {
+                let (ruler, levels) = codebook.levels(&query.vector);
+                let scanned = shares_below(levels.iter().copied()).map(|below| 1.0 - below);
+                for (outcomes, best) in
+                    outcomes.iter_mut().zip(&depths).filter_map(|(o, &depth)| Some((o, best.get(..depth)?)))
+                {
+                    let missed = shares_below(
+                        best.iter().map(|&(_, row)| levels[usize::from(sample.cells[row as usize])]),
+                    );
+                    outcomes.push(Outcome {
+                        row_level: ruler.level(best[best.len() - 1].0),
+                        missed,
+                        scanned,
+                    });
+                }
+            }
+            classes.extend(outcomes.into_iter().filter(|outcomes| !outcomes.is_empty()));
+        }
+        Some(Self { classes })
+    }
+
+    /// The recall of the kind and depth that fares worst.
+    pub fn worst_recall(&self, reach: &Reach) -> f32 {
+        self.classes.iter().map(|class| recall(class.iter(), reach)).fold(1.0, f32::min)
+    }
+
+    /// The geometric mean of the share of cells scanned, so that cheap searches count as much as dear ones.
+    pub fn cost(&self, reach: &Reach) -> f32 {
+        mean(self.classes.iter().flatten().map(|outcome| (outcome.scanned[outcome.floor(reach)] + 1e-4).ln()))
+            .exp()
+    }
+
+    /// The narrowest reach under which every class meets the target.
+    pub fn fit(&self) -> Reach {
+        let mut reach = self.fit_pooled();
+        for class in &self.classes {
+            while recall(class.iter(), &reach) < TARGET_RECALL {
+                // Widen only where this class falls short, as other bands serve other queries.
+                let falls_short =
+                    |band: usize| recall(class.iter().filter(|o| o.band() == band), &reach) < TARGET_RECALL;
+                let short: Vec<usize> = (0..Reach::BANDS).filter(|&band| falls_short(band)).collect();
+                let before = reach;
+                short.into_iter().for_each(|band| reach.0[band] = reach.0[band].saturating_sub(1));
+                if reach == before {
+                    // Those bands are at the bottom, and the slopes to their neighbours are what miss.
+                    reach.0 = reach.0.map(|floor| floor.saturating_sub(1));
+                }
+            }
+        }
+        // Searches stop at the first k-th score that allows it, so a worse score must never ask for less.
+        (1..Reach::BANDS).rev().for_each(|band| reach.0[band - 1] = reach.0[band - 1].min(reach.0[band]));
+        reach
+    }
+
+    /// Meets the target in each band over all classes together.
+    fn fit_pooled(&self) -> Reach {
+        let mut reach = Reach::EVERYTHING;
+        for band in 0..Reach::BANDS {
+            let outcomes: Vec<&Outcome> =
+                self.classes.iter().flatten().filter(|o| o.band() == band).collect();
+            reach.0[band] = if outcomes.len() < LEAST_OUTCOMES {
+                reach.0[band.saturating_sub(1)]
+            } else {
+                let meets = |&level: &u8| {
+                    mean(outcomes.iter().map(|o| o.missed[usize::from(level)])) <= 1.0 - TARGET_RECALL
+                };
+                (0..=u8::MAX).take_while(meets).last().unwrap_or(0)
+            };
+        }
+        reach
+    }
+}
+
+fn recall<'a>(outcomes: impl Iterator<Item = &'a Outcome>, reach: &Reach) -> f32 {
+    1.0 - mean(outcomes.map(|outcome| outcome.missed[outcome.floor(reach)]))
+}
+
+/// Zero if there are no values.
+pub(super) fn mean(values: impl Iterator<Item = f32>) -> f32 {
+    let (sum, count) = values.fold((0.0, 0_u32), |(sum, count), value| (sum + f64::from(value), count + 1));
+    (sum / f64::from(count.max(1))) as f32
+}
+
+/// For each level, the share of these levels that are below it.
+fn shares_below(levels: impl ExactSizeIterator<Item = u8>) -> [f32; LEVELS] {
+    let (total, mut counts, mut below) = (levels.len() as f32, [0_u32; LEVELS], 0);
+    levels.for_each(|level| counts[usize::from(level)] += 1);
+    counts.map(|count| {
+        below += count;
+        (below - count) as f32 / total
+    })
+}
+
+struct Query {
+    vector: Vectors,
+    /// The rows that it was made from, which would be too easy to find.
+    sources: [usize; 2],
+}
+
+impl Query {
+    fn new(kind: Kind, sample: &Sample, fresh: usize, strays: &[usize], random: &mut StdRng) -> Self {
+        let first = match kind {
+            Kind::Fresh if fresh > 0 => random.random_range(sample.len() - fresh..sample.len()),
+            Kind::Stray => *strays.choose(random).expect("there is at least one"),
+            _ => random.random_range(0..sample.len()),
+        };
+        let second = random.random_range(0..sample.len());
+        let (second_weight, noise) = match kind {
+            Kind::Document => (0.0, 0.0),
+            Kind::Noisy => (0.0, 1.0),
+            Kind::Blend => (1.0, 0.0),
+            Kind::Foreign => (-1.0, 0.0),
+            Kind::Fresh | Kind::Stray => (0.0, 0.4),
+        };
+        // Uniform values up to this size make a vector of length `noise`.
+        let noise = noise * (3.0 / sample.dims as f32).sqrt();
+        let values: Vec<f32> = (sample.direction(first).zip(sample.direction(second)).take(sample.dims))
+            .map(|(a, b)| a + second_weight * b + noise * random.random_range(-1.0..1.0_f32))
+            .collect();
+        Self {
+            vector: Vectors::quantize(&values, sample.dims).expect("it is short and finite"),
+            sources: [first, second],
+        }
+    }
+}
+
+/// Each query's best `depth` rows with their scores, best first.
+fn best_rows(
+    queries: &[Query],
+    sample: &Sample,
+    depth: usize,
+    stop: Stop<'_>,
+) -> Option<Vec<Vec<(f32, u32)>>> {
+    let descending = |a: &(f32, u32), b: &(f32, u32)| b.0.total_cmp(&a.0);
+    let prepared: Vec<(Vec<i16>, f32)> =
+        queries.iter().map(|query| query.vector.first(sample.width())).collect();
+    let mut lists = vec![(f32::NEG_INFINITY, Vec::new()); queries.len()];
+    let all: Vec<u32> = (0..sample.len() as u32).collect();
+    for rows in all.chunks(BLOCK_BYTES / sample.width()) {
+        if stop() {
+            return None;
+        }
+        let mut dots = vec![0; rows.len()];
+        for ((query, (values, scale)), (bar, best)) in queries.iter().zip(&prepared).zip(&mut lists) {
+            Kernel::best().row_dots(values, &sample.plane, rows, &mut dots);
+            for ((&row, &dot), row_scale) in rows.iter().zip(&dots).zip(&sample.scales[rows[0] as usize..]) {
+                let score = dot as f32 * row_scale * scale;
+                // A source may be in the sample twice, as one of the newest too, so compare contents.
+                if score > *bar
+                    && query.sources.iter().all(|&source| sample.row(source) != sample.row(row as usize))
+                {
+                    best.push((score, row));
+                }
+            }
+            if best.len() >= 2 * depth {
+                *bar = best.select_nth_unstable_by(depth - 1, descending).1.0;
+                best.truncate(depth);
+            }
+        }
+    }
+    lists.iter_mut().for_each(|(_, best)| best.sort_unstable_by(descending));
+    Some(lists.into_iter().map(|(_, best)| best).collect())
+}
