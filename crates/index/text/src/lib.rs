@@ -1,25 +1,17 @@
 //! Words, the query language and snippets.
+//!
+//! Everything here works on text alone. The keyword index answers the same questions from its postings, by
+//! giving [`Condition::holds`] its own [`Places`].
 
-use serde::{Deserialize, Serialize};
+mod matching;
+mod query;
+mod scan;
+mod snippet;
+mod statistics;
+mod words;
 
-/// A parsed keyword query.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Query {
-    pub words: Vec<String>,
-}
-
-/// What BM25 needs to know of a corpus for one query.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Statistics {
-    pub documents: u64,
-    pub total_length: u64,
-    /// For each of the query's terms, the number of documents that hold it.
-    pub frequencies: Vec<u64>,
-}
-
-/// A passage with the query's matches, as code-point ranges.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Snippet {
-    pub text: String,
-    pub highlights: Vec<[u32; 2]>,
-}
+pub use matching::Places;
+pub use query::{Condition, Connector, Pattern, Problem, Query, QueryError, Reach, Syntax, Term, TermId};
+pub use snippet::{Snippet, snippet};
+pub use statistics::Statistics;
+pub use words::{Boundary, Unit, Word, Words, for_each_word, words};

@@ -1,0 +1,81 @@
+//! Why a query was refused, and where.
+
+use tidemark_core::limits::MAX_QUERY_WORDS;
+
+/// Parsing and matching recurse once for each level.
+pub(super) const MAX_DEPTH: usize = 32;
+/// Each root is a merge of many posting lists, in every segment.
+pub(super) const MAX_ROOTS: usize = 32;
+/// One letter would stand for a tenth of the index.
+pub(super) const MIN_ROOT_CHARACTERS: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Problem {
+    #[error("this quote is never closed")]
+    UnclosedQuote,
+    #[error("this parenthesis is never closed")]
+    UnclosedParenthesis,
+    #[error("this parenthesis closes nothing")]
+    UnopenedParenthesis,
+    #[error("these quotes hold no word")]
+    EmptyPhrase,
+    #[error("a word, a phrase or a group is needed here")]
+    MissingOperand,
+    #[error("this is not a connector; use /5, /s, /p, or +5, +s, +p for a fixed order")]
+    UnknownConnector,
+    #[error(
+        "a connector joins words, roots, phrases or their OR groups, but this has an AND, a NOT or a list"
+    )]
+    NotPlaceable,
+    #[error("this only excludes filings; say what to find too, as in: fraud NOT securities")]
+    OnlyExcludes,
+    #[error("* stands only at the end of a root, as in: employ*")]
+    MisplacedWildcard,
+    #[error("a root needs at least {MIN_ROOT_CHARACTERS} characters")]
+    ShortRoot,
+    #[error("a query may have at most {MAX_ROOTS} different roots")]
+    TooManyRoots,
+    #[error("parentheses may nest at most {MAX_DEPTH} deep")]
+    TooDeep,
+    #[error("a query may have at most {MAX_QUERY_WORDS} words")]
+    TooManyWords,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("at character {character} of the query ({}): {problem}{}", self.place(), self.advice())]
+pub struct QueryError {
+    pub problem: Problem,
+    /// Counted in code points, from 1.
+    pub character: usize,
+    /// The first few characters from there on.
+    pub excerpt: String,
+}
+
+impl QueryError {
+    pub(super) fn new(text: &str, at: usize, problem: Problem) -> Self {
+        Self {
+            problem,
+            character: text[..at].chars().count() + 1,
+            excerpt: text[at..].chars().take(24).collect(),
+        }
+    }
+
+    /// Whether the query is past a limit, rather than malformed.
+    pub fn is_too_large(&self) -> bool {
+        matches!(self.problem, Problem::TooManyWords | Problem::TooManyRoots | Problem::TooDeep)
+    }
+
+    fn place(&self) -> String {
+        if self.excerpt.is_empty() {
+            return "its end".to_owned();
+        }
+        format!("`{}`", self.excerpt.replace(char::is_control, " "))
+    }
+
+    fn advice(&self) -> &'static str {
+        match self.problem {
+            Problem::TooManyWords => "",
+            _ => ". To search for the words alone, set \"syntax\" to \"plain\"",
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! A keyword query: the terms that score, and the condition that a document must meet.
+
+mod error;
+mod lexer;
+mod parser;
+
+use serde::{Deserialize, Serialize};
+
+pub use error::{Problem, QueryError};
+
+use crate::{Unit, scan::Scan};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Syntax {
+    /// Words, phrases, operators, connectors and roots.
+    #[default]
+    Legal,
+    /// Words alone, for pasted text.
+    Plain,
+}
+
+/// A place in [`Query::terms`].
+pub type TermId = usize;
+
+/// A word, or a root that stands for every word that starts with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Term {
+    pub text: String,
+    pub root: bool,
+    /// How many times it counts in the score: once for each time it is written outside a `NOT`.
+    pub repeats: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    Has(Pattern),
+    All(Vec<Condition>),
+    Any(Vec<Condition>),
+    Not(Box<Condition>),
+}
+
+/// Something that is found at places in a text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pattern {
+    /// One or more terms, side by side.
+    Phrase(Vec<TermId>),
+    Either(Vec<Pattern>),
+    /// A place for each pattern, such that each connector holds between the places on its two sides.
+    /// There is one connector fewer than patterns.
+    Chain(Vec<Pattern>, Vec<Connector>),
+}
+
+/// Relates two places that do not overlap, by their nearer ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Connector {
+    pub reach: Reach,
+    /// The left side must come first.
+    pub ordered: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// Neighbours are 1 apart.
+    Words(u32),
+    Same(Unit),
+}
+
+/// A parsed query. Every document that it matches holds at least one term that scores.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    terms: Vec<Term>,
+    condition: Option<Condition>,
+    binds: bool,
+}
+
+impl Query {
+    /// More terms than this cost several times what an ordinary search does.
+    const HEAVY_TERMS: usize = 48;
+
+    /// A text without any word gives a query that matches nothing.
+    pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
+        match syntax {
+            Syntax::Legal => parser::parse_legal(text),
+            Syntax::Plain => parser::parse_plain(text),
+        }
+    }
+
+    /// The distinct terms, in the order of their first use.
+    pub fn terms(&self) -> &[Term] {
+        &self.terms
+    }
+
+    /// What a matching document must meet; `None` if any one term is enough.
+    pub fn condition(&self) -> Option<&Condition> {
+        self.condition.as_ref()
+    }
+
+    /// Whether the query has a quote, an operator or a connector, so that every hit must match it, from
+    /// whichever stage it comes.
+    pub fn binds(&self) -> bool {
+        self.binds
+    }
+
+    /// Whether it may take long enough to hold up ordinary searches that queue behind it.
+    pub fn is_heavy(&self) -> bool {
+        self.terms.len() > Self::HEAVY_TERMS
+            || self.terms.iter().any(|term| term.root)
+            || self.condition.as_ref().is_some_and(Condition::needs_positions)
+    }
+
+    /// Whether a document with this text matches.
+    pub fn matches(&self, text: &str) -> bool {
+        let mut scan = Scan::new(self, text);
+        match &self.condition {
+            Some(condition) => condition.holds(&mut scan),
+            None => scan.found_any(),
+        }
+    }
+}
+
+impl Condition {
+    /// Whether the terms' places matter, and not only their presence.
+    pub fn needs_positions(&self) -> bool {
+        match self {
+            Self::Has(pattern) => pattern.needs_positions(),
+            Self::All(parts) | Self::Any(parts) => parts.iter().any(Self::needs_positions),
+            Self::Not(inner) => inner.needs_positions(),
+        }
+    }
+}
+
+impl Pattern {
+    /// Whether the terms' places matter, and not only their presence.
+    pub fn needs_positions(&self) -> bool {
+        match self {
+            Self::Phrase(terms) => terms.len() > 1,
+            Self::Either(patterns) => patterns.iter().any(Self::needs_positions),
+            Self::Chain(..) => true,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Builds a query from its tokens. `OR` binds tightest, as in the legal research services.
+//!
+//! ```text
+//! all     = list { AND list }
+//! list    = { [NOT] chain }
+//! chain   = either { connector either }
+//! either  = primary { OR primary }
+//! primary = words | "phrase" | ( all )
+//! ```
+
+use std::{iter::Peekable, vec};
+
+use super::{
+    Condition, Pattern, Problem, Query, QueryError,
+    error::MAX_DEPTH,
+    lexer::{Terms, Token, tokenize},
+};
+use crate::Words;
+
+pub(super) fn parse_plain(text: &str) -> Result<Query, QueryError> {
+    let mut terms = Terms::default();
+    let mut words = Words::new(text);
+    while let Some(word) = words.next_word() {
+        let id = terms.id(word.text, false).map_err(|problem| QueryError::new(text, word.start, problem))?;
+        terms.list[id].repeats += 1;
+    }
+    Ok(Query { terms: terms.list, condition: None, binds: false })
+}
+
+pub(super) fn parse_legal(text: &str) -> Result<Query, QueryError> {
+    let (tokens, terms) = tokenize(text)?;
+    if tokens.is_empty() {
+        return Ok(Query::default());
+    }
+    let binds = tokens.iter().any(|(_, token)| !matches!(token, Token::Bare(_) | Token::Open | Token::Close));
+    let mut parser = Parser { text, tokens: tokens.into_iter().peekable(), terms, depth: 0, negations: 0 };
+    let condition = parser.all()?.condition;
+    if let Some((at, _)) = parser.tokens.next() {
+        return Err(QueryError::new(text, at, Problem::UnopenedParenthesis));
+    }
+    if !finds_something(&condition) {
+        return Err(QueryError::new(text, 0, Problem::OnlyExcludes));
+    }
+    let condition = (binds || condition.needs_positions()).then_some(condition);
+    Ok(Query { terms: parser.terms.list, condition, binds })
+}
+
+/// Whether every document that meets the condition holds a term from outside a `NOT`.
+fn finds_something(condition: &Condition) -> bool {
+    match condition {
+        Condition::Has(_) => true,
+        Condition::All(parts) => parts.iter().any(finds_something),
+        Condition::Any(parts) => parts.iter().all(finds_something),
+        Condition::Not(_) => false,
+    }
+}
+
+/// A parsed stretch of the query.
+struct Part {
+    condition: Condition,
+    /// It is unquoted words, or alternatives of them: in a list it need not match.
+    optional: bool,
+    /// The condition says all that was written: no word in it only adds to the score.
+    whole: bool,
+}
+
+impl Part {
+    fn join(mut parts: Vec<Self>, join: fn(Vec<Condition>) -> Condition) -> Self {
+        if parts.len() == 1 {
+            return parts.remove(0);
+        }
+        let (optional, whole) = (parts.iter().all(|part| part.optional), parts.iter().all(|part| part.whole));
+        let condition = join(parts.into_iter().map(|part| part.condition).collect());
+        Self { optional: optional && matches!(condition, Condition::Any(_)), whole, condition }
+    }
+}
+
+fn into_pattern(condition: Condition) -> Option<Pattern> {
+    match condition {
+        Condition::Has(pattern) => Some(pattern),
+        Condition::Any(parts) => {
+            parts.into_iter().map(into_pattern).collect::<Option<_>>().map(Pattern::Either)
+        }
+        Condition::All(_) | Condition::Not(_) => None,
+    }
+}
+
+struct Parser<'a> {
+    text: &'a str,
+    tokens: Peekable<vec::IntoIter<(usize, Token)>>,
+    terms: Terms,
+    depth: usize,
+    /// How many `NOT`s enclose the token being read.
+    negations: usize,
+}
+
+impl Parser<'_> {
+    fn take(&mut self, wanted: &Token) -> bool {
+        self.tokens.next_if(|(_, token)| token == wanted).is_some()
+    }
+
+    fn place(&mut self) -> usize {
+        self.tokens.peek().map_or(self.text.len(), |&(at, _)| at)
+    }
+
+    fn error(&self, at: usize, problem: Problem) -> QueryError {
+        QueryError::new(self.text, at, problem)
+    }
+
+    fn all(&mut self) -> Result<Part, QueryError> {
+        let mut parts = vec![self.list()?];
+        while self.take(&Token::And) {
+            parts.push(self.list()?);
+        }
+        Ok(Part::join(parts, Condition::All))
+    }
+
+    /// Items side by side. Optional ones only add to the score, unless nothing else finds documents.
+    fn list(&mut self) -> Result<Part, QueryError> {
+        let mut items = vec![self.item()?];
+        while !matches!(self.tokens.peek(), None | Some((_, Token::And | Token::Close))) {
+            items.push(self.item()?);
+        }
+        let (optional, mut required): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.optional);
+        let left_out = !optional.is_empty() && required.iter().any(|item| finds_something(&item.condition));
+        if !optional.is_empty() && !left_out {
+            required.insert(0, Part::join(optional, Condition::Any));
+        }
+        let list = Part::join(required, Condition::All);
+        Ok(Part { whole: list.whole && !left_out, ..list })
+    }
+
+    fn item(&mut self) -> Result<Part, QueryError> {
+        if !self.take(&Token::Not) {
+            return self.chain();
+        }
+        self.negations += 1;
+        let inner = self.chain()?;
+        self.negations -= 1;
+        Ok(Part { condition: Condition::Not(Box::new(inner.condition)), optional: false, whole: inner.whole })
+    }
+
+    fn chain(&mut self) -> Result<Part, QueryError> {
+        let mut sides = vec![(self.place(), self.either()?)];
+        let mut connectors = Vec::new();
+        while let Some(&(_, Token::Connector(connector))) = self.tokens.peek() {
+            self.tokens.next();
+            connectors.push(connector);
+            sides.push((self.place(), self.either()?));
+        }
+        if connectors.is_empty() {
+            return Ok(sides.remove(0).1);
+        }
+        let patterns = sides.into_iter().map(|(at, side)| {
+            into_pattern(side.condition)
+                .filter(|_| side.whole)
+                .ok_or_else(|| self.error(at, Problem::NotPlaceable))
+        });
+        let chain = Pattern::Chain(patterns.collect::<Result<_, _>>()?, connectors);
+        Ok(Part { condition: Condition::Has(chain), optional: false, whole: true })
+    }
+
+    fn either(&mut self) -> Result<Part, QueryError> {
+        let mut parts = vec![self.primary()?];
+        while self.take(&Token::Or) {
+            parts.push(self.primary()?);
+        }
+        Ok(Part::join(parts, Condition::Any))
+    }
+
+    fn primary(&mut self) -> Result<Part, QueryError> {
+        let at = self.place();
+        let (phrase, optional) = match self.tokens.next() {
+            Some((_, Token::Bare(phrase))) => (phrase, true),
+            Some((_, Token::Quoted(phrase))) => (phrase, false),
+            Some((_, Token::Open)) => return self.group(at),
+            Some((_, Token::Close)) if self.depth == 0 => {
+                return Err(self.error(at, Problem::UnopenedParenthesis));
+            }
+            _ => return Err(self.error(at, Problem::MissingOperand)),
+        };
+        for &id in &phrase {
+            self.terms.list[id].repeats += u32::from(self.negations == 0);
+        }
+        Ok(Part { condition: Condition::Has(Pattern::Phrase(phrase)), optional, whole: true })
+    }
+
+    fn group(&mut self, open: usize) -> Result<Part, QueryError> {
+        if self.depth == MAX_DEPTH {
+            return Err(self.error(open, Problem::TooDeep));
+        }
+        self.depth += 1;
+        let inner = self.all()?;
+        self.depth -= 1;
+        if self.take(&Token::Close) { Ok(inner) } else { Err(self.error(open, Problem::UnclosedParenthesis)) }
+    }
+}

@@ -1,0 +1,137 @@
+//! Chooses the passage that best shows why a filing was found.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Condition, Pattern, Places, Query, TermId, Unit, matching::Span, scan::Scan};
+
+/// The words of a snippet: two or three lines of a result list.
+const WORDS: u32 = 48;
+/// The most words shown before the first match.
+const LEAD_WORDS: u32 = 12;
+/// Cuts a snippet whose words or gaps are absurdly long.
+const MAX_BYTES: usize = 2048;
+/// The most punctuation, in bytes, that is kept with the first word and with the last.
+const EDGE_BYTES: usize = 16;
+
+/// A passage, just as the filing has it, with the query's matches as code-point ranges.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snippet {
+    pub text: String,
+    pub highlights: Vec<[u32; 2]>,
+}
+
+/// A place where some part of the query is found.
+struct Match {
+    span: Span,
+    /// Which part, as a place among the weights.
+    part: usize,
+}
+
+/// The passage of `text` with the most telling matches, or its beginning if there are none.
+pub fn snippet(query: &Query, text: &str) -> Snippet {
+    let mut scan = Scan::new(query, text);
+    let (matches, weights) = find_matches(query, &mut scan);
+    let (first, last) = match best_window(&matches, &weights) {
+        Some(window) => {
+            let earliest = window.first.saturating_sub(LEAD_WORDS);
+            let starts = scan.starts(Unit::Sentence);
+            let sentence = starts[..starts.partition_point(|&start| start <= window.first)].last();
+            let first = sentence.map_or(earliest, |&start| start.max(earliest));
+            (first, window.last.max(first + WORDS - 1))
+        }
+        None => (0, WORDS - 1),
+    };
+    let Some(&(mut start, _)) = scan.offsets.get(first as usize) else { return Snippet::default() };
+    let mut end = scan.offsets[(last as usize).min(scan.offsets.len() - 1)].1;
+    let is_edge = |character: char| !character.is_whitespace() && !character.is_alphanumeric();
+    let before = &text[text.ceil_char_boundary(start.saturating_sub(EDGE_BYTES))..start];
+    start -= before.len() - before.trim_end_matches(is_edge).len();
+    let after = &text[end..text.floor_char_boundary(end + EDGE_BYTES)];
+    end += after.len() - after.trim_start_matches(is_edge).len();
+    end = end.min(text.floor_char_boundary(start + MAX_BYTES));
+
+    let code_point = |byte: usize| text[start..byte.clamp(start, end)].chars().count() as u32;
+    let mut highlights: Vec<[u32; 2]> = Vec::new();
+    for Match { span, .. } in
+        matches.iter().filter(|found| found.span.last >= first && found.span.first <= last)
+    {
+        let from = code_point(scan.offsets[span.first as usize].0);
+        let to = code_point(scan.offsets[span.last as usize].1);
+        match highlights.last_mut() {
+            Some([_, previous]) if from < *previous => *previous = to.max(*previous),
+            _ if from < to => highlights.push([from, to]),
+            _ => {}
+        }
+    }
+    Snippet { text: text[start..end].to_owned(), highlights }
+}
+
+/// Every match in order, and the weight of each part of the query.
+fn find_matches(query: &Query, scan: &mut Scan) -> (Vec<Match>, Vec<u32>) {
+    let mut patterns = Vec::new();
+    // What is left of a term's repeats once the patterns have had theirs is its use as a plain word.
+    let mut plain_uses: Vec<u32> = query.terms().iter().map(|term| term.repeats).collect();
+    if let Some(condition) = query.condition() {
+        collect_wanted(condition, &mut patterns);
+    }
+    for pattern in &patterns {
+        for_each_term(pattern, &mut |term| plain_uses[term] -= 1);
+    }
+    let plain = (0..plain_uses.len()).filter(|&term| plain_uses[term] > 0);
+    let plain: Vec<Pattern> = plain.map(|term| Pattern::Phrase(vec![term])).collect();
+
+    let (mut matches, mut weights) = (Vec::new(), Vec::new());
+    for (part, pattern) in patterns.into_iter().chain(&plain).enumerate() {
+        let spans = pattern.spans(scan);
+        // With no corpus at hand, long words and those that this text uses little count as the telling ones.
+        let mut letters = 0;
+        for_each_term(pattern, &mut |term| letters += query.terms()[term].text.len().min(10) as u32);
+        weights.push(letters * 64 / (spans.len() as u32 + 3).ilog2());
+        matches.extend(spans.into_iter().map(|span| Match { span, part }));
+    }
+    matches.sort_by_key(|found| found.span);
+    (matches, weights)
+}
+
+fn collect_wanted<'a>(condition: &'a Condition, patterns: &mut Vec<&'a Pattern>) {
+    match condition {
+        Condition::Has(pattern) => patterns.push(pattern),
+        Condition::All(parts) | Condition::Any(parts) => {
+            parts.iter().for_each(|part| collect_wanted(part, patterns))
+        }
+        Condition::Not(_) => {}
+    }
+}
+
+fn for_each_term(pattern: &Pattern, visit: &mut impl FnMut(TermId)) {
+    match pattern {
+        Pattern::Phrase(terms) => terms.iter().copied().for_each(visit),
+        Pattern::Either(parts) | Pattern::Chain(parts, _) => {
+            parts.iter().for_each(|part| for_each_term(part, visit))
+        }
+    }
+}
+
+/// The earliest of the heaviest runs of matches that fit in a snippet. A part weighs only once in a run;
+/// its further matches break ties.
+fn best_window(matches: &[Match], weights: &[u32]) -> Option<Span> {
+    let mut counts = vec![0u32; weights.len()];
+    let (mut weight, mut end) = (0, 0);
+    let mut best: Option<((u32, usize), Span)> = None;
+    for (start, leading) in matches.iter().enumerate() {
+        while let Some(next) =
+            matches.get(end).filter(|next| next.span.first < leading.span.first + WORDS - LEAD_WORDS)
+        {
+            weight += if counts[next.part] == 0 { weights[next.part] } else { 0 };
+            counts[next.part] += 1;
+            end += 1;
+        }
+        let merit = (weight, end - start);
+        if best.is_none_or(|(most, _)| merit > most) {
+            best = Some((merit, Span { first: leading.span.first, last: matches[end - 1].span.last }));
+        }
+        counts[leading.part] -= 1;
+        weight -= if counts[leading.part] == 0 { weights[leading.part] } else { 0 };
+    }
+    best.map(|(_, window)| window)
+}
