@@ -105,12 +105,5 @@ pub(crate) fn rows_ahead(width: usize) -> usize {
 /// Asks for these bytes to be brought into the cache.
 #[inline(always)]
 pub(crate) fn prefetch(bytes: &[u8]) {
-    for _line in bytes.iter().step_by(CACHE_LINE) {
-        // SAFETY: every x86-64 processor has the instruction, and it changes nothing that can be observed.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(_line).cast());
-        }
-    }
+    bytes.iter().step_by(CACHE_LINE).for_each(|line| tidemark_segment::prefetch(line));
 }

@@ -1,0 +1,287 @@
+//! A plain model of one partition's dense index, for the tests and the recall benchmark.
+
+use std::io;
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use tidemark_core::{DocKey, SlotRange};
+use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
+use tidemark_vector::{
+    Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment, Directive, Effect, Filing, Probes, Sample,
+    Trainer, Vectors, encode_dense,
+};
+
+pub fn written<F: Format, T>(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<T>) -> (F, T) {
+    let mut file = Vec::new();
+    let mut out = SectionWriter::new(&mut file);
+    let result = write(&mut out).unwrap();
+    out.finish().unwrap();
+    (F::open(&Sections::open(line_aligned(&file)).unwrap()).unwrap(), result)
+}
+
+/// A copy that starts on a cache line, as a mapped file does.
+fn line_aligned(file: &[u8]) -> Bytes {
+    let mut copy: Vec<u8> = Vec::with_capacity(file.len() + 64);
+    let padding = copy.as_ptr().align_offset(64);
+    copy.resize(padding, 0);
+    copy.extend_from_slice(file);
+    Bytes::from(copy).slice(padding..)
+}
+
+/// Documents are numbered in the order in which they were added.
+pub struct Partition {
+    dims: usize,
+    filing: Filing,
+    codebooks: Codebooks,
+    /// Each segment, with each row's document.
+    segments: Vec<(DenseSegment, Vec<u32>)>,
+    /// Each document's live row.
+    homes: Vec<(u32, u32)>,
+    keys: Vec<DocKey>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Search<'a> {
+    pub query: &'a Vectors,
+    pub probes: &'a [Probes],
+    pub exact: bool,
+    pub candidates: u32,
+    pub partitions: u16,
+    pub depth: usize,
+    /// The eligible documents, if not all are.
+    pub eligible: Option<&'a FixedBitSet>,
+    /// What the search is told about their number.
+    pub matching: Option<usize>,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(query: &'a Vectors) -> Self {
+        Self {
+            query,
+            probes: &[],
+            exact: false,
+            candidates: 100,
+            partitions: 1,
+            depth: 100,
+            eligible: None,
+            matching: None,
+        }
+    }
+}
+
+impl Partition {
+    pub fn new(dims: usize) -> Self {
+        Self {
+            dims,
+            filing: Filing::default(),
+            codebooks: Codebooks::new(),
+            segments: vec![],
+            homes: vec![],
+            keys: vec![],
+        }
+    }
+
+    /// Adds a segment of new documents, with or without a gateway's hints.
+    pub fn add(&mut self, vectors: &[f32], hinted: bool) {
+        let codebooks: Vec<_> = self.codebooks.values().filter(|_| hinted).cloned().collect();
+        let contents = encode_dense(vectors, self.dims, &codebooks).unwrap();
+        let documents: Vec<u32> = (self.keys.len() as u32..).take(contents.len()).collect();
+        self.keys.extend(documents.iter().map(|document| DocKey::of(&document.to_string())));
+        self.homes.resize(self.keys.len(), (0, 0));
+        self.insert(&documents, contents);
+    }
+
+    fn insert(&mut self, documents: &[u32], contents: Vec<Bytes>) {
+        let mut puts: Vec<_> =
+            documents.iter().map(|&document| self.keys[document as usize]).zip(contents).collect();
+        self.filing.file(&self.codebooks, &mut puts);
+        let contents: Vec<Bytes> = puts.into_iter().map(|(_, content)| content).collect();
+        let (segment, order) = written(|out| DenseSegment::build(&contents, out));
+        self.push(segment, order.iter().map(|&given| documents[given as usize]).collect());
+    }
+
+    fn push(&mut self, segment: DenseSegment, documents: Vec<u32>) {
+        for (row, &document) in (0..).zip(&documents) {
+            self.homes[document as usize] = (self.segments.len() as u32, row);
+        }
+        self.segments.push((segment, documents));
+    }
+
+    fn live_document(&self, segment: usize, row: u32) -> Option<u32> {
+        Some(self.segments[segment].1[row as usize])
+            .filter(|&d| self.homes[d as usize] == (segment as u32, row))
+    }
+
+    /// Merges the live rows into segments that hold these shares of the documents.
+    pub fn merge(&mut self, shares: &[f64]) {
+        let (old, homes) = (std::mem::take(&mut self.segments), self.homes.clone());
+        let (mut first, mut share_so_far) = (0, 0.0);
+        for share in shares {
+            share_so_far += share / shares.iter().sum::<f64>();
+            let end = (share_so_far * homes.len() as f64).round() as usize;
+            let mut rows = vec![Vec::new(); old.len()];
+            homes[first..end].iter().for_each(|&(segment, row)| rows[segment as usize].push(row));
+            rows.iter_mut().for_each(|rows| rows.sort_unstable());
+            let inputs: Vec<_> =
+                old.iter().zip(&rows).map(|((segment, _), rows)| (segment, &rows[..])).collect();
+            let (segment, origins) = written(|out| DenseSegment::merge(&inputs, out));
+            self.push(
+                segment,
+                origins.iter().map(|origin| old[origin.segment as usize].1[origin.row as usize]).collect(),
+            );
+            first = end;
+        }
+    }
+
+    pub fn apply(&mut self, directive: &Directive) -> Effect {
+        let effect = self.filing.apply(&directive.encode(), self.dims);
+        match &effect {
+            Effect::Installed(codebook) => {
+                drop(self.codebooks.insert(codebook.generation(), codebook.clone()))
+            }
+            Effect::Moved(moved) => {
+                let documents: Vec<u32> =
+                    (0..).zip(&self.keys).filter(|(_, key)| moved.contains(**key)).map(|(d, _)| d).collect();
+                let homes = documents.iter().map(|&document| self.homes[document as usize]);
+                self.insert(
+                    &documents,
+                    homes.map(|(segment, row)| self.segments[segment as usize].0.content(row)).collect(),
+                );
+            }
+            Effect::Ignored | Effect::Tuned => {}
+        }
+        effect
+    }
+
+    /// Steps the trainer at one moment until it has nothing to do. Returns its directives, moves apart.
+    pub fn settle(&mut self, trainer: &mut Trainer, second: u64) -> Vec<Directive> {
+        let mut directives = Vec::new();
+        while let Some(directive) = trainer.step(self, std::time::Duration::from_secs(second), &|| false) {
+            assert!(!matches!(self.apply(&directive), Effect::Ignored), "{directive}");
+            directives
+                .extend(Some(directive).filter(|directive| !matches!(directive, Directive::Move { .. })));
+        }
+        directives
+    }
+
+    pub fn hints(&self, query: &Vectors) -> Vec<Probes> {
+        self.filing
+            .generations()
+            .iter()
+            .filter_map(|g| self.codebooks.get(g))
+            .map(|codebook| codebook.probes(query))
+            .collect()
+    }
+
+    /// The best documents with their scores.
+    pub fn search(&self, search: Search<'_>) -> Vec<(f32, u32)> {
+        let Search { query, probes, exact, candidates, .. } = search;
+        let slots = SlotRange::of_partition(0, search.partitions);
+        let mut top = Top { partition: self, search, best: Vec::new() };
+        DenseSearch {
+            query,
+            probes,
+            exact,
+            candidates,
+            slots,
+            filing: &self.filing,
+            codebooks: &self.codebooks,
+        }
+        .run(&self.segments.iter().map(|(segment, _)| segment).collect::<Vec<_>>(), &mut top)
+        .unwrap();
+        top.best
+    }
+
+    fn take(&self, homes: impl Iterator<Item = (u32, u32)>, into: &mut Sample) {
+        homes.for_each(|(segment, row)| into.push(&self.segments[segment as usize].0, row));
+    }
+}
+
+impl Corpus for Partition {
+    fn filing(&self) -> (Filing, Codebooks) {
+        (self.filing, self.codebooks.clone())
+    }
+
+    fn documents(&self) -> u64 {
+        self.homes.len() as u64
+    }
+
+    fn sample(&self, rows: usize, into: &mut Sample) {
+        let rows = rows.min(self.homes.len());
+        self.take((0..rows).map(|place| self.homes[place * self.homes.len() / rows]), into);
+    }
+
+    fn newest(&self, rows: usize, into: &mut Sample) {
+        self.take(self.homes.iter().rev().take(rows).copied(), into);
+    }
+}
+
+struct Top<'a> {
+    partition: &'a Partition,
+    search: Search<'a>,
+    best: Vec<(f32, u32)>,
+}
+
+impl Collector for Top<'_> {
+    fn threshold(&self) -> f32 {
+        self.best.get(self.search.depth - 1).map_or(f32::NEG_INFINITY, |&(score, _)| score)
+    }
+
+    fn offer(&mut self, segment: usize, rows: &[Scored]) {
+        for &Scored { row, score } in rows {
+            if score >= self.threshold() && self.eligible(segment, row) {
+                let document = self.partition.segments[segment].1[row as usize];
+                let place = self.best.partition_point(|&(s, d)| s > score || s == score && d < document);
+                self.best.insert(place, (score, document));
+                self.best.truncate(self.search.depth);
+            }
+        }
+    }
+
+    fn check(&mut self) -> Result<(), Stopped> {
+        Ok(())
+    }
+}
+
+impl DenseCollector for Top<'_> {
+    fn eligible(&mut self, segment: usize, row: u32) -> bool {
+        let document = self.partition.segments[segment].1[row as usize];
+        self.search.eligible.is_none_or(|set| set.contains(document as usize))
+            && self.partition.live_document(segment, row).is_some()
+    }
+
+    fn matching_at_most(&self) -> Option<usize> {
+        self.search.matching
+    }
+
+    fn matching_rows(&mut self) -> Vec<FixedBitSet> {
+        let mut sets: Vec<_> =
+            self.partition.segments.iter().map(|(_, rows)| FixedBitSet::with_capacity(rows.len())).collect();
+        for document in self.search.eligible.expect("only a filtered search lists rows").ones() {
+            let (segment, row) = self.partition.homes[document];
+            sets[segment as usize].insert(row as usize);
+        }
+        sets
+    }
+}
+
+/// The share of the cluster's true best that are found, estimated from one of its partitions. That holds
+/// a binomial number of them, so its row at each rank counts by the chance that it is one.
+pub fn recall(partition: &Partition, searches: &[Search<'_>]) -> f64 {
+    let (mut found, mut wanted) = (0.0, 0.0);
+    for &search in searches {
+        let (hits, truth) = (partition.search(search), partition.search(Search { exact: true, ..search }));
+        assert_eq!(hits.len(), truth.len(), "a search returned too few");
+        let (n, p) = (f64::from(search.candidates), 1.0 / f64::from(search.partitions));
+        let (mut exactly, mut more) = ((1.0 - p).powf(n), 1.0);
+        for (rank, hit) in truth.iter().enumerate() {
+            if search.partitions > 1 {
+                more -= exactly;
+                exactly *= (n - rank as f64) / (rank as f64 + 1.0) * p / (1.0 - p);
+            }
+            wanted += more;
+            found += more * f64::from(hits.contains(hit));
+        }
+    }
+    found / wanted
+}

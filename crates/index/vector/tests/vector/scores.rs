@@ -1,0 +1,114 @@
+//! Scores are within the contract's bounds of float arithmetic, for any vectors.
+
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_segment::Format;
+use tidemark_vector::{
+    DenseSegment, InvalidVector, MaxSim, TokenSegment, Vectors, check, encode_dense, encode_tokens,
+};
+
+use crate::{
+    noise,
+    partition::{Partition, Search, written},
+};
+
+fn dot(a: &[f32], b: &[f32]) -> f64 {
+    a.iter().zip(b).map(|(&a, &b)| f64::from(a) * f64::from(b)).sum()
+}
+
+fn length(vector: &[f32]) -> f64 {
+    dot(vector, vector).sqrt()
+}
+
+/// A unit vector, often of the shapes that rounding treats worst.
+fn awkward(random: &mut StdRng, dims: usize) -> Vec<f32> {
+    let vector = match random.random_range(0..4) {
+        0 => vec![1.0; dims],
+        // One spike, and all the rest just too small for a byte to hold.
+        1 => (0..dims).map(|dim| if dim == 0 { 1.0 } else { 0.499 / 127.0 }).collect(),
+        2 => noise(random, dims, 1.0).iter().map(|value| value.powi(5)).collect(),
+        _ => noise(random, dims, 1.0),
+    };
+    let sign = if random.random() { 1.0 } else { -1.0 };
+    vector.iter().map(|&value| (sign * f64::from(value) / length(&vector)) as f32).collect()
+}
+
+fn any_length(random: &mut StdRng, dims: usize) -> Vec<f32> {
+    let factor = [0.0, 1e-44, 1e-30, 1e-9, 1.0, 1.0, 300.0, 9e17][random.random_range(0..8)];
+    awkward(random, dims).iter().map(|value| value * factor).collect()
+}
+
+fn dims() -> impl Strategy<Value = usize> {
+    prop_oneof![1_usize..70, prop::sample::select(&[128, 768, 4095, 4096])]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
+    #[test]
+    fn dense_scores_are_close_and_the_best_are_found(seed: u64, dims in dims()) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let documents: Vec<Vec<f32>> = (0..40).map(|_| any_length(random, dims)).collect();
+        let mut partition = Partition::new(dims);
+        documents.chunks(9).for_each(|documents| partition.add(&documents.concat(), true));
+        let floats = any_length(random, dims);
+        let query = Vectors::quantize(&floats, dims).unwrap();
+        let all = partition.search(Search::new(&query));
+        prop_assert_eq!(all.len(), documents.len());
+        for &(score, document) in &all {
+            let document = &documents[document as usize];
+            // A score too small for a float cannot be closer than the spacing of the smallest.
+            let allowed = 0.003 * length(&floats) * length(document) + 1e-44;
+            prop_assert!((f64::from(score) - dot(&floats, document)).abs() <= allowed, "{score}");
+        }
+        prop_assert_eq!(&partition.search(Search { depth: 3, exact: true, ..Search::new(&query) }), &all[..3]);
+    }
+
+    #[test]
+    fn max_sim_is_close_before_and_after_a_merge(seed: u64, dims in dims(), count in 1_usize..20) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let query: Vec<Vec<f32>> = (0..count).map(|_| awkward(random, dims)).collect();
+        let documents: Vec<Vec<Vec<f32>>> = (1..7).map(|n| (0..n).map(|_| awkward(random, dims)).collect()).collect();
+        let contents: Vec<_> = documents.iter().map(|tokens| encode_tokens(&tokens.concat(), dims).unwrap()).collect();
+        let built: TokenSegment = written(|out| TokenSegment::build(&contents, out)).0;
+        let (merged, origins) = written(|out| TokenSegment::merge(&[(&built, &[3, 5]), (&built, &[0, 1, 2, 4])], out));
+        let max_sim = MaxSim::new(&Vectors::quantize(&query.concat(), dims).unwrap());
+        for (row, origin) in (0..).zip(origins) {
+            let tokens = &documents[origin.row as usize];
+            let exact: f64 = query.iter().map(|q| tokens.iter().map(|t| dot(q, t)).fold(f64::MIN, f64::max)).sum();
+            let scores = max_sim.score(&[(&built, origin.row), (&merged, row)]);
+            prop_assert_eq!(scores[0].to_bits(), scores[1].to_bits());
+            prop_assert!((f64::from(scores[0]) - exact).abs() <= 0.02 * count as f64);
+            for (stored, given) in merged.vectors(row).to_floats().iter().zip(tokens) {
+                prop_assert!(stored.len() == dims && dot(stored, given) > 0.98);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_dense_vector_reads_back_and_can_be_stored_again() {
+    let vector = [3.0, -4.0, 0.001, 0.0, 4.0];
+    let build = |content| written::<DenseSegment, _>(|out| DenseSegment::build(&[content], out)).0;
+    let segment = build(encode_dense(&vector, 5, &[]).unwrap().remove(0));
+    let stored = segment.vector(0).to_floats().concat();
+    assert!(stored.len() == 5 && stored.iter().zip(vector).all(|(a, b)| (a - b).abs() < 1e-4), "{stored:?}");
+    assert_eq!(build(segment.content(0)).vector(0), segment.vector(0));
+}
+
+#[test]
+fn the_largest_token_search_has_a_finite_score() {
+    let contents = [encode_tokens(&[9.9e17; 4096], 1).unwrap(), encode_tokens(&[], 1).unwrap()];
+    let segment: TokenSegment = written(|out| TokenSegment::build(&contents, out)).0;
+    let scores =
+        MaxSim::new(&Vectors::quantize(&[9.9e17; 256], 1).unwrap()).score(&[(&segment, 0), (&segment, 1)]);
+    assert!((scores[0] / (256.0 * 9.9e17 * 9.9e17) - 1.0).abs() < 1e-3 && scores[1] == 0.0, "{scores:?}");
+}
+
+#[test]
+fn what_cannot_be_scored_is_refused() {
+    assert_eq!(check(&[1.0, f32::NAN], 2), Err(InvalidVector::NotFinite));
+    assert_eq!(check(&[1.0, f32::NEG_INFINITY], 1), Err(InvalidVector::NotFinite));
+    assert_eq!(check(&[f32::MAX, 0.0], 2), Err(InvalidVector::TooLong));
+    assert_eq!(check(&[1.0; 3], 2), Err(InvalidVector::Dimensions { values: 3, dims: 2 }));
+}

@@ -1,0 +1,133 @@
+//! A dense answer follows from the query and the commit, and is never short.
+
+use fixedbitset::FixedBitSet;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_vector::{Corpus, Directive, Effect, Filing, Generation, Reach, Sample, Vectors, train};
+
+use crate::{
+    Topics, noise,
+    partition::{Partition, Search},
+};
+
+const DIMS: usize = 20;
+const DOCUMENTS: usize = 12_000;
+
+fn install(partition: &Partition, generation: u32, cells: usize) -> Directive {
+    let mut sample = Sample::new(DIMS);
+    partition.sample(2000, &mut sample);
+    train(Generation(generation), &sample, cells, 1, &|| false).unwrap()
+}
+
+fn move_to(generation: u32, below: u16) -> Directive {
+    Directive::Move { generation: Generation(generation), below }
+}
+
+#[test]
+fn layout_hints_depth_and_strategy_change_nothing() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let topics = Topics::new(random, DIMS, 60);
+    let mut vectors = topics.vectors(random, DOCUMENTS - 500, 0.8);
+    // Equal scores must not disturb it either.
+    vectors.extend_from_within(..500 * DIMS);
+
+    // One replica has every dead row and many small segments. The other merges at each step.
+    let (mut scattered, mut merged) = (Partition::new(DIMS), Partition::new(DIMS));
+    let mut batches = vectors.chunks(DOCUMENTS / 6 * DIMS);
+    let mut approximate = 0;
+    for step in 0..6 {
+        let batch = batches.next().unwrap();
+        batch.chunks(150 * DIMS).for_each(|batch| scattered.add(batch, false));
+        merged.add(batch, true);
+        let directive = match step {
+            0 => install(&merged, 1, 64),
+            1 => move_to(1, 100),
+            2 => move_to(1, 256),
+            3 => install(&merged, 2, 600),
+            4 => move_to(2, 30),
+            _ => move_to(2, 256),
+        };
+        for replica in [&mut scattered, &mut merged] {
+            assert!(!matches!(replica.apply(&directive), Effect::Ignored));
+        }
+        merged.merge(&[1.0]);
+
+        let zero = Vectors::quantize(&[0.0; DIMS], DIMS).unwrap();
+        for query in topics.queries(random, 40).iter().chain([&zero]) {
+            let share = [1.0, 0.5, 0.1, 0.02, 0.001][random.random_range(0..5)];
+            let set: FixedBitSet =
+                (0..merged.documents() as usize).filter(|_| random.random_bool(share)).collect();
+            let (candidates, partitions) =
+                [(100, 1), (100, 8), (100, 128), (3, 2)][random.random_range(0..4)];
+            let search =
+                Search { candidates, partitions, depth: 400, eligible: Some(&set), ..Search::new(query) };
+            let expected = merged.search(search);
+            assert!(expected.len() >= set.count_ones(..).min(candidates as usize));
+            approximate += usize::from(expected != merged.search(Search { exact: true, ..search }));
+
+            let hints = merged.hints(query);
+            for (depth, matching) in
+                [(400, None), (1, None), (30, Some(0)), (5, Some(set.count_ones(..))), (60, Some(600))]
+            {
+                for (replica, probes) in [(&scattered, &hints[..]), (&scattered, &[]), (&merged, &hints[..])]
+                {
+                    let found = replica.search(Search { depth, matching, probes, ..search });
+                    assert_eq!(found, expected[..depth.min(expected.len())], "step {step}, share {share}");
+                }
+            }
+        }
+    }
+    assert!(approximate > 50, "only {approximate} searches left any cell out");
+}
+
+#[test]
+fn eligible_rows_are_found_however_far_from_the_query() {
+    let random = &mut StdRng::seed_from_u64(2);
+    let topic = Topics::new(random, DIMS, 1);
+    let near = topic.vectors(random, 30, 0.1);
+    let mut partition = Partition::new(DIMS);
+    partition.add(&near, true);
+    partition.add(&topic.vectors(random, 70, 0.1).iter().map(|value| -value).collect::<Vec<_>>(), true);
+    partition.add(&Topics::new(random, DIMS, 50).vectors(random, 5000, 0.3), true);
+    partition.apply(&install(&partition, 1, 128));
+    partition.apply(&move_to(1, 256));
+
+    let (query, eligible) = (Vectors::quantize(&near[..DIMS], DIMS).unwrap(), (0..100).collect());
+    for matching in [None, Some(100)] {
+        let search = Search { partitions: 8, eligible: Some(&eligible), matching, ..Search::new(&query) };
+        assert_eq!(partition.search(search).len(), 100);
+    }
+}
+
+#[test]
+fn directives_that_do_not_fit_are_ignored() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let mut partition = Partition::new(DIMS);
+    partition.add(&noise(random, 200 * DIMS, 1.0), true);
+    let (first, second) = (install(&partition, 1, 16), install(&partition, 2, 16));
+    let tune = |generation| Directive::Tune { generation: Generation(generation), reach: Reach::EVERYTHING };
+
+    let mut filing = Filing::default();
+    assert!(matches!(filing.apply(&first.encode(), DIMS + 1), Effect::Ignored));
+    assert!(matches!(filing.apply(&first.encode().slice(..99), DIMS), Effect::Ignored));
+    for (directive, fits, generations) in [
+        (&move_to(0, 256), false, &[0][..]),
+        (&second, false, &[0]),
+        (&first, true, &[0, 1]),
+        (&first, false, &[0, 1]),
+        (&second, false, &[0, 1]),
+        (&move_to(1, 90), true, &[0, 1]),
+        (&move_to(1, 90), false, &[0, 1]),
+        (&move_to(2, 256), false, &[0, 1]),
+        (&tune(0), false, &[0, 1]),
+        (&move_to(1, 256), true, &[1]),
+        (&move_to(1, 256), false, &[1]),
+        (&tune(1), true, &[1]),
+        (&second, true, &[1, 2]),
+    ] {
+        assert_eq!(!matches!(filing.apply(&directive.encode(), DIMS), Effect::Ignored), fits, "{directive}");
+        assert_eq!(
+            filing.generations().iter().map(|generation| generation.0).collect::<Vec<_>>(),
+            generations
+        );
+    }
+}

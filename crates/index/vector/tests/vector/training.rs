@@ -1,0 +1,145 @@
+//! The trainer keeps recall at its promise as an index grows and drifts.
+
+use std::{cell::Cell, time::Duration};
+
+use fixedbitset::FixedBitSet;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::SlotRange;
+use tidemark_vector::{Corpus, Directive, Generation, Trainer, Vectors};
+
+use crate::{
+    Topics, noise,
+    partition::{Partition, Search, recall},
+};
+
+const DIMS: usize = 32;
+
+fn trainer() -> Trainer {
+    Trainer::new(DIMS, SlotRange::ALL, 5)
+}
+
+fn trained(vectors: &[f32]) -> (Partition, Trainer) {
+    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
+    partition.add(vectors, true);
+    partition.settle(&mut trainer, 0);
+    assert_eq!(partition.filing().0.generations(), [Generation(1)]);
+    partition.merge(&[1.0]);
+    (partition, trainer)
+}
+
+fn recall_of(
+    partition: &Partition,
+    queries: &[Vectors],
+    partitions: u16,
+    eligible: Option<&FixedBitSet>,
+) -> f64 {
+    let searches: Vec<_> =
+        queries.iter().map(|query| Search { partitions, eligible, ..Search::new(query) }).collect();
+    recall(partition, &searches)
+}
+
+#[test]
+fn recall_holds_on_every_shape_with_any_share_eligible() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let topics = Topics::new(random, DIMS, 100);
+    let clustered = topics.vectors(random, 20_000, 0.7);
+    let lengths = clustered.chunks(DIMS).flat_map(|vector| {
+        let factor = random.random_range(-1.0..1.0_f32).exp() * 1e6;
+        vector.iter().map(move |value| value * factor)
+    });
+    let shapes = [
+        ("varied lengths", lengths.collect()),
+        ("uniform", noise(random, 20_000 * DIMS, 100.0)),
+        ("common offset", clustered.iter().map(|value| value + 0.4).collect()),
+        (
+            "near-duplicates",
+            [&clustered, &Topics(topics.0[..2].to_vec()).vectors(random, 5000, 0.02)[..]].concat(),
+        ),
+        ("clustered", clustered),
+    ];
+    let queries = [topics.queries(random, 100), Topics::new(random, DIMS, 100).queries(random, 100)];
+    for (shape, vectors) in shapes {
+        let partition = trained(&vectors).0;
+        for (share, partitions) in [(1.0, 8), (1.0, 1), (0.1, 8), (0.01, 1)] {
+            let eligible: FixedBitSet =
+                (0..vectors.len() / DIMS).filter(|_| random.random_bool(share)).collect();
+            for queries in &queries {
+                let recall = recall_of(&partition, queries, partitions, Some(&eligible));
+                assert!(recall >= 0.95, "{shape}, {share} eligible, {partitions} partitions: {recall}");
+            }
+        }
+    }
+}
+
+#[test]
+fn recall_holds_when_a_querys_best_thousand_are_sealed() {
+    let random = &mut StdRng::seed_from_u64(2);
+    let topics = Topics::new(random, DIMS, 100);
+    let partition = trained(&topics.vectors(random, 20_000, 0.7)).0;
+    let recalls = topics.queries(random, 50).into_iter().map(|query| {
+        let mut eligible: FixedBitSet = (0..20_000).collect();
+        let best = partition.search(Search { exact: true, depth: 1000, ..Search::new(&query) });
+        best.iter().for_each(|&(_, document)| eligible.remove(document as usize));
+        recall_of(&partition, &[query], 1, Some(&eligible))
+    });
+    let mean = recalls.sum::<f64>() / 50.0;
+    assert!(mean >= 0.95, "{mean}");
+}
+
+#[test]
+fn after_a_drift_probing_widens_and_then_a_new_codebook_is_trained() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let (old, new) = (Topics::new(random, DIMS, 60), Topics::new(random, DIMS, 30));
+    let (mut partition, mut trainer) = trained(&old.vectors(random, 20_000, 0.6));
+    partition.add(&new.vectors(random, 4000, 0.6), true);
+    let queries = new.queries(random, 100);
+    assert!(recall_of(&partition, &queries, 1, None) < 0.95, "the drift does no harm");
+
+    assert!(matches!(partition.settle(&mut trainer, 10)[..], [Directive::Tune { .. }]));
+    assert!(recall_of(&partition, &queries, 1, None) >= 0.95);
+    assert!(matches!(partition.settle(&mut trainer, 30)[..], [Directive::Install { .. }, ..]));
+    assert!(recall_of(&partition, &queries, 1, None) >= 0.95);
+    for second in [100, 1000, 100_000] {
+        partition.settle(&mut trainer, second);
+    }
+    assert_eq!(partition.filing().0.generations(), [Generation(2)]);
+}
+
+#[test]
+fn a_load_is_not_trained_at_every_size_and_is_caught_up_with_at_its_end() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let topics = Topics::new(random, DIMS, 100);
+    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
+    let mut generations = Vec::new();
+    for step in 0..8 {
+        partition.add(&topics.vectors(random, if step < 6 { 6000 } else { 0 }, 0.7), true);
+        partition.settle(&mut trainer, step * 5);
+        generations.push(partition.filing().0.newest().0);
+    }
+    assert_eq!(generations, [0, 0, 1, 1, 1, 1, 2, 2]);
+}
+
+#[test]
+fn training_replays_from_its_seed_and_stops_when_asked() {
+    let mut partition = Partition::new(DIMS);
+    partition.add(&noise(&mut StdRng::seed_from_u64(5), 17_000 * DIMS, 1.0), true);
+    let step = |allowed_checks: u32| {
+        let checks = Cell::new(0);
+        let directive = trainer()
+            .step(&partition, Duration::ZERO, &|| checks.replace(checks.get() + 1) >= allowed_checks);
+        (directive, checks.get())
+    };
+    let (directive, checks) = step(u32::MAX);
+    assert!(directive.is_some() && checks > 40);
+    assert!(step(u32::MAX).0 == directive);
+    assert!(step(3) == (None, 4) && step(checks - 1) == (None, checks));
+}
+
+#[test]
+fn identical_and_zero_vectors_can_be_trained_on() {
+    for value in [0.0, 1.0] {
+        let partition = trained(&vec![value; 17_000 * DIMS]).0;
+        let query = Vectors::quantize(&noise(&mut StdRng::seed_from_u64(6), DIMS, 1.0), DIMS).unwrap();
+        assert_eq!(recall_of(&partition, &[query], 1, None), 1.0);
+    }
+}
