@@ -1,1 +1,24 @@
 //! Postings, exact BM25 and its statistics at any retained commit.
+//!
+//! A gateway [`encode`]s a filing; a shard builds [`KeywordSegment`]s of them, keeps a [`Tally`] of the
+//! statistics, and runs [`search`]. `docs/internals/keyword-index.md` describes the format and the search.
+
+mod binding;
+mod bm25;
+mod content;
+mod encoding;
+mod postings;
+mod search;
+mod segment;
+mod tally;
+
+pub use binding::Binding;
+pub use content::{encode, fields_of};
+pub use search::{Instructions, Source, search, search_with};
+pub use segment::KeywordSegment;
+pub use tally::Tally;
+
+/// Asked now and then during long work, which ends if it fails.
+pub type Stop<'a> = &'a mut dyn FnMut() -> Result<(), tidemark_segment::Stopped>;
+
+const _: () = assert!(usize::BITS == 64, "row sets are combined with stored bitmaps 64 bits at a time");

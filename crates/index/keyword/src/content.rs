@@ -1,0 +1,50 @@
+//! A filing as it travels from the gateway: a version, the length of its fields, the fields, and its text as
+//! one zstd frame.
+//!
+//! The gateway compresses, which is the dearest step, once for all replicas. They store the frame as it is
+//! and merges copy it. Splitting into words is left to them: it costs less than sending the words too.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use tidemark_core::limits::MAX_TEXT_BYTES;
+use tidemark_segment::Damaged;
+use zstd::bulk::{Compressor, Decompressor};
+
+const VERSION: u8 = 1;
+const MALFORMED: Damaged = Damaged::Malformed("keyword content");
+
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("level 1 exists"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Makes the content of a put. `fields_json` is kept as it is.
+pub fn encode(text: &str, fields_json: &str) -> Bytes {
+    let frame =
+        COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(text.as_bytes())).expect("any text compresses");
+    let fields_length = (fields_json.len() as u32).to_le_bytes();
+    [&[VERSION][..], &fields_length, fields_json.as_bytes(), &frame].concat().into()
+}
+
+/// The fields that [`encode`] was given.
+pub fn fields_of(content: &[u8]) -> Result<&str, Damaged> {
+    split(content).map(|(fields, _)| fields)
+}
+
+/// The fields and the compressed text.
+pub(crate) fn split(content: &[u8]) -> Result<(&str, &[u8]), Damaged> {
+    let (&[version, length @ ..], rest) = content.split_first_chunk::<5>().ok_or(MALFORMED)?;
+    if version > VERSION {
+        return Err(Damaged::Newer(version.into()));
+    }
+    let (fields, frame) = rest.split_at_checked(u32::from_le_bytes(length) as usize).ok_or(MALFORMED)?;
+    Ok((str::from_utf8(fields).map_err(|_| MALFORMED)?, frame))
+}
+
+pub(crate) fn decompress(frame: &[u8]) -> Result<String, Damaged> {
+    let size = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
+    let size = size.filter(|&size| size <= MAX_TEXT_BYTES as u64).ok_or(MALFORMED)?;
+    let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, size as usize));
+    text.ok().and_then(|text| String::from_utf8(text).ok()).ok_or(MALFORMED)
+}

@@ -1,0 +1,78 @@
+//! Numbers and arrays as the segment files hold them: little-endian, and not aligned.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+/// An offset or a count below 2^40, which caps a segment at a terabyte.
+#[derive(Clone, Copy, Default, PartialEq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(transparent)]
+pub(crate) struct U40([u8; 5]);
+
+impl U40 {
+    pub fn new(value: usize) -> Self {
+        assert!(value < 1 << 40, "a keyword segment stays under a terabyte");
+        Self(*value.to_le_bytes().first_chunk().expect("a usize has 8 bytes"))
+    }
+
+    #[inline]
+    pub fn get(self) -> usize {
+        let [low @ .., high] = self.0;
+        u32::from_le_bytes(low) as usize | usize::from(high) << 32
+    }
+}
+
+/// As many whole elements as `bytes` holds.
+#[inline]
+pub(crate) fn array<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] {
+    Reader(bytes).array(bytes.len() / size_of::<T>())
+}
+
+pub(crate) fn push_varint(out: &mut Vec<u8>, mut value: usize) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+/// Reads from bytes whose checksum has been verified, so running out of them is a bug.
+pub(crate) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn byte(&mut self) -> u8 {
+        *self.0.split_off_first().expect("the record goes on")
+    }
+
+    #[inline]
+    pub fn varint(&mut self) -> usize {
+        let (mut value, mut shift) = (0, 0);
+        loop {
+            let byte = self.byte();
+            value |= usize::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return value;
+            }
+            shift += 7;
+        }
+    }
+
+    #[inline]
+    pub fn array<T: FromBytes + Immutable + Unaligned>(&mut self, count: usize) -> &'a [T] {
+        let Ok((array, rest)) = <[T]>::ref_from_prefix_with_elems(self.0, count) else {
+            panic!("the record holds its arrays")
+        };
+        self.0 = rest;
+        array
+    }
+}
+
+/// Hints that `slice[index]` will be read soon. The index may be out of range.
+#[inline(always)]
+pub(crate) fn prefetch<T>(slice: &[T], index: usize) {
+    let _address = slice.as_ptr().wrapping_add(index);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch reads nothing and cannot fault, and every x86-64 processor has it.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
+    }
+}

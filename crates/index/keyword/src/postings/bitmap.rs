@@ -1,0 +1,67 @@
+//! The rows of a common word: a bit for each row of the segment, and a running count every 128 bits.
+
+use std::ops::Range;
+
+use zerocopy::little_endian::{U32, U64};
+
+use crate::encoding::Reader;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Bitmap<'a> {
+    /// An even number of them.
+    pub words: &'a [U64],
+    /// The bits set before each pair of words.
+    pub ranks: &'a [U32],
+}
+
+impl<'a> Bitmap<'a> {
+    pub(super) fn write(rows: &[u32], segment_rows: u32, out: &mut Vec<u8>) {
+        let (start, pairs) = (out.len(), segment_rows.div_ceil(128) as usize);
+        out.resize(start + pairs * 20, 0);
+        let (bits, ranks) = out[start..].split_at_mut(pairs * 16);
+        for &row in rows {
+            bits[row as usize / 8] |= 1 << (row % 8);
+        }
+        let mut before = 0u32;
+        for (pair, rank) in bits.as_chunks().0.iter().zip(ranks.as_chunks_mut().0) {
+            *rank = before.to_le_bytes();
+            before += u128::from_le_bytes(*pair).count_ones();
+        }
+    }
+
+    #[inline]
+    pub(super) fn read(mut reader: Reader<'a>, segment_rows: u32) -> Self {
+        let pairs = segment_rows.div_ceil(128) as usize;
+        Self { words: reader.array(2 * pairs), ranks: reader.array(pairs) }
+    }
+
+    #[inline(always)]
+    pub fn contains(&self, row: u32) -> bool {
+        self.words[row as usize / 64].get() >> (row % 64) & 1 == 1
+    }
+
+    /// How many of the list's rows come before `row`.
+    #[inline(always)]
+    pub fn rank(&self, row: u32) -> usize {
+        let word = row as usize / 64;
+        let in_even_word = self.words[word & !1].get().count_ones() * (word as u32 & 1);
+        let in_own_word = (self.words[word].get() & ((1 << (row % 64)) - 1)).count_ones();
+        (self.ranks[word / 2].get() + in_even_word + in_own_word) as usize
+    }
+
+    /// Visits each posting and its row within a range of words that is not empty.
+    #[inline(always)]
+    pub fn for_each(&self, words: Range<usize>, mut visit: impl FnMut(usize, u32)) {
+        let mut first_row = words.start as u32 * 64;
+        let mut posting = self.rank(first_row);
+        for word in &self.words[words] {
+            let mut bits = word.get();
+            while bits != 0 {
+                visit(posting, first_row + bits.trailing_zeros());
+                posting += 1;
+                bits &= bits - 1;
+            }
+            first_row += 64;
+        }
+    }
+}

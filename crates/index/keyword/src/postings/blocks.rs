@@ -1,0 +1,199 @@
+//! The rows of a rarer word: blocks of 128 bit-packed gaps.
+//!
+//! A block is its bit width and then its gaps. Full blocks use the SIMD layout of `BitPacker4x`; a shorter
+//! last one packs its gaps end to end. A list of several blocks starts with a table of them.
+
+use bitpacking::{BitPacker, BitPacker4x};
+use zerocopy::little_endian::U32;
+
+use crate::encoding::Reader;
+
+pub(crate) const BLOCK: usize = BitPacker4x::BLOCK_LEN;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Blocks<'a> {
+    count: usize,
+    /// For each block but the last, its last row and where it ends in `packed`.
+    last_rows: &'a [U32],
+    ends: &'a [U32],
+    /// Each block's greatest impact; empty if there is only one.
+    pub impacts: &'a [u8],
+    /// Runs on past the list's own bytes.
+    packed: &'a [u8],
+}
+
+/// One block's rows, padded with `u32::MAX`.
+#[derive(Clone)]
+pub(crate) struct Decoded {
+    pub rows: [u32; BLOCK],
+    block: usize,
+    /// The block answers for rows from `low` to `high`, both included.
+    low: u32,
+    high: u32,
+}
+
+impl Default for Decoded {
+    fn default() -> Self {
+        Self { rows: [0; BLOCK], block: 0, low: 1, high: 0 }
+    }
+}
+
+impl Decoded {
+    /// Readies it for another list.
+    pub fn forget(&mut self) {
+        (self.block, self.low, self.high) = (0, 1, 0);
+    }
+
+    /// The posting of `rows[0]`.
+    pub fn first_posting(&self) -> usize {
+        self.block * BLOCK
+    }
+
+    /// How many of the block's rows come before `row`, up to 127.
+    #[inline(always)]
+    fn rank(&self, row: u32) -> usize {
+        let mut rank = 0;
+        for step in [64, 32, 16, 8, 4, 2, 1] {
+            rank = std::hint::select_unpredictable(
+                self.rows[(rank + step - 1) % BLOCK] < row,
+                rank + step,
+                rank,
+            );
+        }
+        rank % BLOCK
+    }
+}
+
+impl<'a> Blocks<'a> {
+    pub(super) fn write(rows: &[u32], impacts: &[u8], out: &mut Vec<u8>) {
+        let (table, entries) = (out.len(), (rows.len() - 1) / BLOCK);
+        if entries > 0 {
+            out.resize(table + entries * 8, 0);
+            out.extend(impacts.chunks(BLOCK).map(|block| block.iter().copied().max().unwrap_or(0)));
+        }
+        let (packed, mut previous) = (out.len(), 0);
+        for (index, block) in rows.chunks(BLOCK).enumerate() {
+            if block.len() == BLOCK {
+                let packer = BitPacker4x::new();
+                let width = packer.num_bits_sorted(previous, block);
+                out.push(width);
+                let start = out.len();
+                out.resize(start + BitPacker4x::compressed_block_size(width), 0);
+                packer.compress_sorted(previous, block, &mut out[start..], width);
+            } else {
+                write_short_block(previous, block, out);
+            }
+            previous = block[block.len() - 1];
+            if index < entries {
+                let end = (out.len() - packed) as u32;
+                out[table + index * 4..][..4].copy_from_slice(&previous.to_le_bytes());
+                out[table + (entries + index) * 4..][..4].copy_from_slice(&end.to_le_bytes());
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn read(mut reader: Reader<'a>, count: usize) -> Self {
+        let entries = (count - 1) / BLOCK;
+        let (last_rows, ends) = (reader.array(entries), reader.array(entries));
+        let impacts = reader.array(if entries > 0 { entries + 1 } else { 0 });
+        Self { count, last_rows, ends, impacts, packed: reader.0 }
+    }
+
+    pub fn blocks(&self) -> usize {
+        self.last_rows.len() + 1
+    }
+
+    /// The least and the greatest row that a block can hold.
+    #[inline(always)]
+    pub fn reach(&self, block: usize) -> (u32, u32) {
+        let low = block.checked_sub(1).map_or(0, |before| self.last_rows[before].get() + 1);
+        (low, self.last_rows.get(block).map_or(u32::MAX, |last| last.get()))
+    }
+
+    /// Returns the number of rows in the block.
+    #[inline(always)]
+    pub fn decode(&self, block: usize, into: &mut Decoded) -> usize {
+        (into.low, into.high) = self.reach(block);
+        into.block = block;
+        let count = self.unpack(block, &mut into.rows);
+        into.rows[count..].fill(u32::MAX);
+        count
+    }
+
+    #[inline(always)]
+    fn unpack(&self, block: usize, rows: &mut [u32; BLOCK]) -> usize {
+        let (previous, start) = match block.checked_sub(1) {
+            Some(before) => (self.last_rows[before].get(), self.ends[before].get() as usize),
+            None => (0, 0),
+        };
+        let (width, packed) = (self.packed[start], &self.packed[start + 1..]);
+        let count = (self.count - block * BLOCK).min(BLOCK);
+        if count == BLOCK {
+            BitPacker4x::new().decompress_sorted(previous, packed, rows, width);
+        } else {
+            read_short_block(previous, packed, width, &mut rows[..count]);
+        }
+        count
+    }
+
+    /// The first posting at or after `row`, and whether it is that row's. Its block is left in `decoded`.
+    /// Past the last posting it gives a place in the last block that is not the row's.
+    #[inline(always)]
+    pub fn locate(&self, row: u32, decoded: &mut Decoded) -> (usize, bool) {
+        if row < decoded.low || row > decoded.high {
+            // Probes mostly move forward, and not far.
+            let near = decoded.block + 1;
+            let block = match self.last_rows.get(near) {
+                Some(last) if decoded.low <= decoded.high && (decoded.high..=last.get()).contains(&row) => {
+                    near
+                }
+                _ => self.last_rows.partition_point(|last| last.get() < row),
+            };
+            self.decode(block, decoded);
+        }
+        let rank = decoded.rank(row);
+        (decoded.first_posting() + rank, decoded.rows[rank] == row)
+    }
+
+    #[inline(always)]
+    pub(super) fn for_each(&self, visit: &mut impl FnMut(usize, u32)) {
+        let mut rows = [0; BLOCK];
+        for block in 0..self.blocks() {
+            let count = self.unpack(block, &mut rows);
+            for (index, &row) in rows[..count].iter().enumerate() {
+                visit(block * BLOCK + index, row);
+            }
+        }
+    }
+}
+
+fn write_short_block(previous: u32, rows: &[u32], out: &mut Vec<u8>) {
+    let gaps = || rows.iter().scan(previous, |previous, &row| Some(row - std::mem::replace(previous, row)));
+    let width = u32::BITS - gaps().fold(0, |all, gap| all | gap).leading_zeros();
+    out.push(width as u8);
+    let (mut pending, mut bits) = (0u64, 0);
+    for gap in gaps() {
+        pending |= u64::from(gap) << bits;
+        bits += width;
+        if bits >= 32 {
+            out.extend_from_slice(&(pending as u32).to_le_bytes());
+            (pending, bits) = (pending >> 32, bits - 32);
+        }
+    }
+    let end = out.len() + bits.div_ceil(8) as usize;
+    out.extend_from_slice(&(pending as u32).to_le_bytes());
+    out.truncate(end);
+}
+
+/// Reads 8 bytes at a time, which the padding after the last list allows.
+#[inline(always)]
+fn read_short_block(mut previous: u32, packed: &[u8], width: u8, rows: &mut [u32]) {
+    let mask = (1u64 << width) - 1;
+    for (index, row) in rows.iter_mut().enumerate() {
+        let bit = index * usize::from(width);
+        let window = packed[bit / 8..].first_chunk().expect("lists are followed by padding");
+        previous += (u64::from_le_bytes(*window) >> (bit % 8) & mask) as u32;
+        *row = previous;
+    }
+}

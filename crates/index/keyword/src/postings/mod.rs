@@ -1,0 +1,194 @@
+//! One word's rows in one segment, with how often and where it stands in each.
+//!
+//! A list is stored as this record, with its positions elsewhere:
+//!
+//! | Part | Form |
+//! | --- | --- |
+//! | postings, and whether dense | varint: `count << 1 \| dense` |
+//! | greatest impact | byte |
+//! | large tfs; where the positions are; how many take 1 byte; how many take 2 | 4 varints |
+//! | greatest impact in each zone | bytes, only with more than one block |
+//! | positions before every 64th posting | 5 bytes each |
+//! | tfs | a byte each; 255 means "see the large tfs" |
+//! | large tfs | posting and tf, 4 bytes each |
+//! | rows | a [`Bitmap`] if dense, or else [`Blocks`] |
+//!
+//! A position takes 1, 2 or 4 bytes, as its row's length needs. Rows are sorted by length, so a list's narrow
+//! positions all come before its wider ones, and a count of positions is enough to find any of them.
+
+mod bitmap;
+mod blocks;
+mod writer;
+
+use fixedbitset::FixedBitSet;
+use zerocopy::little_endian::U32;
+
+pub(crate) use bitmap::Bitmap;
+pub(crate) use blocks::{BLOCK, Blocks, Decoded};
+pub(crate) use writer::ListWriter;
+
+use crate::encoding::{Reader, U40};
+
+/// The stored tf of a posting whose real one is among the large tfs.
+const LARGE_TF: u8 = u8::MAX;
+/// Postings between two stored counts of positions.
+const MARK_SPACING: usize = 64;
+
+/// The bytes of each position in a row of this length.
+pub(crate) fn position_width(length: u32) -> usize {
+    match length {
+        0..=0x100 => 1,
+        0x101..=0x1_0000 => 2,
+        _ => 4,
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Rows<'a> {
+    Dense(Bitmap<'a>),
+    Sparse(Blocks<'a>),
+}
+
+/// A view of one list. A *posting* is named by its place in the list.
+#[derive(Clone, Copy)]
+pub(crate) struct Postings<'a> {
+    pub rows: Rows<'a>,
+    pub impact: u8,
+    /// Empty for a list of one block.
+    pub zone_impacts: &'a [u8],
+    /// Capped at 255.
+    pub small_tfs: &'a [u8],
+    large_tfs: &'a [[U32; 2]],
+    marks: &'a [U40],
+    /// Runs on past the list's own.
+    positions: &'a [u8],
+    one_byte_positions: usize,
+    two_byte_positions: usize,
+}
+
+impl<'a> Postings<'a> {
+    /// Reads the list that `record` starts with. Its positions are in `section`.
+    #[inline]
+    pub fn read(record: &'a [u8], section: &'a [u8], lengths: &crate::segment::Lengths) -> Self {
+        let mut reader = Reader(record);
+        let head = reader.varint();
+        let (count, dense) = (head >> 1, head & 1 == 1);
+        let impact = reader.byte();
+        let large = reader.varint();
+        let positions = &section[reader.varint()..];
+        let (one_byte_positions, two_byte_positions) = (reader.varint(), reader.varint());
+        let zone_impacts = reader.array(if count > BLOCK { lengths.zones() } else { 0 });
+        let marks = reader.array((count - 1) / MARK_SPACING);
+        let (small_tfs, large_tfs) = (reader.array(count), reader.array(large));
+        let rows = match dense {
+            true => Rows::Dense(Bitmap::read(reader, lengths.rows())),
+            false => Rows::Sparse(Blocks::read(reader, count)),
+        };
+        Self {
+            rows,
+            impact,
+            zone_impacts,
+            small_tfs,
+            large_tfs,
+            marks,
+            positions,
+            one_byte_positions,
+            two_byte_positions,
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.small_tfs.len()
+    }
+
+    #[inline(always)]
+    pub fn tf(&self, posting: usize) -> u32 {
+        match self.small_tfs[posting] {
+            LARGE_TF => self.large_tfs[self.large_tfs_before(posting)][1].get(),
+            tf => tf.into(),
+        }
+    }
+
+    #[cold]
+    fn large_tfs_before(&self, posting: usize) -> usize {
+        self.large_tfs.partition_point(|[large, _]| (large.get() as usize) < posting)
+    }
+
+    /// The posting of `row`. `decoded` caches a block, and must be used with this list alone.
+    #[inline(always)]
+    pub fn find(&self, row: u32, decoded: &mut Decoded) -> Option<usize> {
+        match &self.rows {
+            Rows::Dense(bitmap) => bitmap.contains(row).then(|| bitmap.rank(row)),
+            Rows::Sparse(blocks) => {
+                Some(blocks.locate(row, decoded)).filter(|found| found.1).map(|found| found.0)
+            }
+        }
+    }
+
+    /// Visits each posting and its row, in order.
+    #[inline(always)]
+    pub fn for_each(&self, mut visit: impl FnMut(usize, u32)) {
+        match &self.rows {
+            Rows::Dense(bitmap) => bitmap.for_each(0..bitmap.words.len(), visit),
+            Rows::Sparse(blocks) => blocks.for_each(&mut visit),
+        }
+    }
+
+    pub fn add_rows_to(&self, set: &mut FixedBitSet) {
+        match &self.rows {
+            Rows::Dense(bitmap) => {
+                for (into, word) in set.as_mut_slice().iter_mut().zip(bitmap.words) {
+                    *into |= word.get() as usize;
+                }
+            }
+            Rows::Sparse(blocks) => blocks.for_each(&mut |_, row| set.insert(row as usize)),
+        }
+    }
+
+    /// How many of the list's rows are in `set`.
+    pub fn count_in(&self, set: &FixedBitSet) -> u32 {
+        let mut count = 0;
+        match &self.rows {
+            Rows::Dense(bitmap) => {
+                for (within, word) in set.as_slice().iter().zip(bitmap.words) {
+                    count += (within & word.get() as usize).count_ones();
+                }
+            }
+            Rows::Sparse(blocks) => blocks.for_each(&mut |_, row| count += u32::from(set[row as usize])),
+        }
+        count
+    }
+
+    /// The stored form of `tf` positions, after `before` others.
+    #[inline]
+    pub fn stored_positions(&self, before: usize, tf: u32) -> &'a [u8] {
+        let offset = |count: usize| {
+            let wide = count.saturating_sub(self.one_byte_positions);
+            count + wide + 2 * wide.saturating_sub(self.two_byte_positions)
+        };
+        &self.positions[offset(before)..offset(before + tf as usize)]
+    }
+
+    #[inline]
+    pub fn append_positions(&self, posting: usize, out: &mut Vec<u32>) {
+        let mark = posting / MARK_SPACING;
+        let mut before = mark.checked_sub(1).map_or(0, |mark| self.marks[mark].get());
+        let since_mark = mark * MARK_SPACING..posting;
+        if self.large_tfs.is_empty() {
+            before += self.small_tfs[since_mark].iter().map(|&tf| u16::from(tf)).sum::<u16>() as usize;
+        } else {
+            before += since_mark.map(|earlier| self.tf(earlier) as usize).sum::<usize>();
+        }
+        let tf = self.tf(posting);
+        let stored = self.stored_positions(before, tf);
+        match stored.len() {
+            bytes if bytes == tf as usize => out.extend(stored.iter().map(|&position| u32::from(position))),
+            bytes if bytes == 2 * tf as usize => {
+                out.extend(
+                    stored.as_chunks().0.iter().map(|&position| u32::from(u16::from_le_bytes(position))),
+                );
+            }
+            _ => out.extend(stored.as_chunks().0.iter().map(|&position| u32::from_le_bytes(position))),
+        }
+    }
+}

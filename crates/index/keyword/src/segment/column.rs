@@ -1,0 +1,51 @@
+//! A string of bytes for each row: the strings end to end, and where each one ends.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use tidemark_segment::{Damaged, SectionWriter, Sections};
+use zerocopy::IntoBytes;
+
+use crate::encoding::{U40, array};
+
+/// The sections of a column's strings and of their ends.
+pub(super) type Names = [&'static str; 2];
+
+pub(super) struct Column {
+    strings: Bytes,
+    ends: Bytes,
+}
+
+impl Column {
+    pub fn write<'a>(
+        names: Names,
+        rows: impl Iterator<Item = &'a [u8]>,
+        out: &mut SectionWriter<'_>,
+    ) -> io::Result<()> {
+        out.begin(names[0])?;
+        let (mut ends, mut end) = (Vec::with_capacity(rows.size_hint().0), 0);
+        // The checksum is several times quicker on long writes.
+        let mut buffered = io::BufWriter::with_capacity(1 << 16, &mut *out);
+        for string in rows {
+            buffered.write_all(string)?;
+            end += string.len();
+            ends.push(U40::new(end));
+        }
+        buffered.into_inner()?;
+        out.section(names[1], ends.as_bytes())
+    }
+
+    pub fn open(names: Names, sections: &Sections, rows: u32) -> Result<Self, Damaged> {
+        let column = Self { strings: sections.get(names[0])?, ends: sections.get(names[1])? };
+        let ends: &[U40] = array(&column.ends);
+        let fits =
+            ends.len() == rows as usize && ends.last().map_or(0, |end| end.get()) == column.strings.len();
+        if fits { Ok(column) } else { Err(Damaged::Malformed(names[1])) }
+    }
+
+    pub fn get(&self, row: u32) -> &[u8] {
+        let ends: &[U40] = array(&self.ends);
+        let start = row.checked_sub(1).map_or(0, |before| ends[before as usize].get());
+        &self.strings[start..ends[row as usize].get()]
+    }
+}

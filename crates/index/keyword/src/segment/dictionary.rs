@@ -1,0 +1,208 @@
+//! A segment's words with their lists, found by hash for a word and by order for a root or a merge.
+//!
+//! Each word is stored just before its list, so a look-up costs two cache misses: the slot, then the word with
+//! the head of its list. Lists and positions share a section, so that a merge can write both in one pass,
+//! but in alternate stretches of about a megabyte, so that a plain search never pages positions in.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use tidemark_segment::{Damaged, SectionWriter, Sections};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::Lengths;
+use crate::{
+    encoding::{Reader, U40, array, prefetch, push_varint},
+    postings::ListWriter,
+};
+
+const LISTS: &str = "k.lists";
+const ORDER: &str = "k.order";
+const SLOTS: &str = "k.slots";
+const STRETCH_BYTES: usize = 1 << 20;
+
+/// A word's hash. Part of the stored format.
+#[derive(Clone, Copy)]
+pub(crate) struct WordHash(pub u64);
+
+impl WordHash {
+    #[inline]
+    pub fn of(word: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(word))
+    }
+
+    /// Never 0, which marks an empty slot.
+    fn tag(self) -> u8 {
+        (self.0 as u8).max(1)
+    }
+
+    fn first_slot(self, slots: usize) -> usize {
+        ((u128::from(self.0) * slots as u128) >> 64) as usize
+    }
+
+    /// The slots to try, in order.
+    fn probes(self, slots: usize) -> impl Iterator<Item = usize> {
+        (self.first_slot(slots)..slots).chain(0..slots)
+    }
+}
+
+/// A word's first 8 bytes as a number. Comparing these first orders words as comparing them whole does.
+#[inline]
+pub(super) fn sort_prefix(word: &[u8]) -> u64 {
+    word.iter().take(8).enumerate().fold(0, |prefix, (at, &byte)| prefix | u64::from(byte) << (56 - 8 * at))
+}
+
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct Slot {
+    tag: u8,
+    entry: U40,
+}
+
+/// A word, and the bytes that start with its list.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a> {
+    pub word: &'a [u8],
+    pub record: &'a [u8],
+}
+
+pub(crate) struct Dictionary {
+    lists: Bytes,
+    order: Bytes,
+    slots: Bytes,
+}
+
+impl Dictionary {
+    pub(super) fn open(sections: &Sections) -> Result<Self, Damaged> {
+        Ok(Self { lists: sections.get(LISTS)?, order: sections.get(ORDER)?, slots: sections.get(SLOTS)? })
+    }
+
+    pub(super) fn section(&self) -> &[u8] {
+        &self.lists
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.lists.len() + self.order.len() + self.slots.len()
+    }
+
+    #[inline]
+    fn entry(&self, at: U40) -> Entry<'_> {
+        let mut reader = Reader(&self.lists[at.get()..]);
+        let length = reader.varint();
+        Entry { word: reader.array(length), record: reader.0 }
+    }
+
+    /// Where the entries that may have this hash are.
+    #[inline]
+    fn tagged(&self, hash: WordHash) -> impl Iterator<Item = U40> {
+        let slots: &[Slot] = array(&self.slots);
+        let taken = hash.probes(slots.len()).map(|slot| slots[slot]).take_while(|slot| slot.tag != 0);
+        taken.filter(move |slot| slot.tag == hash.tag()).map(|slot| slot.entry)
+    }
+
+    /// The first of two steps that let the cache misses of many look-ups overlap.
+    pub fn prefetch_slot(&self, hash: WordHash) {
+        let slots: &[Slot] = array(&self.slots);
+        prefetch(slots, hash.first_slot(slots.len()));
+    }
+
+    pub fn prefetch_entry(&self, hash: WordHash) {
+        if let Some(at) = self.tagged(hash).next() {
+            prefetch(&self.lists, at.get());
+            prefetch(&self.lists, at.get() + 64);
+        }
+    }
+
+    pub fn find(&self, word: &[u8], hash: WordHash) -> Option<Entry<'_>> {
+        self.tagged(hash).map(|at| self.entry(at)).find(|entry| entry.word == word)
+    }
+
+    /// The entries whose words start with `prefix`, in order.
+    pub fn starting_with(&self, prefix: &[u8]) -> impl ExactSizeIterator<Item = Entry<'_>> + use<'_> {
+        let order: &[U40] = array(&self.order);
+        let order = &order[order.partition_point(|&at| self.entry(at).word < prefix)..];
+        let order = &order[..order.partition_point(|&at| self.entry(at).word.starts_with(prefix))];
+        order.iter().map(|&at| self.entry(at))
+    }
+}
+
+/// Streams words, in order, with their postings and positions. It holds one list and 14 bytes a word.
+pub(super) struct DictionaryWriter<'a, 'w> {
+    out: &'a mut SectionWriter<'w>,
+    list: ListWriter<'a>,
+    /// Bytes of the section that have been written. `positions` comes next, and `entries` after it.
+    written: usize,
+    positions: Vec<u8>,
+    entries: Vec<u8>,
+    /// Where the current word's positions begin.
+    positions_at: usize,
+    /// Where each word's entry is; from `placed` on, still counted from the start of `entries`.
+    order: Vec<U40>,
+    placed: usize,
+    hashes: Vec<WordHash>,
+}
+
+impl<'a, 'w> DictionaryWriter<'a, 'w> {
+    pub fn new(lengths: &'a Lengths, out: &'a mut SectionWriter<'w>) -> io::Result<Self> {
+        out.begin(LISTS)?;
+        let (written, positions, entries, positions_at, order, placed, hashes) = Default::default();
+        let list = ListWriter::new(lengths);
+        Ok(Self { out, list, written, positions, entries, positions_at, order, placed, hashes })
+    }
+
+    /// Adds a posting to the current word. `positions` appends its stored positions.
+    #[inline]
+    pub fn push(&mut self, row: u32, tf: u32, positions: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
+        self.list.push(row, tf);
+        positions(&mut self.positions);
+        if self.positions.len() >= STRETCH_BYTES { self.write_positions() } else { Ok(()) }
+    }
+
+    /// Names the word of the postings pushed since the last call. A word with none is left out.
+    pub fn end_word(&mut self, word: &[u8], hash: WordHash) -> io::Result<()> {
+        if self.list.is_empty() {
+            return Ok(());
+        }
+        self.order.push(U40::new(self.entries.len()));
+        self.hashes.push(hash);
+        push_varint(&mut self.entries, word.len());
+        self.entries.extend_from_slice(word);
+        self.list.finish(self.positions_at, &mut self.entries);
+        if self.entries.len() >= STRETCH_BYTES {
+            self.write_entries()?;
+        }
+        self.positions_at = self.written + self.positions.len();
+        Ok(())
+    }
+
+    fn write_positions(&mut self) -> io::Result<()> {
+        self.out.write_all(&self.positions)?;
+        self.written += self.positions.len();
+        self.positions.clear();
+        Ok(())
+    }
+
+    fn write_entries(&mut self) -> io::Result<()> {
+        self.write_positions()?;
+        for at in &mut self.order[self.placed..] {
+            *at = U40::new(self.written + at.get());
+        }
+        self.placed = self.order.len();
+        self.out.write_all(&self.entries)?;
+        self.written += self.entries.len();
+        self.entries.clear();
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.write_entries()?;
+        self.out.write_all(&ListWriter::PADDING)?;
+        self.out.section(ORDER, self.order.as_bytes())?;
+        let mut slots = vec![Slot::default(); self.order.len() * 3 / 2 + 1];
+        for (hash, &entry) in self.hashes.iter().zip(&self.order) {
+            let free = hash.probes(slots.len()).find(|&slot| slots[slot].tag == 0);
+            slots[free.expect("there are more slots than words")] = Slot { tag: hash.tag(), entry };
+        }
+        self.out.section(SLOTS, slots.as_bytes())
+    }
+}

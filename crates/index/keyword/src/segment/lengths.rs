@@ -1,0 +1,103 @@
+//! The number of words in each row, ascending, and the zones that the rows fall into.
+//!
+//! Sorting by length gives the rows of a zone nearly the same length, which makes bounds tight, and lets most
+//! lengths be read from a table small enough to stay in the processor's cache.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use zerocopy::little_endian::U32;
+
+use crate::{bm25::Damping, encoding::array};
+
+/// The most rows in a zone: a byte for each fits the first-level cache.
+pub(crate) const MAX_ZONE_ROWS: usize = 1 << 14;
+/// Zones start at whole pairs of bitmap words, and are large enough to be worth their bookkeeping.
+const MIN_ZONE_ROWS: u32 = 1 << 9;
+/// A segment has at least this many zones if it can, to keep each zone's lengths alike.
+const WANTED_ZONES: u32 = 16;
+/// Rows for each entry of the small table.
+const RUN: usize = 256;
+
+pub(crate) struct Lengths {
+    stored: Bytes,
+    /// For each run of rows, their common length, or 0 if they differ.
+    runs: Vec<u32>,
+    /// The least length in each zone.
+    shortest: Vec<u32>,
+    zone_shift: u32,
+    total: u64,
+    damping: Damping,
+}
+
+impl Lengths {
+    pub fn new(stored: Bytes) -> Self {
+        let all: &[U32] = array(&stored);
+        let total = all.iter().map(|length| u64::from(length.get())).sum();
+        let zone_rows = (all.len() as u32 / WANTED_ZONES).clamp(MIN_ZONE_ROWS, MAX_ZONE_ROWS as u32);
+        let zone_shift = zone_rows.ilog2();
+        Self {
+            runs: all
+                .chunks(RUN)
+                .map(|run| if run[0] == run[run.len() - 1] { run[0].get() } else { 0 })
+                .collect(),
+            shortest: all.chunks(1 << zone_shift).map(|zone| zone[0].get()).collect(),
+            zone_shift,
+            total,
+            damping: Damping::new(all.len() as u64, total),
+            stored,
+        }
+    }
+
+    pub fn from_sorted(lengths: impl Iterator<Item = u32>) -> Self {
+        Self::new(lengths.flat_map(u32::to_le_bytes).collect())
+    }
+
+    pub fn stored(&self) -> &[u8] {
+        &self.stored
+    }
+
+    #[inline(always)]
+    pub fn rows(&self) -> u32 {
+        (self.stored.len() / 4) as u32
+    }
+
+    pub fn total(&self) -> u64 {
+        self.total
+    }
+
+    /// Under the segment's own mean length, as its stored impacts are.
+    #[inline(always)]
+    pub fn damping(&self) -> Damping {
+        self.damping
+    }
+
+    #[inline(always)]
+    pub fn of(&self, row: u32) -> u32 {
+        match self.runs[row as usize / RUN] {
+            0 => u32::from_le_bytes(self.stored.as_chunks().0[row as usize]),
+            common => common,
+        }
+    }
+
+    #[inline(always)]
+    pub fn zones(&self) -> usize {
+        self.shortest.len()
+    }
+
+    #[inline(always)]
+    pub fn zone_of(&self, row: u32) -> usize {
+        (row >> self.zone_shift) as usize
+    }
+
+    #[inline(always)]
+    pub fn zone_rows(&self, zone: usize) -> Range<u32> {
+        let start = (zone as u32) << self.zone_shift;
+        start..(start + (1 << self.zone_shift)).min(self.rows())
+    }
+
+    #[inline(always)]
+    pub fn shortest_in(&self, zone: usize) -> u32 {
+        self.shortest[zone]
+    }
+}

@@ -1,0 +1,96 @@
+//! Joins segments word by word, without reading any text.
+//!
+//! Every input is sorted by length and so is the result, so an input's rows keep their order, and a word's new
+//! list is a merge of sorted runs. Memory is some 20 bytes a row, the longest list, and 23 bytes a word.
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    io,
+};
+
+use tidemark_segment::{Origin, SectionWriter};
+
+use super::{
+    Column, FIELDS, KeywordSegment, LENGTHS, Lengths, TEXTS, WordHash,
+    dictionary::{DictionaryWriter, Entry, sort_prefix},
+};
+
+/// The new row of an old one that is left behind.
+const DROPPED: u32 = u32::MAX;
+
+/// A posting on its way to the new list.
+struct Moved<'a> {
+    row: u32,
+    tf: u32,
+    positions: &'a [u8],
+}
+
+pub(super) fn merge(
+    inputs: &[(&KeywordSegment, &[u32])],
+    out: &mut SectionWriter<'_>,
+) -> io::Result<Vec<Origin>> {
+    let source = |origin: &Origin| inputs[origin.segment as usize].0;
+    let mut origins: Vec<Origin> = (0..)
+        .zip(inputs)
+        .flat_map(|(segment, (_, rows))| rows.iter().map(move |&row| Origin { segment, row }))
+        .collect();
+    origins.sort_by_key(|origin| source(origin).length(origin.row));
+    let mut new_rows: Vec<_> =
+        inputs.iter().map(|(segment, _)| vec![DROPPED; segment.rows() as usize]).collect();
+    for (row, origin) in (0..).zip(&origins) {
+        new_rows[origin.segment as usize][origin.row as usize] = row;
+    }
+
+    let lengths = Lengths::from_sorted(origins.iter().map(|origin| source(origin).length(origin.row)));
+    out.section(LENGTHS, lengths.stored())?;
+    Column::write(FIELDS, origins.iter().map(|origin| source(origin).fields.get(origin.row)), out)?;
+    Column::write(TEXTS, origins.iter().map(|origin| source(origin).texts.get(origin.row)), out)?;
+    merge_words(inputs, &new_rows, DictionaryWriter::new(&lengths, out)?)?;
+    Ok(origins)
+}
+
+fn merge_words<'a>(
+    inputs: &[(&'a KeywordSegment, &[u32])],
+    new_rows: &[Vec<u32>],
+    mut writer: DictionaryWriter<'_, '_>,
+) -> io::Result<()> {
+    let mut unread: Vec<_> =
+        inputs.iter().map(|(segment, _)| segment.dictionary.starting_with(b"").peekable()).collect();
+    let head = |entry: &Entry<'a>, input: usize| Reverse((sort_prefix(entry.word), entry.word, input));
+    let mut heads: BinaryHeap<_> = unread
+        .iter_mut()
+        .enumerate()
+        .filter_map(|(input, entries)| Some(head(entries.peek()?, input)))
+        .collect();
+    let mut moved = Vec::new();
+    while let Some(&Reverse((prefix, word, _))) = heads.peek() {
+        while let Some(mut least) = heads.peek_mut().filter(|least| least.0.0 == prefix && least.0.1 == word)
+        {
+            let input = least.0.2;
+            let list = inputs[input].0.postings(unread[input].next().expect("a head is an unread entry"));
+            let (new_rows, mut before) = (&new_rows[input], 0);
+            list.for_each(|posting, old_row| {
+                let (row, tf) = (new_rows[old_row as usize], list.tf(posting));
+                if row != DROPPED {
+                    moved.push(Moved { row, tf, positions: list.stored_positions(before, tf) });
+                }
+                before += tf as usize;
+            });
+            match unread[input].peek() {
+                Some(entry) => *least = head(entry, input),
+                None => drop(PeekMut::pop(least)),
+            }
+        }
+        // The standard stable sort finds the sorted runs and merges them.
+        moved.sort_by_key(|posting| posting.row);
+        for Moved { row, tf, positions } in moved.drain(..) {
+            writer.push(row, tf, |out| match *positions {
+                [only] => out.push(only),
+                _ => out.extend_from_slice(positions),
+            })?;
+        }
+        writer.end_word(word, WordHash::of(word))?;
+    }
+    writer.finish()
+}

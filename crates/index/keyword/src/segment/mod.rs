@@ -1,0 +1,113 @@
+//! An immutable set of filings: their lengths, words, fields and text.
+
+mod build;
+mod column;
+mod dictionary;
+mod lengths;
+mod merge;
+
+use std::io;
+
+use bytes::Bytes;
+use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
+use tidemark_text::{Term, Unit};
+
+use column::{Column, Names};
+pub(crate) use dictionary::{Dictionary, Entry, WordHash};
+pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS};
+
+use crate::{content, postings::Postings, tally::VisibleRows};
+
+const LENGTHS: &str = "k.length";
+const FIELDS: Names = ["k.fields", "k.f.ends"];
+const TEXTS: Names = ["k.texts", "k.t.ends"];
+
+/// The starts of sentences and of paragraphs are listed like words, under names that no word has.
+fn unit_word(unit: Unit) -> &'static [u8] {
+    match unit {
+        Unit::Sentence => b".sentence",
+        Unit::Paragraph => b".paragraph",
+    }
+}
+
+pub struct KeywordSegment {
+    pub(crate) lengths: Lengths,
+    pub(crate) dictionary: Dictionary,
+    fields: Column,
+    texts: Column,
+    pub(crate) visible_rows: VisibleRows,
+}
+
+impl KeywordSegment {
+    pub fn rows(&self) -> u32 {
+        self.lengths.rows()
+    }
+
+    /// The number of words in a row's text.
+    pub fn length(&self, row: u32) -> u32 {
+        self.lengths.of(row)
+    }
+
+    pub fn fields(&self, row: u32) -> &str {
+        str::from_utf8(self.fields.get(row)).expect("fields were checked when the row was built")
+    }
+
+    pub fn text(&self, row: u32) -> String {
+        content::decompress(self.texts.get(row)).expect("the text was read when the row was built")
+    }
+
+    #[inline]
+    pub(crate) fn postings<'a>(&'a self, entry: Entry<'a>) -> Postings<'a> {
+        Postings::read(entry.record, self.dictionary.section(), &self.lengths)
+    }
+
+    fn find(&self, word: &[u8]) -> Option<Entry<'_>> {
+        self.dictionary.find(word, WordHash::of(word))
+    }
+
+    /// The list of a word, or the lists of all the words that a root stands for.
+    pub(crate) fn lists<'a>(&'a self, term: &Term) -> impl Iterator<Item = Postings<'a>> + use<'a> {
+        let text = term.text.as_bytes();
+        let expansions = term.root.then(|| self.dictionary.starting_with(text)).into_iter().flatten();
+        let word = if term.root { None } else { self.find(text) };
+        expansions.chain(word).map(|entry| self.postings(entry))
+    }
+
+    pub(crate) fn unit_starts(&self, unit: Unit) -> Option<Postings<'_>> {
+        self.find(unit_word(unit)).map(|entry| self.postings(entry))
+    }
+
+    /// Every word with its list.
+    pub(crate) fn words(&self) -> impl Iterator<Item = (&[u8], Postings<'_>)> {
+        let words = self.dictionary.starting_with(b"").filter(|entry| entry.word[0] != b'.');
+        words.map(|entry| (entry.word, self.postings(entry)))
+    }
+}
+
+impl Format for KeywordSegment {
+    fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
+        build::build(contents, out)
+    }
+
+    fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
+        merge::merge(inputs, out)
+    }
+
+    fn open(sections: &Sections) -> Result<Self, Damaged> {
+        let lengths = Lengths::new(sections.get(LENGTHS)?);
+        Ok(Self {
+            dictionary: Dictionary::open(sections)?,
+            fields: Column::open(FIELDS, sections, lengths.rows())?,
+            texts: Column::open(TEXTS, sections, lengths.rows())?,
+            visible_rows: VisibleRows::default(),
+            lengths,
+        })
+    }
+
+    fn row_bytes(&self, row: u32) -> u64 {
+        let share = f64::from(self.length(row)) / self.lengths.total().max(1) as f64;
+        let stored = self.fields.get(row).len() + self.texts.get(row).len();
+        // Its length and the ends of its two strings take 14 bytes.
+        (self.dictionary.bytes() as f64 * share) as u64 + stored as u64 + 14
+    }
+}

@@ -1,0 +1,111 @@
+//! Exact BM25 statistics at any commit that the segments can still show.
+//!
+//! Nearly every search pins one of the newest commits. Those are answered from a table of each word's current
+//! count, with a log that undoes the last few seconds of changes. Any other commit is counted from the postings,
+//! which needs nothing but the rows that retention keeps anyway. So nothing here is stored, and the memory
+//! taken does not depend on how many commits are readable or for how long.
+
+mod changes;
+mod recent;
+mod recount;
+
+use parking_lot::RwLock;
+use tidemark_core::Commit;
+use tidemark_segment::Stopped;
+use tidemark_text::{Query, Statistics};
+
+use changes::{Changes, WordKey};
+use recent::Recent;
+pub(crate) use recount::VisibleRows;
+use recount::{Recounts, Shown};
+
+use crate::{KeywordSegment, Stop};
+
+/// Words changed under one taking of the lock, so that a large commit holds up no search for long.
+const WORDS_PER_LOCK: usize = 1024;
+
+/// The size of a corpus.
+#[derive(Clone, Copy, Default)]
+struct Totals {
+    documents: u64,
+    length: u64,
+}
+
+/// One partition's statistics. One thread applies commits while any number read.
+pub struct Tally {
+    recent: RwLock<Recent>,
+    recounts: Recounts,
+}
+
+impl Tally {
+    /// Counts what is held at `commit`: the rows for which `visible(place of the segment, row)` is true.
+    pub fn rebuild(
+        commit: Commit,
+        segments: &[&KeywordSegment],
+        visible: impl Fn(usize, u32) -> bool,
+    ) -> Self {
+        let mut totals = Totals::default();
+        let mut recent = Recent::default();
+        for (place, segment) in segments.iter().enumerate() {
+            let shown = Shown::new(segment, |row| visible(place, row));
+            totals.documents += shown.totals.documents;
+            totals.length += shown.totals.length;
+            for (word, list) in segment.words() {
+                recent.add_initial(WordKey::of(word), list.count_in(&shown.rows));
+            }
+        }
+        recent.end_commit(commit, totals);
+        Self { recent: RwLock::new(recent), recounts: Recounts::default() }
+    }
+
+    /// Notes the rows that began and ceased to be held at `commit`, before any search can name it.
+    /// Commits must ascend; one that changes nothing may be skipped.
+    pub fn apply(
+        &self,
+        commit: Commit,
+        born: &[(&KeywordSegment, &[u32])],
+        died: &[(&KeywordSegment, &[u32])],
+    ) {
+        let changes = Changes::of(born, died);
+        let words: Vec<_> = changes.words().collect();
+        for words in words.chunks(WORDS_PER_LOCK) {
+            self.recent.write().change(words);
+        }
+        let mut recent = self.recent.write();
+        let totals = changes.totals_after(recent.newest_totals());
+        recent.end_commit(commit, totals);
+    }
+
+    /// This partition's share of the query's statistics at a commit that has been applied.
+    /// `visible(place of the segment, row)` tells whether a row is held at that commit.
+    pub fn statistics(
+        &self,
+        query: &Query,
+        at: Commit,
+        segments: &[&KeywordSegment],
+        visible: impl Fn(usize, u32) -> bool,
+        stop: Stop<'_>,
+    ) -> Result<Statistics, Stopped> {
+        let mut frequencies: Vec<Option<u64>> =
+            query.terms().iter().map(|term| (term.repeats == 0).then_some(0)).collect();
+        let mut totals = None;
+        if let Some(view) = self.recent.read().at(at) {
+            totals = Some(view.totals());
+            for (term, frequency) in query.terms().iter().zip(&mut frequencies) {
+                if frequency.is_none() && !term.root {
+                    *frequency = Some(view.frequency(WordKey::of(term.text.as_bytes())).into());
+                }
+            }
+        }
+        let recount = self.recounts.at(at, segments, visible);
+        let totals = totals.map_or_else(|| recount.totals(), Ok)?;
+        let frequencies = query.terms().iter().zip(frequencies);
+        let frequencies =
+            frequencies.map(|(term, known)| known.map_or_else(|| recount.frequency(term, stop), Ok));
+        Ok(Statistics {
+            documents: totals.documents,
+            total_length: totals.length,
+            frequencies: frequencies.collect::<Result<_, _>>()?,
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! Counts statistics from the postings, for roots and for commits that the log does not reach.
+//!
+//! What is held at a commit never changes, so answers are remembered: a cursor or a hold asks the same
+//! question page after page, and while one partition lags, many searches name the same old commit.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use fixedbitset::FixedBitSet;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tidemark_core::Commit;
+use tidemark_segment::Stopped;
+use tidemark_text::Term;
+
+use super::{Totals, changes::WordKey};
+use crate::{KeywordSegment, Stop, binding::rows_with};
+
+/// Each costs a bit a row, so a byte a row in all.
+const REMEMBERED_ROW_SETS: usize = 8;
+/// About a megabyte; enough for thousands of open cursors. On reaching it, all are forgotten.
+const REMEMBERED_ANSWERS: usize = 1 << 14;
+
+/// The rows of one segment that are held at some commit.
+pub(super) struct Shown {
+    pub rows: FixedBitSet,
+    pub totals: Totals,
+}
+
+/// A segment's row sets for the commits last asked about, the latest first.
+#[derive(Default)]
+pub(crate) struct VisibleRows(Mutex<VecDeque<(Commit, Arc<Shown>)>>);
+
+impl Shown {
+    pub fn new(segment: &KeywordSegment, visible: impl Fn(u32) -> bool) -> Self {
+        let mut rows = FixedBitSet::with_capacity(segment.rows() as usize);
+        for (first, word) in (0..).step_by(64).zip(rows.as_mut_slice()) {
+            for row in first..segment.rows().min(first + 64) {
+                *word |= usize::from(visible(row)) << (row - first);
+            }
+        }
+        let hidden_length: u64 = rows.zeroes().map(|row| u64::from(segment.length(row as u32))).sum();
+        let totals =
+            Totals { documents: rows.count_ones(..) as u64, length: segment.lengths.total() - hidden_length };
+        Self { rows, totals }
+    }
+}
+
+impl VisibleRows {
+    fn at(&self, commit: Commit, compute: impl FnOnce() -> Shown) -> Arc<Shown> {
+        // The lock is held while computing, so that searches which arrive together do it once.
+        let mut known = self.0.lock();
+        let found = known.iter().position(|(at, _)| *at == commit).and_then(|place| known.remove(place));
+        let shown = found.map_or_else(|| Arc::new(compute()), |(_, shown)| shown);
+        known.truncate(REMEMBERED_ROW_SETS - 1);
+        known.push_front((commit, shown.clone()));
+        shown
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Question {
+    Documents,
+    Length,
+    Frequency { word: WordKey, root: bool },
+}
+
+#[derive(Default)]
+pub(super) struct Recounts(Mutex<HashMap<(Commit, Question), u64>>);
+
+/// Answers questions about one commit. It does no work until one is asked.
+pub(super) struct Recount<'a, V> {
+    answers: &'a Recounts,
+    commit: Commit,
+    segments: &'a [&'a KeywordSegment],
+    visible: V,
+}
+
+impl Recounts {
+    pub fn at<'a, V>(
+        &'a self,
+        commit: Commit,
+        segments: &'a [&'a KeywordSegment],
+        visible: V,
+    ) -> Recount<'a, V> {
+        Recount { answers: self, commit, segments, visible }
+    }
+}
+
+impl<V: Fn(usize, u32) -> bool> Recount<'_, V> {
+    pub fn totals(&self) -> Result<Totals, Stopped> {
+        Ok(Totals {
+            documents: self.sum(Question::Documents, |_, shown| Ok(shown.totals.documents))?,
+            length: self.sum(Question::Length, |_, shown| Ok(shown.totals.length))?,
+        })
+    }
+
+    pub fn frequency(&self, term: &Term, stop: Stop<'_>) -> Result<u64, Stopped> {
+        let question = Question::Frequency { word: WordKey::of(term.text.as_bytes()), root: term.root };
+        self.sum(question, |segment, shown| {
+            stop()?;
+            Ok(match term.root {
+                true => rows_with(segment, term, stop)?.intersection_count(&shown.rows) as u64,
+                false => segment.lists(term).map(|list| u64::from(list.count_in(&shown.rows))).sum(),
+            })
+        })
+    }
+
+    fn sum(
+        &self,
+        question: Question,
+        mut share: impl FnMut(&KeywordSegment, &Shown) -> Result<u64, Stopped>,
+    ) -> Result<u64, Stopped> {
+        if let Some(&answer) = self.answers.0.lock().get(&(self.commit, question)) {
+            return Ok(answer);
+        }
+        let mut answer = 0;
+        for (place, segment) in self.segments.iter().enumerate() {
+            let compute = || Shown::new(segment, |row| (self.visible)(place, row));
+            answer += share(segment, &segment.visible_rows.at(self.commit, compute))?;
+        }
+        let mut answers = self.answers.0.lock();
+        if answers.len() >= REMEMBERED_ANSWERS {
+            answers.clear();
+        }
+        answers.insert((self.commit, question), answer);
+        Ok(answer)
+    }
+}
