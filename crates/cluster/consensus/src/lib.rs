@@ -1,1 +1,29 @@
 //! Raft groups that survive empty and old disks, and the seal barrier.
+//!
+//! Every log node runs a [`Voter`], which hosts a replica of four groups: one sequencer for each index, and
+//! the cluster map. Each is used through a [`Group`]. Gateways pass a [`Barrier`] to learn a commit that
+//! covers every acknowledged write.
+//!
+//! Elections and replication are openraft's. Raft trusts each disk to remember what it was told; this crate
+//! does not, and its `recovery` module holds the argument for why that is safe.
+
+mod admin;
+mod barrier;
+mod clock;
+mod error;
+mod group;
+mod messages;
+mod network;
+mod raft;
+mod recovery;
+mod replica;
+mod roster;
+mod storage;
+mod voter;
+
+pub use admin::{create, force_recovery};
+pub use barrier::{Barrier, Passed};
+pub use error::{AdminError, BarrierError, OpenError, ProposeError};
+pub use group::{Group, GroupId, Position, StateMachine, Status};
+pub use raft::Retention;
+pub use voter::Voter;

@@ -1,0 +1,194 @@
+//! An operator's commands, which any process may send.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use tidemark_rpc::{CallError, Rpc};
+use tidemark_wire::{Address, Refusal};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    AdminError, GroupId,
+    messages::{ChangeVoters, Envelope, Force, Found, Lineage, Message, RollCall},
+    raft::{Ballot, Name},
+    recovery::Holding,
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Answers = BTreeMap<Address, Holding>;
+
+/// Creates all four groups on `voters`, waiting for them to start. Nothing else ever creates a group.
+///
+/// If the cluster exists, this only returns its id. If an earlier call was cut short, this finishes it.
+pub async fn create(
+    rpc: &Rpc,
+    voters: &BTreeSet<Address>,
+    cluster: u128,
+    deadline: Instant,
+) -> Result<u128, AdminError> {
+    let has_run = |answers: &Answers| {
+        answers.values().any(|held| held.last.as_ref().is_some_and(|last| last.index > 0))
+    };
+    let survey = |group| survey(rpc, group, voters, deadline, has_run);
+    let groups = try_join_all(GroupId::ALL.map(survey)).await?;
+    let mut cluster = sole_cluster(&groups)?.unwrap_or(cluster);
+    // Beside a group that has run, one with no founder left was lost, and must not start again from nothing.
+    let is_new_cluster = !groups.iter().any(has_run);
+    let is_due =
+        |answers: &Answers| !has_run(answers) && (is_new_cluster || answers.values().any(|held| held.whole));
+    let due: Vec<_> = GroupId::ALL.into_iter().zip(&groups).filter(|(_, answers)| is_due(answers)).collect();
+    // In a fixed order, so that of two calls at once, the second takes the first one's id.
+    for voter in voters {
+        for &(group, _) in &due {
+            cluster =
+                insist(rpc, voter, group, Found { cluster, voters: voters.clone() }, deadline).await?.cluster;
+        }
+    }
+    Ok(cluster)
+}
+
+/// Restarts each leaderless group from the most advanced log among `survivors`, and makes them its voters.
+///
+/// Whatever only the other nodes held is lost. They must be stopped first. One that starts later sets its
+/// log aside.
+pub async fn force_recovery(
+    rpc: &Rpc,
+    survivors: &BTreeSet<Address>,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    let groups =
+        try_join_all(GroupId::ALL.map(|group| survey(rpc, group, survivors, deadline, |_| false))).await?;
+    sole_cluster(&groups)?;
+    let mut orders = Vec::new();
+    for (group, answers) in GroupId::ALL.into_iter().zip(&groups) {
+        let copies =
+            answers.iter().filter_map(|(node, held)| Some((held.lineage?, held.last.as_ref()?, node)));
+        let (lineage, _, best) = copies.max().ok_or(AdminError::NoCopy(group))?;
+        if !answers.values().any(|held| held.leading) {
+            let term =
+                answers.values().filter_map(|held| Some(held.ballot.as_ref()?.term)).max().unwrap_or(0);
+            let ballot = Ballot { term: term + 1, node_id: Name(best.clone()) };
+            orders.push((
+                group,
+                best,
+                Force { lineage: Lineage { era: lineage.era + 1, ..lineage }, ballot },
+            ));
+        }
+    }
+    for (group, node, force) in orders {
+        insist(rpc, node, group, force, deadline).await?;
+    }
+    try_join_all(GroupId::ALL.map(|group| change_voters(rpc, group, survivors, survivors, deadline)))
+        .await
+        .map(drop)
+}
+
+/// Finds the group's leader through `nodes`, and has it change the voters.
+pub(crate) async fn change_voters(
+    rpc: &Rpc,
+    group: GroupId,
+    nodes: &BTreeSet<Address>,
+    target: &BTreeSet<Address>,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    if target.is_empty() {
+        return Err(AdminError::NoVoters);
+    }
+    let request = Envelope::from_operator(group, ChangeVoters { target: target.clone() });
+    let (mut nodes, mut cause) = (nodes.clone(), "it has no leader".to_owned());
+    while Instant::now() < deadline {
+        let has_leader = |answers: &Answers| answers.values().any(|held| held.leading);
+        let answers = ask_all(rpc, group, &nodes, deadline, has_leader).await;
+        nodes.extend(
+            answers.values().flat_map(|held| &held.rosters).flat_map(|roster| &roster.members).cloned(),
+        );
+        if let Some((leader, _)) = answers.iter().find(|(_, held)| held.leading) {
+            match rpc.call(leader, &request, deadline).await {
+                Ok(()) => return Ok(()),
+                Err(error) => cause = error.to_string(),
+            }
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    Err(AdminError::Unfinished { group, cause })
+}
+
+/// One roll call, which ends early if the answers so far are `enough`.
+async fn ask_all(
+    rpc: &Rpc,
+    group: GroupId,
+    nodes: &BTreeSet<Address>,
+    deadline: Instant,
+    enough: impl Fn(&Answers) -> bool,
+) -> Answers {
+    let deadline = deadline.min(Instant::now() + ROLL_CALL_TIMEOUT);
+    let request = &Envelope::from_operator(group, RollCall);
+    let ask =
+        |node: Address| async move { rpc.call(&node, request, deadline).await.ok().map(|held| (node, held)) };
+    let mut asked: FuturesUnordered<_> = nodes.iter().cloned().map(ask).collect();
+    let mut answers = Answers::new();
+    while !enough(&answers)
+        && let Some(answer) = asked.next().await
+    {
+        answers.extend(answer);
+    }
+    answers
+}
+
+/// Calls the roll until all of `nodes` answer, or the answers are `enough`.
+async fn survey(
+    rpc: &Rpc,
+    group: GroupId,
+    nodes: &BTreeSet<Address>,
+    deadline: Instant,
+    enough: impl Fn(&Answers) -> bool,
+) -> Result<Answers, AdminError> {
+    if nodes.is_empty() {
+        return Err(AdminError::NoVoters);
+    }
+    loop {
+        let answers = ask_all(rpc, group, nodes, deadline, |_| false).await;
+        let absent: BTreeSet<_> = nodes.iter().filter(|node| !answers.contains_key(*node)).cloned().collect();
+        if absent.is_empty() || enough(&answers) {
+            return Ok(answers);
+        }
+        // A last round with no time left would blame every node.
+        if Instant::now() + 2 * RETRY_PAUSE >= deadline {
+            return Err(AdminError::Absent(absent));
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+fn sole_cluster(groups: &[Answers]) -> Result<Option<u128>, AdminError> {
+    let lineages = groups.iter().flat_map(Answers::values).filter_map(|held| held.lineage);
+    let clusters: BTreeSet<u128> = lineages.map(|lineage| lineage.cluster).collect();
+    if clusters.len() > 1 { Err(AdminError::MixedClusters) } else { Ok(clusters.first().copied()) }
+}
+
+/// Sends a message that is safe to repeat, until it is served.
+async fn insist<M: Message>(
+    rpc: &Rpc,
+    node: &Address,
+    group: GroupId,
+    message: M,
+    deadline: Instant,
+) -> Result<M::Reply, AdminError> {
+    let request = Envelope::from_operator(group, message);
+    loop {
+        match rpc.call(node, &request, deadline).await {
+            Ok(reply) => return Ok(reply),
+            Err(error)
+                if Instant::now() >= deadline || matches!(error, CallError::Refused(Refusal::Invalid(_))) =>
+            {
+                return Err(AdminError::Unfinished { group, cause: format!("{node}: {error}") });
+            }
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}

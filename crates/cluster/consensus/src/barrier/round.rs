@@ -1,0 +1,106 @@
+//! One round of the barrier: ask every voter, and stop at the first answers that settle all three indexes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tidemark_core::PerIndex;
+use tidemark_rpc::Rpc;
+use tidemark_wire::Address;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::{Passed, rule};
+use crate::{
+    BarrierError,
+    messages::{Answer, Ask},
+};
+
+/// How soon a node that was down or recovering is asked again.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// How long the known voters have before the seeds are asked too, in case all were replaced.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+pub(super) struct Asker {
+    rpc: Rpc,
+    seeds: Mutex<Vec<Address>>,
+    /// Those of the last round that passed.
+    voters: Mutex<BTreeSet<Address>>,
+}
+
+impl Asker {
+    pub fn new(rpc: Rpc, seeds: Vec<Address>) -> Self {
+        Self { rpc, voters: Mutex::new(seeds.iter().cloned().collect()), seeds: Mutex::new(seeds) }
+    }
+
+    pub fn set_seeds(&self, seeds: Vec<Address>) {
+        *self.seeds.lock() = seeds;
+    }
+
+    pub async fn round(&self, deadline: Instant) -> Result<Passed, BarrierError> {
+        let started = Instant::now();
+        let ask = |node: Address, not_before: Option<Instant>| async move {
+            if let Some(instant) = not_before {
+                sleep_until(instant).await;
+            }
+            (self.rpc.call(&node, &Ask, deadline).await.ok(), node)
+        };
+        let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
+        let mut to_ask = self.voters.lock().clone();
+        let mut answers = BTreeMap::new();
+        let mut wake = started + PATIENCE;
+        loop {
+            let unsettled = match self.conclude(&answers, started) {
+                Ok(passed) => return Ok(passed),
+                Err(unsettled) => unsettled,
+            };
+            if Instant::now() >= deadline {
+                return Err(unsettled);
+            }
+            if Instant::now() >= wake {
+                to_ask.extend(self.seeds.lock().iter().cloned());
+                wake = Instant::now() + PATIENCE;
+            }
+            let fresh = std::mem::take(&mut to_ask).into_iter().filter(|node| asked.insert(node.clone()));
+            calls.extend(fresh.map(|node| ask(node, None)));
+            match timeout_at(wake.min(deadline), calls.next()).await {
+                Ok(Some((answer, node))) => {
+                    calls.push(ask(node.clone(), Some(Instant::now() + RETRY_PAUSE)));
+                    if let Some(answer) = answer {
+                        let rosters = answer.indexes.values().flatten().map(|known| &known.roster);
+                        to_ask.extend(rosters.flat_map(|roster| roster.halves.iter().flatten()).cloned());
+                        answers.insert(node, answer);
+                    }
+                }
+                Ok(None) => sleep_until(wake.min(deadline)).await,
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn conclude(
+        &self,
+        answers: &BTreeMap<Address, Answer>,
+        started: Instant,
+    ) -> Result<Passed, BarrierError> {
+        let settled = PerIndex::try_from_fn(|index| {
+            let known =
+                answers.iter().filter_map(|(node, answer)| Some((node, answer.indexes[index].as_ref()?)));
+            rule::settle(&known.collect::<Vec<_>>()).ok_or(BarrierError { index })
+        })?;
+        let voters: BTreeSet<_> = settled.values().flat_map(|(_, known)| known.roster.voters()).collect();
+        let clocks = voters.iter().filter_map(|voter| Some(answers.get(voter)?.clock)).collect();
+        *self.voters.lock() = voters;
+        Ok(Passed {
+            stamps: settled.map(|(_, known)| known.stamp),
+            ceiling: settled.map(|(_, known)| known.ceiling),
+            sources: settled.map(|(source, _)| Address::clone(source)),
+            leaders: settled.map(|(_, known)| known.leader.clone()),
+            clocks,
+            started,
+        })
+    }
+}

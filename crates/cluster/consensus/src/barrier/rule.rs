@@ -1,0 +1,35 @@
+//! When the voters' answers settle a barrier. No I/O.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, CommitStamp};
+use tidemark_wire::Address;
+
+use crate::{messages::Lineage, roster::Roster};
+
+/// What one ready replica knows of one index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Knowledge {
+    pub lineage: Lineage,
+    /// How many entries it has applied. The roster and stamp are as of the last of them.
+    pub applied: u64,
+    pub roster: Arc<Roster>,
+    pub stamp: CommitStamp,
+    /// The commit that it would reach if each entry that it has not applied made one.
+    pub ceiling: Commit,
+    pub leader: Option<Address>,
+}
+
+/// The answer that is furthest along, with the highest ceiling and any known leader, once a quorum of that
+/// answer's roster has answered.
+pub(super) fn settle<'a>(answers: &[(&'a Address, &Knowledge)]) -> Option<(&'a Address, Knowledge)> {
+    let &(source, best) = answers.iter().max_by_key(|(_, known)| (known.lineage, known.applied))?;
+    let related = || answers.iter().filter(|(_, known)| known.lineage == best.lineage);
+    if !best.roster.is_quorum(|voter| related().any(|(node, _)| *node == voter)) {
+        return None;
+    }
+    let ceiling = related().map(|(_, known)| known.ceiling).max()?;
+    let leader = best.leader.clone().or_else(|| related().find_map(|(_, known)| known.leader.clone()));
+    Some((source, Knowledge { ceiling, leader, ..best.clone() }))
+}

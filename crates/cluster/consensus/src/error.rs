@@ -1,0 +1,57 @@
+//! What can go wrong, sorted by what the caller should do.
+
+use std::collections::BTreeSet;
+
+use tidemark_core::Index;
+use tidemark_env::state_file::StateFileError;
+use tidemark_wire::{Address, Refusal};
+
+use crate::{GroupId, roster::listed};
+
+/// A group's files can't be read, or a newer Tidemark wrote them. Damage is no error: see [`crate::Voter::host`].
+#[derive(Debug, thiserror::Error)]
+#[error("can't open the {group} group's log: {cause}")]
+pub struct OpenError {
+    pub group: GroupId,
+    pub cause: StateFileError,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// The command was certainly not saved.
+    #[error("this node does not lead the group")]
+    NotLeader { leader: Option<Address> },
+    /// The deadline passed or the leader changed.
+    #[error("no majority confirmed the command in time; it may yet take effect")]
+    Unknown,
+}
+
+impl From<ProposeError> for Refusal {
+    fn from(error: ProposeError) -> Self {
+        match error {
+            ProposeError::NotLeader { leader } => Self::NotLeader { leader },
+            ProposeError::Unknown => Self::DeadlinePassed,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("no majority of the {index} index's voters answered in time")]
+pub struct BarrierError {
+    pub index: Index,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    #[error("name at least one log node")]
+    NoVoters,
+    #[error("no answer from {}; start a log node there, advertising exactly that address", listed(.0))]
+    Absent(BTreeSet<Address>),
+    #[error("these log nodes hold the data of different clusters; empty the folders that don't belong")]
+    MixedClusters,
+    #[error("none of these log nodes has a copy of the {0} group")]
+    NoCopy(GroupId),
+    /// Repeating the call goes on from where it stopped.
+    #[error("the {group} group did not finish in time: {cause}")]
+    Unfinished { group: GroupId, cause: String },
+}

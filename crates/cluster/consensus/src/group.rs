@@ -1,0 +1,133 @@
+//! A replicated state machine, as its user sees it.
+
+use std::{collections::BTreeSet, fmt, sync::Arc};
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidemark_core::{CommitStamp, Index};
+use tidemark_wire::Address;
+use tokio::{sync::watch, time::Instant};
+
+use crate::{ProposeError, raft::Encoded, replica::Replica};
+
+/// State that every replica derives from the same commands. Its serde form is its snapshot, which is
+/// encoded from a clone while later commands are applied.
+pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned;
+    type Output: Serialize + DeserializeOwned;
+
+    /// Must be quick, depend on nothing but its arguments, and make at most one commit.
+    fn apply(&mut self, command: Self::Command) -> Self::Output;
+
+    /// A sequencer's newest commit, which barriers report.
+    fn stamp(&self) -> CommitStamp {
+        CommitStamp::default()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum GroupId {
+    Map,
+    Sequencer(Index),
+}
+
+impl GroupId {
+    pub const ALL: [Self; 4] = [
+        Self::Sequencer(Index::Keyword),
+        Self::Sequencer(Index::Dense),
+        Self::Sequencer(Index::Token),
+        Self::Map,
+    ];
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Map => f.pad("map"),
+            Self::Sequencer(index) => index.fmt(f),
+        }
+    }
+}
+
+/// One replica's view of its group.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// The replica has applied all that was committed before it started. A node that is no member never is.
+    pub ready: bool,
+    /// The leader, if it has been heard lately.
+    pub leader: Option<Address>,
+    /// The term, while this node leads, hears a majority, and has applied the entries of all earlier terms.
+    pub leading: Option<u64>,
+    /// Both the old and the new, during a change.
+    pub voters: BTreeSet<Address>,
+    /// Why the replica is not ready, for an operator.
+    pub waiting: Option<String>,
+}
+
+/// A committed command's place in its group's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position(u64);
+
+/// This node's replica of a group.
+#[derive(Clone)]
+pub struct Group<M> {
+    pub(crate) replica: Arc<Replica>,
+    pub(crate) state: Arc<RwLock<M>>,
+}
+
+impl<M: StateMachine> Group<M> {
+    /// [`Self::commit`], then [`Self::confirm`]: on success the command may be acknowledged.
+    pub fn propose<'a>(
+        &'a self,
+        command: &M::Command,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<M::Output, ProposeError>> + use<'a, M> {
+        let command = Encoded::of(command);
+        async move {
+            let (log_id, output) = self.replica.commit(command, deadline).await?;
+            self.replica.confirm(log_id.index, deadline).await?;
+            Ok(Self::decode(&output))
+        }
+    }
+
+    /// On the leader: returns once the command is safe on a majority, and applied here.
+    pub fn commit<'a>(
+        &'a self,
+        command: &M::Command,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<(M::Output, Position), ProposeError>> + use<'a, M> {
+        let command = Encoded::of(command);
+        async move {
+            let (log_id, output) = self.replica.commit(command, deadline).await?;
+            Ok((Self::decode(&output), Position(log_id.index)))
+        }
+    }
+
+    /// Returns once a majority has applied the command, so that every later barrier covers it.
+    pub async fn confirm(&self, position: Position, deadline: Instant) -> Result<(), ProposeError> {
+        self.replica.confirm(position.0, deadline).await
+    }
+
+    /// On the leader: returns once [`Self::read`] shows all that was committed before this call.
+    pub async fn catch_up(&self, deadline: Instant) -> Result<(), ProposeError> {
+        self.replica.catch_up(deadline).await
+    }
+
+    /// The local state. It holds only committed commands, but may be behind, and a restart can set it back.
+    pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
+        look(&self.state.read())
+    }
+
+    /// Changes after the local state does.
+    pub fn applied(&self) -> watch::Receiver<u64> {
+        self.replica.storage.machine.applied_count()
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.replica.status.subscribe()
+    }
+
+    fn decode(output: &Encoded) -> M::Output {
+        postcard::from_bytes(&output.0).expect("this process has just encoded the output")
+    }
+}

@@ -1,0 +1,188 @@
+//! The calls to a voter. They hold openraft's types, so they live here rather than in `tidemark-wire`.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidemark_core::{PerIndex, Timestamp};
+use tidemark_wire::{Address, Call, Link};
+
+use crate::{
+    GroupId,
+    barrier::Knowledge,
+    raft::{Ballot, LogId, SnapshotMeta, Types, Vote},
+    recovery::Holding,
+};
+
+/// Names one history. Log ids mean nothing across two lineages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    /// How many times an operator has forced a recovery.
+    pub era: u64,
+    pub cluster: u128,
+}
+
+impl Lineage {
+    pub fn supersedes(self, other: Self) -> bool {
+        self.cluster == other.cluster && self.era > other.era
+    }
+}
+
+/// A message for one group's replica.
+pub(crate) trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: u16;
+    const LINK: Link = Link::Control;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope<M> {
+    pub group: GroupId,
+    /// The sending replica. An operator's command has none.
+    pub from: Option<Address>,
+    pub lineage: Option<Lineage>,
+    pub message: M,
+}
+
+impl<M> Envelope<M> {
+    pub fn from_operator(group: GroupId, message: M) -> Self {
+        Self { group, from: None, lineage: None, message }
+    }
+}
+
+impl<M: Message> Call for Envelope<M> {
+    const METHOD: u16 = M::METHOD;
+    type Reply = M::Reply;
+
+    fn link(&self) -> Link {
+        M::LINK
+    }
+}
+
+macro_rules! messages {
+    ($($method:literal: $message:ty => $reply:ty,)*) => {
+        $(impl Message for $message {
+            const METHOD: u16 = $method;
+            type Reply = $reply;
+        })*
+    };
+}
+
+messages! {
+    100: AppendEntriesRequest<Types> => Result<Option<LogId>, Rejection>,
+    101: Canvass => VoteResponse<Types>,
+    102: TransferLeaderRequest<Types> => TransferLeaderResponse<Types>,
+    110: RollCall => Holding,
+    111: Admit => (Lineage, LogId),
+    112: Confirm => (),
+    120: Found => Lineage,
+    121: ChangeVoters => (),
+    122: Force => (),
+}
+
+/// openraft's [`AppendError`], which has no serde form of its own.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Rejection {
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
+    HigherVote(Vote),
+}
+
+impl From<AppendError<Types>> for Rejection {
+    fn from(error: AppendError<Types>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, hint } => {
+                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Rejection> for AppendError<Types> {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::Conflict { log_id, hint } => {
+                Self::Conflict { log_id, hint: hint.map(ConflictHint::new) }
+            }
+            Rejection::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+/// Asks for a vote, or with `trial` whether it would be granted.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Canvass {
+    pub request: VoteRequest<Types>,
+    pub trial: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotPart {
+    pub vote: Vote,
+    pub meta: SnapshotMeta,
+    /// Of the whole snapshot, so that parts of two are never joined.
+    pub checksum: u32,
+    pub offset: u64,
+    pub bytes: Bytes,
+    pub last: bool,
+}
+
+impl Message for SnapshotPart {
+    const METHOD: u16 = 103;
+    const LINK: Link = Link::Bulk;
+    /// Only the last part gets a response.
+    type Reply = Option<SnapshotResponse<Types>>;
+}
+
+/// Asks what a replica holds. It answers whether or not it has recovered.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RollCall;
+
+/// Asks the leader to commit a new entry without the sender's help.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Admit;
+
+/// Answered once the replica is ready and has applied the entry at `index`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Confirm {
+    pub index: u64,
+}
+
+/// Writes a new group's first entry, unless the replica already has a lineage.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Found {
+    pub cluster: u128,
+    pub voters: BTreeSet<Address>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChangeVoters {
+    pub target: BTreeSet<Address>,
+}
+
+/// Makes the replica the only voter of a new era, whose first entry is made under `ballot`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Force {
+    pub lineage: Lineage,
+    pub ballot: Ballot,
+}
+
+/// One voter's part of a barrier, for all three indexes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ask;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub clock: Timestamp,
+    /// None for a sequencer that has not recovered.
+    pub indexes: PerIndex<Option<Knowledge>>,
+}
+
+impl Call for Ask {
+    const METHOD: u16 = 130;
+    type Reply = Answer;
+}

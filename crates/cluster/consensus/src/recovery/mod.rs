@@ -1,0 +1,110 @@
+//! How a replica rejoins its group after a start.
+//!
+//! An old disk looks healthy to itself, so every start is treated as if votes and entries had been
+//! forgotten. Raft does not run until the replica has [`Bounds`] on both. It then raises its vote to the
+//! ballot, and acts as if its log reached the floor: it votes for no candidate below the floor, itself
+//! included. That is at least as strict as a replica that forgot nothing. Once it has applied the floor it
+//! knows of every commit that it once knew of, and is *ready*: it answers barriers and confirms entries.
+//!
+//! There are two ways to get bounds, and the first to succeed is used.
+//!
+//! **Admission.** The leader commits a new entry while this replica is silent, so a quorum of the others
+//! holds it. That entry follows all that the replica helped to commit. And a candidate that holds one of its
+//! forgotten votes can no longer win a later term: it would need a vote from that quorum, whose members either
+//! voted first and so refused the entry, or took the entry first and so refuse the candidate's older log.
+//!
+//! **Roll call.** *Every* member of the most advanced log's rosters says what it holds. If only a minority
+//! has lost its disk, some answer covers each committed entry; and any candidate that holds a forgotten vote
+//! is among those asked. A mere quorum of answers would not do, since it could miss that candidate. The roll is
+//! called twice and nobody may restart in between, so that "a minority" is true of one instant.
+
+mod rule;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+pub(crate) use rule::{Bounds, Holding, Wait};
+use tidemark_wire::Address;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    messages::{Admit, RollCall},
+    replica::Replica,
+};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Answers come from memory. Silence for this long only costs another try.
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Enough for a commit on slow disks.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Waits for as long as it takes. The replica's Raft must not be running.
+pub(crate) async fn find_bounds(replica: &Replica) -> Bounds {
+    tokio::select! {
+        biased;
+        bounds = seek_admission(replica) => bounds,
+        bounds = call_the_roll(replica) => bounds,
+    }
+}
+
+async fn seek_admission(replica: &Replica) -> Bounds {
+    loop {
+        let leader = replica.next_leader_heard().await;
+        if let Ok((lineage, entry)) = replica.send(&leader, Admit, Instant::now() + ADMISSION_TIMEOUT).await
+            && replica.lineage().is_none_or(|own| own == lineage)
+        {
+            let ballot = Some(entry.leader_id.clone());
+            return Bounds { lineage, ballot, floor: entry.clone(), committed: Some(entry) };
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+pub(crate) async fn call_the_roll(replica: &Replica) -> Bounds {
+    let mut previous: BTreeMap<Address, Holding> = BTreeMap::new();
+    loop {
+        let answers = collect_answers(replica).await;
+        match rule::judge(&replica.me, &answers) {
+            Ok((bounds, members)) => {
+                let has_stayed_up = |member: &Address| {
+                    previous
+                        .get(member)
+                        .is_some_and(|before| before.incarnation == answers[member].incarnation)
+                };
+                if members.iter().all(has_stayed_up) {
+                    return bounds;
+                }
+            }
+            Err(wait) => {
+                match &wait {
+                    Wait::Absent(members) => members.iter().for_each(|member| replica.note_contact(member)),
+                    Wait::Superseded(lineage) => replica.note_lineage(*lineage),
+                    Wait::NotMember | Wait::Lost => {}
+                }
+                replica.report_waiting(&wait);
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        previous = answers;
+    }
+}
+
+/// Asks the members that this replica knows of, and whoever has been in touch: its own roster may be old.
+async fn collect_answers(replica: &Replica) -> BTreeMap<Address, Holding> {
+    let own = replica.holding();
+    let mut others = replica.contacts();
+    others.extend(own.rosters.iter().flat_map(|roster| &roster.members).cloned());
+    others.remove(&replica.me);
+    let deadline = Instant::now() + ROLL_CALL_TIMEOUT;
+    let ask = |other: Address| async move {
+        replica.send(&other, RollCall, deadline).await.ok().map(|answer| (other, answer))
+    };
+    join_all(others.into_iter().map(ask))
+        .await
+        .into_iter()
+        .flatten()
+        .chain([(replica.me.clone(), own)])
+        .collect()
+}

@@ -1,0 +1,163 @@
+//! What a roll call's answers allow. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidemark_wire::Address;
+
+use crate::{
+    messages::Lineage,
+    raft::{Ballot, LogId},
+    roster::{Roster, is_majority, listed},
+};
+
+/// One replica's answer to a roll call.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Holding {
+    /// Drawn anew whenever the replica may have forgotten something.
+    pub incarnation: u64,
+    pub lineage: Option<Lineage>,
+    /// False from when the disk is found empty or damaged until it has caught up.
+    pub whole: bool,
+    pub ballot: Option<Ballot>,
+    pub last: Option<LogId>,
+    /// The latest entry that it knows to be committed, which it need not hold.
+    pub committed: Option<LogId>,
+    /// The latest roster that it knows to be committed, and any later one in its log.
+    pub rosters: Vec<Roster>,
+    pub leading: bool,
+}
+
+/// Bounds on all that a replica may have forgotten.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Bounds {
+    pub lineage: Lineage,
+    /// No vote of its that can still count is higher.
+    pub ballot: Option<Ballot>,
+    /// A log that reaches this far holds every entry that it helped to commit.
+    pub floor: LogId,
+    pub committed: Option<LogId>,
+}
+
+/// Why a replica takes no part yet.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Wait {
+    #[error("this node is not a voter; a new cluster needs `tidemark init`")]
+    NotMember,
+    #[error("waiting for a leader, or else for {} to start (an empty data folder will do)", listed(.0))]
+    Absent(BTreeSet<Address>),
+    #[error(
+        "more was lost than the copies cover; bring back a lost disk, or force a recovery and accept the loss"
+    )]
+    Lost,
+    #[error("an operator forced a recovery without this node; its log is being replaced")]
+    Superseded(Lineage),
+}
+
+/// Judges the answers, among them `me`'s own. Also returns whose answers the result rests on.
+pub(crate) fn judge(
+    me: &Address,
+    answers: &BTreeMap<Address, Holding>,
+) -> Result<(Bounds, BTreeSet<Address>), Wait> {
+    let own = answers[me].lineage;
+    let in_own_cluster = |other: &Lineage| own.is_none_or(|own| own.cluster == other.cluster);
+    let lineage = answers.values().filter_map(|answer| answer.lineage).filter(in_own_cluster).max();
+    let lineage = lineage.ok_or(Wait::NotMember)?;
+    if own.is_some_and(|own| lineage.supersedes(own)) {
+        return Err(Wait::Superseded(lineage));
+    }
+
+    let related = || answers.values().filter(|answer| answer.lineage == Some(lineage));
+    let best = related().max_by_key(|answer| (&answer.last, &answer.committed)).ok_or(Wait::NotMember)?;
+    let members: BTreeSet<Address> =
+        best.rosters.iter().flat_map(|roster| &roster.members).cloned().collect();
+    let floor = best.last.clone().filter(|_| members.contains(me)).ok_or(Wait::NotMember)?;
+
+    let is_present = |member: &Address| {
+        answers
+            .get(member)
+            .is_some_and(|answer| answer.lineage.is_none_or(|its| its.cluster == lineage.cluster))
+    };
+    let absent: BTreeSet<Address> = members.iter().filter(|member| !is_present(member)).cloned().collect();
+    if !absent.is_empty() {
+        return Err(Wait::Absent(absent));
+    }
+
+    let is_lost = |voter: &Address| !answers[voter].whole || answers[voter].lineage != Some(lineage);
+    let lost_quorum =
+        best.rosters.iter().flat_map(|roster| &roster.halves).any(|half| is_majority(half, is_lost));
+    let committed = related().filter_map(|answer| answer.committed.clone()).max();
+    if lost_quorum || committed.as_ref() > Some(&floor) {
+        return Err(Wait::Lost);
+    }
+    let ballot = related().filter_map(|answer| answer.ballot.clone()).max();
+    Ok((Bounds { lineage, ballot, floor, committed }, members))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{raft::Name, roster::nodes};
+
+    const LINEAGE: Lineage = Lineage { era: 0, cluster: 7 };
+
+    fn ballot(term: u64) -> Ballot {
+        Ballot { term, node_id: Name("a".into()) }
+    }
+
+    fn holding(term: u64, index: u64, voters: &str) -> Holding {
+        Holding {
+            lineage: Some(LINEAGE),
+            whole: true,
+            ballot: Some(ballot(term)),
+            last: Some(LogId::new(ballot(term), index)),
+            rosters: vec![Roster::of(nodes(voters))],
+            ..Holding::default()
+        }
+    }
+
+    /// Node `a` judges the answers of `a`, `b`, `c` and so on.
+    fn verdict<const N: usize>(answers: [Holding; N]) -> Result<Bounds, Wait> {
+        judge(&"a".into(), &nodes("abcde").into_iter().zip(answers).collect()).map(|(bounds, _)| bounds)
+    }
+
+    #[test]
+    fn an_empty_disk_takes_the_best_log_and_the_highest_ballot() {
+        let candidate = Holding { ballot: Some(ballot(9)), ..holding(1, 50, "abc") };
+        let bounds = verdict([Holding::default(), holding(2, 20, "abc"), candidate]).unwrap();
+        assert_eq!((bounds.floor, bounds.ballot), (LogId::new(ballot(2), 20), Some(ballot(9))));
+    }
+
+    #[test]
+    fn an_old_roster_gives_way_to_that_of_the_best_log() {
+        let answers = [holding(1, 5, "abc"), holding(1, 9, "abd"), holding(1, 5, "abc")];
+        assert_eq!(verdict(answers), Err(Wait::Absent(nodes("d"))));
+    }
+
+    #[test]
+    fn learners_must_be_present_too() {
+        let rosters = vec![Roster { halves: vec![nodes("abc")], members: nodes("abcd") }];
+        let answer = Holding { rosters, ..holding(1, 5, "") };
+        assert_eq!(verdict([answer.clone(), answer.clone(), answer]), Err(Wait::Absent(nodes("d"))));
+    }
+
+    #[test]
+    fn a_majority_of_empty_disks_is_refused() {
+        assert_eq!(verdict([holding(1, 5, "abc"), Holding::default(), Holding::default()]), Err(Wait::Lost));
+    }
+
+    #[test]
+    fn a_committed_entry_that_nobody_holds_is_refused() {
+        let witness = Holding { committed: Some(LogId::new(ballot(1), 9)), ..holding(1, 5, "abc") };
+        assert_eq!(verdict([Holding::default(), witness, holding(1, 5, "abc")]), Err(Wait::Lost));
+    }
+
+    #[test]
+    fn another_clusters_disk_counts_as_absent() {
+        let stranger = Holding { lineage: Some(Lineage { era: 0, cluster: 8 }), ..holding(5, 90, "abc") };
+        assert_eq!(
+            verdict([holding(1, 5, "abc"), holding(1, 5, "abc"), stranger]),
+            Err(Wait::Absent(nodes("c")))
+        );
+    }
+}

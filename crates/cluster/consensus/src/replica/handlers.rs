@@ -1,0 +1,177 @@
+//! How a replica answers each message. Raft gets only those that recovery allows.
+
+use std::sync::Arc;
+
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteResponse,
+};
+use tidemark_rpc::Router;
+use tidemark_wire::{Address, Refusal};
+use tokio::time::Instant;
+
+use super::{Replica, Running, lifecycle::Order};
+use crate::{
+    Voter,
+    messages::{
+        Admit, Canvass, ChangeVoters, Confirm, Envelope, Force, Found, Lineage, Message, Rejection, RollCall,
+        SnapshotPart,
+    },
+    raft::{self, LogId, Snapshot, Types},
+    recovery::Holding,
+};
+
+pub(crate) fn routes(voter: &Voter, router: &Router) {
+    route(voter, router, Request::append);
+    route(voter, router, Request::canvass);
+    route(voter, router, Request::transfer_leader);
+    route(voter, router, Request::snapshot_part);
+    route(voter, router, Request::roll_call);
+    route(voter, router, Request::admit);
+    route(voter, router, Request::confirm);
+    route(voter, router, Request::found);
+    route(voter, router, Request::change_voters);
+    route(voter, router, Request::force);
+}
+
+fn route<M: Message, F>(voter: &Voter, router: &Router, handle: fn(Request, M) -> F)
+where
+    F: Future<Output = Result<M::Reply, Refusal>> + Send + 'static,
+{
+    let voter = voter.clone();
+    router.route(move |envelope: Envelope<M>, context| {
+        let Envelope { group, from, lineage, message } = envelope;
+        let replica = voter.replica(group).ok_or_else(|| not_ready("the node is starting"));
+        // Only Raft's core draws random numbers, so any seed will do here.
+        raft::seeded(0, async move {
+            let replica = replica?;
+            from.iter().for_each(|from| replica.note_contact(from));
+            lineage.into_iter().for_each(|lineage| replica.note_lineage(lineage));
+            handle(Request { replica, from, lineage, deadline: context.deadline }, message).await
+        })
+    });
+}
+
+fn not_ready(reason: impl ToString) -> Refusal {
+    Refusal::NotReady(reason.to_string())
+}
+
+/// The parts of a snapshot received so far.
+pub(super) struct ArrivingSnapshot {
+    checksum: u32,
+    data: Vec<u8>,
+}
+
+struct Request {
+    replica: Arc<Replica>,
+    from: Option<Address>,
+    lineage: Option<Lineage>,
+    deadline: Instant,
+}
+
+impl Request {
+    /// The replica's Raft, if it runs and shares the sender's history.
+    fn running(&self) -> Result<Running, Refusal> {
+        let running = self.replica.running().ok_or_else(|| not_ready("the voter is recovering"))?;
+        if self.lineage != self.replica.lineage() {
+            return Err(not_ready("the voter belongs to another cluster, or to another era of this one"));
+        }
+        Ok(running)
+    }
+
+    fn running_for_leader(&self) -> Result<Running, Refusal> {
+        self.running().inspect_err(|_| {
+            if self.from.is_some() {
+                self.replica.leader_heard.send_replace(self.from.clone());
+            }
+        })
+    }
+
+    async fn append(
+        self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<Result<Option<LogId>, Rejection>, Refusal> {
+        let outcome = self.running_for_leader()?.raft.append_entries(request).await.map_err(not_ready)?;
+        Ok(outcome.map_err(Rejection::from))
+    }
+
+    async fn canvass(self, Canvass { request, trial }: Canvass) -> Result<VoteResponse<Types>, Refusal> {
+        let Running { raft, floor } = self.running()?;
+        if request.last_log_id < Some(floor) {
+            return Err(not_ready("the candidate may lack entries that this voter has forgotten"));
+        }
+        if trial { raft.pre_vote(request).await } else { raft.vote(request).await }.map_err(not_ready)
+    }
+
+    async fn transfer_leader(
+        self,
+        request: TransferLeaderRequest<Types>,
+    ) -> Result<TransferLeaderResponse<Types>, Refusal> {
+        let Running { raft, floor } = self.running()?;
+        // A transfer starts a campaign even where elections are turned off.
+        if self.replica.holding().last < Some(floor) {
+            return Err(not_ready("the voter is catching up"));
+        }
+        raft.handle_transfer_leader(request).await.map_err(not_ready)
+    }
+
+    async fn snapshot_part(self, part: SnapshotPart) -> Result<Option<SnapshotResponse<Types>>, Refusal> {
+        let raft = self.running_for_leader()?.raft;
+        let SnapshotPart { vote, meta, checksum, offset, bytes, last } = part;
+        let whole = {
+            let mut arriving = self.replica.arriving_snapshot.lock();
+            if offset == 0 {
+                *arriving = Some(ArrivingSnapshot { checksum, data: Vec::new() });
+            }
+            let continues = |so_far: &&mut ArrivingSnapshot| {
+                so_far.checksum == checksum && so_far.data.len() as u64 == offset
+            };
+            let so_far =
+                arriving.as_mut().filter(continues).ok_or_else(|| not_ready("a snapshot part is missing"))?;
+            so_far.data.extend_from_slice(&bytes);
+            arriving.take_if(|_| last)
+        };
+        let Some(ArrivingSnapshot { data, .. }) = whole else { return Ok(None) };
+        raft.install_full_snapshot(vote, Snapshot { meta, snapshot: data.into() })
+            .await
+            .map(Some)
+            .map_err(not_ready)
+    }
+
+    async fn roll_call(self, _: RollCall) -> Result<Holding, Refusal> {
+        Ok(self.replica.holding())
+    }
+
+    async fn admit(self, _: Admit) -> Result<(Lineage, LogId), Refusal> {
+        let lineage = self.replica.lineage().filter(|own| self.lineage.is_none_or(|theirs| theirs == *own));
+        let lineage = lineage.ok_or_else(|| not_ready("the two nodes have different histories"))?;
+        Ok((lineage, self.replica.commit_blank(self.deadline).await?))
+    }
+
+    async fn confirm(self, Confirm { index }: Confirm) -> Result<(), Refusal> {
+        self.running()?;
+        self.replica.wait_until_applied(index).await;
+        self.running().map(drop)
+    }
+
+    async fn found(self, found: Found) -> Result<Lineage, Refusal> {
+        if !found.voters.contains(&self.replica.me) {
+            return Err(Refusal::Invalid(format!("that node advertises itself as {}", self.replica.me)));
+        }
+        if self.replica.lineage().is_none() {
+            self.replica.order(Order::Found(found)).await;
+        }
+        self.replica.lineage().ok_or_else(|| not_ready("the node is stopping"))
+    }
+
+    async fn change_voters(self, ChangeVoters { target }: ChangeVoters) -> Result<(), Refusal> {
+        if target.is_empty() {
+            return Err(Refusal::Invalid("a group needs at least one voter".into()));
+        }
+        self.replica.change_voters(&target, self.deadline).await
+    }
+
+    async fn force(self, force: Force) -> Result<(), Refusal> {
+        let done = self.replica.order(Order::Force(force)).await;
+        done.then_some(()).ok_or_else(|| not_ready("the node is stopping"))
+    }
+}

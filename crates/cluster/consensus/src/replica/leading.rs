@@ -1,0 +1,205 @@
+//! What a replica does as leader: commit, confirm, change voters and hand over.
+
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use openraft::{
+    EntryPayload, Instant as _, Precondition, ReadPolicy,
+    errors::{ClientWriteError, Fatal, RaftError},
+    raft::ClientWriteResponse,
+    rt::WatchReceiver,
+};
+use tidemark_wire::{Address, Refusal};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Replica;
+use crate::{
+    ProposeError,
+    messages::{Confirm, RollCall},
+    raft::{Encoded, HEARTBEAT, LEASE, LogId, Raft, Types},
+    roster::Roster,
+};
+
+const CONFIRM_RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// A change of voters that nobody has asked for in this long is given up. Left alone, its learners would
+/// hold up roll calls.
+const ABANDONED_CHANGE: Duration = Duration::from_secs(5);
+
+type Written = Result<ClientWriteResponse<Types>, RaftError<Types, ClientWriteError<Types>>>;
+
+impl Replica {
+    fn not_leader(&self) -> ProposeError {
+        ProposeError::NotLeader {
+            leader: self.status.borrow().leader.clone().filter(|leader| *leader != self.me),
+        }
+    }
+
+    fn raft(&self) -> Result<Raft, ProposeError> {
+        self.running().map(|running| running.raft).ok_or_else(|| self.not_leader())
+    }
+
+    async fn written(
+        &self,
+        write: impl Future<Output = Written>,
+        deadline: Instant,
+    ) -> Result<(LogId, Encoded), ProposeError> {
+        match timeout_at(deadline, write).await {
+            Ok(Ok(response)) => Ok((response.log_id, response.data)),
+            Ok(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_)))) => Err(self.not_leader()),
+            _ => Err(ProposeError::Unknown),
+        }
+    }
+
+    /// Returns once the command is committed, and applied here.
+    pub async fn commit(
+        &self,
+        command: Encoded,
+        deadline: Instant,
+    ) -> Result<(LogId, Encoded), ProposeError> {
+        self.written(self.raft()?.client_write(command), deadline).await
+    }
+
+    pub(super) async fn commit_blank(&self, deadline: Instant) -> Result<LogId, ProposeError> {
+        Ok(self.written(self.raft()?.write_blank(), deadline).await?.0)
+    }
+
+    /// Returns once this replica has applied all that was committed before the call.
+    pub async fn catch_up(&self, deadline: Instant) -> Result<(), ProposeError> {
+        let outcome = timeout_at(deadline, self.raft()?.ensure_linearizable(ReadPolicy::ReadIndex)).await;
+        outcome.map_err(|_| ProposeError::Unknown)?.map(drop).map_err(|_| self.not_leader())
+    }
+
+    /// Returns once a quorum has applied the entry at `index`, which this replica has applied.
+    pub async fn confirm(&self, index: u64, deadline: Instant) -> Result<(), ProposeError> {
+        let roster = self.roster();
+        self.confirm_among(roster.voters(), index, deadline, |applied| {
+            roster.is_quorum(|voter| applied.contains(voter))
+        })
+        .await
+    }
+
+    async fn confirm_among(
+        &self,
+        nodes: BTreeSet<Address>,
+        index: u64,
+        deadline: Instant,
+        suffice: impl Fn(&BTreeSet<Address>) -> bool,
+    ) -> Result<(), ProposeError> {
+        let ask = |node: Address| async move {
+            if node == self.me {
+                self.wait_until_applied(index).await;
+            } else {
+                while self.send(&node, Confirm { index }, deadline).await.is_err() {
+                    sleep(CONFIRM_RETRY_PAUSE).await;
+                }
+            }
+            node
+        };
+        let mut asked: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
+        let mut applied = BTreeSet::new();
+        while !suffice(&applied) {
+            applied.insert(
+                timeout_at(deadline, asked.next()).await.ok().flatten().ok_or(ProposeError::Unknown)?,
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) async fn wait_until_applied(&self, index: u64) {
+        let _ = self.status.subscribe().wait_for(|status| status.ready).await;
+        let _ = self.storage.machine.applied_count().wait_for(|count| *count > index).await;
+    }
+
+    pub(super) async fn change_voters(
+        &self,
+        target: &BTreeSet<Address>,
+        deadline: Instant,
+    ) -> Result<(), Refusal> {
+        let mut last_asked = self.changing_voters.lock().await;
+        *last_asked = Instant::now();
+        // An earlier leader's step may still be in the log, and this node may no longer lead.
+        self.catch_up(deadline).await?;
+        while self.take_step(target, deadline).await? {
+            *last_asked = Instant::now();
+        }
+        Ok(())
+    }
+
+    /// Commits the next roster towards `target`. Returns false if there is none.
+    async fn take_step(&self, target: &BTreeSet<Address>, deadline: Instant) -> Result<bool, Refusal> {
+        let applied = self.storage.machine.applied().clone();
+        let (current, current_id) = (&applied.roster, applied.membership.log_id().clone());
+        let Some(next) = current.step_towards(target) else { return Ok(false) };
+        let index = current_id.as_ref().map_or(0, |log_id| log_id.index);
+        // Barriers go by applied rosters. So a quorum of this one must have applied it, before the next
+        // lets a different quorum acknowledge writes.
+        self.confirm(index, deadline).await?;
+        for learner in next.members.difference(&current.members) {
+            let absent = |error| Refusal::NotReady(format!("{learner} can't join: {error}"));
+            self.send(learner, RollCall, deadline).await.map_err(absent)?;
+        }
+        if next.halves.len() > 1 {
+            // A joint roster can't be left without a quorum of the new half, so that must be working.
+            let (newcomers, new_half) = (target - &current.voters(), Roster::of(target.clone()));
+            let work = |ready: &BTreeSet<Address>| {
+                newcomers.is_subset(ready) && new_half.is_quorum(|voter| ready.contains(voter))
+            };
+            let behind = |_| Refusal::NotReady("the new voters have not caught up".into());
+            self.confirm_among(target.clone(), index, deadline, work).await.map_err(behind)?;
+        }
+        let unchanged = Precondition::LastMembershipLogId { last_membership_log_id: current_id };
+        let raft = self.raft()?;
+        self.written(raft.append_membership((&next).into(), EntryPayload::Blank, [unchanged]), deadline)
+            .await?;
+        tracing::info!(group = %self.group, roster = ?next, "changed a Raft group's members");
+        Ok(true)
+    }
+
+    /// The upkeep that openraft leaves to its user.
+    pub(super) async fn tend(&self, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
+        loop {
+            sleep(HEARTBEAT).await;
+            if self.storage.log.contents().bytes > self.retention.log_bytes {
+                raft.trigger().snapshot().await?;
+                let applied = self.storage.machine.applied().log_id.clone();
+                raft.trigger().purge_log(applied.map_or(0, |log_id| log_id.index)).await?;
+            }
+            if self.status.borrow().leading.is_none() {
+                continue;
+            }
+            if self.storage.log.is_stalled() {
+                let _ = timeout(2 * LEASE, self.hand_over()).await;
+            } else if let Ok(last_asked) = self.changing_voters.try_lock()
+                && let roster = self.roster()
+                && let Some(voters) = roster.halves.last()
+                && (roster.halves.len() > 1 || last_asked.elapsed() > ABANDONED_CHANGE)
+            {
+                // After a failure the next round tries again.
+                let _ = self.take_step(voters, Instant::now() + 2 * LEASE).await;
+            }
+        }
+    }
+
+    /// Asks the voter that is furthest along to lead, and waits until another node does.
+    pub(super) async fn hand_over(&self) {
+        let Ok(raft) = self.raft() else { return };
+        let metrics = raft.metrics().borrow_watched().clone();
+        let is_alive = |voter: &_| {
+            let heard = metrics.heartbeat.as_ref().and_then(|heard| *heard.get(voter)?);
+            heard.is_some_and(|heard| heard.elapsed() < LEASE)
+        };
+        let others = metrics.membership_config.voter_ids().filter(|voter| voter.0 != self.me);
+        let heir = others.filter(is_alive).max_by_key(|voter| metrics.replication.as_ref()?.get(voter));
+        if let Some(heir) = heir
+            && raft.trigger().transfer_leader(heir).await.is_ok()
+        {
+            let is_another = |leader: &Address| *leader != self.me;
+            let _ = self
+                .status
+                .subscribe()
+                .wait_for(|status| status.leader.as_ref().is_some_and(is_another))
+                .await;
+        }
+    }
+}

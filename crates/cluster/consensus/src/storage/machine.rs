@@ -1,0 +1,251 @@
+//! A group's state machine as openraft sees it: held in memory, and saved only as snapshots.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, LogIdOptionExt, RaftSnapshotBuilder,
+    storage::{EntryResponder, RaftStateMachine},
+};
+use parking_lot::{Mutex, RwLock};
+use tidemark_core::CommitStamp;
+use tidemark_env::{Env, Lane, state_file};
+use tokio::sync::watch;
+
+use super::{FORMAT_VERSION, writer::persist};
+use crate::{
+    StateMachine,
+    raft::{Encoded, LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
+    roster::Roster,
+};
+
+type Frozen = Box<dyn FnOnce() -> Bytes + Send + Sync>;
+
+/// A [`StateMachine`] with its types hidden, so that all groups share one set of Raft types.
+pub(crate) trait Application: Send + Sync {
+    fn apply(&self, command: &Encoded) -> postcard::Result<Encoded>;
+    fn stamp(&self) -> CommitStamp;
+    /// Copies the state now, to be encoded later.
+    fn freeze(&self) -> Frozen;
+    fn restore(&self, snapshot: &[u8]) -> postcard::Result<()>;
+}
+
+impl<M: StateMachine> Application for RwLock<M> {
+    fn apply(&self, command: &Encoded) -> postcard::Result<Encoded> {
+        let command = postcard::from_bytes(&command.0)?;
+        let output = self.write().apply(command);
+        Ok(Encoded::of(&output))
+    }
+
+    fn stamp(&self) -> CommitStamp {
+        self.read().stamp()
+    }
+
+    fn freeze(&self) -> Frozen {
+        let state = self.read().clone();
+        Box::new(move || Encoded::of(&state).0)
+    }
+
+    fn restore(&self, snapshot: &[u8]) -> postcard::Result<()> {
+        let state = postcard::from_bytes(snapshot)?;
+        *self.write() = state;
+        Ok(())
+    }
+}
+
+/// How far the state machine is. It is published after the state itself, so it is never ahead.
+#[derive(Clone, Default)]
+pub(crate) struct Applied {
+    pub log_id: Option<LogId>,
+    pub membership: StoredMembership,
+    /// The same as `membership`, in this crate's form.
+    pub roster: Arc<Roster>,
+    pub stamp: CommitStamp,
+}
+
+impl Applied {
+    fn set_membership(&mut self, membership: StoredMembership) {
+        self.roster = Arc::new(membership.membership().into());
+        self.membership = membership;
+    }
+}
+
+pub(super) type SavedSnapshot = (SnapshotMeta, Bytes);
+
+#[derive(Clone)]
+pub(crate) struct Machine(Arc<Parts>);
+
+struct Parts {
+    env: Env,
+    snapshot_path: String,
+    application: Arc<dyn Application>,
+    initial: Bytes,
+    applied: watch::Sender<Applied>,
+    applied_count: watch::Sender<u64>,
+    /// What the snapshot file holds.
+    snapshot: Mutex<Option<SavedSnapshot>>,
+    /// Held while the snapshot file changes.
+    saving: tokio::sync::Mutex<()>,
+    /// A reset outdates any snapshot being made. It grows only under `saving`.
+    resets: AtomicU64,
+}
+
+impl Machine {
+    pub(super) fn new(env: Env, snapshot_path: String, application: Arc<dyn Application>) -> Self {
+        Self(Arc::new(Parts {
+            env,
+            snapshot_path,
+            initial: application.freeze()(),
+            application,
+            applied: watch::Sender::default(),
+            applied_count: watch::Sender::default(),
+            snapshot: Mutex::default(),
+            saving: tokio::sync::Mutex::default(),
+            resets: AtomicU64::default(),
+        }))
+    }
+
+    pub fn applied(&self) -> watch::Ref<'_, Applied> {
+        self.0.applied.borrow()
+    }
+
+    /// The number of entries applied.
+    pub fn applied_count(&self) -> watch::Receiver<u64> {
+        self.0.applied_count.subscribe()
+    }
+
+    /// Takes on the state of a snapshot that is already on the disk.
+    pub(super) fn restore(&self, (meta, data): SavedSnapshot) -> postcard::Result<()> {
+        self.become_state(meta.clone(), &data)?;
+        *self.0.snapshot.lock() = Some((meta, data));
+        Ok(())
+    }
+
+    /// Goes back to the initial state, once `remove_files` has run with no snapshot being saved.
+    pub(super) async fn reset(&self, remove_files: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let _saving = self.0.saving.lock().await;
+        self.0.resets.fetch_add(1, SeqCst);
+        remove_files.await?;
+        *self.0.snapshot.lock() = None;
+        self.become_state(SnapshotMeta::default(), &self.0.initial).map_err(io::Error::other)
+    }
+
+    fn become_state(&self, meta: SnapshotMeta, data: &[u8]) -> postcard::Result<()> {
+        self.0.application.restore(data)?;
+        self.publish(meta.last_log_id, Some(meta.last_membership));
+        Ok(())
+    }
+
+    fn publish(&self, log_id: Option<LogId>, membership: Option<StoredMembership>) {
+        let (count, stamp) = (log_id.next_index(), self.0.application.stamp());
+        self.0.applied.send_modify(|applied| {
+            (applied.log_id, applied.stamp) = (log_id, stamp);
+            if let Some(membership) = membership {
+                applied.set_membership(membership);
+            }
+        });
+        self.0.applied_count.send_replace(count);
+    }
+
+    /// Saves a snapshot, unless a later one or a reset has come first.
+    async fn save(&self, snapshot: SavedSnapshot, resets_seen: u64) -> io::Result<()> {
+        let (parts, (done, saved)) = (self.0.clone(), tokio::sync::oneshot::channel());
+        // In a task of the node's own, which neither outlives the node nor ends with its caller.
+        self.0.env.spawn(async move {
+            let _saving = parts.saving.lock().await;
+            let is_newer = |(meta, _): &SavedSnapshot| meta.last_log_id <= snapshot.0.last_log_id;
+            if parts.resets.load(SeqCst) == resets_seen && parts.snapshot.lock().as_ref().is_none_or(is_newer)
+            {
+                let (disk, path, copy) = (parts.env.disk(), parts.snapshot_path.clone(), snapshot.clone());
+                let write = move || state_file::save(&*disk, &path, FORMAT_VERSION, &copy);
+                persist(&parts.env, &AtomicBool::new(false), write).await;
+                *parts.snapshot.lock() = Some(snapshot);
+            }
+            let _ = done.send(());
+        });
+        saved.await.map_err(io::Error::other)
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let applied = self.applied();
+        Ok((applied.log_id.clone(), applied.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let (mut output, mut membership) = (Encoded::default(), None);
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(command) => {
+                    output = self.0.application.apply(&command).map_err(io::Error::other)?;
+                }
+                EntryPayload::Membership(new) => {
+                    membership = Some(StoredMembership::new(Some(entry.log_id.clone()), new));
+                }
+            }
+            self.publish(Some(entry.log_id), membership);
+            if let Some(responder) = responder {
+                responder.send(output);
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        let Applied { log_id, membership, .. } = self.applied().clone();
+        SnapshotBuilder {
+            machine: self.clone(),
+            meta: SnapshotMeta { last_log_id: log_id, last_membership: membership },
+            state: Some(self.0.application.freeze()),
+            resets_seen: self.0.resets.load(SeqCst),
+        }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
+        let resets_seen = self.0.resets.load(SeqCst);
+        self.save((meta.clone(), data.clone()), resets_seen).await?;
+        let _saving = self.0.saving.lock().await;
+        if self.0.resets.load(SeqCst) != resets_seen {
+            return Err(io::Error::other("the group's history was replaced"));
+        }
+        let (machine, meta) = (self.clone(), meta.clone());
+        self.0.env.run(Lane::Raft, move || machine.become_state(meta, &data)).await.map_err(io::Error::other)
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.0.snapshot.lock().clone().map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+pub(crate) struct SnapshotBuilder {
+    machine: Machine,
+    meta: SnapshotMeta,
+    state: Option<Frozen>,
+    resets_seen: u64,
+}
+
+impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let encode = self.state.take().expect("openraft builds one snapshot with each builder");
+        let snapshot = self.machine.0.env.run(Lane::Raft, encode).await;
+        self.machine.save((self.meta.clone(), snapshot.clone()), self.resets_seen).await?;
+        Ok(Snapshot { meta: self.meta.clone(), snapshot })
+    }
+}

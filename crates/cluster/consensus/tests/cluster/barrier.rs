@@ -1,0 +1,89 @@
+//! The seal barrier. The harness checks what each pass covers; these tests are about when it passes.
+
+use futures::future::join_all;
+use tidemark_consensus::Barrier;
+use tidemark_rpc::Rpc;
+
+use crate::harness::{Cluster, address, addresses, after, pause};
+
+#[tokio::test(start_paused = true)]
+async fn barriers_go_on_without_delay_through_an_election() {
+    let cluster = Cluster::new(1, "abc").await;
+    let [leader, ..] = cluster.by_role::<3>("abc");
+    cluster.write(1).await;
+    cluster.isolate(&leader);
+    for _ in 0..100 {
+        assert!(cluster.pass(10).await.is_some());
+        pause(20).await;
+    }
+    let passed = cluster.pass(10).await.unwrap();
+    assert_eq!(passed.leaders.keyword, cluster.leader().map(address));
+    assert_eq!(passed.clocks.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minority_gives_no_barrier() {
+    let cluster = Cluster::new(1, "abcde").await;
+    cluster.isolate("abc");
+    assert!(cluster.pass(3_000).await.is_none());
+    cluster.testbed.network.heal();
+    assert!(cluster.pass(1_000).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn retired_voters_cannot_pass_a_cut_off_gateway() {
+    let cluster = Cluster::new(1, "abc").await;
+    cluster.start("def").await;
+    cluster.testbed.network.isolate("gateway:1");
+    cluster.isolate("c");
+    cluster.change_voters('a', "def").await.unwrap();
+    cluster.write(5).await;
+
+    cluster.testbed.network.heal();
+    cluster.isolate("def");
+    assert!(cluster.pass(3_000).await.is_none());
+    cluster.testbed.network.heal();
+    assert!(cluster.pass(2_000).await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_seeds_lead_to_voters_that_are_all_new() {
+    let cluster = Cluster::new(1, "abc").await;
+    cluster.start("def").await;
+    cluster.testbed.network.isolate("gateway:1");
+    cluster.change_voters('a', "def").await.unwrap();
+    cluster.kill("abc");
+    cluster.testbed.network.heal();
+    cluster.barrier.set_seeds(vec![address('e')]);
+    cluster.settle("def").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn callers_share_a_round_that_began_after_they_arrived() {
+    let cluster = Cluster::new(1, "abc").await;
+    let barrier = Barrier::start(Rpc::new(cluster.testbed.env("other:1")), Vec::from_iter(addresses("a")));
+    let arrive = |caller: u64| {
+        let barrier = &barrier;
+        async move {
+            pause(500 + caller / 10).await;
+            let arrived = after(0);
+            let started = barrier.pass(after(10)).await.unwrap().started;
+            assert!(started >= arrived);
+            started
+        }
+    };
+    let mut rounds = join_all((0..1_000).map(arrive)).await;
+    rounds.dedup();
+    assert!(rounds.len() <= 22, "{} rounds in 100 ms", rounds.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_client_learns_of_new_commits() {
+    let cluster = Cluster::new(1, "abc").await;
+    cluster.write(3).await;
+    pause(110).await;
+    assert_eq!(
+        cluster.barrier.latest().borrow().as_ref().unwrap().stamps.keyword.commit,
+        cluster.acknowledged()
+    );
+}

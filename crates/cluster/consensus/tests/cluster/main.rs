@@ -1,0 +1,7 @@
+//! The real code under faults, on simulated machines and paused time.
+
+mod barrier;
+mod harness;
+mod membership;
+mod recovery;
+mod service;
