@@ -1,0 +1,146 @@
+//! Both disks keep the same contract, and the one in memory loses exactly what a real one may.
+
+use std::{collections::BTreeSet, io::ErrorKind};
+
+use tidemark_env::{
+    Disk, MemoryDisk, RealDisk,
+    state_file::{self, StateFileError},
+};
+
+fn on_both_disks(test: impl Fn(&dyn Disk)) {
+    let folder = tempfile::tempdir().unwrap();
+    test(&RealDisk::open(&folder.path().join("new/data")).unwrap());
+    test(&MemoryDisk::default());
+}
+
+/// Everything that the file `f` can hold after `action` and a power loss.
+fn outcomes(action: impl Fn(&MemoryDisk)) -> BTreeSet<Option<Vec<u8>>> {
+    let outcome = |seed| {
+        let disk = MemoryDisk::new(seed);
+        action(&disk);
+        disk.crash();
+        disk.snapshot().remove("f")
+    };
+    (0..200).map(outcome).collect()
+}
+
+fn set<const N: usize>(contents: [Option<&str>; N]) -> BTreeSet<Option<Vec<u8>>> {
+    contents.map(|text| text.map(Vec::from)).into()
+}
+
+#[test]
+fn files_are_appended_read_and_truncated() {
+    on_both_disks(|disk| {
+        disk.create("a/b/log").unwrap().append(b"hello").unwrap();
+        let file = disk.open("a/b/log").unwrap();
+        file.truncate(4).unwrap();
+        file.append(b"!").unwrap();
+        assert_eq!((file.size().unwrap(), &file.read_at(2, 3).unwrap()[..]), (5, &b"ll!"[..]));
+        assert_eq!(file.read_at(3, 3).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+        assert_eq!(disk.read("a/none").unwrap_err().kind(), ErrorKind::NotFound);
+    });
+}
+
+#[test]
+fn mapped_bytes_are_aligned_and_outlive_their_file() {
+    on_both_disks(|disk| {
+        disk.replace("segment", b"old").unwrap();
+        let mapped = disk.map("segment").unwrap();
+        disk.create("segment").unwrap();
+        assert!(disk.map("segment").unwrap().is_empty());
+        disk.remove("segment").unwrap();
+        assert_eq!((&mapped[..], mapped.as_ptr() as usize % 64), (&b"old"[..], 0));
+    });
+}
+
+#[test]
+fn folders_are_listed_in_order_and_removed_whole() {
+    on_both_disks(|disk| {
+        for path in ["b", "a/y", "a/x/1", "a.1"] {
+            disk.create(path).unwrap();
+        }
+        disk.rename("b", "c/b").unwrap();
+        assert_eq!(disk.list("").unwrap(), ["a", "a.1", "c"]);
+        assert_eq!(disk.list("a").unwrap(), ["x", "y"]);
+        for _ in 0..2 {
+            disk.remove("a").unwrap();
+        }
+        assert!(disk.list("a").unwrap().is_empty());
+        assert_eq!(disk.list("").unwrap(), ["a.1", "c"]);
+    });
+}
+
+#[test]
+fn no_path_leaves_the_data_folder() {
+    on_both_disks(|disk| {
+        for path in ["../x", "a/../../x", "a//b"] {
+            assert_eq!(disk.create(path).err().unwrap().kind(), ErrorKind::InvalidInput);
+        }
+    });
+}
+
+#[test]
+fn two_nodes_cannot_share_a_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let first = RealDisk::open(folder.path()).unwrap();
+    first.remove("").unwrap();
+    assert!(RealDisk::open(folder.path()).err().unwrap().to_string().contains("another node is using"));
+    drop(first);
+    assert!(RealDisk::open(folder.path()).is_ok());
+}
+
+#[test]
+fn a_crash_loses_or_tears_only_what_was_not_synced() {
+    let synced_file = |disk: &MemoryDisk| {
+        let file = disk.create("f").unwrap();
+        file.append(b"ab").unwrap();
+        file.sync().unwrap();
+        file
+    };
+    assert_eq!(outcomes(|disk| drop(synced_file(disk))), set([None, Some("ab")]));
+
+    let durable_file = |disk: &MemoryDisk| (synced_file(disk), disk.sync_dir("").unwrap()).0;
+    let torn = ["ab", "abc", "abcd", "abc\0", "ab\0\0"].map(Some);
+    assert_eq!(outcomes(|disk| durable_file(disk).append(b"cd").unwrap()), set(torn));
+    assert_eq!(outcomes(|disk| durable_file(disk).truncate(1).unwrap()), set([Some("a"), Some("ab")]));
+    assert_eq!(outcomes(|disk| (durable_file(disk), disk.remove("f").unwrap()).1), set([None, Some("ab")]));
+}
+
+#[test]
+fn a_replaced_file_is_old_or_new_whichever_step_fails() {
+    for steps in 0..=5 {
+        let seen = outcomes(|disk| {
+            disk.replace("f", b"old").unwrap();
+            disk.fail_after(steps);
+            assert_eq!(disk.replace("f", b"new").is_ok(), steps == 5);
+        });
+        let allowed = if steps == 5 { set([Some("new")]) } else { set([Some("old"), Some("new")]) };
+        assert!(seen.is_subset(&allowed), "{steps} steps: {seen:?}");
+    }
+}
+
+#[test]
+fn a_full_disk_takes_what_fits_and_a_crash_ends_open_files() {
+    let disk = MemoryDisk::default();
+    disk.set_capacity(3);
+    let file = disk.create("f").unwrap();
+    assert_eq!(file.append(b"hello").unwrap_err().kind(), ErrorKind::StorageFull);
+    assert_eq!((file.size().unwrap(), disk.space().unwrap().free_bytes), (3, 0));
+    disk.crash();
+    assert!(file.sync().is_err());
+}
+
+#[test]
+fn a_state_file_tells_damage_from_a_newer_format() {
+    let disk = MemoryDisk::default();
+    let load = |version| state_file::load::<String>(&disk, "state", version);
+    assert_eq!(load(2).unwrap(), None);
+    state_file::save(&disk, "state", 2, &"value").unwrap();
+    assert_eq!(load(2).unwrap().unwrap(), "value");
+    assert!(matches!(load(1), Err(StateFileError::Newer { found: 2, .. })));
+    for bit in 0..disk.used_bytes() * 8 {
+        disk.flip_bit("state", bit).unwrap();
+        assert!(matches!(load(2), Err(StateFileError::Damaged { .. })), "bit {bit}");
+        disk.flip_bit("state", bit).unwrap();
+    }
+}

@@ -1,0 +1,105 @@
+//! Lanes on real threads, and nodes on the testbed.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use futures::FutureExt;
+use tidemark_core::Index;
+use tidemark_env::{Env, Lane, MemoryDisk, Testbed};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::{Instant, sleep, timeout},
+};
+
+fn one_core() -> Env {
+    Env::real_with(Arc::new(MemoryDisk::default()), 1)
+}
+
+#[tokio::test]
+async fn a_stuck_lane_holds_up_no_other_and_skips_jobs_that_were_dropped() {
+    let (env, stuck) = (one_core(), Lane::Apply(Index::Dense));
+    let (release, released) = mpsc::channel();
+    let mut blocker = Box::pin(env.run(stuck, move || released.recv().unwrap()));
+    assert!((&mut blocker).now_or_never().is_none());
+    let (mark, marks) = mpsc::channel();
+    assert!(env.run(stuck, move || mark.send(())).now_or_never().is_none());
+
+    for lane in Lane::all().filter(|lane| *lane != stuck) {
+        assert_eq!(
+            env.run(lane, || std::thread::current().name().map(String::from)).await,
+            Some(lane.to_string())
+        );
+    }
+    assert!(env.load(stuck).queued >= 1);
+    release.send(()).unwrap();
+    blocker.await;
+    env.run(stuck, || ()).await;
+    assert_eq!(marks.try_recv(), Err(mpsc::TryRecvError::Disconnected));
+}
+
+#[tokio::test]
+async fn a_panic_reaches_the_caller_and_the_lane_lives_on() {
+    let env = one_core();
+    let caller = env.clone();
+    assert!(
+        tokio::spawn(async move { caller.run(Lane::Search, || panic!("a broken job")).await }).await.is_err()
+    );
+    assert_eq!(env.run(Lane::Search, || 7).await, 7);
+}
+
+#[tokio::test]
+async fn applying_rests_after_a_job_during_which_searches_queued() {
+    let (env, apply) = (one_core(), Lane::Apply(Index::Keyword));
+    let (started, has_started) = tokio::sync::oneshot::channel();
+    let (release, released) = mpsc::channel();
+    let first = env.run(apply, move || {
+        started.send(()).unwrap();
+        released.recv().unwrap();
+        Instant::now()
+    });
+    let crowd = async {
+        has_started.await.unwrap();
+        let search = || env.run(Lane::Search, || std::thread::sleep(Duration::from_millis(20)));
+        tokio::join!(search(), search(), search());
+        release.send(()).unwrap();
+    };
+    let (first_ended, ()) = tokio::join!(first, crowd);
+    // The job took at least 60 ms, and may have 15% of the one core.
+    assert!(env.run(apply, Instant::now).await - first_ended >= Duration::from_millis(300));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seed_fixes_randomness_and_each_machine_has_its_own_clock() {
+    let draw = |seed| Testbed::new(seed).env("a:1").random_id();
+    assert!(draw(1) == draw(1) && draw(1) != draw(2));
+
+    let bed = Testbed::new(1);
+    let before = bed.env("a:1").now();
+    bed.clock("b:1").set_skew_ms(-500);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(["a:1", "b:1"].map(|name| bed.env(name).now().millis_since(before)), [2000, 1500]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_holds_bytes_back_and_a_kill_ends_tasks_and_connections() {
+    let bed = Testbed::new(1);
+    let mut listener = bed.env("a:1").network().listen("a:1").await.unwrap();
+    let mut client = bed.env("b:1").network().connect("a:1").await.unwrap();
+    let mut server = listener.accept().await.unwrap();
+
+    bed.network.cut("b:1", "a:1");
+    client.write_u8(1).await.unwrap();
+    server.write_u8(2).await.unwrap();
+    assert_eq!(client.read_u8().await.unwrap(), 2);
+    assert!(timeout(Duration::from_secs(60), server.read_u8()).await.is_err());
+    bed.network.heal();
+    assert_eq!(server.read_u8().await.unwrap(), 1);
+
+    let task = bed.env("a:1").spawn(std::future::pending());
+    bed.kill("a:1");
+    task.await.unwrap();
+    assert!(client.read_u8().await.is_err());
+    assert!(bed.env("b:1").network().connect("a:1").await.is_err());
+}
