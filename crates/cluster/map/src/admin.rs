@@ -1,11 +1,14 @@
 //! What an operator asks of the map. Any process with an [`Rpc`] can make these calls.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use futures::future::join_all;
+use tidemark_core::SLOTS;
+use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
-    map::{Administer, NodeAction, Settings},
+    map::{Administer, InitCluster, InitOutcome, NodeAction, Settings, WatchMap},
 };
 use tokio::time::Instant;
 
@@ -13,6 +16,12 @@ use crate::leader_finder::LeaderFinder;
 
 /// Long enough for one commit on slow disks.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// As many as the largest cluster has machines.
+const MAX_REPLICAS: u16 = 1000;
+
+/// The longest vector that the indexes take.
+const MAX_DIMENSIONS: u16 = 4096;
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -27,6 +36,62 @@ pub enum AdminError {
     /// The change may or may not have been made. Asking again is safe.
     #[error("the log nodes did not answer; {address}: {cause}")]
     Unavailable { address: Address, cause: CallError },
+    #[error(transparent)]
+    Consensus(#[from] tidemark_consensus::AdminError),
+}
+
+/// Creates a cluster whose voters are `seeds`, once they are all running, and returns its id. If it is cut
+/// short, running it again finishes the job.
+pub async fn init(
+    env: &Env,
+    rpc: &Rpc,
+    seeds: &[Address],
+    settings: Settings,
+    deadline: Instant,
+) -> Result<u128, AdminError> {
+    check_settings(&settings).map_err(AdminError::Invalid)?;
+    let voters: BTreeSet<Address> = seeds.iter().cloned().collect();
+    if ![1, 3, 5].contains(&seeds.len()) || voters.len() != seeds.len() {
+        return Err(AdminError::Invalid(format!(
+            "a cluster starts with 1, 3 or 5 different log nodes, not {}",
+            seeds.join(", ")
+        )));
+    }
+
+    // A live cluster may have lost or replaced some of its seeds, and those would be waited for in vain.
+    let (request, soon) = (WatchMap { known: 0, wait_ms: 0 }, deadline.min(Instant::now() + ATTEMPT_TIMEOUT));
+    for (seed, reply) in
+        seeds.iter().zip(join_all(seeds.iter().map(|seed| rpc.call(seed, &request, soon))).await)
+    {
+        match reply {
+            Ok(Some(update)) => return Err(AdminError::AlreadyExists(update.map.settings)),
+            Err(CallError::Unreachable(error)) if error.needs_operator() => {
+                return Err(AdminError::Invalid(format!("{seed}: {error}")));
+            }
+            _ => {}
+        }
+    }
+
+    let cluster = tidemark_consensus::create(rpc, &voters, env.random_id(), deadline).await?;
+    match ask_leader(rpc, seeds, &InitCluster { cluster, attempt: env.random(), settings, voters }, deadline)
+        .await?
+    {
+        InitOutcome::Created => Ok(cluster),
+        InitOutcome::AlreadyExists(settings) => Err(AdminError::AlreadyExists(settings)),
+    }
+}
+
+pub(crate) fn check_settings(settings: &Settings) -> Result<(), String> {
+    let ranges = [
+        ("partitions", settings.partitions, SLOTS),
+        ("replicas", settings.replicas, MAX_REPLICAS),
+        ("dense dimensions", settings.dense_dims, MAX_DIMENSIONS),
+        ("token dimensions", settings.token_dims, MAX_DIMENSIONS),
+    ];
+    match ranges.into_iter().find(|(_, value, most)| !(1..=*most).contains(value)) {
+        Some((name, value, most)) => Err(format!("{name} must be from 1 to {most}, not {value}")),
+        None => Ok(()),
+    }
 }
 
 /// Drains, undrains or forgets the node at `address`. It returns once the decision is saved; the map shows

@@ -1,15 +1,19 @@
 //! The cluster map: who the members are, what state they are in, and which shard holds which partition.
 //!
-//! Every node runs a [`MapClient`]. `docs/internals/cluster-map.md` gives the rules.
+//! Every node runs a [`MapClient`], and every log node a [`Keeper`]. `docs/internals/cluster-map.md` gives the rules.
 
 mod admin;
 mod client;
+mod keeper;
 mod leader_finder;
+mod plan;
+mod roster;
 
 use std::time::Duration;
 
-pub use admin::{AdminError, administer};
+pub use admin::{AdminError, administer, init};
 pub use client::{JoinError, MapClient};
+pub use keeper::Keeper;
 use tidemark_wire::map::Member;
 pub use tidemark_wire::map::{Identity, NodeAction};
 

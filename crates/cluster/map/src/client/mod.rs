@@ -129,6 +129,10 @@ impl MapClient {
         &self.0.me
     }
 
+    pub(crate) fn start(&self) -> u64 {
+        self.0.start
+    }
+
     /// The cluster's voters as last known, or the seeds before that.
     pub fn log_nodes(&self) -> Vec<Address> {
         self.0.log_nodes()

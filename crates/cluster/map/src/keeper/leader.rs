@@ -1,0 +1,118 @@
+//! What the map's leader does: in rounds, it turns all that it has heard into one change.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use tidemark_wire::{Refusal, map::TrimPoint};
+use tokio::time::{Instant, sleep};
+
+use super::Keeper;
+use crate::{
+    plan::{self, Observations},
+    roster::Roster,
+};
+
+/// Every change goes to every node, so rounds are further apart in a larger cluster.
+const SHORTEST_ROUND: Duration = Duration::from_millis(50);
+const ROUND_PER_NODE: Duration = Duration::from_micros(500);
+
+/// The leader's clock moves in steps, so that a pause of its own is not held against the other nodes.
+const CLOCK_STEP: Duration = Duration::from_millis(100);
+
+/// After the whole cluster has restarted, how long the nodes get to report before the map is served again.
+const ROLL_CALL: Duration = Duration::from_millis(1500);
+
+const PROPOSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// After this long, a change of voters is tried afresh, with another newcomer if the first has died.
+const VOTER_CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+const VOTER_CHANGE_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Term {
+    pub seen: Observations,
+    pub trim_point: TrimPoint,
+}
+
+impl Keeper {
+    pub(super) async fn lead(self: Arc<Self>) {
+        let mut status = self.group.status();
+        while let Ok(term) =
+            status.wait_for(|status| status.leading.is_some()).await.map(|status| status.leading)
+        {
+            *self.term.lock() = Some(Term::default());
+            tokio::select! {
+                biased;
+                _ = status.wait_for(|status| status.leading != term) => {}
+                _ = self.keep_time() => {}
+                _ = self.decide_in_rounds() => {}
+                _ = self.change_voters() => {}
+            }
+            *self.term.lock() = None;
+        }
+    }
+
+    fn with_term<T>(&self, action: impl FnOnce(&mut Term) -> T) -> T {
+        action(self.term.lock().as_mut().expect("the leader's work ends before its term is cleared"))
+    }
+
+    async fn keep_time(&self) -> Infallible {
+        loop {
+            sleep(CLOCK_STEP).await;
+            if self.read(|_| ()).is_ok() {
+                self.with_term(|term| term.seen.advance(CLOCK_STEP));
+            }
+        }
+    }
+
+    async fn decide_in_rounds(&self) -> Infallible {
+        loop {
+            if let Err(error) =
+                self.change(Instant::now() + PROPOSE_TIMEOUT, |roster| self.decide(roster)).await
+            {
+                tracing::debug!(%error, "the map was not changed");
+            }
+            let nodes = self.read(|history| history.roster.nodes.len()).unwrap_or(0);
+            sleep(SHORTEST_ROUND + ROUND_PER_NODE * nodes as u32).await;
+        }
+    }
+
+    fn decide(&self, roster: &Roster) -> Result<Roster, Refusal> {
+        let voters = self.group.status().borrow().voters.clone();
+        self.with_term(|Term { seen, trim_point }| {
+            // No leader has recorded this node since it started, so there may have been no leader for a long
+            // time. No voter serves the map until this round is saved.
+            if !self.is_current(roster) {
+                let all_heard = roster
+                    .nodes
+                    .iter()
+                    .all(|(address, node)| !node.is_up() || seen.report(address).is_some());
+                if !all_heard && seen.listened() < ROLL_CALL {
+                    return Err(Refusal::NotReady("waiting for the nodes to report".into()));
+                }
+                seen.distrusts_saved_states = true;
+            }
+            seen.prune(roster);
+            *trim_point = plan::trim_point(roster, seen);
+            Ok(plan::next_roster(roster, seen, &voters))
+        })
+    }
+
+    /// Makes the four groups' voters those of the roster.
+    async fn change_voters(&self) -> Infallible {
+        loop {
+            sleep(VOTER_CHANGE_PAUSE).await;
+            let wanted = self.read(|history| history.roster.voters_changing.then(|| history.roster.voters()));
+            let Ok(Some(voters)) = wanted else { continue };
+            if let Err(error) =
+                self.voter.change_voters(voters.clone(), Instant::now() + VOTER_CHANGE_TIMEOUT).await
+            {
+                tracing::warn!(%error, ?voters, "the voters have not been changed yet");
+                continue;
+            }
+            let finish =
+                |roster: &Roster| Ok(Roster { voters_changing: roster.voters() != voters, ..roster.clone() });
+            // If this isn't saved, the next turn finds the groups already changed and tries again.
+            let _ = self.change(Instant::now() + PROPOSE_TIMEOUT, finish).await;
+        }
+    }
+}

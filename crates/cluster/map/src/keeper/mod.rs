@@ -1,0 +1,144 @@
+//! The map's side of a log node: every voter serves the map, and the leader also hears heartbeats and decides.
+
+mod leader;
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_consensus::{Group, GroupId, OpenError, Voter};
+use tidemark_env::Env;
+use tidemark_rpc::{Context, Router};
+use tidemark_wire::{
+    Refusal,
+    map::{Administer, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, WatchMap},
+};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{
+    MapClient, admin, plan,
+    roster::{Change, Command, History, MapState, Roster},
+};
+use leader::Term;
+
+pub struct Keeper {
+    voter: Voter,
+    group: Group<MapState>,
+    client: MapClient,
+    /// Present while this node leads.
+    term: Mutex<Option<Term>>,
+}
+
+impl Keeper {
+    /// Hosts the map's group on `voter`, and serves the map's calls.
+    pub async fn start(env: &Env, router: &Router, voter: Voter, client: MapClient) -> Result<(), OpenError> {
+        let group = voter.host(GroupId::Map, MapState::default()).await?;
+        let keeper = Arc::new(Self { voter, group, client, term: Mutex::default() });
+        keeper.route(router, |keeper, request, _| async move { keeper.hear(request) });
+        keeper.route(router, Self::watch);
+        keeper.route(router, Self::init);
+        keeper.route(router, Self::administer);
+        env.spawn(keeper.lead());
+        Ok(())
+    }
+
+    fn route<C, F>(self: &Arc<Self>, router: &Router, handler: fn(Arc<Self>, C, Context) -> F)
+    where
+        C: tidemark_wire::Call,
+        F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+    {
+        let keeper = self.clone();
+        router.route(move |request, context| handler(keeper.clone(), request, context));
+    }
+
+    fn read<T>(&self, look: impl FnOnce(&History) -> T) -> Result<T, Refusal> {
+        let absent = || Refusal::NotReady("the cluster has not been created yet".into());
+        self.group.read(|state| state.0.as_ref().map(look)).ok_or_else(absent)
+    }
+
+    fn not_leader(&self) -> Refusal {
+        let status = self.group.status().borrow().clone();
+        match (status.leader, status.waiting) {
+            (None, Some(reason)) => Refusal::NotReady(reason),
+            (leader, _) => Refusal::NotLeader { leader },
+        }
+    }
+
+    fn check_leading(&self) -> Result<(), Refusal> {
+        let is_leading = self.group.status().borrow().leading.is_some();
+        if is_leading { Ok(()) } else { Err(self.not_leader()) }
+    }
+
+    /// Whether a leader has recorded this start of this node. Until then the local roster may be far behind,
+    /// or may describe the nodes as they were before the whole cluster stopped.
+    fn is_current(&self, roster: &Roster) -> bool {
+        roster.nodes.get(&self.client.identity().address).is_some_and(|me| me.start == self.client.start())
+    }
+
+    /// Saves what `decide` makes of the roster. Returns false if another change got in first.
+    async fn change(
+        &self,
+        deadline: Instant,
+        decide: impl FnOnce(&Roster) -> Result<Roster, Refusal>,
+    ) -> Result<bool, Refusal> {
+        let (version, roster) = self.read(|history| (history.version, history.roster.clone()))?;
+        let Some(change) = Change::between(version, &roster, &decide(&roster)?) else { return Ok(true) };
+        for member in change.changed.iter().map(|node| &node.member) {
+            let (address, state, partition, voter) =
+                (&member.address, member.state, member.partition, member.voter);
+            tracing::info!(%address, role = %member.role, ?state, partition, voter, draining = member.draining, "updating a node");
+        }
+        for address in &change.forgotten {
+            tracing::info!(%address, "forgetting a node");
+        }
+        Ok(self.group.propose(&Command::Change(change), deadline).await?)
+    }
+
+    fn hear(&self, heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
+        self.check_leading()?;
+        let version = self.read(|history| history.version)?;
+        let mut term = self.term.lock();
+        let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
+        term.seen.hear(heartbeat);
+        Ok(HeartbeatReply { version, trim_point: term.trim_point })
+    }
+
+    async fn watch(self: Arc<Self>, request: WatchMap, _: Context) -> Result<Option<MapUpdate>, Refusal> {
+        let give_up = Instant::now() + Duration::from_millis(request.wait_ms.into());
+        if !self.group.status().borrow().ready {
+            return Err(Refusal::NotReady("the log node is catching up".into()));
+        }
+        let mut applied = self.group.applied();
+        loop {
+            applied.mark_unchanged();
+            let update = self.read(|history| {
+                self.is_current(&history.roster).then(|| history.update_since(request.known))
+            });
+            if let Ok(Some(Some(update))) = update {
+                return Ok(Some(update));
+            }
+            if !matches!(timeout_at(give_up, applied.changed()).await, Ok(Ok(()))) {
+                return update?.ok_or_else(|| Refusal::NotReady("the log node has just started".into()));
+            }
+        }
+    }
+
+    async fn init(self: Arc<Self>, request: InitCluster, context: Context) -> Result<InitOutcome, Refusal> {
+        admin::check_settings(&request.settings).map_err(Refusal::Invalid)?;
+        self.check_leading()?;
+        if self.group.propose(&Command::Init(request), context.deadline).await? {
+            return Ok(InitOutcome::Created);
+        }
+        self.read(|history| InitOutcome::AlreadyExists(history.roster.settings.clone()))
+    }
+
+    async fn administer(self: Arc<Self>, request: Administer, context: Context) -> Result<(), Refusal> {
+        self.check_leading()?;
+        let decide = |roster: &Roster| {
+            let mut next = roster.clone();
+            plan::administer(&mut next, &request.address, request.action).map_err(Refusal::Invalid)?;
+            Ok(next)
+        };
+        while !self.change(context.deadline, decide).await? {}
+        Ok(())
+    }
+}

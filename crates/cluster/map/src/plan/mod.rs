@@ -1,0 +1,104 @@
+//! The leader's decisions, as pure functions of the roster and of what it has heard.
+
+mod observations;
+mod shards;
+#[cfg(test)]
+mod tests;
+mod trim;
+mod voters;
+
+use std::{collections::BTreeSet, time::Duration};
+
+pub(crate) use observations::Observations;
+use tidemark_wire::{
+    Address,
+    map::{Heartbeat, NodeAction, NodeState, Role},
+};
+pub(crate) use trim::trim_point;
+
+use crate::roster::{Node, Roster};
+
+/// Three missed heartbeats, and time for a node to find a new leader.
+const DOWN_AFTER: Duration = Duration::from_secs(4);
+
+/// Longer than a restart, so that one doesn't set off the copying of a partition.
+const REPLACE_AFTER: Duration = Duration::from_secs(30);
+
+/// A gateway holds nothing, so one that has been down this long is taken off the map.
+const FORGET_GATEWAY_AFTER: Duration = Duration::from_secs(3600);
+
+/// The roster as it should now be. `voters` are the map group's actual ones.
+pub(crate) fn next_roster(roster: &Roster, seen: &Observations, voters: &BTreeSet<Address>) -> Roster {
+    let mut next = roster.clone();
+    for heartbeat in seen.recent() {
+        admit(&mut next, heartbeat);
+    }
+    shards::place(&mut next, seen);
+    for node in next.nodes.values_mut() {
+        node.member.state = state_of(node, seen);
+    }
+    voters::choose(&mut next, seen, voters);
+
+    let voters_changing = next.voters_changing;
+    next.nodes.retain(|address, node| {
+        let is_needed = node.member.partition.is_some()
+            || node.member.voter
+            || (node.member.role == Role::Log && voters_changing);
+        let is_abandoned = node.member.role == Role::Gateway && seen.silence(address) >= FORGET_GATEWAY_AFTER;
+        node.is_up() || is_needed || !(node.member.draining || is_abandoned)
+    });
+    next
+}
+
+/// A node is known by its address, so it keeps its partition or vote whatever became of its disk.
+fn admit(roster: &mut Roster, Heartbeat { identity, start, .. }: &Heartbeat) {
+    let node = roster.nodes.entry(identity.address.clone()).or_insert_with(|| Node::new(identity.clone()));
+    if node.member.role != identity.role {
+        // The vote stays on the books, as one that needs replacing.
+        let voter = node.member.voter;
+        *node = Node::new(identity.clone());
+        node.member.voter = voter;
+    }
+    node.member.zone.clone_from(&identity.zone);
+    node.spare = identity.spare;
+    node.start = *start;
+}
+
+fn state_of(Node { member, .. }: &Node, seen: &Observations) -> NodeState {
+    match seen.report(&member.address) {
+        Some(report) if report.ready && report.partition == member.partition => NodeState::Ready,
+        Some(_) => NodeState::CatchingUp,
+        None if seen.may_be_up(&member.address) => member.state,
+        None => NodeState::Down,
+    }
+}
+
+/// Carries out an operator's decision, or says why not.
+pub(crate) fn administer(roster: &mut Roster, address: &Address, action: NodeAction) -> Result<(), String> {
+    let Some(node) = roster.nodes.get(address) else {
+        // A repeated request to forget has nothing left to do.
+        return if action == NodeAction::Forget {
+            Ok(())
+        } else {
+            Err(format!("no node is advertised as {address}"))
+        };
+    };
+    let is_last_replica =
+        |partition| roster.members().filter(|member| member.partition == Some(partition)).count() == 1;
+    match action {
+        NodeAction::Drain | NodeAction::Undrain => {
+            roster.member_mut(address).draining = action == NodeAction::Drain
+        }
+        NodeAction::Forget if node.is_up() => {
+            return Err(format!("{address} is running; drain it and then stop it"));
+        }
+        NodeAction::Forget if node.member.voter => {
+            return Err(format!("{address} is a voter; start another log node to take its place first"));
+        }
+        NodeAction::Forget if node.member.partition.is_some_and(is_last_replica) => {
+            return Err(format!("{address} is the last replica of its partition; start it again"));
+        }
+        NodeAction::Forget => drop(roster.nodes.remove(address)),
+    }
+    Ok(())
+}

@@ -1,0 +1,161 @@
+//! Which shard holds which partition.
+//!
+//! A partition is only ever taken from a shard when enough other replicas are *settled*: ready, with a
+//! checkpoint from which the log can still be followed. A dead replica keeps its place in case it returns.
+
+use std::cmp::Reverse;
+
+use tidemark_wire::{
+    Address,
+    map::{Member, NodeState, Role},
+};
+
+use super::{Observations, trim};
+use crate::roster::Roster;
+
+#[derive(Clone)]
+struct Replica {
+    address: Address,
+    zone: Option<String>,
+    is_up: bool,
+    is_settled: bool,
+}
+
+#[derive(Clone, Default)]
+struct Partition {
+    /// The replicas that are neither dead nor draining.
+    staying: Vec<Replica>,
+    /// Whether any are.
+    has_losses: bool,
+    /// Whether a new replica would have a peer to copy from.
+    has_source: bool,
+}
+
+impl Partition {
+    fn in_zone(&self, zone: &Option<String>) -> usize {
+        self.staying.iter().filter(|replica| zone.is_some() && replica.zone == *zone).count()
+    }
+
+    fn count(&self, test: fn(&Replica) -> bool) -> usize {
+        self.staying.iter().filter(|replica| test(replica)).count()
+    }
+}
+
+struct Layout<'a> {
+    roster: &'a mut Roster,
+    partitions: Vec<Partition>,
+    wanted: usize,
+}
+
+pub(super) fn place(roster: &mut Roster, seen: &Observations) {
+    let mut layout =
+        Layout { partitions: survey(roster, seen), wanted: roster.settings.replicas.into(), roster };
+    layout.release_drained();
+
+    let (mut spares, mut newcomers) = (Vec::new(), Vec::new());
+    for node in layout.roster.nodes.values() {
+        let Member { address, role, zone, partition, draining, .. } = &node.member;
+        if *role == Role::Shard && partition.is_none() && !draining && seen.report(address).is_some() {
+            let replica =
+                Replica { address: address.clone(), zone: zone.clone(), is_up: true, is_settled: false };
+            if node.spare { &mut spares } else { &mut newcomers }.push(replica);
+        }
+    }
+    // Dealing out one zone after another gives each partition as many zones as it can have.
+    newcomers.sort_by(|a, b| a.zone.cmp(&b.zone));
+    for newcomer in newcomers {
+        layout.assign(layout.neediest_for(&newcomer.zone), newcomer);
+    }
+
+    while let Some(short) = layout.most_in_need_of_repair(seen) {
+        let crowding = |place: &usize| layout.partitions[short].in_zone(&spares[*place].zone);
+        let spare = (0..spares.len()).min_by_key(crowding).map(|place| spares.remove(place));
+        let Some(replica) = spare.or_else(|| layout.take_surplus_for(short)) else { break };
+        layout.assign(short, replica);
+    }
+}
+
+fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
+    let points = trim::partition_points(roster, seen);
+    let mut partitions = vec![Partition::default(); points.len()];
+    for member in roster.members() {
+        let Some(number) = member.partition.map(usize::from) else { continue };
+        let report = seen.report(&member.address);
+        let is_ready = report.is_some_and(|report| report.ready && report.partition == member.partition);
+        let checkpoint = report.and_then(|report| report.checkpointed);
+        let partition = &mut partitions[number];
+        partition.has_source |= is_ready;
+        if member.draining || seen.is_dead(&member.address) {
+            partition.has_losses = true;
+            continue;
+        }
+        partition.staying.push(Replica {
+            address: member.address.clone(),
+            zone: member.zone.clone(),
+            is_up: member.state != NodeState::Down,
+            is_settled: is_ready
+                && checkpoint.is_some_and(|commits| commits.reaches(&points[number].checkpointed)),
+        });
+    }
+    partitions
+}
+
+impl Layout<'_> {
+    fn assign(&mut self, partition: usize, replica: Replica) {
+        self.roster.member_mut(&replica.address).partition = Some(partition as u16);
+        self.partitions[partition].staying.push(Replica { is_settled: false, ..replica });
+    }
+
+    fn release_drained(&mut self) {
+        let is_covered = |partition: &mut u16| {
+            self.partitions[usize::from(*partition)].count(|replica| replica.is_settled) >= self.wanted
+        };
+        for node in self.roster.nodes.values_mut().filter(|node| node.member.draining) {
+            node.member.partition.take_if(is_covered);
+        }
+    }
+
+    /// Partitions that lack replicas come first, and among them the spread over zones matters most.
+    fn neediest_for(&self, zone: &Option<String>) -> usize {
+        let need = |number: &usize| {
+            let partition = &self.partitions[*number];
+            let (count, up, in_zone) =
+                (partition.staying.len(), partition.count(|replica| replica.is_up), partition.in_zone(zone));
+            if count < self.wanted { (0, in_zone, count, up) } else { (1, count, up, in_zone) }
+        };
+        (0..self.partitions.len()).min_by_key(need).expect("a cluster has a partition")
+    }
+
+    fn most_in_need_of_repair(&self, seen: &Observations) -> Option<usize> {
+        let needs_repair = |partition: &Partition| {
+            let is_unused = partition.staying.is_empty() && !partition.has_losses;
+            // A place that was never filled is left for the shards that are still starting.
+            let is_due = partition.has_losses || !seen.shards_are_arriving();
+            partition.staying.len() < self.wanted && is_due && (partition.has_source || is_unused)
+        };
+        let short = self.partitions.iter().enumerate().filter(|(_, partition)| needs_repair(partition));
+        short.min_by_key(|(_, partition)| partition.staying.len()).map(|(number, _)| number)
+    }
+
+    /// Takes a replica from a partition that has enough settled ones without it.
+    fn take_surplus_for(&mut self, short: usize) -> Option<Replica> {
+        let mut candidates = Vec::new();
+        for (number, donor) in self.partitions.iter().enumerate() {
+            let settled = donor.count(|replica| replica.is_settled);
+            for (place, replica) in donor.staying.iter().enumerate() {
+                if replica.is_up && settled - usize::from(replica.is_settled) >= self.wanted {
+                    let crowding = self.partitions[short].in_zone(&replica.zone);
+                    let rank = (
+                        crowding,
+                        Reverse(donor.staying.len()),
+                        Reverse(donor.in_zone(&replica.zone)),
+                        replica.is_settled,
+                    );
+                    candidates.push((rank, number, place));
+                }
+            }
+        }
+        let (_, number, place) = candidates.into_iter().min()?;
+        Some(self.partitions[number].staying.remove(place))
+    }
+}

@@ -1,0 +1,306 @@
+//! Stories about the leader's decisions, told with no network and no Raft.
+
+use std::collections::BTreeMap;
+
+use tidemark_core::Commits;
+use tidemark_wire::map::{Identity, Member, Report, Settings, TrimPoint};
+
+use super::*;
+
+/// A roster, and nodes that keep sending their last heartbeat until they are stopped.
+struct Cluster {
+    roster: Roster,
+    seen: Observations,
+    running: BTreeMap<Address, Heartbeat>,
+    voters: BTreeSet<Address>,
+}
+
+impl Cluster {
+    fn new(partitions: u16, replicas: u16) -> Self {
+        let settings =
+            Settings { partitions, replicas, dense_dims: 8, token_dims: 8, retention_ms: 1, lag_bound_ms: 1 };
+        let voters = ["a-log", "b-log", "c-log"].map(Address::from).into();
+        let mut cluster = Self {
+            roster: Roster::new(settings, &voters),
+            seen: Observations::default(),
+            running: BTreeMap::new(),
+            voters,
+        };
+        cluster.start(Role::Log, "a-log b-log c-log");
+        cluster
+    }
+
+    /// A name's first letter is its zone, and a name with "spare" in it is a spare's.
+    fn start(&mut self, role: Role, names: &str) {
+        for name in names.split(' ') {
+            let identity = Identity {
+                address: name.into(),
+                role,
+                zone: Some(name[..1].into()),
+                spare: name.contains("spare"),
+            };
+            self.running.insert(name.into(), Heartbeat { identity, start: 1, report: Report::default() });
+        }
+        self.wait(0);
+    }
+
+    fn stop(&mut self, name: &str) {
+        self.running.remove(name);
+    }
+
+    fn checkpoint(&mut self, names: &str, commits: &str) {
+        for name in names.split(' ') {
+            let (partition, checkpointed) = (self.member(name).partition, commits.parse().ok());
+            self.running.get_mut(name).unwrap().report =
+                Report { ready: true, partition, checkpointed, ..Report::default() };
+        }
+        self.wait(0);
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        for second in 0..=seconds {
+            self.seen.advance(Duration::from_secs(second.min(1)));
+            self.running.values().for_each(|heartbeat| self.seen.hear(heartbeat.clone()));
+            self.roster = next_roster(&self.roster, &self.seen, &self.voters);
+        }
+    }
+
+    fn administer(&mut self, name: &str, action: NodeAction) -> Result<(), String> {
+        administer(&mut self.roster, &name.into(), action).map(|()| self.wait(0))
+    }
+
+    fn finish_voter_change(&mut self) {
+        (self.voters, self.roster.voters_changing) = (self.roster.voters(), false);
+    }
+
+    fn member(&self, name: &str) -> &Member {
+        &self.roster.nodes[name].member
+    }
+
+    fn names(&self, test: impl Fn(&Member) -> bool) -> String {
+        self.roster
+            .members()
+            .filter(|member| test(member))
+            .map(|member| &*member.address)
+            .collect::<Vec<_>>()
+            .join(" ")
+    }
+
+    fn layout(&self) -> Vec<String> {
+        (0..self.roster.settings.partitions)
+            .map(|number| self.names(|member| member.partition == Some(number)))
+            .collect()
+    }
+
+    fn trim_point(&self) -> [String; 2] {
+        let TrimPoint { checkpointed, unwanted } = trim_point(&self.roster, &self.seen);
+        [checkpointed, unwanted].map(|commits: Commits| commits.to_string())
+    }
+}
+
+#[test]
+fn every_order_of_arrival_gives_each_partition_every_zone() {
+    for order in 0..720 {
+        let (mut cluster, mut rest) = (Cluster::new(2, 3), order);
+        let mut waiting = vec!["a1", "a2", "b1", "b2", "c1", "c2"];
+        while let count @ 1.. = waiting.len() {
+            cluster.start(Role::Shard, waiting.remove(rest % count));
+            rest /= count;
+        }
+        for replicas in cluster.layout() {
+            assert_eq!(replicas.replace(['1', '2'], ""), "a b c", "order {order}");
+        }
+    }
+}
+
+#[test]
+fn shards_beyond_the_replica_count_are_spread_evenly() {
+    let mut cluster = Cluster::new(7, 2);
+    for number in 0..40 {
+        cluster.start(Role::Shard, &format!("a{number}"));
+        let counts: Vec<usize> =
+            cluster.layout().iter().map(|names| names.split_whitespace().count()).collect();
+        assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1, "{counts:?}");
+    }
+}
+
+#[test]
+fn a_shard_is_ready_only_for_the_partition_it_was_given_and_keeps_it_across_a_restart() {
+    let mut cluster = Cluster::new(2, 1);
+    cluster.start(Role::Shard, "a1 a2");
+    cluster.checkpoint("a1 a2", "1.1.1");
+    cluster.running.get_mut("a1").unwrap().report.partition = Some(1);
+    cluster.stop("a2");
+    cluster.wait(3);
+    assert_eq!(
+        (cluster.member("a1").state, cluster.member("a2").state),
+        (NodeState::CatchingUp, NodeState::Ready)
+    );
+    cluster.wait(100);
+    assert_eq!(cluster.member("a2").state, NodeState::Down);
+    cluster.start(Role::Shard, "a2");
+    assert_eq!(
+        (cluster.member("a2").state, cluster.member("a2").partition),
+        (NodeState::CatchingUp, Some(1))
+    );
+}
+
+#[test]
+fn a_new_leader_gives_nodes_time_to_find_it_but_credits_no_checkpoint() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.start(Role::Shard, "a1");
+    cluster.checkpoint("a1", "5.5.5");
+    cluster.stop("a1");
+    cluster.seen = Observations::default();
+    cluster.wait(3);
+    assert_eq!(
+        (cluster.member("a1").state, cluster.trim_point()),
+        (NodeState::Ready, ["0.0.0", "0.0.0"].map(String::from))
+    );
+    cluster.wait(1);
+    assert_eq!(cluster.member("a1").state, NodeState::Down);
+}
+
+#[test]
+fn trimming_needs_two_live_checkpoints_in_every_partition() {
+    let mut cluster = Cluster::new(2, 3);
+    cluster.start(Role::Shard, "a1 a2 b1 b2 c1 c2");
+    cluster.checkpoint("a1 a2 b2 c2", "90.90.90");
+    assert_eq!(cluster.trim_point(), ["0.0.0", "0.0.0"]);
+    cluster.checkpoint("b1", "50.95.20");
+    cluster.checkpoint("c1", "10.60.30");
+    assert_eq!(cluster.trim_point(), ["50.90.30", "10.60.20"]);
+
+    cluster.stop("b1");
+    cluster.wait(4);
+    assert_eq!(cluster.trim_point(), ["10.60.30", "10.60.30"]);
+    // It comes back, but has yet to verify what its disk holds.
+    cluster.start(Role::Shard, "b1");
+    assert_eq!(cluster.trim_point(), ["10.60.30", "0.0.0"]);
+    cluster.stop("a1");
+    cluster.wait(4);
+    assert_eq!(cluster.trim_point(), ["0.0.0", "0.0.0"]);
+}
+
+#[test]
+fn one_checkpoint_is_enough_in_a_cluster_made_with_one_replica() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.start(Role::Shard, "a1");
+    cluster.checkpoint("a1", "3.4.5");
+    assert_eq!(cluster.trim_point(), ["3.4.5", "3.4.5"]);
+}
+
+#[test]
+fn a_spare_from_the_missing_zone_replaces_a_dead_replica_but_not_a_restarting_one() {
+    let mut cluster = Cluster::new(1, 2);
+    cluster.start(Role::Shard, "a-spare b-spare");
+    cluster.start(Role::Shard, "a1 b1");
+    cluster.checkpoint("a1 b1", "1.1.1");
+    cluster.stop("b1");
+    cluster.wait(29);
+    assert_eq!(cluster.layout(), ["a1 b1"]);
+    cluster.wait(100);
+    assert_eq!(cluster.layout(), ["a1 b-spare b1"]);
+}
+
+#[test]
+fn a_spare_fills_an_unused_place_once_shards_stop_arriving() {
+    let mut cluster = Cluster::new(2, 1);
+    cluster.start(Role::Shard, "a1 a-spare");
+    cluster.wait(29);
+    assert_eq!(cluster.layout(), ["a1", ""]);
+    cluster.wait(1);
+    assert_eq!(cluster.layout(), ["a1", "a-spare"]);
+}
+
+#[test]
+fn a_surplus_replica_moves_only_if_its_partition_can_do_without_it() {
+    let mut cluster = Cluster::new(2, 2);
+    cluster.start(Role::Shard, "a1 a2 a3 a4 a5");
+    cluster.checkpoint("a1 a2 a4", "1.1.1");
+    cluster.stop("a4");
+    cluster.wait(60);
+    assert_eq!(cluster.layout(), ["a1 a3 a5", "a2 a4"]);
+    cluster.checkpoint("a5", "1.1.1");
+    cluster.wait(60);
+    assert_eq!(cluster.layout(), ["a1 a5", "a2 a3 a4"]);
+}
+
+#[test]
+fn nothing_is_spent_on_a_partition_that_has_no_replica_to_copy() {
+    let mut cluster = Cluster::new(2, 1);
+    cluster.start(Role::Shard, "a1 a2 a3 a-spare");
+    cluster.checkpoint("a1 a2 a3", "1.1.1");
+    cluster.stop("a2");
+    cluster.wait(100);
+    assert_eq!(cluster.layout(), ["a1 a3", "a2"]);
+    assert!(cluster.administer("a2", NodeAction::Forget).unwrap_err().contains("last replica"));
+}
+
+#[test]
+fn a_draining_shard_keeps_its_partition_until_its_successor_can_follow_the_log() {
+    let mut cluster = Cluster::new(1, 2);
+    cluster.start(Role::Shard, "a1 b1 b-spare");
+    cluster.checkpoint("a1 b1", "9.9.9");
+    cluster.administer("b1", NodeAction::Drain).unwrap();
+    cluster.checkpoint("b-spare", "9.8.9");
+    assert_eq!(cluster.layout(), ["a1 b-spare b1"]);
+    cluster.checkpoint("b-spare", "9.9.9");
+    assert_eq!(cluster.layout(), ["a1 b-spare"]);
+
+    assert!(cluster.administer("b1", NodeAction::Forget).unwrap_err().contains("is running"));
+    cluster.stop("b1");
+    cluster.wait(4);
+    assert_eq!(cluster.names(|member| member.role == Role::Shard), "a1 b-spare");
+}
+
+#[test]
+fn a_dead_voter_is_replaced_and_so_is_a_newcomer_that_dies_on_the_way() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.start(Role::Log, "a-new c-new");
+    cluster.stop("c-log");
+    cluster.wait(29);
+    assert!(cluster.administer("c-log", NodeAction::Forget).unwrap_err().contains("is a voter"));
+    cluster.wait(1);
+    assert_eq!(cluster.names(|member| member.voter), "a-log b-log c-new");
+    cluster.stop("c-new");
+    cluster.wait(30);
+    assert_eq!(cluster.names(|member| member.voter), "a-log a-new b-log");
+    cluster.finish_voter_change();
+    cluster.administer("c-log", NodeAction::Forget).unwrap();
+    assert!(!cluster.roster.nodes.contains_key("c-log") && !cluster.roster.voters_changing);
+}
+
+#[test]
+fn voters_change_one_at_a_time() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.start(Role::Log, "a-new b-new");
+    for name in ["a-log", "b-log"] {
+        cluster.administer(name, NodeAction::Drain).unwrap();
+    }
+    assert_eq!(cluster.names(|member| member.voter), "a-new b-log c-log");
+    cluster.finish_voter_change();
+    cluster.wait(0);
+    assert_eq!(cluster.names(|member| member.voter), "a-new b-new c-log");
+}
+
+#[test]
+fn after_a_forced_recovery_the_voters_grow_back() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.voters = ["a-log".into()].into();
+    for expected in ["a-log b-log", "a-log b-log c-log"] {
+        cluster.wait(1);
+        assert_eq!(cluster.names(|member| member.voter), expected);
+        cluster.finish_voter_change();
+    }
+}
+
+#[test]
+fn only_gateways_are_forgotten_for_being_away() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.start(Role::Gateway, "a-gateway");
+    cluster.start(Role::Shard, "a1");
+    ["a-gateway", "a1", "c-log"].into_iter().for_each(|name| cluster.stop(name));
+    cluster.wait(3600);
+    assert_eq!(cluster.names(|member| member.state == NodeState::Down), "a1 c-log");
+}

@@ -1,0 +1,48 @@
+//! Which log nodes vote.
+//!
+//! The choice is saved in the roster first, and then carried out in the four groups, so that a leader that
+//! takes over halfway finishes the same change.
+
+use std::collections::BTreeSet;
+
+use tidemark_wire::{
+    Address,
+    map::{Member, Role},
+};
+
+use super::Observations;
+use crate::roster::Roster;
+
+/// Replaces or adds at most one voter. `actual` are the map group's voters.
+pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet<Address>) {
+    if !roster.voters_changing {
+        // They differ only if an operator has forced a recovery.
+        for (address, node) in &mut roster.nodes {
+            node.member.voter = actual.contains(address);
+        }
+    }
+    let is_unfit =
+        |member: &Member| member.role != Role::Log || member.draining || seen.is_dead(&member.address);
+    // During a change, only the newcomer can be swapped again: the change would wait for it for ever.
+    let may_leave = |member: &Member| !roster.voters_changing || !actual.contains(&member.address);
+    let unfit = roster.members().filter(|member| member.voter && is_unfit(member) && may_leave(member));
+    let leaving =
+        unfit.max_by_key(|member| seen.silence(&member.address)).map(|member| member.address.clone());
+
+    let staying: Vec<&Member> =
+        roster.members().filter(|member| member.voter && Some(&member.address) != leaving.as_ref()).collect();
+    if leaving.is_none() && (staying.len() >= roster.voter_count || roster.voters_changing) {
+        return;
+    }
+    let spares = roster
+        .members()
+        .filter(|member| !member.voter && !is_unfit(member) && seen.report(&member.address).is_some());
+    let crowding = |spare: &&Member| staying.iter().filter(|voter| voter.zone == spare.zone).count();
+    let Some(joining) = spares.min_by_key(crowding).map(|spare| spare.address.clone()) else { return };
+
+    roster.member_mut(&joining).voter = true;
+    if let Some(leaving) = leaving {
+        roster.member_mut(&leaving).voter = false;
+    }
+    roster.voters_changing = true;
+}

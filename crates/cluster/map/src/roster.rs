@@ -1,0 +1,203 @@
+//! The map as the Raft group keeps it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tidemark_consensus::StateMachine;
+use tidemark_wire::{
+    Address,
+    map::{ClusterMap, Identity, InitCluster, MapUpdate, Member, NodeState, Role, Settings},
+};
+
+use crate::checksum;
+
+/// Everything that the leader decides from and about.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Roster {
+    pub settings: Settings,
+    pub nodes: BTreeMap<Address, Node>,
+    /// How many voters the cluster was made with.
+    pub voter_count: usize,
+    /// The nodes marked as voters are not yet the voters of all four groups.
+    pub voters_changing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Node {
+    pub member: Member,
+    pub spare: bool,
+    /// The start of the node that `member.state` describes.
+    pub start: u64,
+}
+
+impl Node {
+    pub fn new(Identity { address, role, zone, spare }: Identity) -> Self {
+        let state = NodeState::CatchingUp;
+        Self {
+            member: Member { address, role, zone, partition: None, state, draining: false, voter: false },
+            spare,
+            start: 0,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.member.state != NodeState::Down
+    }
+}
+
+impl Roster {
+    pub fn new(settings: Settings, voters: &BTreeSet<Address>) -> Self {
+        let voter = |address: &Address| {
+            let mut node =
+                Node::new(Identity { address: address.clone(), role: Role::Log, zone: None, spare: false });
+            node.member.voter = true;
+            (address.clone(), node)
+        };
+        Self {
+            settings,
+            nodes: voters.iter().map(voter).collect(),
+            voter_count: voters.len(),
+            voters_changing: false,
+        }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.nodes.values().map(|node| &node.member)
+    }
+
+    pub fn member_mut(&mut self, address: &Address) -> &mut Member {
+        &mut self.nodes.get_mut(address).expect("the address came from this roster").member
+    }
+
+    pub fn voters(&self) -> BTreeSet<Address> {
+        self.members().filter(|member| member.voter).map(|member| member.address.clone()).collect()
+    }
+}
+
+/// The difference between two rosters, so that the log grows with the changes and not with the cluster.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Change {
+    /// The change is ignored at any other version, so that no decision overwrites one that it didn't see.
+    base: u64,
+    pub changed: Vec<Node>,
+    pub forgotten: Vec<Address>,
+    voters_changing: bool,
+}
+
+impl Change {
+    pub fn between(base: u64, old: &Roster, new: &Roster) -> Option<Self> {
+        (old != new).then(|| Self {
+            base,
+            changed: new
+                .nodes
+                .values()
+                .filter(|node| old.nodes.get(&node.member.address) != Some(node))
+                .cloned()
+                .collect(),
+            forgotten: old
+                .nodes
+                .keys()
+                .filter(|address| !new.nodes.contains_key(*address))
+                .cloned()
+                .collect(),
+            voters_changing: new.voters_changing,
+        })
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Init(InitCluster),
+    Change(Change),
+}
+
+/// Empty until `init`.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct MapState(pub Option<History>);
+
+/// The roster, with what is needed to tell a client how it differs from an earlier version.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct History {
+    pub roster: Roster,
+    pub version: u64,
+    cluster: u128,
+    init_attempt: u64,
+    /// The version at which each member last changed.
+    changed_at: BTreeMap<Address, u64>,
+    /// Clients behind this version get the whole map. Forgetting a node is rare, and moves it up.
+    changes_from: u64,
+    checksum: u32,
+}
+
+impl StateMachine for MapState {
+    type Command = Command;
+    /// Whether the command has taken effect.
+    type Output = bool;
+
+    fn apply(&mut self, command: Command) -> bool {
+        match (command, &mut self.0) {
+            (Command::Init(init), Some(history)) => init.attempt == history.init_attempt,
+            (Command::Init(init), None) => {
+                self.0 = Some(History::new(init));
+                true
+            }
+            (Command::Change(change), Some(history)) if change.base == history.version => {
+                history.advance(change);
+                true
+            }
+            (Command::Change(_), _) => false,
+        }
+    }
+}
+
+impl History {
+    fn new(init: InitCluster) -> Self {
+        let roster = Roster::new(init.settings, &init.voters);
+        let checksum = checksum(roster.members());
+        Self {
+            roster,
+            version: 1,
+            cluster: init.cluster,
+            init_attempt: init.attempt,
+            changed_at: BTreeMap::new(),
+            changes_from: 1,
+            checksum,
+        }
+    }
+
+    fn advance(&mut self, change: Change) {
+        self.version += 1;
+        for node in change.changed {
+            self.changed_at.insert(node.member.address.clone(), self.version);
+            self.roster.nodes.insert(node.member.address.clone(), node);
+        }
+        for address in change.forgotten {
+            self.changed_at.remove(&address);
+            self.roster.nodes.remove(&address);
+            self.changes_from = self.version;
+        }
+        self.roster.voters_changing = change.voters_changing;
+        self.checksum = checksum(self.roster.members());
+    }
+
+    /// What a client at version `known` lacks.
+    pub fn update_since(&self, known: u64) -> Option<MapUpdate> {
+        if known >= self.version {
+            return None;
+        }
+        let whole = known < self.changes_from;
+        let members = if whole {
+            self.roster.members().cloned().collect()
+        } else {
+            let changed = self.changed_at.iter().filter(|(_, version)| **version > known);
+            changed.map(|(address, _)| self.roster.nodes[address].member.clone()).collect()
+        };
+        let map = ClusterMap {
+            cluster: self.cluster,
+            version: self.version,
+            settings: self.roster.settings.clone(),
+            members,
+        };
+        Some(MapUpdate { map, whole, checksum: self.checksum })
+    }
+}
