@@ -17,14 +17,14 @@ mod write;
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use filter::SearchFilter;
 pub use holds::{Hold, HoldList, HoldRequest};
-pub use parse::{parse_request, parse_write};
+pub use parse::{json_problem, parse_request, parse_write};
 pub use read::{
     DocumentQuery, DocumentResponse, HeldDocument, MissingDocument, MissingQuery, MissingResponse,
     ReadRequest, ReadResponse,
 };
 pub use search::{Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
 pub use session::Session;
-pub use status::{IndexStatus, NodeRole, NodeState, NodeStatus, Status};
+pub use status::{IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus};
 pub use vector::{Tokens, Vector};
 pub use write::{Fields, Op, OpKind, Wait, WriteRequest, WriteResponse};
 

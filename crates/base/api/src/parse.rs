@@ -40,15 +40,18 @@ fn explain<T: DeserializeOwned>(json: &[u8], error: &serde_json::Error) -> ApiEr
     let located = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(json));
     let path = located.err().filter(|located| located.path().iter().len() > 0);
     let place = path.map_or(String::new(), |located| format!("`{}`: ", located.path()));
+    ApiError::invalid(format!("{}{}", shortened(&place, MAX_MESSAGE_BYTES), json_problem(error)))
+}
+
+/// A parser's error in a few lines at most, for a message that already names the place.
+pub fn json_problem(error: &serde_json::Error) -> String {
     let text = error.to_string();
     let message = match error.classify() {
-        // The path says more than a line and column do.
-        Category::Data => {
-            format!("{place}{}", text.rsplit_once(" at line ").map_or(&*text, |(head, _)| head))
-        }
-        _ => format!("{place}not valid JSON: {text}"),
+        // A key's name says more than a line and column do.
+        Category::Data => text.rsplit_once(" at line ").map_or(&*text, |(head, _)| head).into(),
+        _ => format!("not valid JSON: {text}"),
     };
-    ApiError::invalid(shortened(&message, MAX_MESSAGE_BYTES))
+    shortened(&message, MAX_MESSAGE_BYTES).into()
 }
 
 fn find_bad_op(body: &[u8]) -> Option<ApiError> {

@@ -1,6 +1,6 @@
-//! `GET /v1/status`
+//! `GET /v1/status` and `GET /v1/usage`
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, PerIndex, Timestamp};
@@ -39,6 +39,15 @@ pub struct IndexStatus {
     pub throttled: bool,
     /// The address of the log node that orders this index's commits.
     pub leader: Option<String>,
+    /// Those that send watermarks. The one furthest behind sets `source_time`.
+    pub writers: Vec<WriterStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WriterStatus {
+    pub name: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub complete_through: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -50,6 +59,28 @@ pub struct NodeStatus {
     pub zone: Option<String>,
     /// The size of a shard's files.
     pub disk_bytes: Option<u64>,
+    /// The node is handing its work to others.
+    #[serde(default)]
+    pub draining: bool,
+}
+
+/// What this gateway and each shard that answers have used since they started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Usage {
+    pub nodes: Vec<NodeUsage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeUsage {
+    pub address: String,
+    pub role: NodeRole,
+    /// The whole process.
+    pub cpu_seconds: f64,
+    /// A shard's CPU time by kind of work, such as `keyword`, `dense`, `token` and `apply_dense`.
+    pub work_seconds: BTreeMap<String, f64>,
+    pub resident_bytes: u64,
+    /// The part of `resident_bytes` that cannot be paged out to files.
+    pub anonymous_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

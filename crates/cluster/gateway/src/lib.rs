@@ -1,1 +1,21 @@
 //! The gateway: the HTTP API, pinning, the stages of a search and the write path.
+//!
+//! [`Gateway`] has one typed method for each route, and takes all that it needs from an `Env`, so it also
+//! runs in a simulation. [`http`] puts it on a socket. A gateway keeps nothing on disk.
+
+mod audit;
+mod cluster;
+mod error;
+mod gateway;
+mod holds;
+pub mod http;
+pub mod keys;
+mod metrics;
+mod read;
+mod search;
+mod shards;
+mod status;
+mod view;
+mod write;
+
+pub use gateway::Gateway;

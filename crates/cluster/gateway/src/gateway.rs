@@ -1,0 +1,135 @@
+//! The service that the routes call.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use tidemark_api::{
+    ApiError, DocumentQuery, DocumentResponse, Hold, HoldList, HoldRequest, MissingQuery, MissingResponse,
+    ReadRequest, ReadResponse, SearchRequest, SearchResponse, Status, Usage, WriteRequest, WriteResponse,
+};
+use tidemark_core::Index;
+use tidemark_env::Env;
+use tidemark_map::MapClient;
+use tidemark_rpc::Rpc;
+use tidemark_wire::map::NodeAction;
+
+use crate::{audit::Audit, cluster::Cluster, error::unavailable, metrics::Metrics, write::Batch};
+
+/// Answers the API. Clones are cheap and share everything. Dropping a call's future stops its work.
+#[derive(Clone)]
+pub struct Gateway(Arc<Parts>);
+
+struct Parts {
+    env: Env,
+    metrics: Arc<Metrics>,
+    cluster: OnceLock<Arc<Cluster>>,
+}
+
+impl Gateway {
+    /// Starts following the cluster, until `env` stops. Calls are refused until the cluster exists.
+    pub fn start(env: Env, rpc: Rpc, map: MapClient) -> Self {
+        let gateway = Self(Arc::new(Parts { env, metrics: Arc::default(), cluster: OnceLock::new() }));
+        let parts = gateway.0.clone();
+        gateway.0.env.spawn(async move {
+            match Cluster::join(parts.env.clone(), rpc, map, parts.metrics.clone()).await {
+                Ok(cluster) => drop(parts.cluster.set(cluster)),
+                Err(error) => tracing::error!(%error, "the gateway cannot join the cluster"),
+            }
+        });
+        gateway
+    }
+
+    fn cluster(&self) -> Result<&Arc<Cluster>, ApiError> {
+        self.0.cluster.get().ok_or_else(|| {
+            unavailable(
+                "this gateway has not joined a cluster yet; check that the log nodes are up and that \
+                 `tidemark init` has been run",
+            )
+        })
+    }
+
+    pub(crate) fn env(&self) -> &Env {
+        &self.0.env
+    }
+
+    pub(crate) fn counters(&self) -> &Metrics {
+        &self.0.metrics
+    }
+
+    pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
+        self.cluster()?.search(request).await
+    }
+
+    pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
+        self.cluster()?.write(index, Batch::Parsed(request)).await
+    }
+
+    /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
+    pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
+        self.cluster()?.write(index, Batch::Json(body)).await
+    }
+
+    pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {
+        let audit = Audit::begin("remove writer", format!("{index}: {name:?}"));
+        audit
+            .around(self.cluster()?.remove_writer(index, name), |saved| format!("commit {}", saved.commit))
+            .await
+    }
+
+    pub async fn read(&self, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {
+        self.cluster()?.read(index, request).await
+    }
+
+    pub async fn document(&self, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
+        self.cluster()?.document(id, query).await
+    }
+
+    pub async fn missing(&self, index: Index, query: MissingQuery) -> Result<MissingResponse, ApiError> {
+        self.cluster()?.missing(index, query).await
+    }
+
+    pub async fn place_hold(&self, request: HoldRequest) -> Result<Hold, ApiError> {
+        let audit = Audit::begin("place hold", format!("for {} s", request.ttl_seconds));
+        audit
+            .around(self.cluster()?.place_hold(request), |hold| format!("hold {} at {}", hold.id, hold.at))
+            .await
+    }
+
+    pub async fn holds(&self) -> Result<HoldList, ApiError> {
+        self.cluster()?.holds().await
+    }
+
+    pub async fn release_hold(&self, id: &str) -> Result<(), ApiError> {
+        Audit::begin("end hold", format!("{id:?}"))
+            .around(self.cluster()?.release_hold(id), |()| "done".into())
+            .await
+    }
+
+    pub async fn status(&self) -> Result<Status, ApiError> {
+        Ok(self.cluster()?.status().await)
+    }
+
+    pub async fn usage(&self) -> Result<Usage, ApiError> {
+        Ok(self.cluster()?.usage().await)
+    }
+
+    /// Drains a node, takes that back, or forgets a node that is down.
+    pub async fn administer(&self, address: &str, action: NodeAction) -> Result<(), ApiError> {
+        let audit = Audit::begin("administer node", format!("{action:?} {address:?}"));
+        audit.around(self.cluster()?.administer(address, action), |()| "done".into()).await
+    }
+
+    /// Succeeds if searches can be answered, and otherwise says why not.
+    pub fn ready(&self) -> Result<(), ApiError> {
+        self.cluster()?.ready()
+    }
+
+    /// The metrics, in Prometheus's text format.
+    pub async fn metrics(&self) -> String {
+        let readings = match self.cluster() {
+            Ok(cluster) => Some(cluster.readings().await),
+            Err(_) => None,
+        };
+        self.0.metrics.render(&self.0.env.process_usage(), readings.as_ref())
+    }
+}

@@ -1,0 +1,109 @@
+//! Who may call.
+//!
+//! With keys, a request proves itself by one, and a browser never adds a key unasked. Without keys the
+//! gateway listens on loopback only, where the danger is a web page that the user happens to visit. Such a
+//! page gives itself away by `Origin` or `Sec-Fetch-Site` or, if it has pointed its own name at 127.0.0.1,
+//! by `Host`.
+
+use std::{net::IpAddr, sync::Arc};
+
+use arc_swap::ArcSwap;
+use axum::http::{HeaderMap, header, uri::Authority};
+use tidemark_api::{ApiError, ErrorCode};
+
+use crate::keys::{Key, Keys, Role};
+
+#[derive(Clone)]
+pub enum Access {
+    /// Any program on this machine may do anything.
+    Loopback,
+    /// The keys may be replaced while the gateway runs.
+    Keys(Arc<ArcSwap<Keys>>),
+}
+
+impl Access {
+    pub fn keys(keys: Keys) -> Self {
+        Self::Keys(Arc::new(ArcSwap::from_pointee(keys)))
+    }
+
+    /// Refuses a request that may not reach any route, even a public one.
+    pub(super) fn check_source(&self, headers: &HeaderMap, is_console: bool) -> Result<(), ApiError> {
+        if matches!(self, Self::Keys(_)) {
+            return Ok(());
+        }
+        let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+        let host = text("host");
+        let cause = if host.is_some_and(|host| !names_loopback(host)) {
+            "without API keys, the gateway answers only to the host names localhost, 127.0.0.1 and [::1]"
+        } else if text("origin").is_some_and(|origin| origin.split_once("://").is_none_or(|(_, from)| Some(from) != host))
+            // A link from elsewhere may open the console, which is the same for everyone.
+            || (!is_console && text("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none"))
+        {
+            "a web page from another origin may not use this gateway"
+        } else {
+            return Ok(());
+        };
+        Err(ApiError::new(ErrorCode::Forbidden, cause))
+    }
+
+    /// The caller's key, if it has one of `roles`. Any key will do if none is named.
+    pub(super) fn authorize(&self, headers: &HeaderMap, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
+        let Self::Keys(keys) = self else { return Ok(Arc::new(Key::local())) };
+        let unauthenticated = |message| ApiError::new(ErrorCode::Unauthenticated, message);
+        let (_, secret) = (headers.get(header::AUTHORIZATION))
+            .and_then(|value| value.to_str().ok()?.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .ok_or_else(|| unauthenticated("send an API key as `Authorization: Bearer KEY`"))?;
+        let key = keys.load().find(secret.trim()).cloned();
+        let key =
+            key.ok_or_else(|| unauthenticated("this API key is unknown or revoked; ask for a new one"))?;
+        if roles.is_empty() || key.has_any(roles) {
+            return Ok(key);
+        }
+        let needed = roles.iter().map(Role::to_string).collect::<Vec<_>>().join(" or ");
+        Err(ApiError::new(ErrorCode::Forbidden, format!("the key {:?} lacks the role {needed}", key.name)))
+    }
+}
+
+fn names_loopback(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost")
+            || name.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn allowed(headers: &[(&'static str, &str)]) -> bool {
+        let headers = headers.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        Access::Loopback.check_source(&headers.collect(), false).is_ok()
+    }
+
+    #[test]
+    fn programs_and_the_console_are_let_in() {
+        assert!(allowed(&[]));
+        for host in ["127.0.0.1:7400", "localhost", "[::1]:7400", "127.0.0.9:1"] {
+            assert!(allowed(&[("host", host)]), "{host}");
+            let origin = format!("http://{host}");
+            assert!(
+                allowed(&[("host", host), ("origin", &origin), ("sec-fetch-site", "same-origin")]),
+                "{host}"
+            );
+        }
+    }
+
+    #[test]
+    fn other_pages_are_kept_out() {
+        let host = ("host", "127.0.0.1:7400");
+        for origin in ["https://example.test", "null", "http://127.0.0.1:8080", "http://localhost:7400"] {
+            assert!(!allowed(&[host, ("origin", origin)]), "{origin}");
+        }
+        assert!(!allowed(&[host, ("sec-fetch-site", "cross-site")]));
+        for name in ["example.test:7400", "127.0.0.1.example.test", "localhost.example.test", ""] {
+            assert!(!allowed(&[("host", name), ("origin", &format!("http://{name}"))]), "{name}");
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! One handler for each route. Their annotations make `/openapi.json`.
+
+use std::sync::{Arc, LazyLock};
+
+use axum::{
+    Router,
+    extract::{Path, Query, Request, State},
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+    routing::{delete, get, post},
+};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use serde_json::json;
+use tidemark_api::{self as api, ApiError, ErrorBody, parse_request};
+use tidemark_core::{Index, UnknownIndex, limits::MAX_BATCH_BYTES};
+use tidemark_env::Lane;
+use tidemark_wire::map::NodeAction;
+use tracing::{Instrument, Span};
+use utoipa::{
+    OpenApi,
+    openapi::{
+        Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+
+use super::{Refused, Service, body::discard};
+use crate::{
+    error::not_found,
+    keys::{Key, Role},
+};
+
+/// The largest search has 256 token vectors, of perhaps 1,024 numbers each.
+const MAX_QUERY_BYTES: usize = 8 << 20;
+/// A larger body is parsed off the threads that serve other requests.
+const INLINE_BYTES: usize = 64 << 10;
+/// A read of more ids is a bulk read.
+const FEW_IDS: usize = 2;
+
+type Shared = State<Arc<Service>>;
+type Answer = Result<Response, Refused>;
+
+pub fn all() -> Router<Arc<Service>> {
+    Router::new()
+        .route("/", get(home))
+        .route("/readyz", get(readyz))
+        .route("/metrics", get(metrics))
+        .route("/openapi.json", get(async || json_text(SCHEMA.clone())))
+        .route("/v1/search", post(search))
+        .route("/v1/documents/{*id}", get(document))
+        .route("/v1/indexes/{index}/write", post(write))
+        .route("/v1/indexes/{index}/read", post(read))
+        .route("/v1/indexes/{index}/missing", get(missing))
+        .route("/v1/indexes/{index}/writers/{*name}", delete(remove_writer))
+        .route("/v1/holds", get(holds).post(place_hold))
+        .route("/v1/holds/{id}", delete(release_hold))
+        .route("/v1/status", get(status))
+        .route("/v1/usage", get(usage))
+        .route("/v1/nodes/{address}", delete(forget))
+        .route("/v1/nodes/{address}/drain", post(drain).delete(undrain))
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Tidemark", description = "Three-stage search over pinned commits."),
+    paths(
+        search, document, write, read, missing, remove_writer, holds, place_hold, release_hold, status, usage,
+        forget, drain, undrain, readyz, metrics
+    ),
+    components(schemas(ErrorBody)),
+    security((), ("key" = []))
+)]
+struct Schema;
+
+static SCHEMA: LazyLock<Bytes> = LazyLock::new(|| {
+    let mut schema = Schema::openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    schema.components.get_or_insert_default().add_security_scheme("key", bearer);
+    let error = Content::new(Some(Ref::from_schema_name("ErrorBody")));
+    let error =
+        ResponseBuilder::new().description("A refusal or failure").content("application/json", error).build();
+    for path in schema.paths.paths.values_mut() {
+        for operation in [&mut path.get, &mut path.post, &mut path.delete].into_iter().flatten() {
+            operation.tags = None;
+            operation.responses.responses.insert("default".into(), error.clone().into());
+        }
+    }
+    schema.to_pretty_json().expect("a schema is plain data").into()
+});
+
+fn json_text(body: Bytes) -> Response {
+    ([(CONTENT_TYPE, const { axum::http::HeaderValue::from_static("application/json") })], body)
+        .into_response()
+}
+
+fn to_json(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(4 << 10);
+    serde_json::to_writer(&mut bytes, value).expect("an answer is plain data");
+    bytes
+}
+
+/// For a call that has taken effect, which must not turn into a refusal.
+fn done(value: &impl Serialize) -> Answer {
+    Ok(json_text(to_json(value).into()))
+}
+
+fn index_named(name: &str) -> Result<Index, ApiError> {
+    name.parse().map_err(|error: UnknownIndex| not_found(error.to_string()))
+}
+
+/// Names the caller in the audit log.
+fn caller(key: &Key) -> Span {
+    tracing::info_span!(target: "audit", "caller", key = %key.name)
+}
+
+impl Service {
+    fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
+        self.access.authorize(request.headers(), roles)
+    }
+
+    /// Checks the key, and only then keeps any of the body.
+    async fn body(&self, request: Request, role: Role) -> Result<(Arc<Key>, Bytes), ApiError> {
+        let (budget, limit) = match role {
+            Role::Write(index) => (&self.write_bodies[index], MAX_BATCH_BYTES),
+            _ => (&self.other_bodies, MAX_QUERY_BYTES),
+        };
+        match self.allow(&request, &[role]) {
+            Ok(key) => Ok((key, budget.read(request.into_body(), limit).await?)),
+            Err(error) => {
+                discard(request.into_body().into_data_stream()).await;
+                Err(error)
+            }
+        }
+    }
+
+    async fn query<T: DeserializeOwned + Send + 'static>(
+        &self,
+        request: Request,
+    ) -> Result<(Arc<Key>, T), ApiError> {
+        let (key, body) = self.body(request, Role::Search).await?;
+        let query = match body.len() {
+            ..=INLINE_BYTES => parse_request(&body)?,
+            _ => self.gateway.env().run(Lane::Heavy, move || parse_request(&body)).await?,
+        };
+        Ok((key, query))
+    }
+
+    fn answer(&self, json: Vec<u8>) -> Answer {
+        Ok(json_text(self.answers.hold(json)?))
+    }
+
+    async fn administer(&self, request: Request, address: &str, action: NodeAction) -> Answer {
+        let key = self.allow(&request, &[Role::Admin])?;
+        self.gateway.administer(address, action).instrument(caller(&key)).await?;
+        done(&json!({ "address": address }))
+    }
+}
+
+/// The place of the web console.
+async fn home() -> Answer {
+    done(&json!({ "name": "tidemark", "version": env!("CARGO_PKG_VERSION"), "schema": "/openapi.json" }))
+}
+
+/// Succeeds once searches can be answered.
+#[utoipa::path(get, path = "/readyz", security(()), responses((status = 200, description = "Ready")))]
+async fn readyz(State(service): Shared) -> Answer {
+    service.gateway.ready()?;
+    done(&json!({ "ready": true }))
+}
+
+/// Prometheus metrics.
+#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "The metrics", body = String)))]
+async fn metrics(State(service): Shared, request: Request) -> Answer {
+    service.allow(&request, &[])?;
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    Ok(([(CONTENT_TYPE, kind)], service.gateway.metrics().await).into_response())
+}
+
+/// Searches at one pinned commit of each index.
+#[utoipa::path(
+    post, path = "/v1/search", request_body = api::SearchRequest,
+    responses((status = 200, description = "One page of hits", body = api::SearchResponse))
+)]
+async fn search(State(service): Shared, request: Request) -> Answer {
+    let (_, search) = service.query(request).await?;
+    service.answer(to_json(&service.gateway.search(search).await?))
+}
+
+/// Returns an eligible document's text and fields.
+#[utoipa::path(
+    get, path = "/v1/documents/{id}", params(("id" = String, Path), api::DocumentQuery),
+    responses((status = 200, description = "The document", body = api::DocumentResponse))
+)]
+async fn document(
+    State(service): Shared,
+    Path(id): Path<String>,
+    Query(query): Query<api::DocumentQuery>,
+    request: Request,
+) -> Answer {
+    service.allow(&request, &[Role::Search])?;
+    service.answer(to_json(&service.gateway.document(&id, query).await?))
+}
+
+/// Saves a batch of puts and deletes in one commit.
+#[utoipa::path(
+    post, path = "/v1/indexes/{index}/write", params(("index" = String, Path)), request_body = api::WriteRequest,
+    responses((status = 200, description = "Saved", body = api::WriteResponse))
+)]
+async fn write(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
+    let index = index_named(&index)?;
+    let (key, body) = service.body(request, Role::Write(index)).await?;
+    done(&service.gateway.write_json(index, body).instrument(caller(&key)).await?)
+}
+
+/// Reads documents as one index has them at one commit.
+#[utoipa::path(
+    post, path = "/v1/indexes/{index}/read", params(("index" = String, Path)), request_body = api::ReadRequest,
+    responses((status = 200, description = "One entry for each id", body = api::ReadResponse))
+)]
+async fn read(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
+    let index = index_named(&index)?;
+    let (_, read): (_, api::ReadRequest) = service.query(request).await?;
+    service.answer(service.read_json(index, read).await?)
+}
+
+impl Service {
+    async fn read_json(&self, index: Index, read: api::ReadRequest) -> Result<Vec<u8>, ApiError> {
+        if read.ids.len() <= FEW_IDS {
+            return Ok(to_json(&self.gateway.read(index, read).await?));
+        }
+        let _turn = tokio::time::timeout(crate::read::READ_TIMEOUT, self.bulk_reads.acquire())
+            .await
+            .map_err(|_| crate::error::overloaded("too many reads are waiting"))?;
+        let has_limit = read.max_staleness_ms.is_some();
+        let response = self.gateway.read(index, read).await?;
+        // A staleness limit holds when the answer is sent, so such an answer waits for no thread.
+        Ok(if has_limit {
+            to_json(&response)
+        } else {
+            self.gateway.env().run(Lane::Heavy, move || to_json(&response)).await
+        })
+    }
+}
+
+/// Lists the documents that another index holds and this one has not received, oldest first.
+#[utoipa::path(
+    get, path = "/v1/indexes/{index}/missing", params(("index" = String, Path), api::MissingQuery),
+    responses((status = 200, description = "One page", body = api::MissingResponse))
+)]
+async fn missing(
+    State(service): Shared,
+    Path(index): Path<String>,
+    Query(query): Query<api::MissingQuery>,
+    request: Request,
+) -> Answer {
+    let index = index_named(&index)?;
+    service.allow(&request, &[Role::Search, Role::Write(index)])?;
+    service.answer(to_json(&service.gateway.missing(index, query).await?))
+}
+
+/// Stops a writer's watermark from counting.
+#[utoipa::path(
+    delete, path = "/v1/indexes/{index}/writers/{name}", params(("index" = String, Path), ("name" = String, Path)),
+    responses((status = 200, description = "The commit that removed it", body = api::WriteResponse))
+)]
+async fn remove_writer(
+    State(service): Shared,
+    Path((index, name)): Path<(String, String)>,
+    request: Request,
+) -> Answer {
+    let index = index_named(&index)?;
+    let key = service.allow(&request, &[Role::Write(index)])?;
+    done(&service.gateway.remove_writer(index, &name).instrument(caller(&key)).await?)
+}
+
+/// Lists the holds, with what each costs.
+#[utoipa::path(get, path = "/v1/holds", responses((status = 200, description = "The holds", body = api::HoldList)))]
+async fn holds(State(service): Shared, request: Request) -> Answer {
+    service.allow(&request, &[Role::Search])?;
+    service.answer(to_json(&service.gateway.holds().await?))
+}
+
+/// Keeps three commits readable for a time.
+#[utoipa::path(
+    post, path = "/v1/holds", request_body = api::HoldRequest,
+    responses((status = 200, description = "The hold", body = api::Hold))
+)]
+async fn place_hold(State(service): Shared, request: Request) -> Answer {
+    let (key, hold) = service.query(request).await?;
+    done(&service.gateway.place_hold(hold).instrument(caller(&key)).await?)
+}
+
+/// Ends a hold.
+#[utoipa::path(
+    delete, path = "/v1/holds/{id}", params(("id" = String, Path)), responses((status = 200, description = "Ended"))
+)]
+async fn release_hold(State(service): Shared, Path(id): Path<String>, request: Request) -> Answer {
+    let key = service.allow(&request, &[Role::Admin])?;
+    service.gateway.release_hold(&id).instrument(caller(&key)).await?;
+    done(&json!({ "id": id }))
+}
+
+/// The state of each index and node.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "The state", body = api::Status)))]
+async fn status(State(service): Shared, request: Request) -> Answer {
+    service.allow(&request, &[])?;
+    done(&service.gateway.status().await?)
+}
+
+/// The CPU time and memory of this gateway and of every shard.
+#[utoipa::path(get, path = "/v1/usage", responses((status = 200, description = "The totals", body = api::Usage)))]
+async fn usage(State(service): Shared, request: Request) -> Answer {
+    service.allow(&request, &[Role::Admin])?;
+    done(&service.gateway.usage().await?)
+}
+
+/// Takes a node that is down off the cluster's map.
+#[utoipa::path(
+    delete, path = "/v1/nodes/{address}", params(("address" = String, Path)),
+    responses((status = 200, description = "Forgotten"))
+)]
+async fn forget(State(service): Shared, Path(address): Path<String>, request: Request) -> Answer {
+    service.administer(request, &address, NodeAction::Forget).await
+}
+
+/// Hands a node's partition or vote to another node.
+#[utoipa::path(
+    post, path = "/v1/nodes/{address}/drain", params(("address" = String, Path)),
+    responses((status = 200, description = "Draining has begun"))
+)]
+async fn drain(State(service): Shared, Path(address): Path<String>, request: Request) -> Answer {
+    service.administer(request, &address, NodeAction::Drain).await
+}
+
+/// Takes back a drain.
+#[utoipa::path(
+    delete, path = "/v1/nodes/{address}/drain", params(("address" = String, Path)),
+    responses((status = 200, description = "The node stays"))
+)]
+async fn undrain(State(service): Shared, Path(address): Path<String>, request: Request) -> Answer {
+    service.administer(request, &address, NodeAction::Undrain).await
+}

@@ -1,0 +1,93 @@
+//! Cursors: where a later page takes up a listing.
+//!
+//! A cursor holds no secret and grants nothing. Its checksum binds it to one cluster and one query, and
+//! catches damage. Whoever forges one can only name other commits or another place, and every page still
+//! passes a new barrier before it shows or counts anything.
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidemark_api::ApiError;
+use tidemark_wire::shard::View;
+
+const VERSION: u8 = 1;
+const CHECKSUM_BYTES: usize = 12;
+
+/// A place in a search's ranking, and the view that produces that ranking again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub view: View,
+    pub offset: u32,
+}
+
+/// Writes and reads the cursors of one listing.
+pub struct Cursors {
+    listing: blake3::Hash,
+}
+
+impl Cursors {
+    /// `query` is all that decides the listing, apart from the commits.
+    pub fn new(cluster: u128, query: &impl Serialize) -> Self {
+        Self { listing: blake3::hash(&to_bytes(&(cluster, query))) }
+    }
+
+    pub fn write(&self, place: &impl Serialize) -> String {
+        let mut bytes = to_bytes(&(VERSION, place));
+        bytes.extend(self.checksum(&bytes));
+        URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, cursor: &str) -> Result<T, ApiError> {
+        let place = URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| {
+            let (body, checksum) = bytes.split_last_chunk()?;
+            (*checksum == self.checksum(body)).then(|| postcard::from_bytes::<(u8, T)>(body).ok())?
+        });
+        match place {
+            Some((VERSION, place)) => Ok(place),
+            Some(_) => Err(ApiError::invalid("another version of Tidemark made this `cursor`; start again")),
+            None => Err(ApiError::invalid(
+                "`cursor` is damaged or belongs to another query; send it unchanged, with the query and \
+                 `candidates` of the first page",
+            )),
+        }
+    }
+
+    fn checksum(&self, body: &[u8]) -> [u8; CHECKSUM_BYTES] {
+        let hash = blake3::keyed_hash(self.listing.as_bytes(), body);
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
+
+fn to_bytes(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, Vec::with_capacity(1024)).expect("queries and places are plain data")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn place() -> Place {
+        Place { view: View { at: "7.8.9".parse().unwrap(), seals: "8.8.300".parse().unwrap() }, offset: 20 }
+    }
+
+    #[test]
+    fn a_cursor_works_only_with_its_cluster_and_query() {
+        let cursor = Cursors::new(1, &"immunity").write(&place());
+        assert_eq!(Cursors::new(1, &"immunity").read(&cursor), Ok(place()));
+        assert!(Cursors::new(1, &"impunity").read::<Place>(&cursor).is_err());
+        assert!(Cursors::new(2, &"immunity").read::<Place>(&cursor).is_err());
+    }
+
+    proptest! {
+        #[test]
+        fn a_changed_cursor_is_refused(at in any::<prop::sample::Index>(), text in ".{0,3}") {
+            let cursors = Cursors::new(1, &"immunity");
+            let cursor = cursors.write(&place());
+            let mut changed = cursor.clone();
+            let at = at.index(cursor.len());
+            changed.replace_range(at..=at, &text);
+            prop_assert_eq!(cursors.read::<Place>(&changed).is_ok(), changed == cursor);
+        }
+    }
+}

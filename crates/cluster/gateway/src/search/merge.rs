@@ -1,0 +1,142 @@
+//! Turns the partitions' lists into one ranking.
+//!
+//! Ids hash evenly over partitions, so each holds about its share of the best documents, and is first
+//! asked for little more than that. A partition's list is a prefix of its full order. If the list's last
+//! entry lies at or beyond the cluster-wide cut, so does all that it left unsaid; otherwise the partition
+//! is asked again in full. The result therefore never depends on the depth.
+
+use std::cmp::Ordering;
+
+use tidemark_api::Scores;
+use tidemark_core::{DocKey, PerIndex};
+use tidemark_wire::shard::{Candidate, Gathered, StageList};
+
+/// The constant of reciprocal rank fusion.
+const FUSION_K: f64 = 60.0;
+
+/// How many standard deviations above its share a partition is asked for. At 3.5, about one search in 200
+/// over 8 partitions asks again.
+const DEPTH_MARGIN: f64 = 3.5;
+
+/// How many candidates to ask of each partition at first.
+pub fn first_depth(candidates: u32, partitions: u16) -> u32 {
+    let chance = 1.0 / f64::from(partitions);
+    let share = f64::from(candidates) * chance;
+    let depth = share + DEPTH_MARGIN * (share * (1.0 - chance)).sqrt() + 2.0;
+    (depth.ceil() as u32).min(candidates)
+}
+
+/// What orders the hits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Order {
+    Token,
+    Fusion,
+    /// Only one gathering stage ran.
+    Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ranked {
+    pub key: DocKey,
+    pub score: f32,
+    pub scores: Scores,
+}
+
+/// Higher scores first, then lower keys. Adding zero makes the two zeros equal.
+fn best_first(a: (f32, DocKey), b: (f32, DocKey)) -> Ordering {
+    (b.0 + 0.0).total_cmp(&(a.0 + 0.0)).then_with(|| a.1.cmp(&b.1))
+}
+
+fn place(candidate: &Candidate) -> (f32, DocKey) {
+    (candidate.score, candidate.key)
+}
+
+fn stages(reply: &Gathered) -> [&StageList; 2] {
+    [&reply.keyword, &reply.dense]
+}
+
+/// The cluster-wide candidates of the keyword and the dense stage, best first.
+pub struct Merged {
+    stages: [Vec<Candidate>; 2],
+    candidates: usize,
+}
+
+impl Merged {
+    pub fn of(replies: &[Gathered], candidates: u32) -> Self {
+        let candidates = candidates as usize;
+        let stages = [0, 1].map(|stage| {
+            let lists: Vec<_> = replies.iter().map(|reply| &stages(reply)[stage].candidates[..]).collect();
+            let mut best = lists.concat();
+            if best.len() > candidates {
+                best.select_nth_unstable_by(candidates, |a, b| best_first(place(a), place(b)));
+                best.truncate(candidates);
+            }
+            best.sort_unstable_by(|a, b| best_first(place(a), place(b)));
+            best
+        });
+        Self { stages, candidates }
+    }
+
+    /// Whether a partition that was asked for `depth` may hold further candidates.
+    pub fn may_hold_more(&self, reply: &Gathered, depth: u32) -> bool {
+        self.stages.iter().zip(stages(reply)).any(|(best, list)| {
+            let cut = best.get(self.candidates - 1);
+            let last = list.candidates.last().filter(|_| list.candidates.len() >= depth as usize);
+            last.is_some_and(|last| cut.is_none_or(|cut| best_first(place(last), place(cut)).is_lt()))
+        })
+    }
+
+    /// For each index, how many documents would be candidates if it held those that it lacks.
+    pub fn left_out(&self, replies: &[Gathered]) -> PerIndex<u32> {
+        PerIndex::from_fn(|index| {
+            let mut keys = Vec::new();
+            for (stage, best) in self.stages.iter().enumerate() {
+                let mut lacking: Vec<_> = (replies.iter().flat_map(|reply| &stages(reply)[stage].left_out))
+                    .filter(|document| document.lacking[index])
+                    .map(|document| (document.score, document.key))
+                    .collect();
+                lacking.sort_unstable_by(|&a, &b| best_first(a, b));
+                let within_cut = lacking.iter().enumerate().take_while(|&(ahead, &document)| {
+                    ahead + best.partition_point(|other| best_first(place(other), document).is_lt())
+                        < self.candidates
+                });
+                keys.extend(within_cut.map(|(_, document)| document.1));
+            }
+            keys.sort_unstable();
+            keys.dedup();
+            keys.len() as u32
+        })
+    }
+
+    /// The union of the stages' candidates, in the order of the hits.
+    pub fn rank(&self, order: Order) -> Vec<Ranked> {
+        let mut entries = Vec::with_capacity(self.stages.iter().map(Vec::len).sum());
+        for (stage, best) in self.stages.iter().enumerate() {
+            entries.extend(best.iter().zip(1u32..).map(|(candidate, rank)| (stage, rank, candidate)));
+        }
+        entries.sort_unstable_by_key(|(_, _, candidate)| u128::from_be_bytes(candidate.key.0));
+        let mut ranking = Vec::with_capacity(entries.len());
+        ranking.extend(entries.chunk_by(|a, b| a.2.key == b.2.key).map(|found| {
+            let candidate = found[0].2;
+            let score_in = |stage| found.iter().find(|entry| entry.0 == stage).map(|entry| entry.2.score);
+            let token = (order == Order::Token).then_some(candidate.token_score);
+            let score = match order {
+                Order::Token => candidate.token_score,
+                Order::Fusion => {
+                    found.iter().map(|&(_, rank, _)| 1.0 / (FUSION_K + f64::from(rank))).sum::<f64>() as f32
+                }
+                Order::Stage => candidate.score,
+            };
+            Ranked {
+                key: candidate.key,
+                score,
+                scores: Scores { keyword: score_in(0), dense: score_in(1), token },
+            }
+        }));
+        ranking.sort_unstable_by(|a, b| best_first((a.score, a.key), (b.score, b.key)));
+        ranking
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,226 @@
+//! A search: prepare beside the barrier, gather, merge, and fetch one page.
+//!
+//! A later page gathers under the first page's seals, which gives the same ranking bit for bit. It then
+//! fetches and counts under its own barrier's, which can only remove.
+
+mod admission;
+mod cursor;
+mod merge;
+mod plan;
+
+use std::sync::Arc;
+
+use futures::future::{try_join, try_join_all};
+use tidemark_api::{ApiError, Fields, Hit, SearchRequest, SearchResponse, Session, Snippet};
+use tidemark_core::{CommitStamp, Index, PerIndex};
+use tidemark_env::Lane;
+use tidemark_text::Statistics;
+use tidemark_wire::shard::{DenseStage, Fetch, Fetched, Gather, Gathered, KeywordStage, Prepare, View};
+use tokio::time::{Instant, timeout_at};
+
+pub use admission::Admission;
+pub use cursor::Cursors;
+use cursor::Place;
+use merge::{Merged, Ranked, first_depth};
+use plan::Plan;
+
+use crate::{
+    cluster::Cluster,
+    error::overloaded,
+    shards::Pace,
+    view::{Evidence, Failure, Pin},
+};
+
+/// More would only queue on the shards' few threads for them, holding memory there.
+pub const MAX_HEAVY_SEARCHES: usize = 32;
+
+/// A longer text is parsed off the threads that serve other searches.
+const INLINE_TEXT_BYTES: usize = 16 << 10;
+
+/// A page that mass sealing has emptied asks for ever more keys at once, up to this many.
+const MAX_FETCH_KEYS: usize = 1000;
+
+impl Cluster {
+    pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
+        let plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
+            let (settings, id) = (self.settings.clone(), self.id);
+            self.env.run(Lane::Heavy, move || Plan::new(request, &settings, id)).await?
+        } else {
+            Plan::new(request, &self.settings, self.id)?
+        };
+        let response = self.pinned(&plan.wanted, |pin| self.admit(&plan, pin)).await?;
+        self.metrics.note_stages(&response.stages);
+        Ok(response)
+    }
+
+    async fn admit(&self, plan: &Plan, pin: Pin<'_>) -> Result<SearchResponse, Failure> {
+        let search = Attempt { cluster: self, plan, pin };
+        if plan.pace == Pace::Slow {
+            let turn = timeout_at(plan.wanted.deadline, self.heavy_searches.acquire()).await;
+            let _turn = turn.map_err(|_| overloaded("too many long or exact searches are waiting"))?;
+            return search.run().await;
+        }
+        let permit = self.admission.admit(Instant::now());
+        let permit =
+            permit.ok_or_else(|| overloaded("there are more searches than can be answered in time"))?;
+        let response = search.run().await?;
+        permit.finish(Instant::now());
+        Ok(response)
+    }
+}
+
+struct Attempt<'a> {
+    cluster: &'a Cluster,
+    plan: &'a Plan,
+    pin: Pin<'a>,
+}
+
+impl Attempt<'_> {
+    async fn run(&self) -> Result<SearchResponse, Failure> {
+        let Self { plan, pin, .. } = self;
+        let ((stamps, gather), view) = try_join(self.prepare(), pin.view()).await?;
+        let mut evidence = Evidence { stamps, seals: view.seals, ..Evidence::default() };
+        // Waiting for fresher commits needs no gathering. A refusal does, to report every stage in full.
+        if let Err(wait @ Failure::Retry(_)) = pin.stages(&evidence, &Index::ALL) {
+            return Err(wait);
+        }
+
+        let first = plan.resume.unwrap_or(Place { view, offset: 0 });
+        let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
+        let (mut replies, mut merged) = self.gather(Gather { view: first_view, ..gather.clone() }).await?;
+        let ranking = merged.rank(plan.order());
+        if first_view != view {
+            (replies, merged) = self.gather(Gather { view, tokens: None, ..gather }).await?;
+        }
+        evidence.left_out = merged.left_out(&replies);
+        replies.into_iter().for_each(|reply| evidence.note_missing(reply.missing_since));
+        pin.stages(&evidence, &Index::ALL)?;
+
+        let (hits, offset) = self.page(view, &ranking, first.offset as usize).await?;
+        let next = Place { view: first_view, offset: offset as u32 };
+        let stages = pin.stages(&evidence, &Index::ALL)?;
+        Ok(SearchResponse {
+            hits,
+            stages,
+            oldest_commit_time: stages.values().map(|stage| stage.commit_time).min().unwrap_or_default(),
+            staleness_ms: stages.values().map(|stage| stage.staleness_ms).max().unwrap_or_default(),
+            session: Session(view.at),
+            cursor: (offset < ranking.len()).then(|| plan.cursors.write(&next)),
+        })
+    }
+
+    /// Learns the commits' stamps and statistics, and builds the call that gathers, all but its seals.
+    async fn prepare(&self) -> Result<(PerIndex<CommitStamp>, Gather), Failure> {
+        let Self { cluster, plan, pin } = self;
+        let prepare = Prepare { at: pin.at, query: plan.query.clone() };
+        let replies = match plan.query {
+            Some(_) => pin.ask_all(&prepare, plan.pace).await?,
+            // Only statistics differ between partitions.
+            None => {
+                let partition = (pin.at.dense.0 % u64::from(cluster.settings.partitions)) as u16;
+                vec![pin.ask(partition, prepare, plan.pace).await?]
+            }
+        };
+        let keyword = plan.query.clone().map(|query| {
+            let mut statistics = Statistics::default();
+            replies.iter().flat_map(|reply| &reply.statistics).for_each(|share| statistics.add(share));
+            KeywordStage { query, statistics: Arc::new(statistics) }
+        });
+        let dense = plan.vector.clone().map(|vector| {
+            let codebooks = cluster.shards.codebooks();
+            let in_use = codebooks
+                .iter()
+                .filter(|book| !plan.exact && replies[0].generations.contains(&book.generation()));
+            DenseStage {
+                probes: in_use.map(|book| book.probes(&vector)).collect(),
+                vector,
+                exact: plan.exact,
+            }
+        });
+        let gather = Gather {
+            view: View { at: pin.at, seals: pin.at },
+            keyword,
+            dense,
+            tokens: plan.tokens.clone(),
+            filter: plan.filter.clone(),
+            same_revision: plan.same_revision,
+            candidates: plan.candidates,
+            depth: first_depth(plan.candidates, cluster.settings.partitions),
+        };
+        Ok((replies[0].stamps, gather))
+    }
+
+    async fn gather(&self, gather: Gather) -> Result<(Vec<Gathered>, Merged), Failure> {
+        let Gather { candidates, depth, .. } = gather;
+        let mut replies = self.pin.ask_all(&gather, self.plan.pace).await?;
+        let merged = Merged::of(&replies, candidates);
+        let short: Vec<_> = (0..)
+            .zip(&mut replies)
+            .filter(|(_, reply)| depth < candidates && merged.may_hold_more(reply, depth))
+            .collect();
+        if short.is_empty() {
+            return Ok((replies, merged));
+        }
+        let in_full = &Gather { depth: candidates, ..gather };
+        try_join_all(short.into_iter().map(|(partition, reply)| async move {
+            self.cluster.metrics.count_extra_call("deeper");
+            *reply = self.pin.ask(partition, in_full.clone(), self.plan.pace).await?;
+            Ok::<_, Failure>(())
+        }))
+        .await?;
+        let merged = Merged::of(&replies, candidates);
+        Ok((replies, merged))
+    }
+
+    /// The first hits from `offset` on that are still eligible, and the place after the last of them.
+    async fn page(
+        &self,
+        view: View,
+        ranking: &[Ranked],
+        mut offset: usize,
+    ) -> Result<(Vec<Hit>, usize), Failure> {
+        let limit = self.plan.limit;
+        let mut hits = Vec::with_capacity(limit.min(ranking.len()));
+        let mut count = limit;
+        while hits.len() < limit && offset < ranking.len() {
+            let wanted = &ranking[offset..ranking.len().min(offset + count)];
+            for (ranked, fetched) in wanted.iter().zip(self.fetch(view, wanted).await?) {
+                if hits.len() < limit {
+                    hits.extend(fetched.map(|fetched| hit(ranked, fetched)));
+                    offset += 1;
+                }
+            }
+            count = (2 * count).min(MAX_FETCH_KEYS);
+        }
+        Ok((hits, offset))
+    }
+
+    async fn fetch(&self, view: View, wanted: &[Ranked]) -> Result<Vec<Option<Fetched>>, Failure> {
+        let pace = if self.plan.snippets.is_some() { Pace::Slow } else { self.plan.pace };
+        let keys = wanted.iter().map(|ranked| ranked.key);
+        self.pin
+            .ask_by_key(keys, |partition, keys| {
+                self.pin.ask(partition, Fetch { view, keys, snippets: self.plan.snippets.clone() }, pace)
+            })
+            .await
+    }
+}
+
+fn hit(ranked: &Ranked, fetched: Fetched) -> Hit {
+    let snippet = fetched.snippet.map(|snippet| Snippet {
+        text: snippet.text,
+        highlights: snippet.highlights.into_iter().map(<(u32, u32)>::from).collect(),
+    });
+    Hit {
+        id: fetched.id,
+        score: ranked.score,
+        scores: ranked.scores,
+        revisions: fetched.revisions,
+        fields: stored_fields(fetched.fields),
+        snippet,
+    }
+}
+
+pub fn stored_fields(json: String) -> Fields {
+    Fields::from_json(json).expect("fields are checked on the way in and checksummed since")
+}

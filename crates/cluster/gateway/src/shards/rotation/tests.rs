@@ -1,0 +1,82 @@
+use proptest::prelude::*;
+use tidemark_core::Commit;
+
+use super::*;
+
+/// Decides once a mark for each step, and returns the last decision. "-" is a replica that is not answering.
+fn after(steps: &[&[&str]]) -> (String, Vec<bool>) {
+    let mut now = Instant::now();
+    let mut rotation = Rotation::new(1, now);
+    let decisions = steps.iter().map(|replicas| {
+        now += MARK_EVERY;
+        rotation.decide(&[replicas.iter().map(|applied| applied.parse().ok()).collect()], now)
+    });
+    let mut last = decisions.collect::<Vec<_>>().pop().unwrap();
+    (last.watermark.to_string(), last.in_rotation.remove(0))
+}
+
+#[test]
+fn the_watermark_waits_briefly_for_a_replica_and_then_leaves_it_behind() {
+    let (even, ahead): (&[&str], &[&str]) = (&["5.5.5", "5.5.5"], &["5.9.5", "5.5.5"]);
+    assert_eq!(after(&[even, ahead]), ("5.5.5".into(), vec![true, true]));
+    assert_eq!(after(&[even, ahead, ahead]), ("5.9.5".into(), vec![true, false]));
+    assert_eq!(after(&[even, ahead, ahead, &["6.9.5", "5.9.5"]]), ("5.9.5".into(), vec![true, true]));
+}
+
+#[test]
+fn the_watermark_goes_back_when_only_a_lagging_replica_is_left() {
+    let ahead: &[&str] = &["9.9.9", "5.5.5"];
+    assert_eq!(after(&[ahead, ahead, &["-", "5.5.5"]]), ("5.5.5".into(), vec![false, true]));
+}
+
+#[test]
+fn every_replica_serves_a_few_gateways() {
+    for (replicas, gateways) in [(1, 1), (3, 2), (3, 40), (100, 1), (100, 7), (100, 150)] {
+        let mut users = vec![0; replicas];
+        (0..gateways)
+            .flat_map(|gateway| followed(replicas, gateway, gateways))
+            .for_each(|n| users[n % replicas] += 1);
+        let (fewest, most) = (users.iter().min().unwrap(), users.iter().max().unwrap());
+        assert!(*fewest >= 1 && most - fewest <= 1, "{replicas} replicas, {gateways} gateways: {users:?}");
+    }
+}
+
+#[test]
+fn picks_follow_the_weights() {
+    let mut picks = [0; 4];
+    (0..=u32::MAX)
+        .step_by(1 << 22)
+        .chain([u32::MAX])
+        .for_each(|random| picks[pick(&[0.0, 1.0, 3.0, 0.0], random)] += 1);
+    assert_eq!(picks, [0, 256, 769, 0]);
+}
+
+proptest! {
+    #[test]
+    fn every_replica_in_rotation_can_serve_the_watermark(
+        steps in prop::collection::vec(
+            prop::collection::vec(prop::collection::vec(prop::option::of([0u64..9, 0..9, 0..9]), 3), 2),
+            1..12,
+        ),
+    ) {
+        let mut now = Instant::now();
+        let mut rotation = Rotation::new(2, now);
+        let mut previous = Commits::default();
+        for step in steps {
+            let commits = |numbers: [u64; 3]| Commits::from_fn(|index| Commit(numbers[index as usize]));
+            let applied: Vec<Vec<_>> = step.iter().map(|p| p.iter().map(|r| r.map(commits)).collect()).collect();
+            now += MARK_EVERY / 2;
+            let decision = rotation.decide(&applied, now);
+            for (replicas, chosen) in applied.iter().zip(&decision.in_rotation) {
+                prop_assert_eq!(chosen.contains(&true), replicas.iter().any(Option::is_some));
+                for (applied, _) in replicas.iter().zip(chosen).filter(|(_, chosen)| **chosen) {
+                    prop_assert!(applied.unwrap().reaches(&decision.watermark));
+                }
+            }
+            if applied.iter().all(|replicas| replicas.iter().flatten().any(|applied| applied.reaches(&previous))) {
+                prop_assert!(decision.watermark.reaches(&previous));
+            }
+            previous = decision.watermark;
+        }
+    }
+}

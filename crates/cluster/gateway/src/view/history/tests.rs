@@ -1,0 +1,133 @@
+use proptest::prelude::*;
+
+use super::*;
+
+const EPOCH_MS: i64 = 1_800_000_000_000;
+const COMMIT_GAP_MS: u64 = 250;
+const BARRIER_GAP_MS: u64 = 50;
+
+/// A sequencer that commits steadily until it stalls, watched by one gateway. Times are true ones.
+#[derive(Clone, Copy, Debug)]
+struct World {
+    gateway_skew: i64,
+    voter_skew: i64,
+    lone_voter: bool,
+    stalls_at: u64,
+    gateway_starts: u64,
+    source_lag: u64,
+    origin: Instant,
+}
+
+impl World {
+    fn stamp(&self, commit: u64) -> CommitStamp {
+        let made = commit * COMMIT_GAP_MS;
+        // Among several voters, commit times follow the median, which is right.
+        let skew = if self.lone_voter { self.voter_skew } else { 0 };
+        CommitStamp {
+            commit: Commit(commit),
+            time: Timestamp(EPOCH_MS + made as i64 + skew),
+            source_time: Some(Timestamp(EPOCH_MS + made as i64 - self.source_lag as i64)),
+            elapsed_ms: made,
+            hash: commit,
+        }
+    }
+
+    fn newest(&self, time: u64) -> u64 {
+        time.min(self.stalls_at) / COMMIT_GAP_MS
+    }
+
+    fn now(&self, time: u64) -> Now {
+        let wall = Timestamp(EPOCH_MS + time as i64 + self.gateway_skew);
+        Now { monotonic: self.origin + Duration::from_millis(time), wall }
+    }
+
+    fn observe(&self, history: &mut History, time: u64, stamp: CommitStamp) -> Result<(), Diverged> {
+        let clocks = [self.voter_skew, 0].map(|skew| Timestamp(EPOCH_MS + time as i64 + skew));
+        let sighting = Sighting {
+            started: self.now(time).monotonic,
+            newest: PerIndex::from_fn(|_| stamp),
+            ceiling: PerIndex::from_fn(|_| stamp.commit),
+            clocks: &clocks[..if self.lone_voter { 1 } else { 2 }],
+        };
+        history.observe(&sighting, self.now(time))
+    }
+
+    fn history_until(&self, end: u64) -> History {
+        let mut history = History::default();
+        for time in (self.gateway_starts..=end).step_by(BARRIER_GAP_MS as usize) {
+            self.observe(&mut history, time, self.stamp(self.newest(time))).unwrap();
+        }
+        history
+    }
+}
+
+fn healthy() -> World {
+    World {
+        gateway_skew: 0,
+        voter_skew: 0,
+        lone_voter: false,
+        stalls_at: u64::MAX,
+        gateway_starts: 1000,
+        source_lag: 0,
+        origin: Instant::now(),
+    }
+}
+
+proptest! {
+    #[test]
+    fn one_wrong_clock_never_understates_and_right_ones_barely_overstate(
+        (gateway_skew, voter_skew) in prop::sample::select(
+            &[(0, 0), (60_000, 0), (-60_000, 0), (0, 60_000), (0, -60_000)]
+        ),
+        lone_voter: bool,
+        stalls_at in 1000u64..40_000,
+        gateway_starts in 1000u64..20_000,
+        running in prop_oneof![0u64..300, 0u64..20_000],
+        source_lag in prop_oneof![Just(0u64), 0u64..90_000],
+        commit in any::<prop::sample::Index>(),
+    ) {
+        let world =
+            World { gateway_skew, voter_skew, lone_voter, stalls_at, gateway_starts, source_lag, ..healthy() };
+        let time = gateway_starts + running;
+        let commit = 1 + commit.index(world.newest(time) as usize) as u64;
+        let history = world.history_until(time);
+        let reported = history.staleness_ms(Index::Dense, &world.stamp(commit), None, world.now(time)).unwrap();
+        let truth = time - commit * COMMIT_GAP_MS + source_lag;
+        prop_assert!(reported >= truth, "{reported} < {truth}");
+        let clocks_overstate = gateway_skew > 0 || (lone_voter && voter_skew != 0);
+        prop_assert!(clocks_overstate || reported <= truth + BARRIER_GAP_MS, "{reported} for {truth}");
+    }
+}
+
+#[test]
+fn commit_times_from_the_future_are_not_believed() {
+    let world = healthy();
+    let frozen =
+        |commit| CommitStamp { time: Timestamp(EPOCH_MS + 60_000), source_time: None, ..world.stamp(commit) };
+    let mut history = History::default();
+    world.observe(&mut history, 1200, frozen(4)).unwrap();
+    assert_eq!(history.age_ms(Index::Token, &frozen(4), world.now(1200)), None);
+    world.observe(&mut history, 1250, frozen(5)).unwrap();
+    assert_eq!(history.age_ms(Index::Token, &frozen(5), world.now(9250)), Some(8050));
+    assert_eq!(history.age_ms(Index::Token, &frozen(1), world.now(9250)), Some(9050));
+}
+
+#[test]
+fn a_missing_document_counts_only_without_a_source_time() {
+    let world = healthy();
+    let (history, since) = (world.history_until(5000), Some(Timestamp(EPOCH_MS + 1000)));
+    let staleness = |stamp| history.staleness_ms(Index::Token, &stamp, since, world.now(5000));
+    assert_eq!(staleness(world.stamp(20)), Some(50));
+    assert_eq!(staleness(CommitStamp { source_time: None, ..world.stamp(20) }), Some(4050));
+}
+
+#[test]
+fn a_log_that_lost_or_changed_a_commit_is_noticed() {
+    let world = healthy();
+    let diverged = Err(Diverged { index: Index::Keyword, commit: Commit(20) });
+    let mut history = world.history_until(5000);
+    assert_eq!(world.observe(&mut history, 5100, world.stamp(19)), diverged);
+    assert_eq!(world.observe(&mut history, 5100, CommitStamp { hash: 1, ..world.stamp(20) }), diverged);
+    // A slow barrier that began earlier may show less.
+    assert_eq!(world.observe(&mut history, 4900, world.stamp(19)), Ok(()));
+}

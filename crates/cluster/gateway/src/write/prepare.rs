@@ -1,0 +1,154 @@
+//! Checks a batch, and encodes its puts once for all the replicas that will store them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidemark_api::{ApiError, Op, OpKind, WriteRequest};
+use tidemark_core::{
+    DocKey, Index,
+    limits::{
+        MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES, MAX_REVISION, MAX_TEXT_BYTES,
+    },
+};
+use tidemark_log::Submission;
+use tidemark_vector::{Codebook, InvalidVector};
+use tidemark_wire::record::{Delete, Put};
+
+use super::fields;
+use crate::error::check_at_most;
+
+/// Every writer's name is kept in the sequencer's state.
+const MAX_WRITER_BYTES: usize = 256;
+
+/// What one index takes.
+pub struct Target {
+    pub index: Index,
+    pub dense_dims: usize,
+    pub token_dims: usize,
+    pub codebooks: Arc<Vec<Arc<Codebook>>>,
+}
+
+impl Target {
+    /// Checks all of a batch. It is cheap beside encoding, so a throttled writer too hears of bad input.
+    pub fn check(&self, request: &WriteRequest) -> Result<(), ApiError> {
+        check_at_most("the batch", request.ops.len(), MAX_BATCH_OPS, "ops")?;
+        match (&request.writer, request.complete_through) {
+            (None, Some(_)) => {
+                return Err(ApiError::invalid("`complete_through` needs `writer`, the sender's name"));
+            }
+            (Some(writer), _) if writer.is_empty() => return Err(ApiError::invalid("`writer` is empty")),
+            (Some(writer), _) => check_at_most("`writer`", writer.len(), MAX_WRITER_BYTES, "bytes")?,
+            (None, None) => {}
+        }
+        let mut ops = request.ops.iter().enumerate();
+        ops.try_for_each(|(place, op)| self.check_op(op).map_err(|error| error.in_op(place, &op.id)))
+    }
+
+    fn check_op(&self, op: &Op) -> Result<(), ApiError> {
+        if op.id.is_empty() {
+            return Err(ApiError::invalid("`id` is empty"));
+        }
+        check_at_most("`id`", op.id.len(), MAX_ID_BYTES, "bytes")?;
+        if !(1..=MAX_REVISION).contains(&op.revision.0) {
+            return Err(ApiError::invalid(format!(
+                "`revision` is {}; it must be from 1 to 2^53-1",
+                op.revision
+            )));
+        }
+        let contents = [
+            ("text", Index::Keyword, op.text.is_some()),
+            ("fields", Index::Keyword, op.fields.is_some()),
+            ("vector", Index::Dense, op.vector.is_some()),
+            ("tokens", Index::Token, op.tokens.is_some()),
+        ];
+        for (name, owner, _) in contents.into_iter().filter(|&(.., present)| present) {
+            if op.op == OpKind::Delete {
+                return Err(ApiError::invalid(format!("a delete takes no `{name}`")));
+            } else if owner != self.index {
+                return Err(ApiError::invalid(format!(
+                    "`{name}` goes to the {owner} index, not to {}",
+                    self.index
+                )));
+            }
+        }
+        if op.op == OpKind::Put { self.check_content(op) } else { Ok(()) }
+    }
+
+    fn check_content(&self, op: &Op) -> Result<(), ApiError> {
+        let needs = |name| ApiError::invalid(format!("a put to the {} index needs `{name}`", self.index));
+        let (values, dims) = match self.index {
+            Index::Keyword => {
+                check_at_most(
+                    "`text`",
+                    op.text.as_ref().ok_or_else(|| needs("text"))?.len(),
+                    MAX_TEXT_BYTES,
+                    "bytes",
+                )?;
+                return op.fields.as_ref().map_or(Ok(()), |fields| {
+                    check_at_most("`fields`", fields.json().len(), MAX_FIELDS_BYTES, "bytes")?;
+                    fields::check(fields.json())
+                });
+            }
+            Index::Dense => (
+                op.vector.as_ref().ok_or_else(|| needs("vector"))?.checked(self.dense_dims)?,
+                self.dense_dims,
+            ),
+            Index::Token => {
+                let tokens = op.tokens.as_ref().ok_or_else(|| needs("tokens"))?;
+                (tokens.checked(self.token_dims, MAX_DOCUMENT_TOKENS)?, self.token_dims)
+            }
+        };
+        tidemark_vector::check(values, dims).map_err(invalid_vector)
+    }
+
+    /// Encodes a batch that has passed [`Target::check`].
+    pub fn encode(&self, request: WriteRequest) -> Result<Submission, ApiError> {
+        let (puts, deletes): (Vec<_>, Vec<_>) = request.ops.into_iter().partition(|op| op.op == OpKind::Put);
+        let contents = self.contents(&puts).map_err(invalid_vector)?;
+        let puts = puts.into_iter().zip(contents);
+        Ok(Submission {
+            puts: puts
+                .map(|(op, content)| Put {
+                    key: DocKey::of(&op.id),
+                    id: op.id,
+                    revision: op.revision,
+                    content,
+                })
+                .collect(),
+            deletes: deletes
+                .iter()
+                .map(|op| Delete { key: DocKey::of(&op.id), revision: op.revision })
+                .collect(),
+            watermarks: request.writer.zip(request.complete_through).into_iter().collect(),
+            ..Submission::default()
+        })
+    }
+
+    fn contents(&self, puts: &[Op]) -> Result<Vec<Bytes>, InvalidVector> {
+        match self.index {
+            Index::Keyword => {
+                let encode = |op: &Op| {
+                    let fields = op.fields.as_ref().map_or("{}", |fields| fields.json());
+                    tidemark_keyword::encode(op.text.as_deref().unwrap_or_default(), fields)
+                };
+                Ok(puts.iter().map(encode).collect())
+            }
+            Index::Dense if puts.is_empty() => Ok(Vec::new()),
+            Index::Dense => {
+                let rows: Vec<_> =
+                    puts.iter().flat_map(|op| &op.vector).map(|vector| &vector.0[..]).collect();
+                tidemark_vector::encode_dense(&rows.concat(), self.dense_dims, &self.codebooks)
+            }
+            Index::Token => (puts.iter().flat_map(|op| &op.tokens))
+                .map(|tokens| tidemark_vector::encode_tokens(&tokens.values, self.token_dims))
+                .collect(),
+        }
+    }
+}
+
+fn invalid_vector(error: InvalidVector) -> ApiError {
+    ApiError::invalid(error.to_string())
+}
+
+#[cfg(test)]
+mod tests;

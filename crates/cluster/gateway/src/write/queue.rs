@@ -1,0 +1,148 @@
+//! Joins the batches that arrive close together into one submission to the log.
+//!
+//! A submission lands whole in one commit, so each of its batches does. Every index has one queue for
+//! batches with puts and one for those without, so that deletes never wait behind puts.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_api::ApiError;
+use tidemark_core::{CommitStamp, Index};
+use tidemark_env::Env;
+use tidemark_log::{LogClient, LogError, Submission};
+use tidemark_wire::log::Rejection;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    time::{Instant, sleep_until},
+};
+
+use crate::error::{from_log, overloaded, unavailable};
+
+/// The least time between two submissions that are not full. Each costs three syncs on log nodes, and a
+/// commit is rarely nearer than this anyway.
+const PACE: Duration = Duration::from_millis(10);
+/// Larger submissions save nothing more, and make shards fetch in larger steps.
+const FULL_BYTES: usize = 2 << 20;
+/// Enough to cover the time until a commit at [`PACE`]. Past it, submissions just grow.
+const MAX_SUBMITTING: usize = 16;
+/// What one queue may hold, counting what is being submitted: two of the largest batches.
+const QUEUE_BYTES: usize = 192 << 20;
+/// What a request costs beyond its content, so that empty ones are bounded too.
+const REQUEST_BYTES: usize = 2 << 10;
+/// Outlasts an election several times over.
+pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Queues {
+    puts: Queue,
+    deletes: Queue,
+}
+
+struct Queue {
+    /// Bounded by `room`.
+    sender: mpsc::UnboundedSender<Entry>,
+    room: Arc<Semaphore>,
+}
+
+struct Entry {
+    submission: Submission,
+    room: OwnedSemaphorePermit,
+    deadline: Instant,
+    answer: oneshot::Sender<Result<CommitStamp, ApiError>>,
+}
+
+impl Queues {
+    pub fn start(env: &Env, log: &LogClient, index: Index) -> Self {
+        let start = || {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            env.spawn(coalesce(env.clone(), log.clone(), index, receiver));
+            Queue { sender, room: Arc::new(Semaphore::new(QUEUE_BYTES)) }
+        };
+        Self { puts: start(), deletes: start() }
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        2 * QUEUE_BYTES - self.puts.room.available_permits() - self.deletes.room.available_permits()
+    }
+
+    /// Returns once the submission is saved.
+    pub async fn submit(&self, submission: Submission) -> Result<CommitStamp, ApiError> {
+        let queue = if submission.puts.is_empty() { &self.deletes } else { &self.puts };
+        let puts = submission.puts.iter().map(|put| size_of_val(put) + put.id.len() + put.content.len());
+        let bytes = REQUEST_BYTES + puts.sum::<usize>() + size_of_val(&submission.deletes[..]);
+        let room = queue.room.clone().try_acquire_many_owned(bytes.min(QUEUE_BYTES) as u32);
+        let room =
+            room.map_err(|_| overloaded("writes arrive faster than the log saves them; nothing was saved"))?;
+        let (answer, answered) = oneshot::channel();
+        let _ =
+            queue.sender.send(Entry { submission, room, deadline: Instant::now() + SUBMIT_TIMEOUT, answer });
+        answered.await.unwrap_or_else(|_| Err(unavailable("the gateway is stopping; send the batch again")))
+    }
+}
+
+async fn coalesce(env: Env, log: LogClient, index: Index, mut receiver: mpsc::UnboundedReceiver<Entry>) {
+    let submitting = Arc::new(Semaphore::new(MAX_SUBMITTING));
+    let mut next_submission = Instant::now();
+    let mut left_over = None;
+    loop {
+        let first = match left_over.take() {
+            Some(entry) => entry,
+            None => {
+                let Some(entry) = receiver.recv().await else { return };
+                if entry.room.num_permits() < FULL_BYTES && Instant::now() < next_submission {
+                    sleep_until(next_submission).await;
+                }
+                entry
+            }
+        };
+        let turn = submitting.clone().acquire_owned().await;
+        let mut bytes = first.room.num_permits();
+        let mut entries = vec![first];
+        while let Ok(entry) = receiver.try_recv() {
+            bytes += entry.room.num_permits();
+            if bytes > FULL_BYTES {
+                left_over = Some(entry);
+                break;
+            }
+            entries.push(entry);
+        }
+        next_submission = Instant::now() + PACE;
+        let log = log.clone();
+        env.spawn(async move {
+            submit(&log, index, entries).await;
+            drop(turn);
+        });
+    }
+}
+
+fn join<'a>(
+    entries: impl Iterator<Item = &'a mut Submission>,
+    take: fn(&mut Submission) -> Submission,
+) -> Submission {
+    entries.map(take).fold(Submission::default(), |mut all, part| {
+        all.puts.extend(part.puts);
+        all.deletes.extend(part.deletes);
+        all.watermarks.extend(part.watermarks);
+        all
+    })
+}
+
+async fn submit(log: &LogClient, index: Index, mut entries: Vec<Entry>) {
+    entries.retain(|entry| !entry.answer.is_closed());
+    let Some(deadline) = entries.iter().map(|entry| entry.deadline).max() else { return };
+    // One new writer too many fails the whole submission. Its neighbours must then be sent again.
+    let keep = entries.len() > 1 && entries.iter().any(|entry| !entry.submission.watermarks.is_empty());
+    let parts = entries.iter_mut().map(|entry| &mut entry.submission);
+    let submission = join(parts, if keep { |part| part.clone() } else { std::mem::take });
+    match log.submit(index, submission, deadline).await {
+        Err(LogError::Rejected(Rejection::TooManyWriters { .. })) if keep => {
+            futures::future::join_all(entries.into_iter().map(async |entry| {
+                let _ =
+                    entry.answer.send(log.submit(index, entry.submission, deadline).await.map_err(from_log));
+            }))
+            .await;
+        }
+        outcome => {
+            let outcome = outcome.map_err(from_log);
+            entries.into_iter().for_each(|entry| drop(entry.answer.send(outcome.clone())));
+        }
+    }
+}
