@@ -3,7 +3,13 @@
 
 mod ledger;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future;
 use parking_lot::Mutex;
@@ -35,6 +41,7 @@ pub struct Caretaker {
     store: BatchStore,
     client: LogClient,
     ledger: Arc<Mutex<Ledger>>,
+    caught_up: Arc<AtomicBool>,
 }
 
 impl Caretaker {
@@ -46,7 +53,7 @@ impl Caretaker {
         client: LogClient,
         map: watch::Receiver<Arc<ClusterMap>>,
     ) -> Self {
-        let caretaker = Self { index, store, client, ledger: Arc::default() };
+        let caretaker = Self { index, store, client, ledger: Arc::default(), caught_up: Arc::default() };
         env.spawn(caretaker.clone().collect());
         env.spawn(caretaker.clone().repair(me, map));
         caretaker
@@ -55,6 +62,11 @@ impl Caretaker {
     pub fn status(&self) -> CopiesStatus {
         let (untrimmed, under_replicated) = self.ledger.lock().counts();
         CopiesStatus { disk_bytes: self.store.disk_bytes(), untrimmed, under_replicated }
+    }
+
+    /// Whether the node has had all the batches that it should, at some moment since it started.
+    pub fn has_caught_up(&self) -> bool {
+        self.caught_up.load(Relaxed)
     }
 
     /// A batch goes when its commit is trimmed, or when it has expired and no untrimmed record names it. The
@@ -68,6 +80,7 @@ impl Caretaker {
             match reply {
                 Ok(reply) if ledger.leads_to(&reply.records[0]) => {
                     reply.records.iter().for_each(|record| ledger.note(record, Instant::now()));
+                    ledger.has_reached_newest |= ledger.followed() >= reply.newest;
                     self.store.release(ledger.trim(reply.trimmed));
                     let expired = self.store.take_expired(ledger.followed());
                     self.store.release(expired.into_iter().filter(|id| !ledger.contains(*id)));
@@ -90,14 +103,18 @@ impl Caretaker {
             let lacks = |batch: &BatchRef| {
                 !self.store.contains(batch.id) && placement::keepers(batch, &nodes).any(|node| *node == me)
             };
-            let conditions = Some((nodes.clone(), self.store.damaged()));
             let (more_to_check, missing) = {
                 let mut ledger = self.ledger.lock();
+                let conditions = Some((nodes.clone(), self.store.damaged(), ledger.has_reached_newest));
                 if checked_under != conditions {
                     ledger.check_all_again(Instant::now());
                     checked_under = conditions;
                 }
-                (ledger.check(Instant::now(), lacks), ledger.next_missing(lacks))
+                let (more_to_check, missing) =
+                    (ledger.check(Instant::now(), lacks), ledger.next_missing(lacks));
+                let complete = ledger.has_reached_newest && !more_to_check && missing.is_empty();
+                self.caught_up.fetch_or(complete, Relaxed);
+                (more_to_check, missing)
             };
             if self.copy(&missing).await || more_to_check {
                 tokio::task::yield_now().await;

@@ -1,9 +1,16 @@
 //! The log: where writes are saved and put in order.
+//!
+//! A [`LogClient`] stores a batch on some log nodes, and then has the index's sequencer order it into a commit.
+//! Only that small order goes through Raft. Readers follow the commit records, and fetch their slots of the
+//! batches. [`LogNode`] is the other end. `docs/internals/log.md` has the protocol and the file formats.
 
-pub mod caretaker;
+mod caretaker;
 mod client;
+mod node;
 mod placement;
-pub mod sequencer;
-pub mod store;
+mod sequencer;
+mod store;
 
 pub use client::{LogClient, LogError, Submission};
+pub use node::{LogNode, StartError};
+pub use store::OpenError;

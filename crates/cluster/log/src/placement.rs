@@ -9,13 +9,14 @@ use tidemark_wire::{
 /// How many copies of a batch are kept, if the cluster has that many log nodes.
 pub const COPIES: usize = 3;
 
-/// How many copies must be synced before a batch is ordered: enough to outlive any one disk.
-pub fn copies_needed(log_nodes: usize) -> usize {
-    log_nodes.clamp(1, COPIES - 1)
+/// How many copies must be synced before a batch is ordered: enough to outlive any one disk, unless the
+/// cluster has a single voter and so cannot.
+pub fn copies_needed(voters: usize) -> usize {
+    voters.clamp(1, COPIES - 1)
 }
 
 pub fn log_nodes(map: &ClusterMap) -> impl Iterator<Item = &Member> {
-    map.members.iter().filter(|member| member.role == Role::Log)
+    map.with_role(Role::Log)
 }
 
 /// Whether a copy on this node counts.
@@ -71,6 +72,7 @@ mod tests {
             partition: None,
             state: NodeState::Ready,
             draining: false,
+            voter: number == 0,
         };
         ('a'..='c').flat_map(|zone| (0..3).map(move |number| node(zone, number))).collect()
     }

@@ -1,5 +1,136 @@
 //! An index's sequencer: the replicated state that orders batches into commits, and the leader that feeds it.
 
+mod driver;
+mod slack;
 mod state;
 
-pub use self::state::*;
+use std::{sync::Arc, time::Duration};
+
+use tidemark_consensus::{Group, StateMachine};
+use tidemark_core::{Commit, CommitStamp, Index};
+use tidemark_wire::{
+    Address, Refusal,
+    log::{Action, Hold, Order, Records, SequencerStatus},
+};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    time::{Instant, timeout},
+};
+
+use self::state::{Outcome, Tick, Ticked};
+pub use self::{
+    driver::Driver,
+    state::{ORDER_LIFETIME_COMMITS, State},
+};
+use crate::placement;
+
+/// The weight of the orders that may wait: about ten full ticks. Past it, callers keep theirs and ask again.
+const QUEUE_WEIGHT: usize = 400_000;
+
+/// How often a long poll looks whether this voter is still fit to serve it.
+const POLL_CHECK: Duration = Duration::from_millis(500);
+
+/// A leader that cannot reach a majority in this time has probably been replaced.
+const LEADERSHIP_CHECK: Duration = Duration::from_secs(2);
+
+impl StateMachine for State {
+    type Command = Tick;
+    type Output = Ticked;
+
+    fn apply(&mut self, tick: Tick) -> Ticked {
+        self.tick(tick)
+    }
+
+    fn stamp(&self) -> CommitStamp {
+        self.newest()
+    }
+}
+
+/// What one log node answers for one index's sequencer.
+#[derive(Clone)]
+pub struct Sequencer {
+    index: Index,
+    me: Address,
+    group: Group<State>,
+    /// Bounded by `queue_room`.
+    queue: mpsc::UnboundedSender<Waiting>,
+    queue_room: Arc<Semaphore>,
+}
+
+/// An order on its way to the driver.
+pub struct Waiting {
+    order: Arc<Order>,
+    done: oneshot::Sender<Result<Outcome, Refusal>>,
+    room: OwnedSemaphorePermit,
+}
+
+impl Sequencer {
+    /// Also returns the queue for the index's [`Driver`].
+    pub fn new(index: Index, me: Address, group: Group<State>) -> (Self, mpsc::UnboundedReceiver<Waiting>) {
+        let (queue, waiting) = mpsc::unbounded_channel();
+        (Self { index, me, group, queue, queue_room: Arc::new(Semaphore::new(QUEUE_WEIGHT)) }, waiting)
+    }
+
+    /// Answers only from a tick that a majority has applied, also for an order that is already in a commit.
+    pub async fn submit(&self, order: Arc<Order>) -> Result<Outcome, Refusal> {
+        self.check_leading()?;
+        let needed = placement::copies_needed(self.group.status().borrow().voters.len());
+        if let Action::Write(write) = &order.action
+            && write.batch.is_some()
+            && usize::from(write.copies) < needed
+        {
+            return Err(Refusal::Invalid(format!("a batch must be synced on {needed} log nodes")));
+        }
+        let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
+        let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
+        let (done, outcome) = oneshot::channel();
+        let _ = self.queue.send(Waiting { order, done, room });
+        outcome.await.unwrap_or_else(|_| Err(Refusal::NotReady("the node is stopping".into())))
+    }
+
+    /// Waits for the records after `after`. The state holds only what Raft has committed.
+    pub async fn records(&self, after: Commit) -> Result<Records, Refusal> {
+        let (mut applied, mut waited) = (self.group.applied(), false);
+        loop {
+            applied.mark_unchanged();
+            let records = self.group.read(|state| state.records(self.index, after))?;
+            if !records.records.is_empty() {
+                return Ok(Records { waited, ..records });
+            }
+            let status = self.group.status();
+            if !status.borrow().ready || !status.borrow().voters.contains(&self.me) {
+                return Err(Refusal::NotReady(format!("{} is not an active voter", self.me)));
+            }
+            if let Ok(Err(_)) = timeout(POLL_CHECK, applied.changed()).await {
+                return Err(Refusal::NotReady("the node is stopping".into()));
+            }
+            waited = true;
+        }
+    }
+
+    pub fn status(&self) -> Result<SequencerStatus, Refusal> {
+        self.check_leading()?;
+        Ok(self.group.read(|state| state.status(self.me.clone())))
+    }
+
+    /// Reflects every order that has been acknowledged.
+    pub async fn holds(&self) -> Result<Vec<Hold>, Refusal> {
+        self.check_leading()?;
+        self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
+        Ok(self.group.read(State::holds))
+    }
+
+    fn check_leading(&self) -> Result<(), Refusal> {
+        let status = self.group.status();
+        let status = status.borrow();
+        status.leading.map(drop).ok_or_else(|| Refusal::NotLeader { leader: status.leader.clone() })
+    }
+}
+
+/// An order's size, in units of one delete: about 25 bytes.
+fn weight(order: &Order) -> usize {
+    match &order.action {
+        Action::Write(write) => 8 + write.deletes.len() + 4 * write.watermarks.len(),
+        _ => 64,
+    }
+}

@@ -23,6 +23,8 @@ const REPAIR_BYTES: u64 = 8 << 20;
 pub struct Ledger {
     /// Every untrimmed record up to this one has been noted.
     followed: Commit,
+    /// Whether that has ever been a voter's newest record.
+    pub has_reached_newest: bool,
     /// Of the record at `followed`, unless that was skipped.
     hash: Option<u64>,
     batches: BTreeMap<BatchId, BatchRef>,

@@ -126,7 +126,7 @@ impl LogClient {
             if Instant::now() >= due {
                 let node = likeliest.take().filter(|node| !pending.contains(node)).or_else(|| {
                     if untried.is_empty() {
-                        untried = known.slow_for_records.order(&self.map(), &self.salt);
+                        untried = known.slow_for_records.voters_first(&self.map(), &self.salt);
                         untried.retain(|node| !pending.contains(node));
                         untried.reverse();
                     }

@@ -47,4 +47,11 @@ impl Suspects {
         let (trusted, others) = self.sort(map, salt);
         trusted.into_iter().chain(others).map(|node| node.address.clone()).collect()
     }
+
+    /// The voters, best first, and then the other log nodes in case the map is old.
+    pub fn voters_first(&self, map: &ClusterMap, salt: &[u8]) -> Vec<Address> {
+        let mut nodes = self.order(map, salt);
+        nodes.sort_by_key(|node| !map.member(node).is_some_and(|member| member.voter));
+        nodes
+    }
 }

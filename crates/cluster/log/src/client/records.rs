@@ -50,7 +50,7 @@ impl LogClient {
 
     async fn poll_voters(&self, request: &GetRecords, deadline: Instant) -> Result<Records, Refusal> {
         let suspects = &self.indexes[request.index].slow_for_records;
-        let nodes = suspects.order(&self.map(), &self.salt);
+        let nodes = suspects.voters_first(&self.map(), &self.salt);
         let (mut polls, mut patience) = (FuturesUnordered::new(), RECORD_PATIENCE);
         let mut cause = Refusal::NotReady("the cluster has no log node".into());
         for place in 0.. {

@@ -50,7 +50,7 @@ pub struct Ticked {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Sequencer {
+pub struct State {
     newest: CommitStamp,
     history: History,
     retention: Retention,
@@ -60,7 +60,7 @@ pub struct Sequencer {
     decided: BTreeMap<(Commit, u128), Outcome>,
 }
 
-impl Sequencer {
+impl State {
     pub fn tick(&mut self, tick: Tick) -> Ticked {
         let previous = self.newest;
         let passed_ms = tick.since.filter(|(last, _)| *last == previous.commit).map_or(0, |(_, ms)| ms);
@@ -149,6 +149,10 @@ impl Sequencer {
         Ok(Records { records, newest: self.newest.commit, trimmed: self.history.trimmed(), waited: false })
     }
 
+    pub fn backlog_bytes(&self) -> u64 {
+        self.history.backlog_bytes()
+    }
+
     pub fn holds(&self) -> Vec<Hold> {
         self.holds.list()
     }
@@ -159,7 +163,7 @@ impl Sequencer {
             saved: self.newest,
             floor: self.retention.floor(),
             trimmed: self.history.trimmed(),
-            backlog_bytes: self.history.backlog_bytes(),
+            backlog_bytes: self.backlog_bytes(),
             writers: self.writers.clone().into_iter().collect(),
             followers: self.history.followers(),
         }

@@ -10,7 +10,7 @@ const RETENTION_MS: u64 = 1000;
 /// A sequencer with a leader that never changes.
 #[derive(Default)]
 struct Log {
-    state: Sequencer,
+    state: State,
     trim: Trim,
     orders_made: u128,
 }

@@ -1,0 +1,159 @@
+//! The log role: a voter, the map's keeper, and for each index a sequencer and a batch store.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_consensus::{Group, GroupId, Voter};
+use tidemark_core::{Index, PerIndex};
+use tidemark_env::Env;
+use tidemark_map::{Keeper, MapClient};
+use tidemark_rpc::{Router, Rpc};
+use tidemark_wire::{
+    Call, Refusal,
+    log::{FetchBatches, GetCopies, GetHolds, GetRecords, GetSequencer, StoreBatch, Submit},
+    map::{ClusterMap, Report},
+};
+use tokio::{sync::watch, time::sleep};
+
+use crate::{
+    LogClient,
+    caretaker::Caretaker,
+    sequencer::{Driver, Sequencer, State},
+    store::{self, BatchStore},
+};
+
+/// How often the node looks at its readiness and its free space.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Why a log node cannot start. Each needs an operator.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Raft(#[from] tidemark_consensus::OpenError),
+    #[error(transparent)]
+    Batches(#[from] store::OpenError),
+}
+
+/// A running log node. Its tasks end when its environment is stopped.
+#[derive(Clone)]
+pub struct LogNode {
+    env: Env,
+    map: MapClient,
+    voter: Voter,
+}
+
+/// What an index has on disk.
+#[derive(Clone)]
+struct Opened {
+    group: Group<State>,
+    store: BatchStore,
+}
+
+impl LogNode {
+    /// Opens the node's data and adds its routes. It does not wait for the cluster to exist.
+    pub async fn start(env: Env, rpc: Rpc, router: &Router, map: MapClient) -> Result<Self, StartError> {
+        let voter = Voter::new(env.clone(), rpc.clone(), map.identity().address.clone());
+        Keeper::start(&env, router, voter.clone(), map.clone()).await?;
+        let open = async |index| {
+            let group = voter.host(GroupId::Sequencer(index), State::default()).await?;
+            Ok::<_, StartError>(Opened { group, store: BatchStore::open(&env, index).await? })
+        };
+        let (keyword, dense, token) =
+            tokio::try_join!(open(Index::Keyword), open(Index::Dense), open(Index::Token))?;
+        voter.routes(router);
+
+        let node = Self { env: env.clone(), map, voter };
+        env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }));
+        Ok(node)
+    }
+
+    /// Hands over the groups that this node leads, so that a planned stop costs no election.
+    pub async fn stop(&self) {
+        self.voter.stop().await;
+    }
+
+    async fn serve(self, rpc: Rpc, router: Router, opened: PerIndex<Opened>) {
+        let me = &self.map.identity().address;
+        let (room_sender, room) = watch::channel(0);
+        let mut queues = PerIndex::default();
+        let sequencers = PerIndex::from_fn(|index| {
+            let (sequencer, queue) = Sequencer::new(index, me.clone(), opened[index].group.clone());
+            queues[index] = Some(queue);
+            sequencer
+        });
+        let stores = opened.map(|opened| opened.store.clone());
+        route_data(&router, &sequencers, &stores);
+
+        // Whoever started the node gets the same error from the map client, and reports it.
+        let Ok(map) = self.map.map().await else { return };
+        let client = LogClient::new(self.env.clone(), rpc, map.clone());
+        let caretakers = PerIndex::from_fn(|index| {
+            let driver = Driver {
+                env: self.env.clone(),
+                index,
+                voter: self.voter.clone(),
+                group: opened[index].group.clone(),
+                queue: queues[index].take().expect("each index has a queue"),
+                map: map.clone(),
+                trim_point: self.map.trim_point(),
+                room: room.clone(),
+            };
+            self.env.spawn(driver.run());
+            Caretaker::start(&self.env, index, me.clone(), stores[index].clone(), client.clone(), map.clone())
+        });
+        route(&router, &caretakers, |call: &GetCopies| call.index, |it, _| async move { Ok(it.status()) });
+
+        loop {
+            room_sender.send_replace(stores.keyword.room().await);
+            let ready = self.votes_if_it_should(&map) && caretakers.values().all(Caretaker::has_caught_up);
+            self.map.set_report(Report { ready, ..Report::default() });
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    fn votes_if_it_should(&self, map: &watch::Receiver<Arc<ClusterMap>>) -> bool {
+        let is_voter = map.borrow().member(&self.map.identity().address).is_some_and(|member| member.voter);
+        !is_voter || self.voter.is_ready()
+    }
+}
+
+fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerIndex<BatchStore>) {
+    route(
+        router,
+        stores,
+        |call: &StoreBatch| call.index,
+        |it, call| async move { it.store(call.batch).await },
+    );
+    route(
+        router,
+        stores,
+        |call: &FetchBatches| call.index,
+        |it, call| async move { Ok(it.fetch(&call.batches, call.slots).await) },
+    );
+    route(
+        router,
+        sequencers,
+        |call: &Submit| call.index,
+        |it, call| async move { it.submit(call.order).await },
+    );
+    route(
+        router,
+        sequencers,
+        |call: &GetRecords| call.index,
+        |it, call| async move { it.records(call.after).await },
+    );
+    route(router, sequencers, |call: &GetSequencer| call.index, |it, _| async move { it.status() });
+    route(router, sequencers, |call: &GetHolds| call.index, |it, _| async move { it.holds().await });
+}
+
+/// Gives each call to the part that serves its index.
+fn route<Part: Clone + Send + Sync + 'static, C: Call, F>(
+    router: &Router,
+    parts: &PerIndex<Part>,
+    index_of: fn(&C) -> Index,
+    handler: fn(Part, C) -> F,
+) where
+    F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+{
+    let parts = parts.clone();
+    router.route(move |call: C, _| handler(parts[index_of(&call)].clone(), call));
+}

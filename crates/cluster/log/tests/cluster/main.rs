@@ -1,0 +1,6 @@
+//! Real log nodes and clients on a simulated network and disks, under paused time.
+
+mod faults;
+mod harness;
+mod storage;
+mod writes;
