@@ -1,1 +1,32 @@
 //! One partition of the three indexes, readable at any retained commit.
+//!
+//! A [`Store`] is synchronous and has no threads: the shard node feeds it commits, has it checkpoint and
+//! compact, and puts requests to it, all at once. Every answer depends on the request and its commits
+//! alone. `docs/internals/store.md` describes the design and the files.
+//!
+//! - `table` knows each document's versions and tombstones, and so decides eligibility.
+//! - `segment` is a run of commits' rows and deletes, in any index's format.
+//! - `index` makes, merges, saves and reopens one index's segments.
+//! - `gaps` finds the documents that one index has and another lacks.
+//! - `read` answers requests.
+
+mod config;
+mod corpus;
+mod documents;
+mod error;
+mod filings;
+mod formats;
+mod gaps;
+mod index;
+mod read;
+mod retention;
+mod segment;
+mod store;
+mod table;
+mod timeline;
+mod write;
+
+pub use config::{Shape, StoreConfig};
+pub use error::StoreError;
+pub use read::Scanned;
+pub use store::{Layout, Store, Tier};

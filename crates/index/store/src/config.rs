@@ -1,0 +1,44 @@
+//! What a store holds, and how eagerly it merges.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::SlotRange;
+
+/// What a store's files are files of. They cannot be opened as anything else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shape {
+    pub slots: SlotRange,
+    pub dense_dims: usize,
+    pub token_dims: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StoreConfig {
+    pub shape: Shape,
+    /// The largest merge in memory. It delays the next commit, so it should take well under 100 ms.
+    pub max_memory_merge_bytes: u64,
+    /// A file may always grow to this size, however small the store is.
+    pub min_file_cap_bytes: u64,
+    /// An index is compacted once this much of its files is garbage. Halving it about doubles the rewriting.
+    pub max_garbage_percent: u64,
+}
+
+impl StoreConfig {
+    /// A merge needs room for its output beside its inputs, and the three indexes may merge at once.
+    /// So no file may be larger than this fraction of the store.
+    const FILES_PER_STORE: u64 = 8;
+    /// Keeps offsets within 32 bits, and a merge under a minute.
+    const MAX_FILE_BYTES: u64 = 2 << 30;
+
+    pub fn new(slots: SlotRange, dense_dims: usize, token_dims: usize) -> Self {
+        Self {
+            shape: Shape { slots, dense_dims, token_dims },
+            max_memory_merge_bytes: 8 << 20,
+            min_file_cap_bytes: 16 << 20,
+            max_garbage_percent: 15,
+        }
+    }
+
+    pub(crate) fn file_cap_bytes(&self, store_bytes: u64) -> u64 {
+        (store_bytes / Self::FILES_PER_STORE).max(self.min_file_cap_bytes).min(Self::MAX_FILE_BYTES)
+    }
+}

@@ -1,0 +1,53 @@
+//! The dense rows, as the codebook trainer samples them.
+
+use std::cmp::Reverse;
+
+use tidemark_vector::{Codebooks, Corpus, Filing, Sample};
+
+use crate::Store;
+
+impl Corpus for Store {
+    fn filing(&self) -> (Filing, Codebooks) {
+        let snapshot = self.dense.snapshot();
+        (snapshot.filings.at(snapshot.applied.commit), snapshot.filings.codebooks.clone())
+    }
+
+    fn documents(&self) -> u64 {
+        self.dense.snapshot().documents
+    }
+
+    fn sample(&self, rows: usize, into: &mut Sample) {
+        let snapshot = self.dense.snapshot();
+        let mut credit = 0;
+        for segment in snapshot.segments.iter() {
+            for row in segment.visible_rows(snapshot.applied.commit) {
+                credit += rows as u64;
+                if credit >= snapshot.documents {
+                    credit %= snapshot.documents;
+                    into.push(&segment.format, row);
+                }
+            }
+        }
+    }
+
+    fn newest(&self, rows: usize, into: &mut Sample) {
+        let snapshot = self.dense.snapshot();
+        let mut wanted = rows;
+        for segment in snapshot.segments.iter().rev() {
+            let mut live: Vec<u32> = segment.visible_rows(snapshot.applied.commit).collect();
+            let is_enough = live.len() > wanted;
+            if is_enough {
+                // By key within a commit, since the rows' own order would favour some cells.
+                live.select_nth_unstable_by_key(wanted, |&row| {
+                    (Reverse(segment.born(row)), segment.catalog.key(row))
+                });
+                live.truncate(wanted);
+            }
+            live.iter().for_each(|&row| into.push(&segment.format, row));
+            wanted -= live.len();
+            if is_enough {
+                break;
+            }
+        }
+    }
+}

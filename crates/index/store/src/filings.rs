@@ -1,0 +1,55 @@
+//! Which codebooks the dense rows are filed under, at each readable commit.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use tidemark_core::Commit;
+use tidemark_vector::{Codebooks, Effect, Filing, Generation, Moved};
+
+use crate::retention::Retention;
+
+/// Empty in the keyword and token indexes.
+#[derive(Clone, Default)]
+pub struct Filings {
+    /// Each filing with the commit from which it holds, ascending.
+    pub history: Vec<(Commit, Filing)>,
+    pub codebooks: Codebooks,
+}
+
+impl Filings {
+    pub fn at(&self, commit: Commit) -> Filing {
+        let end = self.history.partition_point(|change| change.0 <= commit);
+        self.history[..end].last().map(|change| change.1).unwrap_or_default()
+    }
+
+    /// Follows one commit's directives. Returns the rows that they move.
+    pub fn follow(&mut self, commit: Commit, directives: &[Bytes], dims: usize) -> Vec<Moved> {
+        let mut filing = self.at(commit);
+        let mut moves = Vec::new();
+        for directive in directives {
+            match filing.apply(directive, dims) {
+                Effect::Ignored | Effect::Tuned => {}
+                Effect::Installed(codebook) => drop(self.codebooks.insert(codebook.generation(), codebook)),
+                Effect::Moved(moved) => moves.push(moved),
+            }
+        }
+        if filing != self.at(commit) {
+            self.history.push((commit, filing));
+        }
+        moves
+    }
+
+    /// A copy without what no readable commit uses, if there is any such thing.
+    pub fn pruned(&self, retention: &Retention) -> Option<Self> {
+        let ends = self.history.iter().skip(1).map(|next| next.0).chain([Commit::NEVER]);
+        let seen = self.history.iter().zip(ends).filter(|(change, end)| retention.sees(change.0, *end));
+        let history: Vec<_> = seen.map(|(change, _)| *change).collect();
+        if history.len() == self.history.len() {
+            return None;
+        }
+        let used: BTreeSet<Generation> = history.iter().flat_map(|change| change.1.generations()).collect();
+        let mut codebooks = self.codebooks.clone();
+        codebooks.retain(|generation, _| used.contains(generation));
+        Some(Self { history, codebooks })
+    }
+}

@@ -1,0 +1,88 @@
+//! The segment format of each index.
+
+use std::io;
+
+use bytes::Bytes;
+use tidemark_core::Index;
+use tidemark_fields::FieldsSegment;
+use tidemark_keyword::KeywordSegment;
+use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
+use tidemark_vector::{DenseSegment, TokenSegment};
+use tidemark_wire::shard::Content;
+
+pub trait IndexFormat: Format {
+    const INDEX: Index;
+
+    /// The row as a client reads it.
+    fn read(&self, row: u32) -> Content;
+
+    /// The content of a put that would make this row again.
+    fn encode(&self, row: u32) -> Bytes;
+}
+
+/// Postings and field columns, in one row order.
+pub struct KeywordFormat {
+    pub text: KeywordSegment,
+    pub fields: FieldsSegment,
+}
+
+impl Format for KeywordFormat {
+    fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
+        let order = KeywordSegment::build(contents, out)?;
+        let fields = order.iter().map(|&place| tidemark_keyword::fields_of(&contents[place as usize]));
+        FieldsSegment::build(fields.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?, out)?;
+        Ok(order)
+    }
+
+    fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
+        let texts: Vec<_> = inputs.iter().map(|(input, rows)| (&input.text, *rows)).collect();
+        let origins = KeywordSegment::merge(&texts, out)?;
+        let fields: Vec<_> = inputs.iter().map(|(input, _)| &input.fields).collect();
+        FieldsSegment::merge(&fields, &origins, out)?;
+        Ok(origins)
+    }
+
+    fn open(sections: &Sections) -> Result<Self, Damaged> {
+        Ok(Self { text: KeywordSegment::open(sections)?, fields: FieldsSegment::open(sections)? })
+    }
+
+    fn row_bytes(&self, row: u32) -> u64 {
+        self.text.row_bytes(row)
+    }
+}
+
+impl IndexFormat for KeywordFormat {
+    const INDEX: Index = Index::Keyword;
+
+    fn read(&self, row: u32) -> Content {
+        Content::Keyword { text: self.text.text(row), fields: self.text.fields(row).into() }
+    }
+
+    fn encode(&self, row: u32) -> Bytes {
+        tidemark_keyword::encode(&self.text.text(row), self.text.fields(row))
+    }
+}
+
+impl IndexFormat for DenseSegment {
+    const INDEX: Index = Index::Dense;
+
+    fn read(&self, row: u32) -> Content {
+        Content::Vectors(self.vector(row))
+    }
+
+    fn encode(&self, row: u32) -> Bytes {
+        self.content(row)
+    }
+}
+
+impl IndexFormat for TokenSegment {
+    const INDEX: Index = Index::Token;
+
+    fn read(&self, row: u32) -> Content {
+        Content::Vectors(self.vectors(row))
+    }
+
+    fn encode(&self, row: u32) -> Bytes {
+        self.content(row)
+    }
+}

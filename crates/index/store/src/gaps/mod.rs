@@ -1,0 +1,199 @@
+//! Finds the documents that one index lacks and another has, oldest first, for any readable view.
+//!
+//! A *gap* says: "some view may find this document missing from index L, because index H has had it since
+//! time t". Gaps are only leads. A reader checks each against the document table, so a surplus gap costs
+//! time and never a wrong answer. What must hold is that no missing document is without a lead.
+//!
+//! A gap is *open* if it is real given every put and delete noted so far. Otherwise it is *closed* by one
+//! event, such as L's own put, and only views that don't include that event look at it. So a search at a
+//! recent view reads the first open gap and the few closed a moment ago, however many documents are missing.
+//!
+//! Two things make a document go missing, and each adds gaps: an arrival in H, and a delete, which may take
+//! L's revision away and leave H's.
+
+mod log;
+
+use log::{Event, GapLog};
+use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp};
+use tidemark_wire::shard::View;
+
+use crate::table::{Document, Ordinal, Version};
+
+/// By the index that lacks the document, and then the one that has it.
+type PerPair<T> = PerIndex<PerIndex<T>>;
+
+fn others(index: Index) -> impl Iterator<Item = Index> {
+    Index::ALL.into_iter().filter(move |&other| other != index)
+}
+
+/// Changes are made under the document's lock, so that they reach the logs in the order they happened.
+#[derive(Default)]
+pub struct Gaps {
+    logs: PerPair<GapLog>,
+}
+
+/// A document's open gaps, taken just before a change to it.
+#[derive(Default, PartialEq)]
+pub struct OpenGaps(PerPair<Option<Timestamp>>);
+
+impl OpenGaps {
+    pub fn of(document: &Document) -> Self {
+        let sealed = all_sealed(document);
+        let has =
+            PerIndex::from_fn(|index| document.latest(index).filter(|latest| latest.revision() > sealed));
+        Self(PerIndex::from_fn(|lacking| {
+            PerIndex::from_fn(|holder| {
+                let version = has[holder].filter(|_| has[lacking].is_none())?;
+                let since = version.since(sealed);
+                closed_by(document, lacking, holder, version, since).is_none().then_some(since)
+            })
+        }))
+    }
+}
+
+fn all_sealed(document: &Document) -> Revision {
+    document.highest_tombstone().map_or(Revision(0), |tombstone| tombstone.revision.get())
+}
+
+/// An event after which `holder`'s `version` does not make the document missing from `lacking` since `since`.
+fn closed_by(
+    document: &Document,
+    lacking: Index,
+    holder: Index,
+    version: &Version,
+    since: Timestamp,
+) -> Option<Event> {
+    let sealed = all_sealed(document);
+    if let Some(arrived) = document.versions_above(lacking, sealed).next() {
+        return Some(Event::put(lacking, arrived.born()));
+    }
+    let Some(tombstone) = document.highest_tombstone() else {
+        // With no deletes, arrival times never change, and the earlier of two is the one that counts.
+        let third = others(lacking).find(|&index| index != holder)?;
+        let earlier =
+            document.versions_above(third, sealed).next().filter(|first| first.since(sealed) < since);
+        return earlier.map(|first| Event::put(third, first.born()));
+    };
+    if version.revision() <= sealed || version.since(sealed) != since {
+        return Some(Event::delete(tombstone.index, tombstone.commit.get()));
+    }
+    let superseding = document.latest(holder).filter(|latest| latest.since(sealed) != since);
+    superseding.map(|latest| Event::put(holder, latest.born()))
+}
+
+impl Gaps {
+    /// Follows a put that has just made `version`.
+    pub fn after_put(
+        &self,
+        ordinal: Ordinal,
+        document: &Document,
+        before: &OpenGaps,
+        index: Index,
+        version: &Version,
+    ) {
+        self.update_open(ordinal, document, before, Event::put(index, version.born()));
+        if version.is_arrival(all_sealed(document)) {
+            self.add(ordinal, document, index, version, version.since(version.revision()));
+        }
+    }
+
+    /// Follows a delete that has just made a tombstone.
+    pub fn after_delete(
+        &self,
+        ordinal: Ordinal,
+        document: &Document,
+        before: &OpenGaps,
+        (index, commit): (Index, Commit),
+        revision: Revision,
+    ) {
+        self.update_open(ordinal, document, before, Event::delete(index, commit));
+        // The same delete in a second index can make nothing missing that the first could not.
+        if document.tombstones().iter().filter(|other| other.revision.get() == revision).count() == 1 {
+            self.add_versions(ordinal, document, revision, |version| [version.since(revision)]);
+        }
+    }
+
+    /// Adds all the gaps of a document that has been read back from disk.
+    pub fn restore(&self, ordinal: Ordinal, document: &Document) {
+        let sealed = all_sealed(document);
+        self.add_versions(ordinal, document, Revision(0), |version| {
+            [version.since(Revision(0)), version.since(sealed)]
+        });
+    }
+
+    fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
+        let after = OpenGaps::of(document);
+        if after == *before {
+            return;
+        }
+        for lacking in Index::ALL {
+            for holder in others(lacking) {
+                let log = &self.logs[lacking][holder];
+                let (was, is) = (before.0[lacking][holder], after.0[lacking][holder]);
+                if let Some(since) = was.filter(|_| was != is) {
+                    log.close(since, ordinal, event);
+                }
+                if let Some(since) = is.filter(|_| was != is) {
+                    log.open(since, ordinal);
+                }
+            }
+        }
+    }
+
+    fn add_versions<const N: usize>(
+        &self,
+        ordinal: Ordinal,
+        document: &Document,
+        above: Revision,
+        times: impl Fn(&Version) -> [Timestamp; N],
+    ) {
+        for holder in Index::ALL {
+            let mut versions = document.versions_above(holder, above).peekable();
+            while let Some(version) = versions.next() {
+                // Of versions that share a time, the last stays a gap the longest.
+                let (own, next) = (times(version), versions.peek().map(|next| times(next)));
+                for (place, &since) in own.iter().enumerate() {
+                    if !own[..place].contains(&since) && !next.is_some_and(|next| next.contains(&since)) {
+                        self.add(ordinal, document, holder, version, since);
+                    }
+                }
+            }
+        }
+    }
+
+    fn add(&self, ordinal: Ordinal, document: &Document, holder: Index, version: &Version, since: Timestamp) {
+        for lacking in others(holder) {
+            let log = &self.logs[lacking][holder];
+            match closed_by(document, lacking, holder, version, since) {
+                Some(event) => log.add_closed(since, ordinal, event),
+                None => log.open(since, ordinal),
+            }
+        }
+    }
+
+    /// Forgets the gaps that are closed in every view from `oldest` on.
+    pub fn prune(&self, oldest: Commits) {
+        for lacking in Index::ALL {
+            others(lacking).for_each(|holder| self.logs[lacking][holder].prune(oldest));
+        }
+    }
+
+    /// Visits every lead for documents missing from `lacking` since `from` or later; some perhaps twice.
+    /// `times` are those of the pinned commits. `visit` returns the latest time that still interests it.
+    pub fn visit(
+        &self,
+        lacking: Index,
+        view: &View,
+        times: PerIndex<Timestamp>,
+        from: Timestamp,
+        mut visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
+    ) {
+        let mut wanted = Timestamp(i64::MAX);
+        for holder in others(lacking) {
+            self.logs[lacking][holder].visit(view, from, wanted.min(times[holder]), |since, ordinal| {
+                wanted = visit(since, ordinal).map_or(wanted, |until| until.min(wanted));
+                wanted
+            });
+        }
+    }
+}

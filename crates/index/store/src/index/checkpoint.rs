@@ -1,0 +1,169 @@
+//! Saving an index: new files first, then the manifest that names them, then the removal of old files.
+//!
+//! A crash between any two steps leaves the old manifest or the new one, each with all its files. A failed
+//! write of the manifest may have happened all the same, so no file is removed until a later one succeeds.
+
+use std::{
+    collections::BTreeSet,
+    io::{BufWriter, Write},
+    sync::{Arc, atomic::Ordering},
+};
+
+use bytes::Bytes;
+use tidemark_core::Commit;
+use tidemark_env::{File, state_file};
+
+use super::{
+    IndexStore,
+    files::{self, Appender, Manifest},
+};
+use crate::{
+    StoreError,
+    filings::Filings,
+    formats::IndexFormat,
+    segment::{Merge, Segment},
+};
+
+/// Whole huge pages, so that the kernel can cache and map the file in them.
+const WRITE_BYTES: usize = 2 << 20;
+
+type NamedFile = (String, Arc<dyn File>);
+
+pub struct Saved {
+    /// The last one known to be on disk.
+    manifest: Manifest,
+    /// Every file that this or a later, failed manifest names.
+    paths: BTreeSet<String>,
+    /// The last write of the manifest failed, so replaced files may still take up room.
+    is_outdated: bool,
+}
+
+impl Saved {
+    pub fn new(manifest: Manifest, paths: BTreeSet<String>) -> Self {
+        Self { manifest, paths, is_outdated: false }
+    }
+}
+
+impl<F: IndexFormat> IndexStore<F> {
+    /// Makes every applied commit durable. It writes only what is new since the last time.
+    pub fn checkpoint(&self) -> Result<Commit, StoreError> {
+        let _checkpointing = self.checkpointing.lock();
+        let (snapshot, timeline) = {
+            let mut frozen = self.frozen.lock();
+            let _writer = self.writer.lock();
+            let snapshot = self.snapshot.load_full();
+            *frozen = snapshot.applied.commit;
+            (snapshot, self.timeline.read().through(*frozen))
+        };
+        let commit = snapshot.applied.commit;
+        if commit == self.checkpointed() {
+            return Ok(commit);
+        }
+
+        let unsaved =
+            &snapshot.segments[snapshot.segments.partition_point(|segment| segment.file.is_some())..];
+        if !unsaved.is_empty() {
+            let mut merge = Merge::new(unsaved, &snapshot.retention);
+            let merged = self.write_file(&mut merge)?;
+            self.replace(&merge, merged);
+        }
+
+        let mut saved = self.saved.lock();
+        self.write_codebooks(&snapshot.filings, &mut saved)?;
+        let filings = snapshot.filings.history.clone();
+        let codebooks = snapshot.filings.codebooks.keys().copied().collect();
+        let manifest = Manifest { timeline, filings, codebooks, ..Manifest::empty(self.config.shape) };
+        self.write_manifest(manifest, &mut saved)?;
+        self.checkpointed.store(commit.0, Ordering::Release);
+        Ok(commit)
+    }
+
+    /// Writes a merge's result to a durable file, which no manifest names yet.
+    pub(super) fn write_file(&self, merge: &mut Merge<'_, F>) -> Result<Segment<F>, StoreError> {
+        let number = self.next_file.fetch_add(1, Ordering::Relaxed);
+        let path = files::segment_path(F::INDEX, number);
+        let mut write = || {
+            let file = self.disk.create(&path)?;
+            let mut out = BufWriter::with_capacity(WRITE_BYTES, Appender(&*file));
+            merge.write(&mut out)?;
+            out.flush()?;
+            file.sync()?;
+            self.disk.sync_dir(&files::folder(F::INDEX))?;
+            self.disk.map(&path)
+        };
+        let written = write().map_err(StoreError::io(&path));
+        let merged =
+            written.and_then(|bytes| merge.open(bytes, Some(number)).map_err(StoreError::damaged(&path)));
+        if merged.is_err() && self.disk.remove(&path).is_err() {
+            self.saved.lock().paths.insert(path);
+        }
+        merged
+    }
+
+    fn write_codebooks(&self, filings: &Filings, saved: &mut Saved) -> Result<(), StoreError> {
+        for (generation, codebook) in &filings.codebooks {
+            if !saved.manifest.codebooks.contains(generation) {
+                let path = files::codebook_path(F::INDEX, *generation);
+                saved.paths.insert(path.clone());
+                state_file::save(&*self.disk, &path, files::VERSION, codebook.bytes())
+                    .map_err(StoreError::io(&path))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves the last checkpoint again, with the files that now hold it.
+    pub(super) fn save(&self, saved: &mut Saved) -> Result<(), StoreError> {
+        self.write_manifest(saved.manifest.clone(), saved)
+    }
+
+    pub(super) fn save_if_outdated(&self) -> Result<(), StoreError> {
+        let mut saved = self.saved.lock();
+        if saved.is_outdated { self.save(&mut saved) } else { Ok(()) }
+    }
+
+    /// Fills in the newest segments and retention that fit the manifest's commit, and writes it.
+    fn write_manifest(&self, mut manifest: Manifest, saved: &mut Saved) -> Result<(), StoreError> {
+        let commit = manifest.timeline.newest().commit;
+        let snapshot = self.snapshot.load_full();
+        let segments = &snapshot.segments[..snapshot.count_through(commit)];
+        manifest.segments =
+            segments.iter().map(|segment| segment.file.expect("a checkpoint wrote it")).collect();
+        // The newest retention promises no more than any merge has kept.
+        manifest.retention = snapshot.retention.keeping(commit);
+
+        let named: BTreeSet<String> = manifest.paths(F::INDEX).collect();
+        saved.paths.extend(named.iter().cloned());
+        saved.is_outdated = true;
+        let path = files::manifest_path(F::INDEX);
+        state_file::save(&*self.disk, &path, files::VERSION, &manifest).map_err(StoreError::io(&path))?;
+        (saved.manifest, saved.is_outdated) = (manifest, false);
+
+        // Files that a checkpoint has written for a later manifest are still in use.
+        let in_use = snapshot.segments.iter().filter_map(|segment| segment.file);
+        let in_use: BTreeSet<String> = in_use.map(|number| files::segment_path(F::INDEX, number)).collect();
+        saved
+            .paths
+            .retain(|path| named.contains(path) || in_use.contains(path) || self.disk.remove(path).is_err());
+        Ok(())
+    }
+
+    /// The last checkpoint's files, ending with the manifest.
+    pub fn export(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
+        let saved = self.saved.lock();
+        let map =
+            |path: String| Ok((path.clone(), self.disk.map(&path).map_err(StoreError::reading(&path))?));
+        let manifest =
+            (files::manifest_path(F::INDEX), state_file::encode(files::VERSION, &saved.manifest).into());
+        saved.manifest.paths(F::INDEX).map(map).chain([Ok(manifest)]).collect()
+    }
+
+    /// Opens the saved file whose path comes next after `after`.
+    pub fn next_file_after(&self, after: &str) -> Result<Option<NamedFile>, StoreError> {
+        let saved = self.saved.lock();
+        let manifest = (self.checkpointed() > Commit::ZERO).then(|| files::manifest_path(F::INDEX));
+        let path = saved.manifest.paths(F::INDEX).chain(manifest).filter(|path| path.as_str() > after).min();
+        path.map(|path| Ok((path.clone(), self.disk.open(&path).map_err(StoreError::reading(&path))?)))
+            .transpose()
+    }
+}

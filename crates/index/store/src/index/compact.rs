@@ -1,0 +1,82 @@
+//! Merging segments, in memory and on disk.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use super::{IndexStore, Snapshot, files, policy};
+use crate::{
+    StoreError,
+    formats::IndexFormat,
+    retention::Retention,
+    segment::{Merge, Segment},
+};
+
+impl<F: IndexFormat> IndexStore<F> {
+    /// Makes one merge in memory, if one is due.
+    pub fn merge_in_memory(&self) -> bool {
+        let frozen = self.frozen.lock();
+        let snapshot = self.snapshot.load_full();
+        let segments = &snapshot.segments[snapshot.count_through(*frozen)..];
+        let weights: Vec<_> = segments.iter().map(|segment| weigh(segment, &snapshot.retention)).collect();
+        let Some(run) = policy::in_memory(&weights, self.config.max_memory_merge_bytes) else { return false };
+
+        let mut merge = Merge::new(&segments[run], &snapshot.retention);
+        let mut bytes = Vec::with_capacity(merge.inputs.iter().map(|input| input.bytes as usize).sum());
+        merge.write(&mut bytes).expect("writing to memory cannot fail");
+        let merged = merge.open(bytes.into(), None).expect("a segment reads back as it was written");
+        self.replace(&merge, merged);
+        true
+    }
+
+    /// Makes one merge of checkpointed files, if one is due.
+    pub fn merge_on_disk(&self, store_bytes: u64) -> Result<bool, StoreError> {
+        let mut replaced = self.replaced.lock();
+        replaced.retain(|segment| Arc::strong_count(segment) > 1);
+        self.save_if_outdated()?;
+
+        // A restart begins at the last checkpoint, so the files must go on serving that commit.
+        let checkpointed = self.checkpointed();
+        let snapshot = self.snapshot.load_full();
+        let retention = snapshot.retention.keeping(checkpointed);
+        let segments = snapshot.segments[..snapshot.count_through(checkpointed)].to_vec();
+        drop(snapshot);
+
+        let weights: Vec<_> = segments.iter().map(|segment| weigh(segment, &retention)).collect();
+        let held_bytes = segments.iter().map(|segment| segment.waste(&retention).held_bytes).sum();
+        self.held_bytes.store(held_bytes, Ordering::Relaxed);
+
+        // Half is left for the other indexes and the checkpoints.
+        let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes / 2;
+        let cap_bytes = self.config.file_cap_bytes(store_bytes);
+        let Some(run) = policy::on_disk(&weights, cap_bytes, free_bytes, self.config.max_garbage_percent)
+        else {
+            return Ok(false);
+        };
+        let inputs = segments[run].to_vec();
+        drop(segments);
+
+        let mut merge = Merge::new(&inputs, &retention);
+        let merged = self.write_file(&mut merge)?;
+        let mut saved = self.saved.lock();
+        self.replace(&merge, merged);
+        replaced.extend(inputs);
+        self.save(&mut saved).map(|()| true)
+    }
+
+    /// Publishes a merge's result in place of its inputs.
+    pub(super) fn replace(&self, merge: &Merge<'_, F>, merged: Segment<F>) {
+        let _writer = self.writer.lock();
+        merge.catch_up(&merged);
+        let mut next = Snapshot::clone(&self.snapshot());
+        let mut segments = next.segments.to_vec();
+        let start = segments.iter().position(|segment| Arc::ptr_eq(segment, &merge.inputs[0]));
+        let start = start.expect("no two jobs take the same segment");
+        segments.splice(start..start + merge.inputs.len(), [Arc::new(merged)]);
+        next.segments = segments.into();
+        self.snapshot.store(Arc::new(next));
+    }
+}
+
+fn weigh<F: IndexFormat>(segment: &Segment<F>, retention: &Retention) -> policy::Weight {
+    let garbage_bytes = segment.waste(retention).garbage_bytes.min(segment.bytes);
+    policy::Weight { span: segment.span(), kept_bytes: segment.bytes - garbage_bytes, garbage_bytes }
+}

@@ -1,0 +1,125 @@
+//! The files of one index's folder. Each ends in a CRC-32 of all before it.
+
+use std::io::{self, Write};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Index};
+use tidemark_env::{Disk, File, disk::folder_of};
+use tidemark_segment::Damaged;
+use tidemark_vector::{Filing, Generation};
+
+use crate::{StoreError, config::Shape, retention::Retention, timeline::Timeline};
+
+pub const FOLDER: &str = "store";
+/// Of manifests and codebook files. Segments carry their own.
+pub const VERSION: u32 = 1;
+
+/// One checkpoint of one index. Replacing this file is what makes the checkpoint happen.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest {
+    pub shape: Shape,
+    /// Ends at the checkpoint's commit.
+    pub timeline: Timeline,
+    pub retention: Retention,
+    /// In commit order.
+    pub segments: Vec<u64>,
+    pub filings: Vec<(Commit, Filing)>,
+    pub codebooks: Vec<Generation>,
+}
+
+impl Manifest {
+    pub fn empty(shape: Shape) -> Self {
+        Self {
+            shape,
+            timeline: Timeline::default(),
+            retention: Retention::default(),
+            segments: Vec::new(),
+            filings: Vec::new(),
+            codebooks: Vec::new(),
+        }
+    }
+
+    /// The paths of the files that it names.
+    pub fn paths(&self, index: Index) -> impl Iterator<Item = String> {
+        let segments = self.segments.iter().map(move |&number| segment_path(index, number));
+        segments.chain(self.codebooks.iter().map(move |&generation| codebook_path(index, generation)))
+    }
+}
+
+pub fn folder(index: Index) -> String {
+    format!("{FOLDER}/{index}")
+}
+
+pub fn manifest_path(index: Index) -> String {
+    format!("{FOLDER}/{index}/manifest")
+}
+
+pub fn is_manifest(path: &str) -> bool {
+    path.ends_with("/manifest")
+}
+
+pub fn segment_path(index: Index, number: u64) -> String {
+    format!("{FOLDER}/{index}/{number:010}.segment")
+}
+
+pub fn codebook_path(index: Index, generation: Generation) -> String {
+    format!("{FOLDER}/{index}/{:010}.codebook", generation.0)
+}
+
+pub struct Appender<'a>(pub &'a dyn File);
+
+impl Write for Appender<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.append(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Reads a file through and checks its checksum. Not through a mapping, where a bad sector would be a signal.
+pub fn verify(path: &str, file: &dyn File) -> Result<(), StoreError> {
+    const CHUNK_BYTES: u64 = 1 << 20;
+    let matches = || -> io::Result<bool> {
+        let Some(covered) = file.size()?.checked_sub(4) else { return Ok(false) };
+        let mut checksum = crc32fast::Hasher::new();
+        for offset in (0..covered).step_by(CHUNK_BYTES as usize) {
+            checksum.update(&file.read_at(offset, CHUNK_BYTES.min(covered - offset) as usize)?);
+        }
+        Ok(file.read_at(covered, 4)?[..] == checksum.finalize().to_le_bytes())
+    };
+    if matches().map_err(StoreError::io(path))? {
+        Ok(())
+    } else {
+        Err(StoreError::damaged(path)(Damaged::Checksum))
+    }
+}
+
+/// Writes a piece of a peer's file. The file gets its name only once it is whole, verified and durable.
+pub fn install(
+    disk: &dyn Disk,
+    path: &str,
+    offset: u64,
+    chunk: &[u8],
+    is_last: bool,
+) -> Result<(), StoreError> {
+    if !Index::ALL.into_iter().any(|index| folder_of(path) == folder(index)) {
+        return Err(StoreError::Mismatch(format!("{path:?} is not a file of a store")));
+    }
+    let draft = format!("{path}.draft");
+    let append = || {
+        let file = if offset == 0 { disk.create(&draft)? } else { disk.open(&draft)? };
+        if file.size()? != offset {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "its pieces came out of order"));
+        }
+        file.append(chunk).map(|()| file)
+    };
+    let file = append().map_err(StoreError::io(path))?;
+    if is_last {
+        verify(path, &*file)?;
+        let named = file.sync().and_then(|()| disk.rename(&draft, path));
+        named.and_then(|()| disk.sync_dir(folder_of(path))).map_err(StoreError::io(path))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,172 @@
+//! One index's segments, from the commit that makes them to the compaction that drops them.
+//!
+//! The segments are some files followed by some in memory. Four jobs change the list, and may all run at once:
+//!
+//! | Job | Takes | Makes |
+//! | --- | --- | --- |
+//! | [`apply`] | commits | a segment in memory |
+//! | merge in memory | segments after the last checkpoint began | a segment in memory |
+//! | [`checkpoint`] | segments in memory when it began | a file |
+//! | merge on disk | files up to the last checkpoint that ended | a file |
+//!
+//! So no two of them ever take the same segment. Each publishes a new [`Snapshot`] under the `writer` lock,
+//! which a merge holds only for that moment. Searches take no lock: they hold a snapshot, and with it its
+//! segments.
+
+mod apply;
+mod checkpoint;
+mod compact;
+mod files;
+mod open;
+mod policy;
+mod pruner;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+pub use apply::{Delta, Step};
+use arc_swap::ArcSwap;
+use checkpoint::Saved;
+pub use files::{FOLDER, install, is_manifest, verify};
+use parking_lot::{Mutex, RwLock};
+use pruner::Pruner;
+use tidemark_core::{Commit, CommitStamp};
+use tidemark_env::Disk;
+use tidemark_wire::{Refusal, record::Record};
+
+use crate::{
+    StoreConfig,
+    documents::{Documents, own_deletes},
+    filings::Filings,
+    formats::IndexFormat,
+    retention::Retention,
+    segment::Segment,
+    timeline::Timeline,
+};
+
+/// An index as of its newest applied commit. It serves every older readable commit too.
+pub struct Snapshot<F> {
+    pub applied: CommitStamp,
+    pub retention: Retention,
+    /// In commit order.
+    pub segments: Arc<[Arc<Segment<F>>]>,
+    pub filings: Arc<Filings>,
+    /// How many the index holds at `applied`.
+    pub documents: u64,
+}
+
+impl<F> Clone for Snapshot<F> {
+    fn clone(&self) -> Self {
+        Self {
+            retention: self.retention.clone(),
+            segments: self.segments.clone(),
+            filings: self.filings.clone(),
+            ..*self
+        }
+    }
+}
+
+impl<F: IndexFormat> Snapshot<F> {
+    pub fn check_readable(&self, wanted: Commit) -> Result<(), Refusal> {
+        if wanted > self.applied.commit {
+            Err(Refusal::Behind { index: F::INDEX, wanted, reached: self.applied.commit })
+        } else if self.retention.keeps(wanted) {
+            Ok(())
+        } else {
+            Err(Refusal::Expired { index: F::INDEX, wanted, oldest: self.retention.floor })
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.bytes).sum()
+    }
+
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.segments.iter().filter(|segment| segment.file.is_none()).map(|segment| segment.bytes).sum()
+    }
+
+    /// How many of the segments end at or before `commit`.
+    fn count_through(&self, commit: Commit) -> usize {
+        self.segments.partition_point(|segment| segment.span().last <= commit)
+    }
+}
+
+/// Locks are taken in the order of the fields.
+pub struct IndexStore<F> {
+    disk: Arc<dyn Disk>,
+    config: StoreConfig,
+    documents: Arc<Documents>,
+
+    /// Held through a checkpoint.
+    checkpointing: Mutex<()>,
+    /// Held through a merge on disk. It keeps replaced segments until no search has them, since freeing a
+    /// large one would stall that search.
+    replaced: Mutex<Vec<Arc<Segment<F>>>>,
+    /// Held through a merge in memory. Segments up to this commit belong to a checkpoint.
+    frozen: Mutex<Commit>,
+    saved: Mutex<Saved>,
+    writer: Mutex<Pruner>,
+    /// Held while one commit's deletes are noted, and never across other work.
+    sealing: Mutex<()>,
+    timeline: RwLock<Timeline>,
+
+    snapshot: ArcSwap<Snapshot<F>>,
+    sealed: AtomicU64,
+    checkpointed: AtomicU64,
+    next_file: AtomicU64,
+    held_bytes: AtomicU64,
+}
+
+impl<F: IndexFormat> IndexStore<F> {
+    pub fn snapshot(&self) -> arc_swap::Guard<Arc<Snapshot<F>>> {
+        self.snapshot.load()
+    }
+
+    pub fn sealed(&self) -> Commit {
+        Commit(self.sealed.load(Ordering::Acquire))
+    }
+
+    pub fn checkpointed(&self) -> Commit {
+        Commit(self.checkpointed.load(Ordering::Acquire))
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn stamp(&self, commit: Commit) -> Option<CommitStamp> {
+        self.timeline.read().get(commit)
+    }
+
+    pub fn sealed_stamp(&self) -> CommitStamp {
+        self.timeline.read().newest()
+    }
+
+    pub fn seal(&self, record: &Record) {
+        let commit = record.stamp.commit;
+        if commit <= self.sealed() {
+            return;
+        }
+        let _sealing = self.sealing.lock();
+        if commit > self.sealed() {
+            assert_eq!(commit, self.sealed().next(), "{} commits are sealed in order", F::INDEX);
+            self.documents.delete(F::INDEX, commit, &own_deletes(record, self.config.shape.slots));
+            self.timeline.write().push(record.stamp);
+            self.sealed.store(commit.0, Ordering::Release);
+        }
+    }
+
+    /// Refuses seals that have not been noted yet, or whose tombstones may have been forgotten.
+    pub fn check_seals(&self, wanted: Commit) -> Result<(), Refusal> {
+        let (reached, oldest) = (self.sealed(), self.snapshot().retention.oldest());
+        if wanted > reached {
+            Err(Refusal::Behind { index: F::INDEX, wanted, reached })
+        } else if wanted < oldest {
+            Err(Refusal::Expired { index: F::INDEX, wanted, oldest })
+        } else {
+            Ok(())
+        }
+    }
+}

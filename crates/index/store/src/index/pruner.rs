@@ -1,0 +1,71 @@
+//! Makes the document table forget what one index's readable commits no longer need.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use tidemark_core::{Commit, Index};
+
+use crate::{
+    retention::Retention,
+    table::{Ordinal, Table},
+};
+
+/// A hold that ends may free a version of every document. Each commit then looks at this many: a millisecond.
+const RECHECKS_PER_COMMIT: usize = 4096;
+
+#[derive(Default)]
+pub struct Pruner {
+    /// Documents in which something was superseded, with the commit that did it, ascending.
+    superseded: VecDeque<(Commit, Ordinal)>,
+    /// Documents that have something which only holds keep.
+    held_back: BTreeSet<Ordinal>,
+    /// The holds at the last call.
+    held: Arc<[Commit]>,
+    /// How far the pass over `held_back` has got since a hold ended, and whether another has ended since.
+    recheck_from: Option<Ordinal>,
+    recheck_again: bool,
+}
+
+impl Pruner {
+    pub fn note(&mut self, commit: Commit, ordinal: Ordinal) {
+        self.superseded.push_back((commit, ordinal));
+    }
+
+    /// `retention` must already be published, so that readers of what is forgotten here are refused.
+    pub fn prune(&mut self, table: &Table, index: Index, retention: &Retention) {
+        let mut due = Vec::new();
+        while let Some((_, ordinal)) = self.superseded.pop_front_if(|entry| entry.0 <= retention.floor) {
+            due.push(ordinal);
+        }
+        if self.superseded.len() < self.superseded.capacity() / 4 {
+            self.superseded.shrink_to(self.superseded.len() * 2);
+        }
+
+        if !Arc::ptr_eq(&self.held, &retention.held) {
+            self.recheck_again |= self.held.iter().any(|held| retention.held.binary_search(held).is_err());
+            self.held = retention.held.clone();
+        }
+        if self.recheck_from.is_none() && std::mem::take(&mut self.recheck_again) {
+            self.recheck_from = Some(Ordinal(0));
+        }
+        if let Some(from) = self.recheck_from {
+            let mut rest = self.held_back.range(from..).copied();
+            due.extend(rest.by_ref().take(RECHECKS_PER_COMMIT));
+            self.recheck_from = rest.next();
+        }
+
+        for batch in due.chunks(32) {
+            batch.iter().for_each(|&ordinal| table.prefetch(ordinal));
+            for &ordinal in batch {
+                let is_held_back = table.lock(ordinal).prune(index, retention);
+                if is_held_back {
+                    self.held_back.insert(ordinal);
+                } else {
+                    self.held_back.remove(&ordinal);
+                }
+            }
+        }
+    }
+}

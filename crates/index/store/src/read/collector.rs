@@ -1,0 +1,208 @@
+//! Keeps the best eligible documents of a gathering stage.
+//!
+//! Eligibility is tested before a row can take a place or raise the threshold, so ineligible documents never
+//! shorten the list, however many of them score best.
+
+use std::{cmp::Ordering, collections::BinaryHeap, sync::Arc};
+
+use tidemark_core::{Commit, DocKey, Index, PerIndex};
+use tidemark_segment::{Collector, Scored, Stopped};
+use tidemark_wire::shard::{Gather, LeftOut};
+
+use super::{Reader, check, conditions::Conditions};
+use crate::{
+    formats::IndexFormat,
+    segment::{self, Segment},
+    table::Ordinal,
+};
+
+/// Rows are tested this many at a time, with their cache misses overlapped.
+const BATCH: usize = 32;
+
+/// Ordered best first: by score, descending, and then by key.
+#[derive(Clone, Copy)]
+pub struct Ranked {
+    pub score: f32,
+    pub key: DocKey,
+    pub ordinal: Ordinal,
+    /// The birth of the unsealed version in each pinned view.
+    pub born: PerIndex<Option<Commit>>,
+}
+
+impl Ranked {
+    fn is_eligible(&self) -> bool {
+        self.born.values().all(Option::is_some)
+    }
+}
+
+impl Ord for Ranked {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.score.total_cmp(&self.score).then_with(|| self.key.cmp(&other.key))
+    }
+}
+
+impl PartialOrd for Ranked {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Ranked {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Ranked {}
+
+/// The best few, with the worst of them on top.
+struct Best {
+    heap: BinaryHeap<Ranked>,
+    capacity: usize,
+}
+
+impl Best {
+    fn new(capacity: u32) -> Self {
+        Self { heap: BinaryHeap::new(), capacity: capacity as usize }
+    }
+
+    fn last_if_full(&self) -> Option<&Ranked> {
+        self.heap.peek().filter(|_| self.heap.len() == self.capacity)
+    }
+
+    fn push(&mut self, ranked: Ranked) {
+        if self.heap.len() < self.capacity {
+            self.heap.push(ranked);
+        } else if let Some(mut last) = self.heap.peek_mut().filter(|last| ranked < **last) {
+            *last = ranked;
+        }
+    }
+}
+
+pub struct StageCollector<'a, F> {
+    pub(super) reader: &'a Reader<'a>,
+    pub segments: &'a [Arc<Segment<F>>],
+    pub conditions: Option<Conditions<'a>>,
+    same_revision: bool,
+    stop: &'a dyn Fn() -> bool,
+    /// A test was cut short, so the list may be wrong.
+    pub is_stopped: bool,
+    threshold: f32,
+    best: Best,
+    /// By an index that lacks them.
+    left_out: PerIndex<Best>,
+}
+
+impl<'a, F: IndexFormat> StageCollector<'a, F> {
+    pub(super) fn new(
+        reader: &'a Reader<'a>,
+        segments: &'a [Arc<Segment<F>>],
+        request: &Gather,
+        conditions: Option<Conditions<'a>>,
+        stop: &'a dyn Fn() -> bool,
+    ) -> Self {
+        Self {
+            reader,
+            segments,
+            conditions,
+            same_revision: request.same_revision,
+            stop,
+            is_stopped: false,
+            threshold: if request.depth == 0 { f32::INFINITY } else { f32::NEG_INFINITY },
+            best: Best::new(request.depth),
+            left_out: PerIndex::from_fn(|_| Best::new(request.candidates)),
+        }
+    }
+
+    pub fn is_eligible(&mut self, segment: usize, row: u32) -> bool {
+        let segment = &self.segments[segment];
+        segment.is_visible(row, self.reader.view.at[F::INDEX])
+            && self.judge(segment.ordinal(row), 0.0).is_some_and(|ranked| ranked.is_eligible())
+    }
+
+    /// Takes a document that this stage's view holds. Returns it if it is eligible, or would be had the
+    /// other indexes received it.
+    fn judge(&mut self, ordinal: Ordinal, score: f32) -> Option<Ranked> {
+        let document = self.reader.documents.table.lock(ordinal);
+        let versions = document.unsealed(&self.reader.view);
+        let revision = versions[F::INDEX]?.revision();
+        if self.same_revision && versions.values().flatten().any(|version| version.revision() != revision) {
+            return None;
+        }
+        let born = versions.map(|version| version.map(|version| version.born()));
+        // Adding zero turns -0.0 into 0.0, so that scores which compare equal also tie.
+        let ranked = Ranked { score: score + 0.0, key: document.key, ordinal, born };
+        drop(document);
+
+        let Some(conditions) = &mut self.conditions else { return Some(ranked) };
+        // With no keyword row, nobody can say that it would have passed.
+        let location = segment::locate(&self.reader.keyword.snapshot.segments, ordinal, born.keyword?)?;
+        let passes = conditions.pass(location);
+        self.is_stopped |= passes.is_err();
+        (passes == Ok(true)).then_some(ranked)
+    }
+
+    fn keep(&mut self, ranked: Ranked) {
+        if ranked.is_eligible() {
+            self.best.push(ranked);
+            self.threshold = self.best.last_if_full().map_or(self.threshold, |last| last.score);
+        }
+        for index in Index::ALL.into_iter().filter(|&index| ranked.born[index].is_none()) {
+            self.left_out[index].push(ranked);
+        }
+    }
+
+    /// The candidates, and the documents left out that rank before the last of them; both best first.
+    pub fn finish(self) -> Result<(Vec<Ranked>, Vec<LeftOut>), Stopped> {
+        if self.is_stopped {
+            return Err(Stopped);
+        }
+        let last = self.best.last_if_full();
+        let all = self.left_out.values().flat_map(|best| &best.heap);
+        let mut left_out: Vec<&Ranked> =
+            all.filter(|&ranked| last.is_none_or(|last| ranked < last)).collect();
+        left_out.sort_unstable();
+        left_out.dedup();
+        let describe = |ranked: &Ranked| LeftOut {
+            key: ranked.key,
+            score: ranked.score,
+            lacking: ranked.born.map(Option::is_none),
+        };
+        Ok((self.best.heap.into_sorted_vec(), left_out.into_iter().map(describe).collect()))
+    }
+}
+
+impl<F: IndexFormat> Collector for StageCollector<'_, F> {
+    #[inline]
+    fn threshold(&self) -> f32 {
+        self.threshold
+    }
+
+    fn offer(&mut self, segment: usize, rows: &[Scored]) {
+        let (segment, commit) = (&*self.segments[segment], self.reader.view.at[F::INDEX]);
+        for batch in rows.chunks(BATCH) {
+            let threshold = self.threshold;
+            let contenders = || batch.iter().filter(|scored| scored.score >= threshold);
+            contenders().for_each(|scored| segment.prefetch_row(scored.row));
+
+            let (mut visible, mut count) = ([(Ordinal(0), 0.0); BATCH], 0);
+            for scored in contenders().filter(|scored| segment.is_visible(scored.row, commit)) {
+                visible[count] = (segment.ordinal(scored.row), scored.score);
+                self.reader.documents.table.prefetch(visible[count].0);
+                count += 1;
+            }
+
+            for &(ordinal, score) in &visible[..count] {
+                if score >= self.threshold
+                    && let Some(ranked) = self.judge(ordinal, score)
+                {
+                    self.keep(ranked);
+                }
+            }
+        }
+    }
+
+    fn check(&mut self) -> Result<(), Stopped> {
+        if self.is_stopped { Err(Stopped) } else { check(self.stop) }
+    }
+}

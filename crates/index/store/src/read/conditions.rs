@@ -1,0 +1,101 @@
+//! A search's filter and required words, as tests on keyword rows.
+
+use std::cell::OnceCell;
+
+use fixedbitset::FixedBitSet;
+use tidemark_core::Filter;
+use tidemark_fields::Matcher;
+use tidemark_keyword::Binding;
+use tidemark_segment::Stopped;
+use tidemark_text::Query;
+
+use super::{Pinned, check};
+use crate::{formats::KeywordFormat, segment::Location};
+
+/// A filter, compiled for each keyword segment.
+pub struct SegmentFilters<'a> {
+    matchers: Vec<Matcher<'a>>,
+    rows: OnceCell<Vec<FixedBitSet>>,
+}
+
+impl<'a> SegmentFilters<'a> {
+    /// Nothing, if the filter passes everything.
+    pub(super) fn new(keyword: &'a Pinned<KeywordFormat>, filter: &Filter) -> Option<Self> {
+        let matchers = keyword.snapshot.segments.iter().map(|segment| segment.format.fields.matcher(filter));
+        (!filter.0.is_empty()).then(|| Self { matchers: matchers.collect(), rows: OnceCell::new() })
+    }
+
+    pub fn at_most(&self) -> usize {
+        self.matchers.iter().map(Matcher::at_most).sum()
+    }
+
+    /// Each segment's matching rows, dead ones too.
+    pub fn rows(&self) -> &[FixedBitSet] {
+        self.rows.get_or_init(|| self.matchers.iter().map(Matcher::rows).collect())
+    }
+
+    fn matches(&self, Location { segment, row }: Location) -> bool {
+        match self.rows.get() {
+            Some(rows) => rows[segment].contains(row as usize),
+            None => self.matchers[segment].matches(row),
+        }
+    }
+}
+
+/// What a dense candidate's keyword row must pass. The keyword stage enforces the same as it scores.
+pub struct Conditions<'a> {
+    keyword: &'a Pinned<KeywordFormat>,
+    filters: Option<&'a SegmentFilters<'a>>,
+    binding_query: Option<&'a Query>,
+    /// Made for each segment when it is first needed.
+    bindings: Vec<Option<Binding<'a>>>,
+    stop: &'a dyn Fn() -> bool,
+}
+
+impl<'a> Conditions<'a> {
+    /// Nothing, if every row passes.
+    pub(super) fn new(
+        keyword: &'a Pinned<KeywordFormat>,
+        filters: Option<&'a SegmentFilters<'a>>,
+        query: Option<&'a Query>,
+        stop: &'a dyn Fn() -> bool,
+    ) -> Option<Self> {
+        let binding_query = query.filter(|query| query.binds());
+        (filters.is_some() || binding_query.is_some()).then(|| {
+            let bindings = keyword.snapshot.segments.iter().map(|_| None).collect();
+            Self { keyword, filters, binding_query, bindings, stop }
+        })
+    }
+
+    pub fn pass(&mut self, location: Location) -> Result<bool, Stopped> {
+        if self.filters.is_some_and(|filters| !filters.matches(location)) {
+            return Ok(false);
+        }
+        Ok(self.binding(location.segment)?.is_none_or(|binding| binding.matches(location.row)))
+    }
+
+    fn binding(&mut self, segment: usize) -> Result<Option<&mut Binding<'a>>, Stopped> {
+        if let (Some(query), None) = (self.binding_query, &self.bindings[segment]) {
+            let text = &self.keyword.snapshot.segments[segment].format.text;
+            self.bindings[segment] = Some(Binding::new(text, query, &mut || check(self.stop))?);
+        }
+        Ok(self.bindings[segment].as_mut())
+    }
+
+    /// No more keyword rows than this pass.
+    pub fn at_most(&mut self) -> Result<usize, Stopped> {
+        match (self.filters, self.binding_query) {
+            (Some(filters), None) => Ok(filters.at_most()),
+            _ => (0..self.bindings.len()).map(|segment| Ok(self.superset(segment)?.count_ones(..))).sum(),
+        }
+    }
+
+    /// All rows of one keyword segment that pass, and perhaps others.
+    pub fn superset(&mut self, segment: usize) -> Result<FixedBitSet, Stopped> {
+        let filtered = self.filters.map(|filters| &filters.rows()[segment]);
+        Ok(match (filtered, self.binding(segment)?.map(|binding| binding.candidates())) {
+            (Some(filtered), Some(bound)) => filtered & bound,
+            (filtered, bound) => filtered.or(bound).expect("there is a condition").clone(),
+        })
+    }
+}

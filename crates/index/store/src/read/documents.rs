@@ -1,0 +1,146 @@
+//! Requests that name their documents.
+
+use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision};
+use tidemark_text::Query;
+use tidemark_wire::{
+    Refusal,
+    shard::{Content, DocumentReply, Fetch, Fetched, GetDocument, Held, Read, ReadReply},
+};
+
+use super::{Halt, Pinned, Reader, check};
+use crate::{
+    Store,
+    formats::{IndexFormat, KeywordFormat},
+    index::IndexStore,
+    segment::{self, Segment},
+    store::with_index,
+    table::Ordinal,
+};
+
+/// A read ends with the document that takes its content past this. The caller asks again for the rest.
+const READ_REPLY_BYTES: usize = 8 << 20;
+
+/// An eligible document's keyword row.
+struct Found<'a> {
+    segment: &'a Segment<KeywordFormat>,
+    row: u32,
+    revisions: PerIndex<Revision>,
+}
+
+impl Found<'_> {
+    fn text(&self) -> String {
+        self.segment.format.text.text(self.row)
+    }
+
+    fn fetched(&self, snippets: Option<&Query>) -> Fetched {
+        Fetched {
+            id: self.segment.catalog.id(self.row).into(),
+            revisions: self.revisions,
+            fields: self.segment.format.text.fields(self.row).into(),
+            snippet: snippets.map(|query| tidemark_text::snippet(query, &self.text())),
+        }
+    }
+}
+
+impl<F> Pinned<F> {
+    pub(super) fn row(&self, ordinal: Ordinal, born: Commit) -> Result<(&Segment<F>, u32), Halt> {
+        let location = segment::locate(&self.snapshot.segments, ordinal, born).ok_or(Halt::RowGone)?;
+        Ok((&self.snapshot.segments[location.segment], location.row))
+    }
+}
+
+impl Reader<'_> {
+    fn find_eligible(&self, key: DocKey) -> Result<Option<Found<'_>>, Halt> {
+        let Some(ordinal) = self.documents.table.find(key) else { return Ok(None) };
+        let versions =
+            self.documents.table.lock(ordinal).unsealed(&self.view).map(|version| version.copied());
+        let Ok(versions) = PerIndex::try_from_fn(|index| versions[index].ok_or(())) else { return Ok(None) };
+        let (segment, row) = self.keyword.row(ordinal, versions.keyword.born())?;
+        Ok(Some(Found { segment, row, revisions: versions.map(|version| version.revision()) }))
+    }
+}
+
+impl Store {
+    pub fn fetch(&self, request: &Fetch, stop: &dyn Fn() -> bool) -> Result<Vec<Option<Fetched>>, Refusal> {
+        self.with_view(request.view, |reader| {
+            let fetch = |&key| {
+                if request.snippets.is_some() {
+                    check(stop)?;
+                }
+                Ok(reader.find_eligible(key)?.map(|found| found.fetched(request.snippets.as_deref())))
+            };
+            request.keys.iter().map(fetch).collect()
+        })
+    }
+
+    pub fn get_document(&self, request: &GetDocument) -> Result<DocumentReply, Refusal> {
+        self.with_view(request.view, |reader| {
+            let found = request.key.map(|key| reader.find_eligible(key)).transpose()?.flatten();
+            let document = found.map(|found| (found.fetched(None), found.text()));
+            Ok(DocumentReply { stamps: reader.stamps(), missing_since: reader.missing_since(), document })
+        })
+    }
+
+    /// Answers for the first keys only, at least one, if their content is large.
+    pub fn read(&self, request: &Read) -> Result<ReadReply, Refusal> {
+        let seals = request.seals.map(|mut seals| {
+            seals[request.index] = seals[request.index].max(request.at);
+            seals
+        });
+        let check_seals = || {
+            let mut wanted = seals.iter().flat_map(Commits::iter);
+            wanted
+                .try_for_each(|(index, &commit)| with_index!(self, index, |store| store.check_seals(commit)))
+        };
+        with_index!(self, request.index, |store| self.read_index(store, request, seals, check_seals))
+    }
+
+    fn read_index<F: IndexFormat>(
+        &self,
+        store: &IndexStore<F>,
+        request: &Read,
+        seals: Option<Commits>,
+        check_seals: impl Fn() -> Result<(), Refusal>,
+    ) -> Result<ReadReply, Refusal> {
+        let pinned = Pinned::new(store, request.at)?;
+        check_seals()?;
+        let mut bytes = 0;
+        let documents = request.keys.iter().map_while(|&key| {
+            let held = (bytes < READ_REPLY_BYTES).then(|| self.read_one(&pinned, key, seals.as_ref()))?;
+            bytes += match held.as_ref().map(|held| &held.content) {
+                Ok(Some(Content::Keyword { text, fields })) => text.len() + fields.len(),
+                // The gateway writes each value as a number, in about this many characters.
+                Ok(Some(Content::Vectors(vectors))) => vectors.len() * vectors.dims() * 8,
+                _ => 0,
+            };
+            Some(held)
+        });
+        let documents: Result<Vec<Held>, Halt> = documents.collect();
+        store.snapshot().check_readable(request.at)?;
+        check_seals()?;
+        Ok(ReadReply { stamp: pinned.stamp, documents: documents? })
+    }
+
+    fn read_one<F: IndexFormat>(
+        &self,
+        pinned: &Pinned<F>,
+        key: DocKey,
+        seals: Option<&Commits>,
+    ) -> Result<Held, Halt> {
+        let Some(ordinal) = self.documents.table.find(key) else {
+            return Ok(Held { revision: None, deleted_revision: None, content: None });
+        };
+        let document = self.documents.table.lock(ordinal);
+        let held = document.held(F::INDEX, pinned.stamp.commit).copied();
+        let deleted =
+            document.tombstone_at(F::INDEX, pinned.stamp.commit).map(|tombstone| tombstone.revision.get());
+        let shown = held.filter(|held| seals.is_some_and(|seals| held.revision() > document.sealed(seals)));
+        drop(document);
+        let row = shown.map(|version| pinned.row(ordinal, version.born())).transpose()?;
+        Ok(Held {
+            revision: held.map(|held| held.revision()),
+            deleted_revision: deleted,
+            content: row.map(|(segment, row)| segment.format.read(row)),
+        })
+    }
+}

@@ -1,0 +1,51 @@
+//! Which of an index's commits must stay readable.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::Commit;
+use tidemark_wire::record::Record;
+
+/// A commit that stops being readable never becomes readable again. So a reader that finds its commit
+/// readable *after* it has finished knows that nothing it needed was forgotten meanwhile.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Retention {
+    pub floor: Commit,
+    /// Ascending.
+    pub held: Arc<[Commit]>,
+    /// The last record that has been followed. After a restart it can be ahead of the applied commit.
+    as_of: Commit,
+}
+
+impl Retention {
+    pub fn follow(&mut self, record: &Record) {
+        if record.stamp.commit <= self.as_of {
+            return;
+        }
+        if let Some(held) = &record.held {
+            self.held = held.iter().copied().filter(|&commit| self.keeps(commit)).collect();
+        }
+        self.floor = self.floor.max(record.floor.min(record.stamp.commit));
+        self.as_of = record.stamp.commit;
+    }
+
+    pub fn keeps(&self, commit: Commit) -> bool {
+        commit >= self.floor || self.held.binary_search(&commit).is_ok()
+    }
+
+    /// Whether a readable commit lies in `born..died`.
+    pub fn sees(&self, born: Commit, died: Commit) -> bool {
+        let first_hold = || self.held.get(self.held.partition_point(|&held| held < born));
+        died > self.floor || first_hold().is_some_and(|&held| held < died)
+    }
+
+    /// The oldest readable commit, held or not.
+    pub fn oldest(&self) -> Commit {
+        self.held.first().map_or(self.floor, |&held| held.min(self.floor))
+    }
+
+    /// Also keeps everything from `commit` on.
+    pub fn keeping(&self, commit: Commit) -> Self {
+        Self { floor: self.floor.min(commit), ..self.clone() }
+    }
+}

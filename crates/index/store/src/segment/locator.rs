@@ -1,0 +1,56 @@
+//! Finds a version's row within one segment, usually with a single cache miss.
+//!
+//! An open-addressed table of row numbers. The bits of a slot that the row number doesn't need hold part of
+//! the hash, so that colliding rows are seldom looked at. A general hash map can neither do that nor prefetch.
+
+use tidemark_segment::prefetch;
+
+use crate::table::Ordinal;
+
+const EMPTY: u32 = u32::MAX;
+
+pub struct Locator {
+    slots: Box<[u32]>,
+    /// Covers every row number, and is above them all, so that no full slot looks empty.
+    row_mask: u32,
+}
+
+/// `born` is counted from the segment's first commit.
+fn hash(ordinal: Ordinal, born: u32) -> u64 {
+    let mixed = (u64::from(born) << 32 | u64::from(ordinal.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+impl Locator {
+    pub fn new(rows: impl ExactSizeIterator<Item = (Ordinal, u32)>) -> Self {
+        let row_mask = (rows.len() as u32 + 1).next_power_of_two() - 1;
+        let mut locator = Self { slots: vec![EMPTY; rows.len() * 4 / 3 + 1].into(), row_mask };
+        for (row, (ordinal, born)) in rows.enumerate() {
+            let hash = hash(ordinal, born);
+            let free = locator.places(hash).find(|&place| locator.slots[place] == EMPTY);
+            locator.slots[free.expect("there are more slots than rows")] =
+                hash as u32 & !row_mask | row as u32;
+        }
+        locator
+    }
+
+    fn start(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    fn places(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {
+        let start = self.start(hash);
+        (start..self.slots.len()).chain(0..start)
+    }
+
+    pub fn prefetch(&self, ordinal: Ordinal, born: u32) {
+        prefetch(&self.slots[self.start(hash(ordinal, born))]);
+    }
+
+    /// The rows that may be the version's. The first nearly always is.
+    pub fn candidates(&self, ordinal: Ordinal, born: u32) -> impl Iterator<Item = u32> {
+        let hash = hash(ordinal, born);
+        let slots = self.places(hash).map(|place| self.slots[place]).take_while(|&slot| slot != EMPTY);
+        slots.filter(move |slot| (slot ^ hash as u32) & !self.row_mask == 0).map(|slot| slot & self.row_mask)
+    }
+}

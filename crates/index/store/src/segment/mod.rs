@@ -1,0 +1,248 @@
+//! A segment: the rows born and the deletes made in a run of consecutive commits.
+//!
+//! Only neighbours are ever merged, so an index's segments stay in commit order, and a version's birth says
+//! which segment has its row.
+
+mod catalog;
+mod locator;
+mod write;
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+pub use catalog::{Catalog, Span, StoredRow, StoredTombstone};
+use locator::Locator;
+use parking_lot::Mutex;
+use tidemark_core::Commit;
+use tidemark_segment::{Damaged, Format, Sections, prefetch};
+use tidemark_wire::record::Put;
+pub use write::{Merge, NewRow, build};
+
+use crate::{formats::IndexFormat, retention::Retention, table::Ordinal};
+
+/// Whose a row is and when it lived. Not stored: a restart works the deaths out from births and deletes.
+struct Life {
+    ordinal: Ordinal,
+    /// Counted from the segment's first commit.
+    born: u32,
+    /// Stamped before the commit that ends the row is published, which is what orders it for readers.
+    died: AtomicU64,
+}
+
+/// The bytes of a segment's rows that died at or before the floor.
+#[derive(Clone, Copy, Default)]
+pub struct Waste {
+    /// No readable commit sees these.
+    pub garbage_bytes: u64,
+    pub held_bytes: u64,
+}
+
+#[derive(Default)]
+struct Deaths {
+    /// In about the order of their deaths. Only ever appended to.
+    rows: Vec<u32>,
+    /// `waste` covers this many of `rows`, under these holds.
+    counted: usize,
+    held: Arc<[Commit]>,
+    waste: Waste,
+}
+
+pub struct Segment<F> {
+    pub format: F,
+    pub catalog: Catalog,
+    /// The number in its file's name, once it has one.
+    pub file: Option<u64>,
+    pub bytes: u64,
+    lives: Box<[Life]>,
+    locator: Locator,
+    deaths: Mutex<Deaths>,
+}
+
+impl<F: Format> Segment<F> {
+    /// `describe` gives each row's ordinal and death.
+    pub fn open(
+        sections: &Sections,
+        file: Option<u64>,
+        mut describe: impl FnMut(usize, &StoredRow) -> (Ordinal, Commit),
+    ) -> Result<Self, Damaged> {
+        let catalog = Catalog::open(sections)?;
+        let mut dead = Vec::new();
+        let lives = catalog.rows().iter().enumerate().map(|(row, stored)| {
+            let (ordinal, died) = describe(row, stored);
+            if died != Commit::NEVER {
+                dead.push((died, row as u32));
+            }
+            let born = (stored.version.born().0 - catalog.span.first.0) as u32;
+            Life { ordinal, born, died: AtomicU64::new(died.0) }
+        });
+        let lives: Box<[Life]> = lives.collect();
+        dead.sort_unstable();
+        Ok(Self {
+            format: F::open(sections)?,
+            file,
+            bytes: sections.bytes().len() as u64,
+            locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
+            deaths: Mutex::new(Deaths {
+                rows: dead.iter().map(|death| death.1).collect(),
+                ..Deaths::default()
+            }),
+            catalog,
+            lives,
+        })
+    }
+
+    fn row_bytes(&self, row: u32) -> u64 {
+        self.format.row_bytes(row) + self.catalog.row_bytes(row)
+    }
+
+    /// Takes time only for the rows that the floor has passed since the last call, unless the holds changed.
+    pub fn waste(&self, retention: &Retention) -> Waste {
+        let (mut waste, counted, uncounted) = {
+            let deaths = self.deaths.lock();
+            let (waste, counted) = if deaths.held == retention.held {
+                (deaths.waste, deaths.counted)
+            } else {
+                Default::default()
+            };
+            let passed = deaths.rows[counted..].partition_point(|&row| self.died(row) <= retention.floor);
+            (waste, counted, deaths.rows[counted..][..passed].to_vec())
+        };
+        for &row in &uncounted {
+            let is_held = retention.sees(self.born(row), self.died(row));
+            *(if is_held { &mut waste.held_bytes } else { &mut waste.garbage_bytes }) += self.row_bytes(row);
+        }
+        let mut deaths = self.deaths.lock();
+        (deaths.waste, deaths.counted) = (waste, counted + uncounted.len());
+        deaths.held = retention.held.clone();
+        waste
+    }
+
+    /// The birth, death and size of each row that has died.
+    pub fn dead_rows(&self) -> impl Iterator<Item = (Commit, Commit, u64)> {
+        self.deaths_after(0).into_iter().map(|row| (self.born(row), self.died(row), self.row_bytes(row)))
+    }
+}
+
+impl<F: IndexFormat> Segment<F> {
+    /// A put that would make this row again.
+    pub fn put(&self, row: u32) -> Put {
+        Put {
+            key: self.catalog.key(row),
+            id: self.catalog.id(row).into(),
+            revision: self.catalog.rows()[row as usize].version.revision(),
+            content: self.format.encode(row),
+        }
+    }
+}
+
+impl<F> Segment<F> {
+    pub fn span(&self) -> Span {
+        self.catalog.span
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.lives.len() as u32
+    }
+
+    #[inline]
+    pub fn ordinal(&self, row: u32) -> Ordinal {
+        self.lives[row as usize].ordinal
+    }
+
+    #[inline]
+    pub fn born(&self, row: u32) -> Commit {
+        Commit(self.span().first.0 + u64::from(self.lives[row as usize].born))
+    }
+
+    #[inline]
+    fn died(&self, row: u32) -> Commit {
+        Commit(self.lives[row as usize].died.load(Ordering::Relaxed))
+    }
+
+    /// Whether the index holds this row at `commit`.
+    #[inline]
+    pub fn is_visible(&self, row: u32, commit: Commit) -> bool {
+        self.born(row) <= commit && commit < self.died(row)
+    }
+
+    pub fn visible_rows(&self, commit: Commit) -> impl Iterator<Item = u32> {
+        (0..self.rows()).filter(move |&row| self.is_visible(row, commit))
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, row: u32) {
+        prefetch(&self.lives[row as usize]);
+    }
+
+    fn offset(&self, born: Commit) -> u32 {
+        born.0.wrapping_sub(self.span().first.0) as u32
+    }
+
+    fn find(&self, ordinal: Ordinal, born: Commit) -> Option<u32> {
+        let mut candidates = self.locator.candidates(ordinal, self.offset(born));
+        candidates.find(|&row| self.ordinal(row) == ordinal && self.born(row) == born)
+    }
+
+    /// Ends a row, unless it has ended already.
+    pub fn end(&self, row: u32, died: Commit) {
+        let mut deaths = self.deaths.lock();
+        if self.died(row) == Commit::NEVER {
+            self.lives[row as usize].died.store(died.0, Ordering::Relaxed);
+            deaths.rows.push(row);
+        }
+    }
+
+    fn death_count(&self) -> usize {
+        self.deaths.lock().rows.len()
+    }
+
+    fn deaths_after(&self, count: usize) -> Vec<u32> {
+        self.deaths.lock().rows[count..].to_vec()
+    }
+}
+
+/// A row among an index's segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Location {
+    pub segment: usize,
+    pub row: u32,
+}
+
+fn covering<F>(segments: &[Arc<Segment<F>>], born: Commit) -> Option<(usize, &Segment<F>)> {
+    let place = segments.partition_point(|segment| segment.span().last < born);
+    segments.get(place).map(|segment| (place, &**segment))
+}
+
+/// The row of a document's version, unless compaction has dropped it.
+pub fn locate<F>(segments: &[Arc<Segment<F>>], ordinal: Ordinal, born: Commit) -> Option<Location> {
+    let (place, segment) = covering(segments, born)?;
+    segment.find(ordinal, born).map(|row| Location { segment: place, row })
+}
+
+/// [`locate`] for many versions, with their cache misses overlapped.
+pub fn locate_all<F>(segments: &[Arc<Segment<F>>], versions: &[(Ordinal, Commit)]) -> Vec<Option<Location>> {
+    /// About as many misses as a core keeps in flight, a few times over.
+    const BATCH: usize = 64;
+    let mut locations = Vec::with_capacity(versions.len());
+    for batch in versions.chunks(BATCH) {
+        let mut places = [None; BATCH];
+        for (place, &(ordinal, born)) in places.iter_mut().zip(batch) {
+            *place = covering(segments, born);
+            place.inspect(|(_, segment)| segment.locator.prefetch(ordinal, segment.offset(born)));
+        }
+        for (place, &(ordinal, born)) in places.iter().zip(batch) {
+            if let Some((_, segment)) = place
+                && let Some(row) = segment.locator.candidates(ordinal, segment.offset(born)).next()
+            {
+                segment.prefetch_row(row);
+            }
+        }
+        locations.extend(places.iter().zip(batch).map(|(place, &(ordinal, born))| {
+            let (place, segment) = (*place)?;
+            segment.find(ordinal, born).map(|row| Location { segment: place, row })
+        }));
+    }
+    locations
+}

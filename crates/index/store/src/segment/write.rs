@@ -1,0 +1,116 @@
+//! Making segments: from the puts of some commits, or by merging neighbours.
+
+use std::{
+    io::{self, Write},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use tidemark_core::Commit;
+use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
+
+use super::{Catalog, Segment, Span, StoredRow, StoredTombstone};
+use crate::{retention::Retention, table::Ordinal};
+
+/// A put that won.
+pub struct NewRow<'a> {
+    pub ordinal: Ordinal,
+    pub stored: StoredRow,
+    pub id: &'a str,
+    pub content: &'a Bytes,
+}
+
+/// Makes a segment in memory.
+pub fn build<F: Format>(
+    span: Span,
+    rows: &[NewRow<'_>],
+    tombstones: &[StoredTombstone],
+) -> io::Result<Segment<F>> {
+    let contents: Vec<Bytes> = rows.iter().map(|row| row.content.clone()).collect();
+    let mut bytes = Vec::new();
+    let mut out = SectionWriter::new(&mut bytes);
+    let order = F::build(&contents, &mut out)?;
+    let ordered = order.iter().map(|&place| &rows[place as usize]);
+    Catalog::write(span, ordered.map(|row| (&row.stored, row.id)), tombstones, &mut out)?;
+    out.finish()?;
+    let describe = |row: usize, _: &StoredRow| (rows[order[row] as usize].ordinal, Commit::NEVER);
+    Sections::open(bytes.into_boxed_slice().into())
+        .and_then(|sections| Segment::open(&sections, None, describe))
+        .map_err(io::Error::other)
+}
+
+/// A merge of neighbouring segments, which runs while commits go on ending their rows.
+///
+/// The steps are [`Self::write`], [`Self::open`] and, with the applier locked out, [`Self::catch_up`]. A row
+/// that ends after `new` is past its segment's count of deaths, so `catch_up` cannot miss it.
+pub struct Merge<'a, F> {
+    pub inputs: &'a [Arc<Segment<F>>],
+    retention: &'a Retention,
+    death_counts: Vec<usize>,
+    origins: Vec<Origin>,
+}
+
+impl<'a, F: Format> Merge<'a, F> {
+    pub fn new(inputs: &'a [Arc<Segment<F>>], retention: &'a Retention) -> Self {
+        let death_counts = inputs.iter().map(|input| input.death_count()).collect();
+        Self { inputs, retention, death_counts, origins: Vec::new() }
+    }
+
+    /// Writes exactly the rows and deletes that a readable commit can see.
+    pub fn write(&mut self, file: &mut dyn Write) -> io::Result<()> {
+        let visible = |input: &Arc<Segment<F>>| -> Vec<u32> {
+            (0..input.rows()).filter(|&row| self.retention.sees(input.born(row), input.died(row))).collect()
+        };
+        let kept: Vec<Vec<u32>> = self.inputs.iter().map(visible).collect();
+        let formats: Vec<_> =
+            self.inputs.iter().zip(&kept).map(|(input, rows)| (&input.format, &rows[..])).collect();
+
+        let mut out = SectionWriter::new(file);
+        self.origins = F::merge(&formats, &mut out)?;
+        let rows = self.origins.iter().map(|origin| {
+            let catalog = &self.inputs[origin.segment as usize].catalog;
+            (&catalog.rows()[origin.row as usize], catalog.id(origin.row))
+        });
+        let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
+        Catalog::write(span, rows, &self.tombstones(), &mut out)?;
+        out.finish()
+    }
+
+    /// A tombstone goes only when a higher one has been in force at every readable commit and ever since.
+    fn tombstones(&self) -> Vec<StoredTombstone> {
+        let mut all: Vec<_> =
+            self.inputs.iter().flat_map(|input| input.catalog.tombstones()).copied().collect();
+        all.sort_by_key(|tombstone| (u128::from_be_bytes(tombstone.key), tombstone.commit.get()));
+        let oldest = self.retention.oldest();
+        all.dedup_by(|later, earlier| {
+            let supersedes = later.key == earlier.key && later.commit.get() <= oldest;
+            if supersedes {
+                *earlier = *later;
+            }
+            supersedes
+        });
+        all
+    }
+
+    pub fn open(&self, written: Bytes, file: Option<u64>) -> Result<Segment<F>, Damaged> {
+        Segment::open(&Sections::open(written)?, file, |row, _| {
+            let Origin { segment, row } = self.origins[row];
+            let input = &self.inputs[segment as usize];
+            (input.ordinal(row), input.died(row))
+        })
+    }
+
+    /// Ends the merged rows that ended in the inputs while the merge ran.
+    pub fn catch_up(&self, merged: &Segment<F>) {
+        let mut deaths = Vec::new();
+        for (input, &count) in self.inputs.iter().zip(&self.death_counts) {
+            for row in input.deaths_after(count) {
+                deaths.extend(
+                    merged.find(input.ordinal(row), input.born(row)).map(|new| (input.died(row), new)),
+                );
+            }
+        }
+        deaths.sort_unstable();
+        deaths.into_iter().for_each(|(died, row)| merged.end(row, died));
+    }
+}

@@ -1,0 +1,219 @@
+//! The store as a whole: opening, positions and upkeep.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex};
+use tidemark_env::Disk;
+use tidemark_keyword::Tally;
+use tidemark_vector::{DenseSegment, Generation, TokenSegment};
+use tidemark_wire::shard::Progress;
+
+use crate::{
+    StoreConfig, StoreError,
+    documents::Documents,
+    formats::KeywordFormat,
+    index::{self, IndexStore},
+};
+
+/// Runs the same code on whichever index is named.
+macro_rules! with_index {
+    ($store:expr, $index:expr, |$name:ident| $body:expr) => {
+        match $index {
+            Index::Keyword => {
+                let $name = &$store.keyword;
+                $body
+            }
+            Index::Dense => {
+                let $name = &$store.dense;
+                $body
+            }
+            Index::Token => {
+                let $name = &$store.token;
+                $body
+            }
+        }
+    };
+}
+pub(crate) use with_index;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tier {
+    /// Small, quick merges of segments that have not been checkpointed. They never fail.
+    Memory,
+    /// Merges of files, which may take many seconds.
+    Disk,
+}
+
+/// How one index happens to be stored just now. No answer depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub segments: usize,
+    /// Dead ones too.
+    pub rows: u64,
+    pub tombstones: u64,
+    pub bytes: u64,
+}
+
+pub struct Store {
+    pub(crate) config: StoreConfig,
+    pub(crate) documents: Arc<Documents>,
+    pub(crate) keyword: IndexStore<KeywordFormat>,
+    pub(crate) dense: IndexStore<DenseSegment>,
+    pub(crate) token: IndexStore<TokenSegment>,
+    pub(crate) tally: Tally,
+    /// The path of the file last scrubbed.
+    scrubbed: Mutex<String>,
+}
+
+impl Store {
+    /// Opens each index at its last checkpoint, or empty if it has none.
+    pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
+        let documents = Arc::new(Documents::default());
+        let keyword = IndexStore::<KeywordFormat>::open(disk.clone(), config, documents.clone())?;
+        let dense = IndexStore::open(disk.clone(), config, documents.clone())?;
+        let token = IndexStore::open(disk, config, documents.clone())?;
+
+        let snapshot = keyword.snapshot();
+        let (commit, segments) = (snapshot.applied.commit, &snapshot.segments);
+        let texts: Vec<_> = segments.iter().map(|segment| &segment.format.text).collect();
+        let tally = Tally::rebuild(commit, &texts, |place, row| segments[place].is_visible(row, commit));
+
+        let store = Self { config, documents, keyword, dense, token, tally, scrubbed: Mutex::default() };
+        store.prune_gaps();
+        let Documents { table, gaps } = &*store.documents;
+        table.ordinals().for_each(|ordinal| gaps.restore(ordinal, &table.lock(ordinal)));
+        Ok(store)
+    }
+
+    /// Removes a store's files. No store may be open on the disk.
+    pub fn wipe(disk: &dyn Disk) -> Result<(), StoreError> {
+        disk.remove(index::FOLDER).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(index::FOLDER))
+    }
+
+    /// The last checkpoints' files by path, manifests last. They stay valid through later compactions.
+    pub fn export(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
+        let mut files = [self.keyword.export()?, self.dense.export()?, self.token.export()?].concat();
+        files.sort_by_key(|(path, _)| index::is_manifest(path));
+        Ok(files)
+    }
+
+    /// Writes the next piece of an exported file, on a disk with no open store. Files must come in the order of
+    /// [`Self::export`]. The last piece verifies the file and makes it durable.
+    pub fn install(
+        disk: &dyn Disk,
+        path: &str,
+        offset: u64,
+        chunk: &[u8],
+        is_last: bool,
+    ) -> Result<(), StoreError> {
+        index::install(disk, path, offset, chunk, is_last)
+    }
+
+    /// How far each index's deletes have been noted.
+    pub fn sealed(&self) -> Commits {
+        PerIndex::from_fn(|index| with_index!(self, index, |store| store.sealed()))
+    }
+
+    pub fn applied(&self) -> Commits {
+        PerIndex::from_fn(|index| with_index!(self, index, |store| store.snapshot().applied.commit))
+    }
+
+    /// Where a restart would begin.
+    pub fn checkpointed(&self) -> Commits {
+        PerIndex::from_fn(|index| with_index!(self, index, |store| store.checkpointed()))
+    }
+
+    /// The floors: every commit from here to [`Self::applied`] is readable, and held ones before.
+    pub fn oldest(&self) -> Commits {
+        PerIndex::from_fn(|index| with_index!(self, index, |store| store.snapshot().retention.floor))
+    }
+
+    /// The stamp of a commit that is readable, or sealed and not yet applied.
+    pub fn stamp(&self, index: Index, commit: Commit) -> Option<CommitStamp> {
+        with_index!(self, index, |store| store.stamp(commit))
+    }
+
+    pub fn sealed_stamp(&self, index: Index) -> CommitStamp {
+        with_index!(self, index, |store| store.sealed_stamp())
+    }
+
+    /// The memory that the next checkpoint will free.
+    pub fn unsaved_bytes(&self, index: Index) -> u64 {
+        with_index!(self, index, |store| store.snapshot().unsaved_bytes())
+    }
+
+    pub fn layout(&self, index: Index) -> Layout {
+        with_index!(self, index, |store| {
+            let snapshot = store.snapshot();
+            let segments = || snapshot.segments.iter();
+            Layout {
+                segments: segments().len(),
+                rows: segments().map(|segment| u64::from(segment.rows())).sum(),
+                tombstones: segments().map(|segment| segment.catalog.tombstones().len() as u64).sum(),
+                bytes: snapshot.bytes(),
+            }
+        })
+    }
+
+    fn bytes(&self) -> u64 {
+        self.keyword.snapshot().bytes() + self.dense.snapshot().bytes() + self.token.snapshot().bytes()
+    }
+
+    /// `ready` and `room` are left for the caller. `held_bytes` is as of the last upkeep of [`Tier::Disk`].
+    pub fn progress(&self) -> Progress {
+        let mut progress = Progress { slots: Some(self.config.shape.slots), ..Progress::default() };
+        for index in Index::ALL {
+            with_index!(self, index, |store| {
+                let snapshot = store.snapshot();
+                progress.applied[index] = snapshot.applied;
+                progress.oldest[index] = snapshot.retention.floor;
+                progress.documents[index] = snapshot.documents;
+                progress.disk_bytes += snapshot.bytes();
+                progress.held_bytes += store.held_bytes();
+                if index == Index::Dense {
+                    progress.generations = snapshot.filings.at(snapshot.applied.commit).generations();
+                }
+            });
+        }
+        progress
+    }
+
+    pub fn codebook(&self, generation: Generation) -> Option<Bytes> {
+        self.dense.snapshot().filings.codebooks.get(&generation).map(|codebook| codebook.bytes().clone())
+    }
+
+    /// Makes one merge if one is due, and says whether it did.
+    pub fn maintain(&self, index: Index, tier: Tier) -> Result<bool, StoreError> {
+        with_index!(self, index, |store| match tier {
+            Tier::Memory => Ok(store.merge_in_memory()),
+            Tier::Disk => store.merge_on_disk(self.bytes()),
+        })
+    }
+
+    /// Makes the index's applied commits durable, and returns the last of them.
+    pub fn checkpoint(&self, index: Index) -> Result<Commit, StoreError> {
+        with_index!(self, index, |store| store.checkpoint())
+    }
+
+    /// Verifies one file against its checksum. Successive calls go round them all.
+    pub fn scrub(&self) -> Result<(), StoreError> {
+        let mut scrubbed = self.scrubbed.lock();
+        for after in [std::mem::take(&mut *scrubbed), String::new()] {
+            let next = PerIndex::try_from_fn(|index| {
+                with_index!(self, index, |store| store.next_file_after(&after))
+            })?;
+            if let Some((path, file)) = next.values().flatten().min_by_key(|(path, _)| path) {
+                scrubbed.clone_from(path);
+                return index::verify(path, &**file);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn prune_gaps(&self) {
+        let oldest = |index| with_index!(self, index, |store| store.snapshot().retention.oldest());
+        self.documents.gaps.prune(PerIndex::from_fn(oldest));
+    }
+}

@@ -1,0 +1,273 @@
+//! What the three indexes have been told about one document, and the contract's revision rules.
+//!
+//! Only births and deletes are recorded. A version ends when the next is born or a tombstone covers it, so
+//! forgetting a version stretches the one before it over commits that nobody can read any more.
+
+use smallvec::SmallVec;
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, Timestamp};
+use tidemark_wire::shard::View;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::packed::{PackedCommit, PackedRevision, PackedTime};
+use crate::retention::Retention;
+
+/// A put that won in one index. Segment files store it as it is.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Version {
+    revision: PackedRevision,
+    born: PackedCommit,
+    /// When the index first got this revision.
+    time: PackedTime,
+    /// The put since which the index has held the document without a break.
+    first_revision: PackedRevision,
+    first_time: PackedTime,
+}
+
+impl Version {
+    pub fn revision(&self) -> Revision {
+        self.revision.get()
+    }
+
+    pub fn born(&self) -> Commit {
+        self.born.get()
+    }
+
+    /// Since when the index has had the document, if revisions up to `sealed` don't count.
+    pub fn since(&self, sealed: Revision) -> Timestamp {
+        if self.first_revision.get() > sealed { self.first_time.get() } else { self.time.get() }
+    }
+
+    /// Whether [`Self::since`] can be this put's own time, given seals up to `sealed`.
+    pub fn is_arrival(&self, sealed: Revision) -> bool {
+        self.first_revision == self.revision || self.first_revision.get() <= sealed
+    }
+}
+
+/// A delete that raised one index's highest deleted revision.
+#[derive(Clone, Copy, Debug)]
+pub struct Tombstone {
+    pub index: Index,
+    pub commit: PackedCommit,
+    pub revision: PackedRevision,
+}
+
+/// The result of a put that won.
+pub struct Born {
+    pub version: Version,
+    /// The birth of the version that the index held until now.
+    pub replaced: Option<Commit>,
+    /// The index had an earlier version, held or deleted.
+    pub has_predecessor: bool,
+}
+
+#[derive(Default)]
+pub struct Document {
+    pub key: DocKey,
+    /// Revision 0 where an index has had no put. It stays here after it is deleted.
+    latest: PerIndex<Version>,
+    past: Option<Box<Past>>,
+}
+
+/// Both lists are sorted by index and then commit. Within an index, revisions never fall.
+#[derive(Default)]
+struct Past {
+    versions: Vec<(Index, Version)>,
+    tombstones: SmallVec<[Tombstone; 3]>,
+}
+
+impl Document {
+    pub fn latest(&self, index: Index) -> Option<&Version> {
+        Some(&self.latest[index]).filter(|version| version.revision() > Revision(0))
+    }
+
+    fn earlier(&self, index: Index) -> &[(Index, Version)] {
+        let all = self.past.as_ref().map_or(&[][..], |past| &past.versions);
+        &all[all.partition_point(|entry| entry.0 < index)..all.partition_point(|entry| entry.0 <= index)]
+    }
+
+    pub fn tombstones(&self) -> &[Tombstone] {
+        self.past.as_ref().map_or(&[], |past| &past.tombstones)
+    }
+
+    /// The index's remembered versions above a revision, oldest first.
+    pub fn versions_above(&self, index: Index, revision: Revision) -> impl Iterator<Item = &Version> {
+        let earlier = self.earlier(index);
+        let start = earlier.partition_point(|(_, version)| version.revision() <= revision);
+        let latest = self.latest(index).filter(|version| version.revision() > revision);
+        earlier[start..].iter().map(|(_, version)| version).chain(latest)
+    }
+
+    /// The last put that won at or before `commit`, even if it has been deleted.
+    #[inline]
+    fn version_at(&self, index: Index, commit: Commit) -> Option<&Version> {
+        if self.latest[index].born() <= commit {
+            return self.latest(index);
+        }
+        let earlier = self.earlier(index);
+        earlier[..earlier.partition_point(|(_, version)| version.born() <= commit)]
+            .last()
+            .map(|entry| &entry.1)
+    }
+
+    pub fn tombstone_at(&self, index: Index, commit: Commit) -> Option<&Tombstone> {
+        let all = self.tombstones();
+        let end =
+            all.partition_point(|tombstone| (tombstone.index, tombstone.commit.get()) <= (index, commit));
+        all[..end].last().filter(|tombstone| tombstone.index == index)
+    }
+
+    /// The highest revision that the index had deleted at `commit`, or 0.
+    pub fn deleted(&self, index: Index, commit: Commit) -> Revision {
+        self.tombstone_at(index, commit).map_or(Revision(0), |tombstone| tombstone.revision.get())
+    }
+
+    /// The highest revision that any index had deleted at its commit, or 0.
+    #[inline]
+    pub fn sealed(&self, seals: &Commits) -> Revision {
+        if self.tombstones().is_empty() {
+            return Revision(0);
+        }
+        seals.iter().map(|(index, &commit)| self.deleted(index, commit)).max().unwrap_or_default()
+    }
+
+    /// The highest delete noted so far.
+    pub fn highest_tombstone(&self) -> Option<&Tombstone> {
+        let newest = Index::ALL.into_iter().filter_map(|index| self.tombstone_at(index, Commit::NEVER));
+        newest.max_by_key(|tombstone| tombstone.revision.get())
+    }
+
+    /// What the index holds at `commit`, whatever the other indexes have deleted.
+    pub fn held(&self, index: Index, commit: Commit) -> Option<&Version> {
+        self.version_at(index, commit).filter(|version| version.revision() > self.deleted(index, commit))
+    }
+
+    /// The unsealed version that each pinned view holds.
+    #[inline]
+    pub fn unsealed(&self, view: &View) -> PerIndex<Option<&Version>> {
+        // An index's own deletes are among the seals, which are never behind the pinned commits.
+        let sealed = self.sealed(&view.seals);
+        PerIndex::from_fn(|index| {
+            self.version_at(index, view.at[index]).filter(|version| version.revision() > sealed)
+        })
+    }
+
+    /// If `index` lacks the document and another has it: since when.
+    pub fn missing_since(&self, index: Index, view: &View) -> Option<Timestamp> {
+        let versions = self.unsealed(view);
+        if versions[index].is_some() {
+            return None;
+        }
+        let sealed = self.sealed(&view.seals);
+        versions.values().flatten().map(|version| version.since(sealed)).min()
+    }
+
+    /// Applies a put, unless a higher revision or a delete beats it. The commit's deletes must have been
+    /// noted, and a commit may bring only one put.
+    pub fn put(&mut self, index: Index, stamp: &CommitStamp, revision: Revision) -> Option<Born> {
+        let deleted = self.deleted(index, stamp.commit);
+        let previous = self.held(index, stamp.commit).copied();
+        if revision <= deleted || previous.is_some_and(|previous| revision < previous.revision()) {
+            return None;
+        }
+        let (revision, born, time) = (revision.into(), stamp.commit.into(), stamp.time.into());
+        let version = match previous {
+            None => Version { revision, born, time, first_revision: revision, first_time: time },
+            Some(previous) if previous.revision == revision => Version { born, ..previous },
+            Some(previous) if previous.first_revision.get() > deleted => {
+                Version { revision, born, time, ..previous }
+            }
+            Some(Version { revision: first_revision, time: first_time, .. }) => {
+                Version { revision, born, time, first_revision, first_time }
+            }
+        };
+        let has_predecessor = self.latest(index).is_some();
+        self.insert_version(index, version);
+        Some(Born { version, replaced: previous.map(|previous| previous.born()), has_predecessor })
+    }
+
+    /// Adds a version that is known to have won, in any order.
+    pub fn insert_version(&mut self, index: Index, mut version: Version) {
+        if version.born() > self.latest[index].born() {
+            std::mem::swap(&mut version, &mut self.latest[index]);
+        }
+        if version.revision() > Revision(0) {
+            let versions = &mut self.past.get_or_insert_default().versions;
+            let place = versions.partition_point(|entry| (entry.0, entry.1.born()) < (index, version.born()));
+            if versions.is_empty() {
+                versions.reserve_exact(1);
+            }
+            versions.insert(place, (index, version));
+        }
+    }
+
+    /// Adds a delete that is known to be above the index's earlier ones.
+    pub fn insert_tombstone(&mut self, index: Index, commit: Commit, revision: Revision) {
+        let tombstones = &mut self.past.get_or_insert_default().tombstones;
+        let place = tombstones.partition_point(|other| (other.index, other.commit.get()) <= (index, commit));
+        tombstones.insert(place, Tombstone { index, commit: commit.into(), revision: revision.into() });
+    }
+
+    /// The birth and death of each of the index's versions that has died.
+    pub fn deaths(&self, index: Index) -> impl Iterator<Item = (Commit, Commit)> {
+        let versions = move || self.versions_above(index, Revision(0));
+        let next_births = versions().skip(1).map(Version::born).chain([Commit::NEVER]);
+        versions().zip(next_births).filter_map(move |(version, next_born)| {
+            let all = self.tombstones();
+            let covering = all
+                .partition_point(|other| (other.index, other.revision.get()) < (index, version.revision()));
+            let deleted = all.get(covering).filter(|tombstone| tombstone.index == index);
+            let died = deleted.map_or(next_born, |tombstone| tombstone.commit.get().min(next_born));
+            (died != Commit::NEVER).then_some((version.born(), died))
+        })
+    }
+
+    /// The commits at which one of the index's remembered versions or tombstones gave way to the next.
+    pub fn successions(&self, index: Index) -> impl Iterator<Item = Commit> {
+        let tombstones = self.tombstones().iter().filter(move |tombstone| tombstone.index == index);
+        let births = self.versions_above(index, Revision(0)).skip(1).map(Version::born);
+        births.chain(tombstones.skip(1).map(|tombstone| tombstone.commit.get()))
+    }
+
+    /// Forgets the index's versions and tombstones that were superseded at or before the floor.
+    /// Returns whether a hold kept any of them.
+    pub fn prune(&mut self, index: Index, retention: &Retention) -> bool {
+        let Some(past) = &mut self.past else { return false };
+        let mut held = false;
+
+        let mut place = past.versions.partition_point(|entry| entry.0 < index);
+        let mut kept = place;
+        while let Some(&entry) = past.versions.get(place).filter(|entry| entry.0 == index) {
+            let next = past.versions.get(place + 1).filter(|next| next.0 == index);
+            let superseded = next.map_or(&self.latest[index], |next| &next.1).born();
+            if superseded > retention.floor {
+                break;
+            }
+            if retention.sees(entry.1.born(), superseded) {
+                past.versions[kept] = entry;
+                kept += 1;
+                held = true;
+            }
+            place += 1;
+        }
+        past.versions.drain(kept..place);
+
+        // A cursor on a held view may carry seals from any commit since the hold.
+        let through =
+            |commit| past.tombstones.partition_point(|t| (t.index, t.commit.get()) <= (index, commit));
+        let (start, needed, recent) =
+            (through(Commit::ZERO), through(retention.oldest()), through(retention.floor));
+        let first_kept = needed.saturating_sub(1).max(start);
+        held |= recent > first_kept + 1;
+        past.tombstones.drain(start..first_kept);
+
+        if past.versions.is_empty() {
+            past.versions = Vec::new();
+            past.tombstones.shrink_to_fit();
+            if past.tombstones.is_empty() {
+                self.past = None;
+            }
+        }
+        held
+    }
+}

@@ -1,0 +1,116 @@
+//! The document table: one entry for each key that any index has heard of.
+//!
+//! Each entry has its own lock, held for well under a microsecond, so that neither the appliers nor the
+//! searches ever wait long for one another. Entries never move and are never freed. The table says nothing
+//! of where rows lie, so a merge does not touch it.
+
+mod document;
+pub mod packed;
+
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicU32, Ordering},
+};
+
+pub use document::{Born, Document, Version};
+use hashbrown::HashTable;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tidemark_core::DocKey;
+use tidemark_segment::prefetch;
+
+/// A document's place in the table. It differs between replicas and restarts, so no answer may depend on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ordinal(pub u32);
+
+const CHUNK_ENTRIES: usize = 1 << 12;
+const SHELF_CHUNKS: usize = 1 << 10;
+const SHELVES: usize = (1 << 32) / CHUNK_ENTRIES / SHELF_CHUNKS;
+
+/// Enough that growing one part of the key map holds its lock for a fraction of a millisecond.
+const KEY_MAPS: usize = 256;
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Entry(Mutex<Document>);
+
+const _: () = assert!(size_of::<Entry>() == 128);
+
+type Lazy<T> = OnceLock<Box<[T]>>;
+
+fn filled<T: Default>(length: usize) -> Box<[T]> {
+    (0..length).map(|_| T::default()).collect()
+}
+
+/// Part of a key is kept beside its ordinal, so that growing the map reads no entries.
+type KeyMap = RwLock<HashTable<(u32, Ordinal)>>;
+
+pub struct Table {
+    shelves: Box<[Lazy<Lazy<Entry>>]>,
+    length: AtomicU32,
+    keys: Box<[KeyMap]>,
+}
+
+impl Default for Table {
+    fn default() -> Self {
+        Self { shelves: filled(SHELVES), length: AtomicU32::new(0), keys: filled(KEY_MAPS) }
+    }
+}
+
+impl Table {
+    #[inline]
+    fn entry(&self, ordinal: Ordinal) -> &Entry {
+        let chunk = ordinal.0 as usize / CHUNK_ENTRIES;
+        let shelf = self.shelves[chunk / SHELF_CHUNKS].get_or_init(|| filled(SHELF_CHUNKS));
+        &shelf[chunk % SHELF_CHUNKS].get_or_init(|| filled(CHUNK_ENTRIES))[ordinal.0 as usize % CHUNK_ENTRIES]
+    }
+
+    /// No key may be looked up while the guard is held.
+    #[inline]
+    pub fn lock(&self, ordinal: Ordinal) -> MutexGuard<'_, Document> {
+        self.entry(ordinal).0.lock()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, ordinal: Ordinal) {
+        let entry = std::ptr::from_ref(self.entry(ordinal)).cast::<u8>();
+        prefetch(entry);
+        prefetch(entry.wrapping_add(64));
+    }
+
+    pub fn ordinals(&self) -> impl Iterator<Item = Ordinal> + use<> {
+        (0..self.length.load(Ordering::Acquire)).map(Ordinal)
+    }
+
+    pub fn find(&self, key: DocKey) -> Option<Ordinal> {
+        self.find_in(&self.key_map(key).read(), key)
+    }
+
+    pub fn find_or_add(&self, key: DocKey) -> Ordinal {
+        let mut map = self.key_map(key).write();
+        self.find_in(&map, key).unwrap_or_else(|| {
+            let ordinal = Ordinal(self.length.fetch_add(1, Ordering::AcqRel));
+            assert!(ordinal.0 < u32::MAX, "a partition holds fewer than 2^32 documents");
+            self.lock(ordinal).key = key;
+            map.insert_unique(spread(tag(key)), (tag(key), ordinal), |entry| spread(entry.0));
+            ordinal
+        })
+    }
+
+    fn key_map(&self, key: DocKey) -> &KeyMap {
+        &self.keys[usize::from(key.0[7]) % KEY_MAPS]
+    }
+
+    fn find_in(&self, map: &HashTable<(u32, Ordinal)>, key: DocKey) -> Option<Ordinal> {
+        let found = map.find(spread(tag(key)), |entry| entry.0 == tag(key) && self.lock(entry.1).key == key);
+        found.map(|entry| entry.1)
+    }
+}
+
+/// Bits of the key that neither the partition nor the codebook moves depend on.
+fn tag(key: DocKey) -> u32 {
+    u32::from_le_bytes([key.0[8], key.0[9], key.0[10], key.0[11]])
+}
+
+fn spread(tag: u32) -> u64 {
+    u64::from(tag) << 32 | u64::from(tag)
+}

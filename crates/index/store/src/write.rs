@@ -1,0 +1,105 @@
+//! Following the log, and what each index does besides making rows.
+
+use std::sync::Arc;
+
+use tidemark_core::{Commit, Index};
+use tidemark_keyword::KeywordSegment;
+use tidemark_vector::{DenseSegment, Moved};
+use tidemark_wire::record::{Changes, Put, Record};
+
+use crate::{
+    Store,
+    filings::Filings,
+    formats::KeywordFormat,
+    index::{Delta, Snapshot, Step},
+    segment::{Location, Segment},
+    store::with_index,
+};
+
+impl Store {
+    /// Notes the deletes of the index's next commit, which then bind every view whose seals reach it.
+    /// It waits for no apply, merge or disk. A commit that is already sealed is ignored.
+    pub fn seal(&self, index: Index, record: &Record) {
+        with_index!(self, index, |store| store.seal(record));
+    }
+
+    /// Applies the index's next commits, sealing any that are not yet sealed. It uses no disk.
+    /// Calls for one index must not overlap.
+    pub fn apply(&self, index: Index, commits: &[(Record, Changes)]) {
+        let steps = || {
+            commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts }).collect::<Vec<_>>()
+        };
+        match index {
+            Index::Keyword => {
+                self.keyword.apply(&steps(), None, |segments, delta| self.count(segments, delta))
+            }
+            Index::Token => self.token.apply(&steps(), None, |_, _| ()),
+            // A directive may move rows, and moves read them from published segments.
+            Index::Dense => {
+                commits
+                    .chunk_by(|_, next| next.1.directives.is_empty())
+                    .for_each(|run| self.apply_dense(run));
+            }
+        }
+        self.prune_gaps();
+    }
+
+    /// Keeps the BM25 statistics in step with one keyword commit.
+    fn count(&self, segments: &[Arc<Segment<KeywordFormat>>], delta: &Delta) {
+        let by_segment = |locations: &[Location]| {
+            let mut rows = vec![Vec::new(); segments.len()];
+            locations.iter().for_each(|location| rows[location.segment].push(location.row));
+            rows
+        };
+        let (born, died) = (by_segment(&delta.born), by_segment(&delta.died));
+        let [born, died] = [&born, &died].map(|rows| -> Vec<(&KeywordSegment, &[u32])> {
+            let touched = segments.iter().zip(rows).filter(|(_, rows)| !rows.is_empty());
+            touched.map(|(segment, rows)| (&segment.format.text, &rows[..])).collect()
+        });
+        self.tally.apply(delta.commit, &born, &died);
+    }
+
+    /// Applies commits of which only the first may have directives.
+    fn apply_dense(&self, run: &[(Record, Changes)]) {
+        let snapshot = self.dense.snapshot();
+        let (first, directives) = (run[0].0.stamp.commit, &run[0].1.directives);
+        let mut filings = snapshot.filings.clone();
+        let mut moved = Vec::new();
+        if !directives.is_empty() {
+            let moves = Arc::make_mut(&mut filings).follow(first, directives, self.config.shape.dense_dims);
+            moved = rows_to_move(&snapshot, &moves);
+        }
+        drop(snapshot);
+
+        let puts: Vec<Vec<Put>> = run
+            .iter()
+            .map(|(_, changes)| {
+                let mut puts = std::mem::take(&mut moved);
+                puts.extend_from_slice(&changes.puts);
+                file(&filings, first, &mut puts);
+                puts
+            })
+            .collect();
+        let steps: Vec<_> = run.iter().zip(&puts).map(|((record, _), puts)| Step { record, puts }).collect();
+        self.dense.apply(&steps, Some(filings), |_, _| ());
+    }
+}
+
+/// A row moves by being put again. That comes before its commit's own puts and loses to its deletes.
+fn rows_to_move(snapshot: &Snapshot<DenseSegment>, moves: &[Moved]) -> Vec<Put> {
+    let mut puts = Vec::new();
+    for segment in snapshot.segments.iter().filter(|_| !moves.is_empty()) {
+        let rows = segment.visible_rows(snapshot.applied.commit);
+        let moving = rows.filter(|&row| moves.iter().any(|moved| moved.contains(segment.catalog.key(row))));
+        puts.extend(moving.map(|row| segment.put(row)));
+    }
+    puts
+}
+
+/// Gives each put the cell that it has under the commit's codebooks.
+fn file(filings: &Filings, commit: Commit, puts: &mut [Put]) {
+    let mut contents: Vec<_> =
+        puts.iter_mut().map(|put| (put.key, std::mem::take(&mut put.content))).collect();
+    filings.at(commit).file(&filings.codebooks, &mut contents);
+    puts.iter_mut().zip(contents).for_each(|(put, (_, content))| put.content = content);
+}

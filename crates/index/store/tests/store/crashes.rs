@@ -1,0 +1,166 @@
+//! Power losses at every step, full disks, damaged files and copies from a peer.
+
+use std::sync::Arc;
+
+use tidemark_core::{Index, SlotRange};
+use tidemark_env::{Disk, MemoryDisk, state_file};
+use tidemark_store::{Store, StoreConfig, StoreError, Tier};
+use tidemark_vector::{Corpus, Directive, Generation, Sample};
+
+use crate::{
+    history::{DENSE_DIMS, History, Op, TOKEN_DIMS, compact, eager_config, open, put, restart},
+    queries::Search,
+    scenarios::loaded,
+};
+
+/// A checkpointed store, and later commits that delete, edit and move to a codebook.
+fn with_backlog() -> (History, MemoryDisk) {
+    let (mut history, disk, store) = loaded(60);
+    compact(&store);
+    let mut sample = Sample::new(DENSE_DIMS);
+    store.sample(60, &mut sample);
+    let install = tidemark_vector::train(Generation(1), &sample, 16, 1, &|| false).unwrap();
+    history.directives =
+        vec![install.encode(), Directive::Move { generation: Generation(1), below: 100 }.encode()];
+    history.commit_to_all(
+        (0..40).map(|document| if document < 10 { Op::Delete(document, 1) } else { put(document, 2) }),
+    );
+    history.expire();
+    (history, disk)
+}
+
+fn upkeep(store: &Store) -> Result<(), StoreError> {
+    for index in Index::ALL {
+        store.checkpoint(index)?;
+        while store.maintain(index, Tier::Disk)? {}
+    }
+    Ok(())
+}
+
+fn files(disk: &MemoryDisk) -> Vec<String> {
+    let in_folder = |index: Index| {
+        disk.list(&format!("store/{index}"))
+            .unwrap()
+            .into_iter()
+            .map(move |name| format!("store/{index}/{name}"))
+    };
+    Index::ALL.into_iter().flat_map(in_folder).collect()
+}
+
+fn assert_no_stray_files(store: &Store, disk: &MemoryDisk) {
+    let mut named: Vec<_> = store.export().unwrap().into_iter().map(|(path, _)| path).collect();
+    let mut found = files(disk);
+    named.sort();
+    found.sort();
+    assert_eq!(found, named);
+}
+
+#[test]
+fn a_power_loss_at_any_step_of_checkpoints_and_merges_loses_nothing() {
+    let (history, disk) = with_backlog();
+    let (image, undisturbed) = (disk.snapshot(), open(&disk));
+    history.feed(&undisturbed);
+    let expected = Search::default().run(&undisturbed, history.view());
+    for steps in 0.. {
+        let mut finished = false;
+        for seed in 0..4 {
+            let disk = MemoryDisk::new(seed);
+            disk.restore(&image);
+            let store = open(&disk);
+            history.feed(&store);
+            disk.fail_after(steps);
+            finished = upkeep(&store).is_ok();
+            let promised = store.checkpointed();
+
+            let store = restart(store, &disk);
+            assert!(store.applied().reaches(&promised), "after {steps} steps");
+            assert_no_stray_files(&store, &disk);
+            history.feed(&store);
+            assert_eq!(Search::default().run(&store, history.view()), expected, "after {steps} steps");
+        }
+        if finished {
+            return assert!(steps > 40, "only {steps} steps were tried");
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_costs_nothing_but_time() {
+    let (history, disk) = with_backlog();
+    let store = open(&disk);
+    history.feed(&store);
+    let expected = Search::default().run(&store, history.view());
+    let mut failures = 0;
+    for capacity in (disk.used_bytes()..).step_by(97) {
+        disk.set_capacity(capacity);
+        match upkeep(&store) {
+            Ok(()) => break,
+            Err(StoreError::Io { .. }) => failures += 1,
+            Err(error) => panic!("{error}"),
+        }
+        assert_eq!(Search::default().run(&store, history.view()), expected);
+    }
+    assert!(failures > 20);
+    assert_no_stray_files(&store, &disk);
+    assert_eq!(Search::default().run(&restart(store, &disk), history.view()), expected);
+}
+
+#[test]
+fn damage_to_any_file_is_reported_by_name() {
+    let (history, disk) = with_backlog();
+    let store = open(&disk);
+    history.feed(&store);
+    compact(&store);
+    let paths = files(&disk);
+    assert!(paths.iter().any(|path| path.ends_with(".codebook")));
+    let is_about = |error: Option<StoreError>, path: &str| matches!(error, Some(StoreError::Damaged { file, .. }) if file == path);
+    let reopened = |disk: &MemoryDisk| Store::open(Arc::new(disk.clone()), eager_config()).err();
+    for path in &paths {
+        disk.flip_bit(path, 12_345).unwrap();
+        assert!(is_about(reopened(&disk), path), "{path}");
+        assert!(is_about((0..paths.len()).find_map(|_| store.scrub().err()), path), "{path}");
+        disk.flip_bit(path, 12_345).unwrap();
+        (0..paths.len()).for_each(|_| store.scrub().unwrap());
+    }
+    disk.remove(&paths[0]).unwrap();
+    assert!(is_about(reopened(&disk), &paths[0]));
+}
+
+#[test]
+fn newer_or_foreign_files_are_refused_and_left_alone() {
+    let (_, disk) = with_backlog();
+    let before = files(&disk);
+    let other = StoreConfig::new(SlotRange::of_partition(0, 2), DENSE_DIMS, TOKEN_DIMS);
+    assert!(matches!(Store::open(Arc::new(disk.clone()), other), Err(StoreError::Mismatch(_))));
+    state_file::save(&disk, "store/dense/manifest", 2, &()).unwrap();
+    let opened = Store::open(Arc::new(disk.clone()), eager_config());
+    assert!(matches!(opened, Err(StoreError::Newer { version: 2, .. })));
+    assert_eq!(files(&disk), before);
+}
+
+#[test]
+fn a_copy_of_a_peers_files_gives_the_same_answers() {
+    let (mut history, disk) = with_backlog();
+    let peer = open(&disk);
+    history.feed(&peer);
+    compact(&peer);
+    let exported = peer.export().unwrap();
+    history.commit_to_all((0..60).map(|document| put(document, 3)));
+    history.expire();
+    history.feed(&peer);
+    compact(&peer);
+
+    let (_, stale, old) = loaded(5);
+    compact(&old);
+    Store::wipe(&stale).unwrap();
+    for (path, bytes) in &exported {
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        Store::install(&stale, path, 0, first, false).unwrap();
+        Store::install(&stale, path, first.len() as u64, second, true).unwrap();
+    }
+    assert!(Store::install(&stale, "raft/vote", 0, &exported[0].1, true).is_err());
+    let copy = restart(old, &stale);
+    assert_eq!(copy.applied().dense.0, 3);
+    history.feed(&copy);
+    assert_eq!(Search::default().run(&copy, history.view()), Search::default().run(&peer, history.view()));
+}

@@ -1,0 +1,188 @@
+//! A stand-in for the log: makes commits from small made-up documents, and feeds them to stores.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, SlotRange, Timestamp};
+use tidemark_env::MemoryDisk;
+use tidemark_store::{Store, StoreConfig, Tier};
+use tidemark_wire::{
+    record::{Changes, Delete, Put, Record},
+    shard::View,
+};
+
+pub const DENSE_DIMS: usize = 8;
+pub const TOKEN_DIMS: usize = 4;
+pub const WORDS: [&str; 8] = ["court", "appeal", "motion", "breach", "waiver", "tort", "lien", "writ"];
+
+/// What is written for one document, in whichever index.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Filing {
+    pub text: String,
+    pub court: u32,
+    pub vector: Vec<f32>,
+    pub tokens: Vec<f32>,
+}
+
+/// Few distinct values, so that scores often tie.
+pub fn coarse_vector(random: &mut StdRng, values: usize) -> Vec<f32> {
+    (0..values).map(|_| random.random_range(-2..=2) as f32 / 2.0).collect()
+}
+
+impl Filing {
+    pub fn from_seed(seed: u64) -> Self {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let words: Vec<_> =
+            (0..random.random_range(0..6)).map(|_| WORDS[random.random_range(0..8)]).collect();
+        let tokens = random.random_range(1..4) * TOKEN_DIMS;
+        Self {
+            text: words.join(" "),
+            court: random.random_range(0..4),
+            vector: coarse_vector(random, DENSE_DIMS),
+            tokens: coarse_vector(random, tokens),
+        }
+    }
+
+    pub fn fields(&self) -> String {
+        format!("{{\"court\":{}}}", self.court)
+    }
+
+    fn content(&self, index: Index) -> Bytes {
+        match index {
+            Index::Keyword => tidemark_keyword::encode(&self.text, &self.fields()),
+            Index::Dense => tidemark_vector::encode_dense(&self.vector, DENSE_DIMS, &[]).unwrap().remove(0),
+            Index::Token => tidemark_vector::encode_tokens(&self.tokens, TOKEN_DIMS).unwrap(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Op {
+    Put(u32, u64, Filing),
+    Delete(u32, u64),
+}
+
+/// A put whose content follows from the document and the revision.
+pub fn put(document: u32, revision: u64) -> Op {
+    Op::Put(document, revision, Filing::from_seed(u64::from(document) << 20 | revision))
+}
+
+pub fn id(document: u32) -> String {
+    format!("filing-{document}")
+}
+
+pub fn key(document: u32) -> DocKey {
+    DocKey::of(&id(document))
+}
+
+/// The three indexes' commits, and what the next ones will say.
+pub struct History {
+    pub commits: PerIndex<Vec<(Record, Changes)>>,
+    pub now: Timestamp,
+    pub floor: Commits,
+    pub held: PerIndex<Vec<Commit>>,
+    pub directives: Vec<Bytes>,
+    announced: PerIndex<Vec<Commit>>,
+}
+
+impl History {
+    pub fn new() -> Self {
+        Self {
+            commits: PerIndex::default(),
+            now: Timestamp(1_800_000_000_000),
+            floor: Commits::default(),
+            held: PerIndex::default(),
+            directives: Vec::new(),
+            announced: PerIndex::default(),
+        }
+    }
+
+    pub fn newest(&self) -> Commits {
+        self.commits.map(|commits| Commit(commits.len() as u64))
+    }
+
+    pub fn view(&self) -> View {
+        View { at: self.newest(), seals: self.newest() }
+    }
+
+    pub fn commit(&mut self, index: Index, ops: impl IntoIterator<Item = Op>) -> CommitStamp {
+        let previous = self.commits[index].last().map(|commit| commit.0.stamp).unwrap_or_default();
+        let stamp =
+            CommitStamp { commit: previous.commit.next(), time: self.now.max(previous.time), ..previous };
+        let held = Some(self.held[index].clone()).filter(|held| *held != self.announced[index]);
+        self.announced[index] = self.held[index].clone();
+        let mut record = Record { stamp, floor: self.floor[index], held, ..Record::default() };
+        let mut changes = Changes::default();
+        if index == Index::Dense {
+            changes.directives = std::mem::take(&mut self.directives);
+        }
+        for op in ops {
+            match op {
+                Op::Put(document, revision, filing) => changes.puts.push(Put {
+                    key: key(document),
+                    id: id(document),
+                    revision: Revision(revision),
+                    content: filing.content(index),
+                }),
+                Op::Delete(document, revision) => {
+                    record.deletes.push(Delete { key: key(document), revision: Revision(revision) });
+                }
+            }
+        }
+        self.commits[index].push((record, changes));
+        stamp
+    }
+
+    pub fn commit_to_all(&mut self, ops: impl IntoIterator<Item = Op>) {
+        let ops: Vec<Op> = ops.into_iter().collect();
+        for index in Index::ALL {
+            self.commit(index, ops.clone());
+        }
+    }
+
+    /// Lets every commit so far expire, unless it is held.
+    pub fn expire(&mut self) {
+        self.floor = self.newest().map(|newest| newest.next());
+        self.commit_to_all([]);
+    }
+
+    pub fn hold(&mut self, at: Commits) {
+        for (index, &commit) in at.iter() {
+            self.held[index].push(commit);
+            self.held[index].sort_unstable();
+        }
+    }
+
+    /// Applies what the store has not applied yet, a commit at a time.
+    pub fn feed(&self, store: &Store) {
+        for index in Index::ALL {
+            let rest = &self.commits[index][store.applied()[index].0 as usize..];
+            rest.chunks(1).for_each(|commit| store.apply(index, commit));
+        }
+    }
+}
+
+/// Merges as eagerly as it can, and collects all garbage.
+pub fn eager_config() -> StoreConfig {
+    StoreConfig { max_garbage_percent: 0, ..StoreConfig::new(SlotRange::ALL, DENSE_DIMS, TOKEN_DIMS) }
+}
+
+pub fn open(disk: &MemoryDisk) -> Store {
+    Store::open(Arc::new(disk.clone()), eager_config()).unwrap()
+}
+
+/// Checkpoints, and merges until nothing is due.
+pub fn compact(store: &Store) {
+    for index in Index::ALL {
+        while store.maintain(index, Tier::Memory).unwrap() {}
+        store.checkpoint(index).unwrap();
+        while store.maintain(index, Tier::Disk).unwrap() {}
+    }
+}
+
+pub fn restart(store: Store, disk: &MemoryDisk) -> Store {
+    drop(store);
+    disk.crash();
+    open(disk)
+}

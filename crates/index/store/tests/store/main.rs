@@ -1,0 +1,10 @@
+//! The store, through its public calls alone.
+
+mod crashes;
+mod history;
+mod model;
+mod queries;
+mod random;
+mod retention;
+mod scenarios;
+mod stress;

@@ -1,0 +1,242 @@
+//! The contract, written as plainly as possible: a full copy of each index at every commit.
+
+use std::collections::BTreeMap;
+
+use tidemark_core::{CommitStamp, DocKey, Index, PerIndex, Revision, Timestamp};
+use tidemark_store::Store;
+use tidemark_text::Statistics;
+use tidemark_wire::shard::{Content, Fetch, Missing, MissingDocument, StageList, View};
+
+use crate::{
+    history::{Filing, Op, TOKEN_DIMS, id, key},
+    queries::{self, Search},
+};
+
+#[derive(Clone)]
+struct Held {
+    revision: u64,
+    filing: Filing,
+    time: Timestamp,
+    /// The revision and time from which the index has held the document without a break.
+    first: (u64, Timestamp),
+}
+
+#[derive(Clone, Default)]
+struct State {
+    time: Timestamp,
+    held: BTreeMap<u32, Held>,
+    deleted: BTreeMap<u32, u64>,
+}
+
+pub struct Model {
+    pub documents: u32,
+    states: PerIndex<Vec<State>>,
+}
+
+impl Model {
+    pub fn new(documents: u32) -> Self {
+        Self { documents, states: PerIndex::from_fn(|_| vec![State::default()]) }
+    }
+
+    pub fn commit(&mut self, index: Index, stamp: CommitStamp, ops: &[Op]) {
+        let mut state = State { time: stamp.time, ..self.states[index].last().unwrap().clone() };
+        for op in ops {
+            if let &Op::Delete(document, revision) = op {
+                let deleted = state.deleted.entry(document).or_default();
+                *deleted = revision.max(*deleted);
+                state.held.retain(|&other, held| other != document || held.revision > revision);
+            }
+        }
+        let before = state.held.clone();
+        for op in ops {
+            let &Op::Put(document, revision, ref filing) = op else { continue };
+            let deleted = state.deleted.get(&document).copied().unwrap_or(0);
+            if revision > deleted && state.held.get(&document).is_none_or(|held| revision >= held.revision) {
+                let (time, first) = match before.get(&document) {
+                    None => (stamp.time, (revision, stamp.time)),
+                    Some(old) if old.revision == revision => (old.time, old.first),
+                    Some(old) if old.first.0 > deleted => (stamp.time, old.first),
+                    Some(old) => (stamp.time, (old.revision, old.time)),
+                };
+                state.held.insert(document, Held { revision, filing: filing.clone(), time, first });
+            }
+        }
+        self.states[index].push(state);
+    }
+
+    fn at(&self, view: View, index: Index) -> &State {
+        &self.states[index][view.at[index].0 as usize]
+    }
+
+    fn sealed(&self, view: View, document: u32) -> u64 {
+        let deleted = |index| self.states[index][view.seals[index].0 as usize].deleted.get(&document);
+        Index::ALL.into_iter().filter_map(deleted).copied().max().unwrap_or(0)
+    }
+
+    fn unsealed(&self, view: View, document: u32) -> PerIndex<Option<&Held>> {
+        let sealed = self.sealed(view, document);
+        PerIndex::from_fn(|index| {
+            self.at(view, index).held.get(&document).filter(|held| held.revision > sealed)
+        })
+    }
+
+    fn missing(&self, view: View, index: Index) -> Vec<MissingDocument> {
+        let missing = |document| {
+            let (has, sealed) = (self.unsealed(view, document), self.sealed(view, document));
+            let since = |held: &&Held| if held.first.0 > sealed { held.first.1 } else { held.time };
+            let since = has.values().flatten().map(since).min().filter(|_| has[index].is_none())?;
+            Some(MissingDocument { since, key: key(document), id: id(document) })
+        };
+        let mut all: Vec<_> = (0..self.documents).filter_map(missing).collect();
+        all.sort_by_key(|document| (document.since, document.key));
+        all
+    }
+
+    fn statistics(&self, view: View, search: &Search) -> Statistics {
+        let texts =
+            || self.at(view, Index::Keyword).held.values().map(|held| held.filing.text.split_whitespace());
+        let frequency =
+            |word: &str| texts().filter(|text| text.clone().any(|other| other == word)).count() as u64;
+        Statistics {
+            documents: texts().count() as u64,
+            total_length: texts().flatten().count() as u64,
+            frequencies: search.query().terms().iter().map(|term| frequency(&term.text)).collect(),
+        }
+    }
+
+    /// Checks a search that is deep and exact enough to return every document that it may.
+    pub fn check_search(&self, store: &Store, view: View, search: &Search) {
+        let search =
+            &Search { exact: true, candidates: self.documents, depth: self.documents + 1, ..search.clone() };
+        let (query, statistics) = (search.query(), self.statistics(view, search));
+        assert_eq!(search.statistics(store, view).unwrap(), statistics);
+        let gathered = search.run(store, view);
+
+        let passes = |held: &Held| {
+            search.court.is_none_or(|court| court == held.filing.court)
+                && (!query.binds() || query.matches(&held.filing.text))
+        };
+        self.check_stage(view, search, &gathered.keyword, |has| {
+            let held = has.keyword.filter(|held| passes(held) && query.matches(&held.filing.text))?;
+            Some(bm25(search, &statistics, &held.filing.text))
+        });
+        self.check_stage(view, search, &gathered.dense, |has| {
+            let is_free = search.court.is_none() && !query.binds();
+            has.dense
+                .filter(|_| is_free || has.keyword.is_some_and(passes))
+                .map(|held| dot(&held.filing.vector, &search.vector))
+        });
+
+        let now = Index::ALL.into_iter().map(|index| self.at(view, index).time).max().unwrap();
+        let recent =
+            |index| self.missing(view, index).into_iter().find(|gap| now.millis_since(gap.since) <= 600_000);
+        assert_eq!(gathered.missing_since, PerIndex::from_fn(|index| recent(index).map(|gap| gap.since)));
+    }
+
+    fn check_stage(
+        &self,
+        view: View,
+        search: &Search,
+        list: &StageList,
+        score: impl Fn(&PerIndex<Option<&Held>>) -> Option<f32>,
+    ) {
+        let mut expected = BTreeMap::new();
+        for document in 0..self.documents {
+            let has = self.unsealed(view, document);
+            let revisions = || has.values().flatten().map(|held| held.revision);
+            if let Some(score) =
+                score(&has).filter(|_| !search.same_revision || revisions().min() == revisions().max())
+            {
+                expected.insert(key(document), (score, has));
+            }
+        }
+        let is_close = |found: f32, wanted: f32| (found - wanted).abs() <= 0.04;
+        for candidate in &list.candidates {
+            let (score, has) = expected.remove(&candidate.key).expect("a candidate that should not be one");
+            assert!(has.values().all(Option::is_some), "an ineligible candidate");
+            assert!(is_close(candidate.score, score), "{candidate:?} should score {score}");
+            let token_score = max_sim(&search.tokens, &has.token.unwrap().filing.tokens);
+            assert!(is_close(candidate.token_score, token_score), "{candidate:?} should have {token_score}");
+        }
+        for left_out in &list.left_out {
+            let (score, has) =
+                expected.remove(&left_out.key).expect("left out, but would not be a candidate");
+            assert!(is_close(left_out.score, score) && left_out.lacking.values().any(|&lacks| lacks));
+            assert_eq!(left_out.lacking, has.map(Option::is_none));
+        }
+        assert_eq!(expected.keys().collect::<Vec<_>>(), Vec::<&DocKey>::new(), "these were not returned");
+        assert!(list.candidates.is_sorted_by(|a, b| (b.score, a.key) < (a.score, b.key)));
+        assert!(list.left_out.is_sorted_by(|a, b| (b.score, a.key) < (a.score, b.key)));
+    }
+
+    pub fn check_missing(&self, store: &Store, view: View, index: Index, limit: u32) {
+        let mut found: Vec<MissingDocument> = Vec::new();
+        loop {
+            let after = found.last().map(|last| (last.since, last.key));
+            let page = store.missing(&Missing { view, index, after, limit }).unwrap();
+            let is_last = page.len() < limit as usize;
+            found.extend(page);
+            if is_last {
+                return assert_eq!(found, self.missing(view, index));
+            }
+        }
+    }
+
+    pub fn check_documents(&self, store: &Store, view: View) {
+        let request = Fetch { view, keys: (0..self.documents).map(key).collect(), snippets: None };
+        for (document, fetched) in (0..).zip(store.fetch(&request, &|| false).unwrap()) {
+            let has = self.unsealed(view, document);
+            let expected = PerIndex::try_from_fn(|index| has[index].ok_or(())).ok().map(|has| {
+                (id(document), has.map(|held| Revision(held.revision)), has.keyword.filing.fields())
+            });
+            assert_eq!(fetched.map(|fetched| (fetched.id, fetched.revisions, fetched.fields)), expected);
+        }
+        for index in Index::ALL {
+            let state = self.at(view, index);
+            for (document, found) in (0..).zip(queries::read(store, view, index, 0..self.documents)) {
+                assert_eq!(found.revision, state.held.get(&document).map(|held| Revision(held.revision)));
+                assert_eq!(found.deleted_revision, state.deleted.get(&document).copied().map(Revision));
+                match (found.content, self.unsealed(view, document)[index].map(|held| &held.filing)) {
+                    (None, None) => {}
+                    (Some(Content::Keyword { text, fields }), Some(filing)) => {
+                        assert_eq!((&text, fields), (&filing.text, filing.fields()));
+                    }
+                    (Some(Content::Vectors(vectors)), Some(filing)) => {
+                        let written = if index == Index::Dense { &filing.vector } else { &filing.tokens };
+                        let read = vectors.to_floats().concat();
+                        assert!(
+                            read.len() == written.len()
+                                && read.iter().zip(written).all(|(a, b)| (a - b).abs() < 0.01)
+                        );
+                    }
+                    (found, expected) => panic!("read {found:?} in place of {expected:?}"),
+                }
+            }
+        }
+    }
+
+    pub fn held_documents(&self, view: View) -> PerIndex<u64> {
+        PerIndex::from_fn(|index| self.at(view, index).held.len() as u64)
+    }
+}
+
+fn dot(a: &[f32], b: &[f32]) -> f32 {
+    a.iter().zip(b).map(|(a, b)| a * b).sum()
+}
+
+fn max_sim(query: &[f32], document: &[f32]) -> f32 {
+    let best = |row| document.chunks(TOKEN_DIMS).map(|other| dot(row, other)).fold(f32::MIN, f32::max);
+    query.chunks(TOKEN_DIMS).map(best).sum()
+}
+
+fn bm25(search: &Search, statistics: &Statistics, text: &str) -> f32 {
+    let documents = statistics.documents as f32;
+    let relative_length = text.split_whitespace().count() as f32 * documents / statistics.total_length as f32;
+    let query = search.query();
+    let terms = query.terms().iter().zip(&statistics.frequencies).map(|(term, &df)| {
+        let tf = text.split_whitespace().filter(|word| *word == term.text).count() as f32;
+        let idf = (1.0 + (documents - df as f32 + 0.5) / (df as f32 + 0.5)).ln();
+        term.repeats as f32 * idf * tf / (tf + 1.2 * (0.25 + 0.75 * relative_length))
+    });
+    terms.sum()
+}

@@ -1,0 +1,345 @@
+//! Random histories. One store is merged, crashed and fed unevenly; it must agree with the naive model, and
+//! bit for bit with a store that never merges, forgets or restarts.
+//!
+//! `STORE_SEEDS=5000` runs more of them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tidemark_core::{Commit, Commits, Index, PerIndex, SlotRange, Timestamp};
+use tidemark_env::MemoryDisk;
+use tidemark_store::{Store, StoreConfig, StoreError, Tier};
+use tidemark_text::Statistics;
+use tidemark_vector::{Corpus, Directive, Generation, Sample};
+use tidemark_wire::{
+    Refusal,
+    record::Record,
+    shard::{Candidate, Gathered, View},
+};
+
+use crate::{
+    history::{
+        DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, WORDS, coarse_vector, compact, eager_config, open, put,
+    },
+    model::Model,
+    queries::Search,
+};
+
+struct World {
+    random: StdRng,
+    history: History,
+    model: Model,
+    /// The highest revision that the source has given each document.
+    revisions: Vec<u64>,
+    disk: MemoryDisk,
+    config: StoreConfig,
+    store: Store,
+    reference: Store,
+    /// How often each rare path ran.
+    marks: BTreeMap<&'static str, u32>,
+}
+
+fn random_search(random: &mut StdRng) -> Search {
+    let [a, b, c] = [(); 3].map(|()| WORDS.choose(random).unwrap());
+    let texts = [
+        a.to_string(),
+        format!("{a} {b}"),
+        format!("{a} {b} {c}"),
+        format!("{a} AND {b}"),
+        format!("{a} NOT {b}"),
+    ];
+    let candidates = random.random_range(1..30);
+    Search {
+        text: texts.choose(random).unwrap().clone(),
+        vector: coarse_vector(random, DENSE_DIMS),
+        tokens: coarse_vector(random, 2 * TOKEN_DIMS),
+        court: random.random_bool(0.3).then(|| random.random_range(0..5)),
+        same_revision: random.random_bool(0.2),
+        exact: random.random_bool(0.2),
+        candidates,
+        depth: random.random_range(1..=candidates),
+    }
+}
+
+impl World {
+    fn new(seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let documents = *[3, 12, 40, 150].choose(&mut random).unwrap();
+        let config = StoreConfig {
+            min_file_cap_bytes: random.random_range(4_000..100_000),
+            max_garbage_percent: random.random_range(0..20),
+            ..eager_config()
+        };
+        let disk = MemoryDisk::new(seed);
+        Self {
+            random,
+            history: History::new(),
+            model: Model::new(documents),
+            revisions: vec![0; documents as usize],
+            store: Store::open(Arc::new(disk.clone()), config).unwrap(),
+            reference: open(&MemoryDisk::new(seed)),
+            disk,
+            config,
+            marks: BTreeMap::new(),
+        }
+    }
+
+    fn mark(&mut self, name: &'static str) {
+        *self.marks.entry(name).or_default() += 1;
+    }
+
+    /// Revisions are new, repeated or late, and each index gets its own.
+    fn random_op(&mut self) -> Op {
+        let document = self.random.random_range(0..self.model.documents);
+        let newest = &mut self.revisions[document as usize];
+        *newest += u64::from(*newest == 0 || self.random.random_bool(0.3));
+        let revision = newest.saturating_sub(self.random.random_range(0..8_u64).saturating_sub(4)).max(1);
+        match self.random.random_range(0..10) {
+            0 => Op::Delete(document, revision),
+            1 => Op::Delete(document, (revision - 1).max(1)),
+            _ => Op::Put(document, revision, Filing::from_seed(self.random.random())),
+        }
+    }
+
+    fn commit(&mut self, index: Index) {
+        let steps = [0, 0, 1, 30, 30, 400, 2000, 2000, 90_000];
+        self.history.now = self.history.now.plus_millis(*steps.choose(&mut self.random).unwrap());
+        // Each sequencer has its own clock.
+        let now = self.history.now;
+        self.history.now = Timestamp(now.0 - 700 * index as i64);
+
+        let (floor, newest) = (self.history.floor[index], self.history.newest()[index]);
+        match self.random.random_range(0..20) {
+            0..=3 => self.history.floor[index] = Commit(self.random.random_range(floor.0..=newest.0 + 1)),
+            4 => {
+                self.history.held[index].push(Commit(self.random.random_range(floor.0..=newest.0)));
+                self.history.held[index].sort_unstable();
+                self.history.held[index].dedup();
+            }
+            5 => self.history.held[index].retain(|_| self.random.random_bool(0.6)),
+            _ => {}
+        }
+        let count = self.random.random_range(0..=self.model.documents / 3 + 1);
+        let ops: Vec<Op> = (0..count).map(|_| self.random_op()).collect();
+        let stamp = self.history.commit(index, ops.clone());
+        self.history.now = now;
+        self.model.commit(index, stamp, &ops);
+
+        let (record, changes) = self.history.commits[index].last().unwrap().clone();
+        self.reference.apply(index, &[(Record { floor: Commit::ZERO, held: None, ..record }, changes)]);
+    }
+
+    fn direct(&mut self) {
+        let filing = self.reference.filing().0;
+        let directive = if let Some(moved) = filing.moved() {
+            Some(Directive::Move {
+                generation: filing.newest(),
+                below: moved + self.random.random_range(0..200),
+            })
+        } else {
+            let mut sample = Sample::new(DENSE_DIMS);
+            self.reference.sample(100, &mut sample);
+            tidemark_vector::train(
+                Generation(filing.newest().0 + 1),
+                &sample,
+                16,
+                self.random.random(),
+                &|| false,
+            )
+        };
+        self.history.directives.extend(directive.map(|directive| directive.encode()));
+        self.commit(Index::Dense);
+        if filing.moved().is_some() && self.reference.filing().0.moved().is_none() {
+            self.mark("a finished move");
+        }
+    }
+
+    fn follow(&mut self, index: Index, seal_only: bool) {
+        let done = if seal_only { self.store.sealed() } else { self.store.applied() };
+        let rest = &self.history.commits[index][done[index].0 as usize..];
+        let run = &rest[..rest.len().min(self.random.random_range(1..6))];
+        match seal_only {
+            true => run.iter().for_each(|(record, _)| self.store.seal(index, record)),
+            false => self.store.apply(index, run),
+        }
+    }
+
+    fn upkeep(&mut self, index: Index) {
+        let is_full = self.random.random_bool(0.15);
+        let room = if is_full { self.random.random_range(0..6000) } else { 1 << 40 };
+        self.disk.set_capacity(self.disk.used_bytes() + room);
+        let outcome = match self.random.random_range(0..4) {
+            0 => self.store.maintain(index, Tier::Memory).map(|did| did.then_some("a merge in memory")),
+            1 => self.store.checkpoint(index).map(|_| None),
+            _ => self.store.maintain(index, Tier::Disk).map(|did| did.then_some("a merge on disk")),
+        };
+        match outcome {
+            Ok(mark) => mark.into_iter().for_each(|mark| self.mark(mark)),
+            Err(StoreError::Io { .. }) if is_full => self.mark("a full disk"),
+            Err(error) => panic!("{error}"),
+        }
+    }
+
+    fn crash(&mut self, index: Index) {
+        self.disk.set_capacity(1 << 40);
+        self.disk.fail_after(self.random.random_range(0..24));
+        let finished = self.store.checkpoint(index).and_then(|_| self.store.maintain(index, Tier::Disk));
+        self.mark(if finished.is_ok() { "a crash" } else { "a crash while saving" });
+        let promised = self.store.checkpointed();
+        self.disk.crash();
+        self.store = Store::open(Arc::new(self.disk.clone()), self.config).unwrap();
+        assert!(self.store.applied().reaches(&promised));
+        assert_eq!(self.store.sealed(), self.store.applied());
+    }
+
+    /// Commits that the store has applied and that the log still promises.
+    fn promised(&self, index: Index) -> Vec<Commit> {
+        let applied = self.store.applied()[index];
+        let is_kept = |commit: &Commit| {
+            *commit >= self.history.floor[index] || self.history.held[index].contains(commit)
+        };
+        (0..applied.0).map(Commit).filter(is_kept).chain([applied]).collect()
+    }
+
+    fn random_view(&mut self) -> View {
+        let (sealed, promised) = (self.store.sealed(), PerIndex::from_fn(|index| self.promised(index)));
+        let random = &mut self.random;
+        let at: Commits = promised.map(|commits| match random.random_bool(0.4) {
+            true => *commits.last().unwrap(),
+            false => *commits.choose(random).unwrap(),
+        });
+        View {
+            at,
+            seals: PerIndex::from_fn(|index| Commit(random.random_range(at[index].0..=sealed[index].0))),
+        }
+    }
+
+    fn check(&mut self) {
+        let view = self.random_view();
+        if !view.at.reaches(&self.store.oldest()) {
+            self.mark("a held view");
+        }
+        if !self.store.applied().reaches(&view.seals) {
+            self.mark("seals ahead of applies");
+        }
+        let search = random_search(&mut self.random);
+        self.model.check_search(&self.store, view, &search);
+        self.model.check_documents(&self.store, view);
+        for index in Index::ALL {
+            self.model.check_missing(&self.store, view, index, self.random.random_range(1..20));
+        }
+        let gathered = search.run(&self.store, view);
+        assert_eq!(gathered, search.run(&self.reference, view), "{search:?} at {view:?}");
+        let deeper = Search { depth: search.candidates + 7, ..search.clone() }.run(&self.store, view);
+        assert_is_prefix(&gathered, &deeper, search.depth as usize);
+
+        let applied = View { at: self.store.applied(), ..view };
+        assert_eq!(self.store.progress().documents, self.model.held_documents(applied));
+
+        // Any other commit is either answered rightly or refused.
+        let index = *Index::ALL.choose(&mut self.random).unwrap();
+        let mut old = view;
+        old.at[index] = Commit(self.random.random_range(0..=view.at[index].0));
+        match search.try_run(&self.store, old) {
+            Ok(gathered) => assert_eq!(gathered, search.run(&self.reference, old)),
+            Err(Refusal::Expired { .. }) if !self.promised(index).contains(&old.at[index]) => {
+                self.mark("an expired view")
+            }
+            Err(refusal) => panic!("{refusal}"),
+        }
+    }
+
+    fn step(&mut self) {
+        let index = *Index::ALL.choose(&mut self.random).unwrap();
+        match self.random.random_range(0..100) {
+            0..30 => self.commit(index),
+            30..40 => self.follow(index, true),
+            40..62 => self.follow(index, false),
+            62..82 => self.upkeep(index),
+            82..84 => self.crash(index),
+            84..86 => self.direct(),
+            _ => self.check(),
+        }
+    }
+}
+
+fn assert_is_prefix(shallow: &Gathered, deep: &Gathered, depth: usize) {
+    for (shallow, deep) in [(&shallow.keyword, &deep.keyword), (&shallow.dense, &deep.dense)] {
+        assert_eq!(shallow.candidates, deep.candidates[..depth.min(deep.candidates.len())]);
+        let last = shallow.candidates.get(depth - 1);
+        let before = deep
+            .left_out
+            .iter()
+            .filter(|out| last.is_none_or(|last| (last.score, out.key) < (out.score, last.key)));
+        assert_eq!(shallow.left_out, before.copied().collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn random_histories_agree_with_the_model() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    let mut marks = BTreeMap::new();
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut world = World::new(seed);
+        (0..500).for_each(|_| world.step());
+        marks.extend(world.marks);
+    }
+    assert_eq!(marks.len(), 9, "some path never ran: {marks:?}");
+}
+
+#[test]
+fn one_two_and_eight_partitions_give_the_same_scores() {
+    let random = &mut StdRng::seed_from_u64(8);
+    let mut history = History::new();
+    for revision in 1..6 {
+        let op = |document| {
+            if random.random_bool(0.15) { Op::Delete(document, revision) } else { put(document, revision) }
+        };
+        history.commit_to_all((0..600).step_by(revision as usize).map(op));
+    }
+    let clusters = [1, 2, 8].map(|partitions| -> Vec<Store> {
+        (0..partitions)
+            .map(|partition| partition_of(&history, SlotRange::of_partition(partition, partitions)))
+            .collect()
+    });
+    for _ in 0..40 {
+        let search = Search { exact: true, candidates: 50, depth: 50, ..random_search(random) };
+        let view =
+            View { at: PerIndex::from_fn(|_| Commit(random.random_range(1..=5))), seals: history.newest() };
+        let [one, two, eight] = [0, 1, 2].map(|cluster| merged(&clusters[cluster], &search, view));
+        assert!(one == two && one == eight, "{search:?}");
+        assert!(!one[1].is_empty() || search.court == Some(4) || search.query().binds());
+    }
+}
+
+fn partition_of(history: &History, slots: SlotRange) -> Store {
+    let store =
+        Store::open(Arc::new(MemoryDisk::new(0)), StoreConfig::new(slots, DENSE_DIMS, TOKEN_DIMS)).unwrap();
+    for (index, commits) in history.commits.iter() {
+        for (record, mut changes) in commits.clone() {
+            changes.puts.retain(|put| slots.contains(put.key));
+            store.apply(index, &[(record, changes)]);
+        }
+    }
+    compact(&store);
+    store
+}
+
+/// Each stage's cluster-wide candidates.
+fn merged(partitions: &[Store], search: &Search, view: View) -> [Vec<Candidate>; 2] {
+    let mut statistics = Statistics::default();
+    partitions.iter().for_each(|store| statistics.add(&search.statistics(store, view).unwrap()));
+    let request = search.request(view, statistics);
+    let mut lists = [Vec::new(), Vec::new()];
+    for store in partitions {
+        let gathered = store.gather(&request, &|| false, &mut |_| ()).unwrap();
+        lists[0].extend(gathered.keyword.candidates);
+        lists[1].extend(gathered.dense.candidates);
+    }
+    lists.map(|mut list| {
+        list.sort_by(|a, b| b.score.total_cmp(&a.score).then(a.key.cmp(&b.key)));
+        list.truncate(search.candidates as usize);
+        list
+    })
+}

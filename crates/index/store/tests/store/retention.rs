@@ -1,0 +1,144 @@
+//! What compaction keeps, what it frees, and what happens to a search whose commit expires under it.
+
+use std::sync::Arc;
+
+use tidemark_core::Index;
+use tidemark_env::MemoryDisk;
+use tidemark_store::{Store, StoreConfig};
+use tidemark_wire::{
+    Refusal,
+    shard::{HoldCosts, View},
+};
+
+use crate::{
+    history::{History, Op, compact, eager_config, key, put, restart},
+    queries::{Search, finds},
+    scenarios::loaded,
+};
+
+fn rewrite(history: &mut History, store: &Store, documents: u32, revision: u64) {
+    history.commit_to_all((0..documents).map(|document| put(document, revision)));
+    history.expire();
+    history.feed(store);
+    compact(store);
+}
+
+fn rows(store: &Store) -> [u64; 3] {
+    Index::ALL.map(|index| store.layout(index).rows)
+}
+
+#[test]
+fn a_hold_keeps_exactly_its_own_rows_through_rewrites_and_restarts() {
+    let (mut history, disk, mut store) = loaded(200);
+    let held = history.view();
+    let cited = Search::default().run(&store, held);
+    history.hold(held.at);
+    for revision in 2..6 {
+        rewrite(&mut history, &store, 200, revision);
+        store = restart(store, &disk);
+        assert_eq!(Search::default().run(&store, View { seals: history.newest(), ..held }), cited);
+        assert_eq!(rows(&store), [400; 3]);
+    }
+
+    compact(&store);
+    let costs = store.hold_costs(&HoldCosts { holds: vec![history.newest(), held.at] }).unwrap();
+    let progress = store.progress();
+    assert_eq!(costs, [0, progress.held_bytes]);
+    assert!(
+        (progress.disk_bytes / 3..progress.disk_bytes * 2 / 3).contains(&costs[1]),
+        "{costs:?} of {progress:?}"
+    );
+
+    history.held = Default::default();
+    history.commit_to_all([]);
+    history.feed(&store);
+    compact(&store);
+    assert_eq!((rows(&store), store.progress().held_bytes), ([200; 3], 0));
+    assert!(matches!(Search::default().try_run(&store, held), Err(Refusal::Expired { .. })));
+}
+
+#[test]
+fn a_cursor_on_a_hold_keeps_the_seals_of_its_first_page() {
+    let (mut history, disk, store) = loaded(1);
+    history.commit_to_all([put(0, 5)]);
+    let at = history.newest();
+    history.hold(at);
+    let pages = [2, 5, 9].map(|revision| {
+        history.commit(Index::Dense, [Op::Delete(0, revision)]);
+        View { at, seals: history.newest() }
+    });
+    rewrite(&mut history, &store, 1, 20);
+    let store = restart(store, &disk);
+    assert_eq!(pages.map(|view| finds(&store, view, 0)), [true, false, false]);
+}
+
+#[test]
+fn a_search_whose_commit_expires_while_it_runs_is_refused() {
+    for stage in Index::ALL {
+        let (mut history, _, store) = loaded(100);
+        let (search, view) = (Search::default(), history.view());
+        let request = search.request(view, search.statistics(&store, view).unwrap());
+        let outcome = store.gather(&request, &|| false, &mut |ended| {
+            if ended == stage {
+                rewrite(&mut history, &store, 100, 2);
+            }
+        });
+        assert!(matches!(outcome, Err(Refusal::Expired { .. })), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_search_is_undisturbed_by_the_removal_of_its_files() {
+    let (mut history, disk, store) = loaded(100);
+    compact(&store);
+    let (search, view) = (Search::default(), history.view());
+    let (expected, files) = (search.run(&store, view), store.export().unwrap());
+    history.hold(view.at);
+    let request = search.request(view, search.statistics(&store, view).unwrap());
+    let outcome = store.gather(&request, &|| false, &mut |_| {
+        let revision = history.newest().token.0 * 9;
+        (0..4).for_each(|step| rewrite(&mut history, &store, 100 - step, revision + u64::from(step)));
+        history.commit_to_all((0..1000).map(|document| put(document + 1000, revision)));
+    });
+    assert_eq!(outcome, Ok(expected));
+    assert!(files.iter().any(|(path, _)| tidemark_env::Disk::open(&disk, path).is_err()));
+}
+
+#[test]
+fn disk_use_levels_off_under_steady_rewriting() {
+    let (mut history, disk) = (History::new(), MemoryDisk::new(1));
+    let config = StoreConfig { min_file_cap_bytes: 1, max_garbage_percent: 15, ..eager_config() };
+    let store = Store::open(Arc::new(disk.clone()), config).unwrap();
+    for first in (0..6000).step_by(200) {
+        history.commit_to_all((first..first + 200).map(|document| put(document, 1)));
+        history.feed(&store);
+        compact(&store);
+    }
+    // Merges that could not finish in this much room would fail the test.
+    let live_bytes = disk.used_bytes();
+    disk.set_capacity(live_bytes * 17 / 10);
+    for round in 0..150_u32 {
+        history.floor = history.newest();
+        let document =
+            |step: u32| u32::from_le_bytes(*key(round * 200 + step).0.first_chunk().unwrap()) % 6000;
+        history.commit_to_all((0..200).map(|step| put(document(step), u64::from(round) + 2)));
+        history.feed(&store);
+        compact(&store);
+        assert!(disk.used_bytes() < live_bytes * 14 / 10, "round {round}");
+        assert!(Index::ALL.into_iter().all(|index| store.layout(index).segments <= 16), "round {round}");
+    }
+}
+
+#[test]
+fn repeated_deletes_leave_one_tombstone_for_each_document() {
+    let (mut history, _, store) = loaded(50);
+    for revision in 1..=40 {
+        history.commit_to_all(
+            (0..50).flat_map(|document| [Op::Delete(document, revision), put(document, revision + 1)]),
+        );
+    }
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    assert_eq!((rows(&store), store.layout(Index::Token).tombstones), ([50; 3], 50));
+}

@@ -1,0 +1,231 @@
+//! Faults that users of other search engines have met, as stories.
+
+use std::cell::Cell;
+
+use tidemark_core::{Index, PerIndex, Revision, SlotRange};
+use tidemark_env::MemoryDisk;
+use tidemark_store::{Scanned, Store, StoreConfig};
+use tidemark_wire::{
+    Refusal,
+    shard::{Fetch, GetDocument, Missing, Read, View},
+};
+
+use crate::{
+    history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, id, key, open, put, restart},
+    queries::{Search, finds, keys, read},
+};
+
+pub fn loaded(documents: u32) -> (History, MemoryDisk, Store) {
+    let (mut history, disk) = (History::new(), MemoryDisk::new(1));
+    history.commit_to_all((0..documents).map(|document| put(document, 1)));
+    let store = open(&disk);
+    history.feed(&store);
+    (history, disk, store)
+}
+
+#[test]
+fn a_late_put_never_undoes_a_delete() {
+    let (mut history, disk, store) = loaded(2);
+    // Document 7 is deleted before it was ever written.
+    history.commit_to_all([Op::Delete(0, 2), Op::Delete(7, 2)]);
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    let store = restart(store, &disk);
+
+    history.commit_to_all([put(0, 1), put(7, 2)]);
+    history.feed(&store);
+    assert_eq!(keys(&Search::default().run(&store, history.view()).dense), [key(1)]);
+    for held in read(&store, history.view(), Index::Token, [0, 7]) {
+        assert_eq!((held.revision, held.deleted_revision, held.content), (None, Some(Revision(2)), None));
+    }
+
+    history.commit_to_all([put(0, 3)]);
+    history.feed(&store);
+    assert!(finds(&store, history.view(), 0));
+}
+
+#[test]
+fn a_delete_that_is_sealed_but_not_applied_hides_a_filing_on_every_route() {
+    for index in Index::ALL {
+        let (mut history, _, store) = loaded(3);
+        let first_page = history.view();
+        history.commit(index, [Op::Delete(1, 1)]);
+        let view = View { seals: history.newest(), ..first_page };
+        assert!(matches!(Search::default().try_run(&store, view), Err(Refusal::Behind { .. })));
+
+        store.seal(index, &history.commits[index][1].0);
+        assert_eq!(store.applied(), first_page.at);
+        assert!(!finds(&store, view, 1));
+        assert_eq!(
+            store.fetch(&Fetch { view, keys: vec![key(1)], snippets: None }, &|| false),
+            Ok(vec![None])
+        );
+        let reply = store.get_document(&GetDocument { view, key: Some(key(1)) }).unwrap();
+        assert_eq!((reply.document, reply.missing_since), (None, PerIndex::default()));
+        assert!(Index::ALL.into_iter().all(|other| read(&store, view, other, [1])[0].content.is_none()));
+        // A cursor chooses its candidates again under its first page's seals.
+        assert!(finds(&store, first_page, 1));
+    }
+}
+
+#[test]
+fn a_filing_that_the_reranker_lacks_is_left_out_and_then_comes_first() {
+    let (mut history, _, store) = loaded(50);
+    let search = Search { candidates: 5, depth: 5, ..Search::default() };
+    let vector = search.vector.iter().map(|value| value * 9.0).collect();
+    let best = Op::Put(99, 1, Filing { text: search.text.clone(), vector, ..Filing::from_seed(0) });
+    history.now = history.now.plus_millis(1000);
+    let arrived = history.commit(Index::Keyword, [best.clone()]).time;
+    history.now = history.now.plus_millis(1000);
+    history.commit(Index::Dense, [best.clone()]);
+    history.feed(&store);
+
+    let before = history.view();
+    let gathered = search.run(&store, before);
+    for list in [&gathered.keyword, &gathered.dense] {
+        assert!(list.candidates.len() == 5 && !keys(list).contains(&key(99)));
+        let left_out: Vec<_> = list.left_out.iter().map(|out| (out.key, out.lacking)).collect();
+        assert_eq!(left_out, [(key(99), PerIndex { keyword: false, dense: false, token: true })]);
+    }
+    assert_eq!(gathered.missing_since, PerIndex { keyword: None, dense: None, token: Some(arrived) });
+
+    history.commit(Index::Token, [best]);
+    history.feed(&store);
+    let after = search.run(&store, history.view());
+    assert_eq!((after.keyword.candidates[0].key, after.dense.candidates[0].key), (key(99), key(99)));
+    assert_eq!(after.missing_since, PerIndex::default());
+    assert_eq!(search.run(&store, before), gathered);
+}
+
+#[test]
+fn an_orphan_stays_listed_but_stops_counting_as_lag() {
+    let (mut history, _, store) = loaded(1);
+    let arrived = history.commit(Index::Keyword, [put(1, 1)]).time;
+    for (millis, counts) in [(600_000, true), (1, false)] {
+        history.now = history.now.plus_millis(millis);
+        history.expire();
+        history.feed(&store);
+        let view = history.view();
+        assert_eq!(Search::default().run(&store, view).missing_since.dense, counts.then_some(arrived));
+        let listed = store.missing(&Missing { view, index: Index::Dense, after: None, limit: 9 }).unwrap();
+        assert_eq!(listed.into_iter().map(|gap| (gap.id, gap.since)).collect::<Vec<_>>(), [(id(1), arrived)]);
+    }
+}
+
+#[test]
+fn an_old_filing_put_again_after_a_seal_is_no_orphan() {
+    let (mut history, _, store) = loaded(1);
+    history.now = history.now.plus_millis(86_400_000);
+    history.commit(Index::Token, [Op::Delete(0, 1)]);
+    let arrived = history.commit(Index::Keyword, [put(0, 2)]).time;
+    history.feed(&store);
+    let missing_since = Search::default().run(&store, history.view()).missing_since;
+    assert_eq!(missing_since, PerIndex { keyword: None, dense: Some(arrived), token: Some(arrived) });
+}
+
+#[test]
+fn a_list_is_full_though_its_best_hundred_thousand_rows_are_ineligible() {
+    let (mut history, _, store) = loaded(0);
+    let search = Search { text: "writ".into(), candidates: 10, depth: 10, ..Search::default() };
+    let good =
+        Filing { text: "writ writ".into(), court: 1, vector: search.vector.clone(), ..Filing::from_seed(0) };
+    let poor =
+        Filing { text: "writ of a far longer filing".into(), vector: vec![0.0; DENSE_DIMS], ..good.clone() };
+    let best = || (100..100_100).map(|document| Op::Put(document, 1, good.clone()));
+    history.commit_to_all((0..20).map(|document| Op::Put(document, 1, poor.clone())));
+    history.commit(Index::Keyword, best());
+    history.commit(Index::Dense, best());
+    history.commit(Index::Token, (100..50_100).map(|document| Op::Delete(document, 1)));
+    history.feed(&store);
+
+    let mut expected: Vec<_> = (0..20).map(key).collect();
+    expected.sort();
+    for court in [None, Some(1)] {
+        let gathered = Search { court, ..search.clone() }.run(&store, history.view());
+        for list in [gathered.keyword, gathered.dense] {
+            assert_eq!((&keys(&list)[..], list.left_out.len()), (&expected[..10], 10));
+        }
+    }
+
+    let checks = Cell::new(0);
+    let request = search.request(history.view(), search.statistics(&store, history.view()).unwrap());
+    let stopped = store.gather(&request, &|| checks.replace(checks.get() + 1) >= 2, &mut |_| ());
+    assert_eq!((stopped, checks.get()), (Err(Refusal::DeadlinePassed), 3));
+}
+
+#[test]
+fn tied_scores_fall_in_one_order_whether_or_not_a_replica_has_compacted() {
+    let (mut history, _, compacted) = loaded(0);
+    let twin = Filing { text: "court".into(), ..Filing::from_seed(3) };
+    (0..100).for_each(|document| history.commit_to_all([Op::Put(document, 1, twin.clone())]));
+    history.commit_to_all((0..30).map(|document| Op::Delete(document, 1)));
+    history.expire();
+    let untouched = open(&MemoryDisk::new(2));
+    [&compacted, &untouched].into_iter().for_each(|store| history.feed(store));
+    compact(&compacted);
+
+    let search = Search { candidates: 50, depth: 50, ..Search::default() };
+    let gathered = search.run(&compacted, history.view());
+    assert_eq!(gathered, search.run(&untouched, history.view()));
+    let mut expected: Vec<_> = (30..100).map(key).collect();
+    expected.sort();
+    assert_eq!(
+        (keys(&gathered.keyword), keys(&gathered.dense)),
+        (expected[..50].to_vec(), expected[..50].to_vec())
+    );
+}
+
+#[test]
+fn a_large_read_is_answered_in_parts() {
+    let (mut history, _, store) = loaded(0);
+    let long = Filing { text: " ".repeat(5 << 20), ..Filing::from_seed(0) };
+    let at = history.commit(Index::Keyword, (0..3).map(|document| Op::Put(document, 1, long.clone()))).commit;
+    history.feed(&store);
+    let request =
+        Read { index: Index::Keyword, at, seals: Some(history.newest()), keys: (0..3).map(key).collect() };
+    assert_eq!(store.read(&request).unwrap().documents.len(), 2);
+    assert_eq!(store.read(&Read { seals: None, ..request }).unwrap().documents.len(), 3);
+}
+
+#[test]
+fn a_partition_keeps_nothing_of_other_partitions_deletes() {
+    let slots = SlotRange::of_partition(0, 4);
+    let config = StoreConfig::new(slots, DENSE_DIMS, TOKEN_DIMS);
+    let store = Store::open(std::sync::Arc::new(MemoryDisk::new(1)), config).unwrap();
+    let mut history = History::new();
+    history.commit_to_all((0..100).map(|document| Op::Delete(document, 1)));
+    history.feed(&store);
+    let own = (0..100).filter(|&document| slots.contains(key(document))).count();
+    let mut scanned = 0;
+    store.scan(Index::Dense, history.newest().dense, |_| scanned += 1).unwrap();
+    assert_eq!((scanned, store.layout(Index::Dense).tombstones), (own, own as u64));
+}
+
+#[test]
+fn a_scan_of_a_commit_fills_another_store_with_the_same_documents() {
+    let (mut history, _, store) = loaded(40);
+    history.commit_to_all(
+        (0..20).map(|document| if document < 9 { Op::Delete(document, 1) } else { put(document, 2) }),
+    );
+    let backup = history.view();
+    history.commit_to_all((0..40).map(|document| put(document, 3)));
+    history.feed(&store);
+
+    let mut restored = History::new();
+    restored.commit_to_all([]);
+    for index in Index::ALL {
+        let (record, changes) = &mut restored.commits[index][0];
+        let visit = |scanned| match scanned {
+            Scanned::Put(put) => changes.puts.push(put),
+            Scanned::Delete(delete) => record.deletes.push(delete),
+        };
+        store.scan(index, backup.at[index], visit).unwrap();
+    }
+    let copy = open(&MemoryDisk::new(2));
+    restored.feed(&copy);
+    assert_eq!(Search::default().run(&copy, restored.view()), Search::default().run(&store, backup));
+    for index in Index::ALL {
+        assert_eq!(read(&copy, restored.view(), index, 0..40), read(&store, backup, index, 0..40));
+    }
+}

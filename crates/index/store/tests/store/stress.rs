@@ -1,0 +1,201 @@
+//! Races: searches against seals, applies, merges and checkpoints, all on their own threads.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::{Commit, Index, PerIndex};
+use tidemark_env::{Disk, File, MemoryDisk, Space};
+use tidemark_store::{Store, Tier};
+use tidemark_wire::{Refusal, shard::View};
+
+use crate::{
+    history::{History, Op, compact, eager_config, open, put, restart},
+    model::Model,
+    queries::{Search, finds, read},
+};
+
+const DOCUMENTS: u32 = 120;
+const COMMITS: u64 = 400;
+/// Few enough that searches often lose their commit while they run.
+const RETAINED_COMMITS: u64 = 3;
+
+#[test]
+fn searches_racing_all_upkeep_are_right_or_refused() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let (mut history, mut model, reference) =
+        (History::new(), Model::new(DOCUMENTS), open(&MemoryDisk::new(0)));
+    for commit in 1..=COMMITS {
+        history.now = history.now.plus_millis(250);
+        for index in Index::ALL {
+            let ops: Vec<Op> = (0..12)
+                .map(|_| (random.random_range(0..DOCUMENTS), commit, random.random_bool(0.08)))
+                .map(
+                    |(document, revision, deletes)| {
+                        if deletes { Op::Delete(document, revision) } else { put(document, revision) }
+                    },
+                )
+                .collect();
+            model.commit(index, history.commit(index, ops.clone()), &ops);
+        }
+    }
+    history.feed(&reference);
+    compact(&reference);
+    for index in Index::ALL {
+        for (record, _) in &mut history.commits[index] {
+            record.floor = Commit(record.stamp.commit.0.saturating_sub(RETAINED_COMMITS));
+        }
+    }
+
+    let disk = MemoryDisk::new(5);
+    let (store, is_done, answered) = (open(&disk), AtomicBool::new(false), AtomicU32::new(0));
+    let search_once = |random: &mut StdRng| {
+        let at = store
+            .applied()
+            .map(|applied| Commit(applied.0.saturating_sub(random.random_range(0..=RETAINED_COMMITS))));
+        let view = View { at, seals: store.sealed() };
+        let search = Search {
+            court: random.random_bool(0.5).then_some(1),
+            candidates: 20,
+            depth: 20,
+            ..Search::default()
+        };
+        match search.try_run(&store, view) {
+            Ok(gathered) => assert_eq!(gathered, search.run(&reference, view), "at {view:?}"),
+            Err(refusal) => return assert!(matches!(refusal, Refusal::Expired { .. }), "{refusal}"),
+        }
+        answered.fetch_add(1, Relaxed);
+    };
+    thread::scope(|scope| {
+        let (store, history, is_done, answered) = (&store, &history, &is_done, &answered);
+        let repeat = |mut job: Box<dyn FnMut() + Send + '_>| {
+            while !is_done.load(Relaxed) {
+                job();
+                thread::yield_now();
+            }
+        };
+        let searchers = [0, 1].map(|seed| {
+            let mut random = StdRng::seed_from_u64(seed);
+            scope.spawn(move || repeat(Box::new(move || search_once(&mut random))))
+        });
+        let searchers = Arc::new(searchers);
+        let appliers = Index::ALL.map(|index| {
+            scope.spawn(move || repeat(Box::new(move || _ = store.maintain(index, Tier::Memory).unwrap())));
+            scope.spawn(move || repeat(Box::new(move || _ = store.maintain(index, Tier::Disk).unwrap())));
+            let seal_and_save = move || {
+                let ahead = history.commits[index].iter().skip(store.sealed()[index].0 as usize).take(2);
+                let limit = store.applied()[index].0 + 6;
+                ahead
+                    .filter(|commit| commit.0.stamp.commit.0 < limit)
+                    .for_each(|commit| store.seal(index, &commit.0));
+                if store.applied()[index].0 >= store.checkpointed()[index].0 + 7 {
+                    store.checkpoint(index).unwrap();
+                }
+            };
+            scope.spawn(move || repeat(Box::new(seal_and_save)));
+            let searchers = searchers.clone();
+            scope.spawn(move || {
+                for (done, commit) in (0..).zip(history.commits[index].chunks(1)) {
+                    // Keeps the searches in step on a machine of any speed.
+                    while answered.load(Relaxed) < done
+                        && !searchers.iter().any(|searcher| searcher.is_finished())
+                    {
+                        thread::yield_now();
+                    }
+                    store.apply(index, commit);
+                }
+            })
+        });
+        let outcomes = appliers.map(|applier| applier.join());
+        is_done.store(true, Relaxed);
+        outcomes.into_iter().for_each(Result::unwrap);
+    });
+
+    compact(&store);
+    assert_eq!(store.progress().documents, model.held_documents(history.view()));
+    model.check_search(&store, history.view(), &Search::default());
+    model.check_documents(&restart(store, &disk), history.view());
+}
+
+type Hook = Box<dyn FnOnce() + Send>;
+
+/// Runs a hook once, when a merge has written its file and has not yet published it.
+struct InterruptingDisk(MemoryDisk, Mutex<Option<Hook>>);
+
+impl Disk for InterruptingDisk {
+    fn map(&self, path: &str) -> io::Result<Bytes> {
+        let hook = self.1.lock().take();
+        hook.into_iter().for_each(|hook| hook());
+        self.0.map(path)
+    }
+
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(path)
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(path)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.0.remove(path)
+    }
+
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.0.list(folder)
+    }
+
+    fn sync_dir(&self, folder: &str) -> io::Result<()> {
+        self.0.sync_dir(folder)
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        self.0.space()
+    }
+}
+
+#[test]
+fn a_delete_made_while_a_compaction_runs_is_not_lost() {
+    for index in Index::ALL {
+        let disk = Arc::new(InterruptingDisk(MemoryDisk::new(1), Mutex::new(None)));
+        let store = Arc::new(Store::open(disk.clone(), eager_config()).unwrap());
+        let mut history = History::new();
+        for document in 0..4 {
+            history.commit_to_all([put(document, 1)]);
+            history.feed(&store);
+            store.checkpoint(index).unwrap();
+        }
+        history.commit(index, [Op::Delete(0, 1)]);
+        history.expire();
+        let history = Arc::new(history);
+        *disk.1.lock() = Some(Box::new({
+            let (history, store) = (history.clone(), store.clone());
+            move || history.feed(&store)
+        }));
+        assert!(store.maintain(index, Tier::Disk).unwrap());
+        assert_eq!(store.applied(), history.newest());
+
+        let check = |store: &Store| {
+            assert!(!finds(store, history.view(), 0) && finds(store, history.view(), 1));
+            assert_eq!(read(store, history.view(), index, [0])[0].revision, None);
+            assert_eq!(store.progress().documents, PerIndex::from_fn(|other| 4 - u64::from(other == index)));
+        };
+        check(&store);
+        compact(&store);
+        assert_eq!(store.layout(index).rows, 3);
+        disk.0.crash();
+        check(&open(&disk.0));
+    }
+}
