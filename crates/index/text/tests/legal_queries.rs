@@ -45,6 +45,7 @@ fn operators_and_connectors_mean_what_the_manual_says() {
         ("wade +s roe", "Roe v. Wade", false),
         ("\"summary judg!\"", "summary judgement", true),
         ("§", "§", false),
+        ("alpha (+) trait", "the trait", true),
     ] {
         assert_eq!(parse(query).matches(text), verdict, "{query} on {text}");
     }

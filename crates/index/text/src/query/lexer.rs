@@ -131,7 +131,10 @@ impl Lexer<'_> {
         if self.tokens.len() >= MAX_TOKENS {
             return Err(self.error(place.start, Problem::TooManyWords));
         }
-        self.tokens.push((place.start, token));
+        // Parentheses around no word, as in "(+)", are punctuation.
+        if self.tokens.pop_if(|(_, last)| token == Token::Close && *last == Token::Open).is_none() {
+            self.tokens.push((place.start, token));
+        }
         self.pending = place.end;
         Ok(place.end)
     }

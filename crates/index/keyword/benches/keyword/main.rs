@@ -1,0 +1,86 @@
+//! Times the keyword index on the stand-in corpus, in CPU time of one thread.
+//!
+//! ```text
+//! cargo bench -p tidemark-keyword -- writes
+//! cargo bench -p tidemark-keyword -- searches --folder /dev/shm/segments
+//! ```
+
+mod searches;
+mod writes;
+
+use std::{io::Write, time::Duration};
+
+use bytes::Bytes;
+use clap::{Parser, Subcommand};
+use rustix::time::{ClockId, clock_gettime};
+use tidemark_keyword::{KeywordSegment, encode};
+use tidemark_segment::{Format, SectionWriter, Sections};
+use tidemark_workload::{Corpus, CorpusShape, Version};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Options {
+    #[command(subcommand)]
+    part: Part,
+    #[arg(long, global = true, default_value_t = 2_500_000)]
+    documents: u64,
+    #[arg(long, global = true, default_value_t = 80)]
+    median_words: u32,
+    /// Cargo passes this.
+    #[arg(long, global = true, hide = true)]
+    bench: bool,
+}
+
+#[derive(Subcommand)]
+enum Part {
+    /// Queries of several kinds, on twelve mapped segments
+    Searches(searches::Options),
+    /// Small commits with their merges and statistics
+    Writes,
+}
+
+fn main() {
+    let Options { part, documents, median_words, .. } = Options::parse();
+    let corpus = Corpus::new(CorpusShape { documents, median_words, ..CorpusShape::default() });
+    match part {
+        Part::Searches(options) => searches::run(&corpus, &options),
+        Part::Writes => writes::run(&corpus),
+    }
+}
+
+/// Does `work`, and adds the CPU time that it took to `total`.
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is positive");
+    let start = now();
+    let result = work();
+    *total += now() - start;
+    result
+}
+
+fn content(corpus: &Corpus, document: u64) -> Bytes {
+    let version = Version::loaded(document);
+    encode(&corpus.text(version), &corpus.fields(version).json())
+}
+
+fn write_to<T>(file: &mut dyn Write, write: impl FnOnce(&mut SectionWriter<'_>) -> std::io::Result<T>) {
+    let mut out = SectionWriter::new(file);
+    write(&mut out).and_then(|_| out.finish()).expect("the segment is written");
+}
+
+fn open(file: Bytes) -> KeywordSegment {
+    Sections::open(file).and_then(|sections| KeywordSegment::open(&sections)).expect("the segment is sound")
+}
+
+fn build(contents: &[Bytes]) -> KeywordSegment {
+    let mut file = Vec::new();
+    write_to(&mut file, |out| KeywordSegment::build(contents, out));
+    open(file.into())
+}
+
+fn merge(segments: &[KeywordSegment], file: &mut dyn Write) {
+    let rows: Vec<Vec<u32>> = segments.iter().map(|segment| (0..segment.rows()).collect()).collect();
+    let inputs: Vec<_> = segments.iter().zip(&rows).map(|(segment, rows)| (segment, &rows[..])).collect();
+    write_to(file, |out| KeywordSegment::merge(&inputs, out));
+}

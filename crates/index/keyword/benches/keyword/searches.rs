@@ -1,0 +1,204 @@
+//! Searches of twelve segments that halve in size, with 7% of the rows hidden, as one partition of eight.
+
+use std::{cmp::Reverse, collections::BinaryHeap, fs::File, io::BufWriter, path::PathBuf, time::Duration};
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::Commit;
+use tidemark_keyword::{Instructions, KeywordSegment, Source, Tally, search_with};
+use tidemark_segment::{Collector, Scored, Stopped};
+use tidemark_text::{Query, Statistics, Syntax};
+use tidemark_workload::{Corpus, QueryShape, spell};
+
+use crate::{build, content, merge, open, timed};
+
+const SEGMENTS: u32 = 12;
+const COMMIT: Commit = Commit(1);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where the segments are kept between runs; empty it when the corpus or the format changes
+    #[arg(long)]
+    folder: PathBuf,
+    /// The best rows that a search keeps
+    #[arg(long, default_value_t = 30)]
+    depth: usize,
+    /// Run only these kinds of query
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+    /// Step down this many instruction sets from the best
+    #[arg(long, default_value_t = 0)]
+    step_down: usize,
+    #[arg(long, default_value_t = 4000)]
+    queries: u64,
+}
+
+/// Each kind of query, with how many times fewer of it are run, and the share of rows that its filter passes.
+const KINDS: &[(&str, u64, Option<f64>)] = &[
+    ("standard", 1, None),
+    ("2-8", 1, None),
+    ("9-24", 4, None),
+    ("50", 16, None),
+    ("200", 40, None),
+    ("1024", 200, None),
+    ("common", 16, None),
+    ("filter-20%", 2, Some(0.2)),
+    ("filter-1%", 2, Some(0.01)),
+    ("filter-0.01%", 2, Some(0.0001)),
+    ("phrase", 4, None),
+    ("near", 4, None),
+    ("and-not", 4, None),
+    ("root", 16, None),
+    ("root-near", 16, None),
+];
+
+fn query_text(corpus: &Corpus, kind: &str, number: u64) -> String {
+    let random = &mut StdRng::seed_from_u64(number);
+    let mut shape = QueryShape::default();
+    match kind {
+        "2-8" => shape.query_words = Some(random.random_range(2..=8)),
+        "9-24" => shape.query_words = Some(random.random_range(9..=24)),
+        "phrase" => shape.phrases = 1.0,
+        "near" | "root-near" => shape.proximity = 1.0,
+        "and-not" => shape.query_words = Some(3),
+        "common" => return spell(&Vec::from_iter((0..7).map(|_| random.random_range(0..50)))),
+        // A long query is pasted text: one filing's words, and then another's.
+        "50" | "200" | "1024" => {
+            let texts =
+                (0..).map(|next| corpus.words(tidemark_workload::Version::loaded(number * 100 + next)));
+            return spell(&Vec::from_iter(texts.flatten().take(kind.parse().expect("it is a number"))));
+        }
+        _ => {}
+    }
+    let text = corpus.query(&shape, number).text();
+    let words: Vec<&str> = text.split(' ').collect();
+    match kind {
+        "and-not" => format!("{} AND {} NOT {}", words[0], words[1], words[2]),
+        "root" | "root-near" => format!("{}! {}", &words[0][..words[0].len().min(4)], words[1..].join(" ")),
+        _ => text,
+    }
+}
+
+fn load(corpus: &Corpus, options: &Options) -> Vec<KeywordSegment> {
+    std::fs::create_dir_all(&options.folder).expect("the folder can be made");
+    let (documents, mut bytes) = (corpus.shape().documents, 0);
+    let start = |number: u32| if number == SEGMENTS { documents } else { documents - (documents >> number) };
+    let segments = Vec::from_iter((0..SEGMENTS).map(|number| {
+        let path = options.folder.join(format!("{number}.segment"));
+        if !path.exists() {
+            let numbers = Vec::from_iter(start(number)..start(number + 1));
+            let part = |numbers: &[u64]| build(&Vec::from_iter(numbers.iter().map(|&n| content(corpus, n))));
+            let parts = std::thread::scope(|threads| {
+                let builders = numbers
+                    .chunks(numbers.len().div_ceil(4))
+                    .map(|numbers| threads.spawn(move || part(numbers)));
+                Vec::from_iter(Vec::from_iter(builders).into_iter().map(|builder| builder.join().unwrap()))
+            });
+            merge(&parts, &mut BufWriter::new(File::create(&path).expect("the file can be made")));
+        }
+        // SAFETY: nothing changes the file while it is mapped.
+        let map =
+            unsafe { memmap2::Mmap::map(&File::open(&path).expect("the file exists")) }.expect("it maps");
+        bytes += map.len() as u64;
+        open(Bytes::from_owner(map))
+    }));
+    println!("{} B a document", bytes / documents);
+    segments
+}
+
+/// Keeps the best scores. Like the store, it reads a large array for each row that it is offered.
+struct Best<'a> {
+    hidden: &'a [Vec<u64>],
+    depth: usize,
+    /// Positive floats order as their bits do.
+    scores: BinaryHeap<Reverse<u32>>,
+    offered: usize,
+}
+
+impl Collector for Best<'_> {
+    fn threshold(&self) -> f32 {
+        self.scores
+            .peek()
+            .filter(|_| self.scores.len() == self.depth)
+            .map_or(0.0, |least| f32::from_bits(least.0))
+    }
+
+    fn offer(&mut self, segment: usize, rows: &[Scored]) {
+        self.offered += rows.len();
+        for &Scored { row, score } in rows {
+            if score >= self.threshold() && self.hidden[segment][row as usize] == 0 {
+                self.scores.push(Reverse(score.to_bits()));
+                if self.scores.len() > self.depth {
+                    self.scores.pop();
+                }
+            }
+        }
+    }
+
+    fn check(&mut self) -> Result<(), Stopped> {
+        Ok(())
+    }
+}
+
+pub fn run(corpus: &Corpus, options: &Options) {
+    let segments = load(corpus, options);
+    let segments: Vec<&KeywordSegment> = segments.iter().collect();
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut hide = |segment: &&KeywordSegment| {
+        Vec::from_iter((0..segment.rows()).map(|_| random.random_bool(0.07).into()))
+    };
+    let hidden: Vec<Vec<u64>> = segments.iter().map(&mut hide).collect();
+    let visible = |place: usize, row: u32| hidden[place][row as usize] == 0;
+    let mut rebuilding = Duration::ZERO;
+    let tally = timed(&mut rebuilding, || Tally::rebuild(COMMIT, &segments, visible));
+    let instructions = Vec::from_iter(Instructions::available()).into_iter().rev().nth(options.step_down);
+    let instructions = instructions.expect("there are that many instruction sets");
+    println!("statistics rebuilt in {rebuilding:.2?}; {instructions:?}; times in µs");
+    println!("kind           mean     p50     p99     max  offered  statistics  recounted  score sum");
+
+    for &(kind, fewer, share) in
+        KINDS.iter().filter(|kind| options.only.is_empty() || options.only.contains(&kind.0.into()))
+    {
+        let filters = Vec::from_iter(segments.iter().map(|segment| {
+            let (share, random) = (share?, &mut StdRng::seed_from_u64(2));
+            let mut rows = FixedBitSet::with_capacity(segment.rows() as usize);
+            rows.extend((0..segment.rows() as usize).filter(|_| random.random_bool(share)));
+            Some(rows)
+        }));
+        let sources =
+            segments.iter().zip(&filters).map(|(segment, rows)| Source { segment, filter: rows.as_ref() });
+        let sources = Vec::from_iter(sources);
+        let parse =
+            |number| Query::parse(&query_text(corpus, kind, number), Syntax::Legal).expect("it parses");
+        let queries = Vec::from_iter((0..options.queries.div_ceil(fewer)).map(parse));
+        let [mut counting, mut recounting] = [Duration::ZERO; 2];
+        let share_at = |query, at| {
+            tally.statistics(query, at, &segments, visible, &mut || Ok(())).expect("nothing stops it")
+        };
+        let (mut times, mut offered, mut score_sum) = (vec![Duration::ZERO; queries.len()], 0, 0.0);
+        for (query, time) in queries.iter().zip(&mut times) {
+            let (share, mut statistics) =
+                (timed(&mut counting, || share_at(query, COMMIT)), Statistics::default());
+            (0..8).for_each(|_| statistics.add(&share));
+            statistics.total_length += statistics.total_length / 50;
+            let mut best =
+                Best { hidden: &hidden, depth: options.depth, scores: BinaryHeap::new(), offered: 0 };
+            timed(time, || search_with(instructions, &sources, query, &statistics, &mut best))
+                .expect("nothing stops it");
+            offered += best.offered;
+            score_sum += best.scores.iter().map(|score| f64::from(f32::from_bits(score.0))).sum::<f64>();
+        }
+        // No log reaches this commit.
+        queries.iter().for_each(|query| drop(timed(&mut recounting, || share_at(query, Commit::ZERO))));
+        times.sort();
+        let mean = |total: Duration| total.as_micros() / queries.len() as u128;
+        let [p50, p99, max] =
+            [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100].as_micros());
+        let (searching, counting, recounting) = (mean(times.iter().sum()), mean(counting), mean(recounting));
+        let offered = offered / queries.len();
+        println!(
+            "{kind:12}{searching:7} {p50:7} {p99:7} {max:7} {offered:8} {counting:11} {recounting:10}  {score_sum:.3}"
+        );
+    }
+}

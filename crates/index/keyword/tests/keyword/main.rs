@@ -1,0 +1,9 @@
+//! The keyword index against brute force.
+
+mod language;
+mod naive;
+mod ranking;
+mod scifact;
+mod segments;
+mod statistics;
+mod support;

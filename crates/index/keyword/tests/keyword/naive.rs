@@ -1,0 +1,155 @@
+//! Random queries, and a matcher for them that tries every combination of places.
+//!
+//! It shares nothing with the product: it makes its own texts, knowing where their words and sentences are,
+//! and writes its queries out for the parser.
+
+use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+
+const WORDS: [&str; 9] = ["lien", "liens", "liable", "tort", "torts", "writ", "bail", "oath", "estoppel"];
+const ROOTS: [&str; 4] = ["li!", "lien*", "tort!", "zz!"];
+
+/// A text, and its words, each with the numbers of its sentence and its paragraph.
+pub struct Text {
+    pub written: String,
+    words: Vec<(&'static str, usize, usize)>,
+}
+
+impl Text {
+    pub fn random(random: &mut StdRng, length: usize) -> Self {
+        let (mut written, mut words, mut sentence, mut paragraph) = (String::new(), Vec::new(), 0, 0);
+        let vocabulary = &WORDS[..random.random_range(2..=WORDS.len())];
+        for _ in 0..length {
+            let word = *vocabulary.choose(random).unwrap();
+            words.push((word, sentence, paragraph));
+            let gap = *[" ", " ", " ", ", ", "-", "\n", ". ", ".\n\n"].choose(random).unwrap();
+            sentence += usize::from(gap.starts_with('.'));
+            paragraph += usize::from(gap == ".\n\n");
+            written.extend([word, gap]);
+        }
+        Self { written, words }
+    }
+}
+
+type Span = (usize, usize);
+
+pub enum Place {
+    Phrase(Vec<&'static str>),
+    Either(Vec<Place>),
+    Chain(Vec<Place>, Vec<&'static str>),
+}
+
+pub enum Test {
+    Has(Place),
+    And(Box<Test>, Box<Test>),
+    Or(Box<Test>, Box<Test>),
+    Not(Box<Test>, Box<Test>),
+}
+
+impl Place {
+    fn random(random: &mut StdRng, depth: u32) -> Self {
+        let parts = |random: &mut StdRng| {
+            Vec::from_iter((0..random.random_range(2..4)).map(|_| Self::random(random, depth - 1)))
+        };
+        match if depth == 0 { 0 } else { random.random_range(0..4) } {
+            0 => {
+                let terms = [&WORDS[..], &ROOTS].concat();
+                let length = *[1, 1, 1, 2, 3].choose(random).unwrap();
+                Self::Phrase((0..length).map(|_| *terms.choose(random).unwrap()).collect())
+            }
+            1 => Self::Either(parts(random)),
+            _ => {
+                let parts = parts(random);
+                let connectors = ["/1", "/3", "/9", "+1", "+4", "/s", "/p", "+s", "+p"];
+                let connectors = parts[1..].iter().map(|_| *connectors.choose(random).unwrap()).collect();
+                Self::Chain(parts, connectors)
+            }
+        }
+    }
+
+    fn written(&self) -> String {
+        match self {
+            Self::Phrase(terms) => format!("\"{}\"", terms.join(" ")),
+            Self::Either(parts) => {
+                format!("({})", Vec::from_iter(parts.iter().map(Self::written)).join(" OR "))
+            }
+            Self::Chain(parts, connectors) => {
+                let links = connectors
+                    .iter()
+                    .zip(&parts[1..])
+                    .map(|(how, part)| format!(" {how} {}", part.written()));
+                format!("({}{})", parts[0].written(), String::from_iter(links))
+            }
+        }
+    }
+
+    fn spans(&self, text: &Text) -> Vec<Span> {
+        let mut spans: Vec<Span> = match self {
+            Self::Phrase(terms) => {
+                let fits = |term: &str, word: &str| {
+                    term.strip_suffix(['!', '*']).map_or(term == word, |root| word.starts_with(root))
+                };
+                let windows = text.words.windows(terms.len()).enumerate();
+                let found = windows
+                    .filter(|(_, words)| terms.iter().zip(*words).all(|(term, word)| fits(term, word.0)));
+                found.map(|(first, _)| (first, first + terms.len() - 1)).collect()
+            }
+            Self::Either(parts) => parts.iter().flat_map(|part| part.spans(text)).collect(),
+            Self::Chain(parts, connectors) => {
+                let mut paths: Vec<Vec<Span>> =
+                    parts[0].spans(text).into_iter().map(|span| vec![span]).collect();
+                for (connector, part) in connectors.iter().zip(&parts[1..]) {
+                    let spans = part.spans(text);
+                    let pairs = paths.iter().flat_map(|path| spans.iter().map(move |&span| (path, span)));
+                    let linked =
+                        pairs.filter(|&(path, span)| linked(text, connector, path[path.len() - 1], span));
+                    paths = linked.map(|(path, span)| [&path[..], &[span]].concat()).collect();
+                }
+                paths.concat()
+            }
+        };
+        spans.sort();
+        spans.dedup();
+        spans
+    }
+}
+
+fn linked(text: &Text, connector: &str, left: Span, right: Span) -> bool {
+    let precedes = |(_, end): Span, (start, _): Span| {
+        end < start
+            && match &connector[1..] {
+                "s" => text.words[end].1 == text.words[start].1,
+                "p" => text.words[end].2 == text.words[start].2,
+                words => start - end <= words.parse().unwrap(),
+            }
+    };
+    precedes(left, right) || (connector.starts_with('/') && precedes(right, left))
+}
+
+impl Test {
+    pub fn random(random: &mut StdRng, depth: u32) -> Self {
+        if depth == 0 || random.random_bool(0.4) {
+            let depth = random.random_range(0..3);
+            return Self::Has(Place::random(random, depth));
+        }
+        let join = *[Self::And, Self::Or, Self::Not].choose(random).unwrap();
+        join(Box::new(Self::random(random, depth - 1)), Box::new(Self::random(random, depth - 1)))
+    }
+
+    pub fn written(&self) -> String {
+        match self {
+            Self::Has(place) => place.written(),
+            Self::And(left, right) => format!("({} AND {})", left.written(), right.written()),
+            Self::Or(left, right) => format!("({} OR {})", left.written(), right.written()),
+            Self::Not(left, right) => format!("({} NOT {})", left.written(), right.written()),
+        }
+    }
+
+    pub fn matches(&self, text: &Text) -> bool {
+        match self {
+            Self::Has(place) => !place.spans(text).is_empty(),
+            Self::And(left, right) => left.matches(text) && right.matches(text),
+            Self::Or(left, right) => left.matches(text) || right.matches(text),
+            Self::Not(left, right) => left.matches(text) && !right.matches(text),
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Scores and rankings of plain words.
+
+use std::collections::HashMap;
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tidemark_keyword::{Instructions, Source, search};
+use tidemark_segment::{Collector, Scored, Stopped};
+use tidemark_text::{Query, Statistics, Syntax, Term, words};
+
+use crate::support::*;
+
+/// BM25 as the contract writes it, in f64.
+pub struct Exact {
+    /// Each document's length, and its words with their counts.
+    documents: Vec<(usize, HashMap<String, u32>)>,
+}
+
+impl Exact {
+    pub fn new(texts: &[String]) -> Self {
+        let counted = texts.iter().map(|text| words(text)).map(|words| {
+            let mut counts = HashMap::new();
+            words.iter().for_each(|word| *counts.entry(word.clone()).or_default() += 1);
+            (words.len(), counts)
+        });
+        Self { documents: counted.collect() }
+    }
+
+    fn tf(&self, document: usize, term: &Term) -> u32 {
+        let counts = &self.documents[document].1;
+        match term.root {
+            true => counts.iter().filter(|(word, _)| word.starts_with(&term.text)).map(|(_, tf)| tf).sum(),
+            false => counts.get(&term.text).copied().unwrap_or(0),
+        }
+    }
+
+    pub fn statistics(&self, query: &Query, visible: &[bool]) -> Statistics {
+        let held = || (0..self.documents.len()).filter(|&n| visible[n]);
+        let frequency =
+            |term: &Term| held().filter(|&n| term.repeats > 0 && self.tf(n, term) > 0).count() as u64;
+        Statistics {
+            documents: held().count() as u64,
+            total_length: held().map(|n| self.documents[n].0 as u64).sum(),
+            frequencies: query.terms().iter().map(frequency).collect(),
+        }
+    }
+
+    pub fn score(&self, document: usize, query: &Query, statistics: &Statistics) -> f64 {
+        let all = statistics.documents as f64;
+        let relative_length = self.documents[document].0 as f64 / (statistics.total_length as f64 / all);
+        let parts = query.terms().iter().zip(&statistics.frequencies).map(|(term, &df)| {
+            let (tf, df) = (f64::from(self.tf(document, term)), df as f64);
+            let idf = ((all - df + 0.5) / (df + 0.5)).ln_1p();
+            f64::from(term.repeats) * idf * tf / (tf + 1.2 * (0.25 + 0.75 * relative_length))
+        });
+        parts.sum()
+    }
+
+    /// Checks that `hits` are just the `expected` documents, with scores inside the contract's error.
+    pub fn check(&self, hits: &[(usize, f32)], expected: &[usize], query: &Query, statistics: &Statistics) {
+        let mut found: Vec<usize> = hits.iter().map(|hit| hit.0).collect();
+        found.sort();
+        assert_eq!(found, expected, "{query:?}");
+        for &(document, score) in hits {
+            let exact = self.score(document, query, statistics);
+            assert!((f64::from(score) / exact - 1.0).abs() < 1e-4, "{score} is not {exact} for {query:?}");
+        }
+    }
+}
+
+fn plain(text: &str) -> Query {
+    Query::parse(text, Syntax::Plain).unwrap()
+}
+
+fn random_corpus(random: &mut StdRng, documents: usize, vocabulary: u32) -> Vec<String> {
+    let mut texts: Vec<String> = Vec::new();
+    for _ in 0..documents {
+        let words = *[0, 3, 20, 20, 60].choose(random).unwrap() + random.random_range(0..12);
+        texts.push(match random.random_range(0..400) {
+            0 => random_text(random, 6, 900),
+            1..30 if !texts.is_empty() => texts.choose(random).unwrap().clone(),
+            _ => random_text(random, vocabulary, words),
+        });
+    }
+    texts
+}
+
+/// An unpruned search is checked against the formula, and every pruned one against that, bit for bit.
+fn compare_with_brute_force(seed: u64, documents: usize, queries: usize) {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let vocabulary = *[30, 3000, 100_000].choose(random).unwrap();
+    let texts = random_corpus(random, documents, vocabulary);
+    let visible = random_flags(random, documents, [0.93, 0.5, 1.0][seed as usize % 3]);
+    let (exact, whole, split) =
+        (Exact::new(&texts), one_segment(&texts), random_layout(random, &texts, &visible));
+    let (whole, split) = (Searcher::new(&whole, &visible), Searcher::new(&split, &visible));
+    for _ in 0..queries {
+        let words = *[1, 2, 3, 5, 8, 20, 100].choose(random).unwrap();
+        let query = plain(&random_text(random, vocabulary, words));
+        let mut statistics = exact.statistics(&query, &visible);
+        assert_eq!(split.statistics(&query), statistics);
+        // Other partitions, whose documents may be far longer or shorter.
+        let total_length = *[100, 30_000, 900_000].choose(random).unwrap();
+        let frequencies = query.terms().iter().map(|_| 1000f64.powf(random.random()) as u64).collect();
+        statistics.add(&Statistics { documents: 1000, total_length, frequencies });
+
+        let all = whole.best_with(Instructions::best(), &query, &statistics, None, usize::MAX);
+        let matching = (0..documents).filter(|&n| visible[n] && exact.score(n, &query, &statistics) > 0.0);
+        exact.check(&all, &Vec::from_iter(matching), &query, &statistics);
+        for share in [None, Some(0.3), Some(0.005)] {
+            let passes = share.map(|share| random_flags(random, documents, share));
+            let limit = *[1, 10, 100].choose(random).unwrap();
+            let passing =
+                all.iter().copied().filter(|hit| passes.as_ref().is_none_or(|passes| passes[hit.0]));
+            let expected: Vec<_> = passing.take(limit).collect();
+            for instructions in Instructions::available() {
+                for layout in [&whole, &split] {
+                    let hits = layout.best_with(instructions, &query, &statistics, passes.as_deref(), limit);
+                    assert_eq!(hits, expected, "seed {seed}, {instructions:?}, {query:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn small_corpora_rank_as_brute_force_does_in_any_layout() {
+    for seed in 0..60 {
+        compare_with_brute_force(seed, 1 + (seed * seed) as usize / 4, 12);
+    }
+}
+
+#[test]
+fn large_corpora_rank_as_brute_force_does_in_any_layout() {
+    for seed in 100..104 {
+        compare_with_brute_force(seed, 40_000, 25);
+    }
+}
+
+#[test]
+fn the_longest_query_and_the_smallest_weight_stay_within_the_error() {
+    let many: String = (0..1023).map(|n| format!("w{n} ")).collect();
+    let texts = [format!("the {many}"), format!("the {}", "long ".repeat(200_000)), "the".to_owned()];
+    let query = plain(&texts[0]);
+    let mut frequencies = vec![400_000_000];
+    frequencies.extend((0..1023).map(|n| 1 + n * n));
+    let statistics = Statistics { documents: 400_000_000, total_length: 38_000_000_000, frequencies };
+    let parts = one_segment(&texts);
+    let hits =
+        Searcher::new(&parts, &[true; 3]).best_with(Instructions::best(), &query, &statistics, None, 3);
+    Exact::new(&texts).check(&hits, &[0, 1, 2], &query, &statistics);
+    assert!(hits[0].1 / hits[2].1 > 1e14);
+}
+
+#[test]
+fn a_search_ends_when_its_collector_says_so() {
+    struct Impatient(usize);
+    impl Collector for Impatient {
+        fn threshold(&self) -> f32 {
+            0.0
+        }
+        fn offer(&mut self, _: usize, rows: &[Scored]) {
+            self.0 += rows.len();
+        }
+        fn check(&mut self) -> Result<(), Stopped> {
+            Err(Stopped)
+        }
+    }
+    let (parts, query) = (one_segment(&vec!["word".to_owned(); 20_000]), plain("word"));
+    let statistics = Statistics { documents: 20_000, total_length: 20_000, frequencies: vec![20_000] };
+    let mut collector = Impatient(0);
+    let sources = [Source { segment: &parts[0].segment, filter: None }];
+    assert_eq!(search(&sources, &query, &statistics, &mut collector), Err(Stopped));
+    assert!(collector.0 < 5000);
+}

@@ -1,0 +1,57 @@
+//! What a segment stores, through building and merging.
+
+use bytes::Bytes;
+use rand::{SeedableRng, rngs::StdRng};
+use tidemark_core::limits::MAX_TEXT_BYTES;
+use tidemark_keyword::{KeywordSegment, encode, fields_of};
+use tidemark_segment::{Damaged, Format, SectionWriter};
+use tidemark_text::{Query, Syntax, words};
+
+use crate::support::*;
+
+#[test]
+fn text_and_fields_come_back_as_they_were_put() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let mut texts = Vec::from_iter((0..300).map(|words| random_text(random, 1000, words)));
+    texts.extend(["§§", "Peña\u{0}\r\n", &"x".repeat(100_000)].map(str::to_owned));
+    for part in random_layout(random, &texts, &vec![true; texts.len()]) {
+        for (row, &document) in (0..).zip(&part.documents) {
+            assert_eq!(part.segment.text(row), texts[document]);
+            assert_eq!(part.segment.fields(row), fields(document));
+            assert_eq!(part.segment.length(row) as usize, words(&texts[document]).len());
+            assert!(part.segment.row_bytes(row) as usize > fields(document).len());
+        }
+    }
+}
+
+#[test]
+fn the_largest_filing_is_searched_to_its_end() {
+    let mut text = random_text(&mut StdRng::seed_from_u64(2), 1_000_000, 2_000_000);
+    text.truncate(MAX_TEXT_BYTES - 11);
+    let texts = [text + " so ordered", "ordered so".to_owned()];
+    let parts = [Part::merge(&[Part::build(&texts, &[0]), Part::build(&texts, &[1])], |_| true)];
+    let query = Query::parse("\"so ordered\" /p w1", Syntax::Legal).unwrap();
+    assert_eq!(
+        Vec::from_iter(Searcher::new(&parts, &[true; 2]).best(&query, 9).iter().map(|hit| hit.0)),
+        [0]
+    );
+    assert_eq!(parts[0].segment.text(1), texts[0]);
+}
+
+#[test]
+fn a_segment_without_rows_matches_nothing() {
+    let parts = [Part::merge(&one_segment(&["lien".to_owned()]), |_| false), Part::build(&[], &[])];
+    let query = Query::parse("lien /s lie!", Syntax::Legal).unwrap();
+    assert_eq!(Searcher::new(&parts, &[false]).best(&query, 9), []);
+}
+
+#[test]
+fn content_that_is_cut_short_or_newer_is_refused() {
+    let content = encode("The claim is barred.", "{}");
+    assert_eq!(fields_of(&content), Ok("{}"));
+    let newer: Bytes = [&[2], &content[1..]].concat().into();
+    assert_eq!(fields_of(&newer), Err(Damaged::Newer(2)));
+    for bad in (0..content.len()).map(|length| content.slice(..length)).chain([newer]) {
+        assert!(KeywordSegment::build(&[bad], &mut SectionWriter::new(&mut Vec::new())).is_err());
+    }
+}

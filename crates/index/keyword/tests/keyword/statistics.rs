@@ -1,0 +1,93 @@
+//! Statistics at old and new commits, through births, deaths, merges and restarts.
+
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::Commit;
+use tidemark_keyword::{KeywordSegment, Tally};
+use tidemark_text::{Query, Syntax};
+
+use crate::{ranking::Exact, support::*};
+
+/// Documents, each held over a range of commits.
+struct History {
+    texts: Vec<String>,
+    lives: Vec<Range<u64>>,
+    parts: Vec<Part>,
+}
+
+impl History {
+    fn visible(&self, at: u64) -> impl Fn(usize, u32) -> bool {
+        move |place, row| self.lives[self.parts[place].documents[row as usize]].contains(&at)
+    }
+
+    fn apply(&self, tally: &Tally, commit: u64) {
+        let rows = |end: fn(&Range<u64>) -> u64| -> Vec<_> {
+            self.parts.iter().map(|part| part.rows(|n| end(&self.lives[n]) == commit)).collect()
+        };
+        let (born, died) = (rows(|life| life.start), rows(|life| life.end));
+        tally.apply(Commit(commit), &self.groups(&born), &self.groups(&died));
+    }
+
+    fn groups<'a>(&'a self, rows: &'a [Vec<u32>]) -> Vec<(&'a KeywordSegment, &'a [u32])> {
+        self.parts.iter().zip(rows).map(|(part, rows)| (&part.segment, &rows[..])).collect()
+    }
+
+    fn check(&self, tally: &Tally, exact: &Exact, query: &str, at: u64) {
+        let query = Query::parse(query, Syntax::Legal).unwrap();
+        let held: Vec<bool> = self.lives.iter().map(|life| life.contains(&at)).collect();
+        let statistics =
+            tally.statistics(&query, Commit(at), &segments(&self.parts), self.visible(at), &mut || Ok(()));
+        assert_eq!(statistics, Ok(exact.statistics(&query, &held)), "commit {at}");
+    }
+}
+
+/// Each commit brings up to `births` documents of `words` words, which live for up to 30 commits.
+fn replay(seed: u64, commits: u64, births: usize, words: usize, restarts: f64) {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let mut history = History { texts: Vec::new(), lives: Vec::new(), parts: Vec::new() };
+    for commit in 1..=commits {
+        for _ in 0..random.random_range(0..=births) {
+            history.texts.push(random_text(random, u32::MAX, words) + "Peña's U. S. C. W1. So");
+            history.lives.push(commit..commit + random.random_range(0..30));
+        }
+    }
+    let exact = Exact::new(&history.texts);
+    let mut tally = Tally::rebuild(Commit::ZERO, &[], |_, _| false);
+    for commit in 1..=commits {
+        let born = Vec::from_iter((0..history.lives.len()).filter(|&n| history.lives[n].start == commit));
+        history.parts.push(Part::build(&history.texts, &born));
+        if history.parts.len() > 8 {
+            let inputs = history.parts.split_off(random.random_range(1..6));
+            history.parts.push(Part::merge(&inputs, |_| true));
+        }
+        if history.lives.iter().any(|life| life.start == commit || life.end == commit) {
+            history.apply(&tally, commit);
+        }
+        if random.random_bool(restarts) {
+            tally = Tally::rebuild(Commit(commit), &segments(&history.parts), history.visible(commit));
+        }
+        for at in [commit, commit - 1, random.random_range(0..=commit), random.random_range(0..=commit)] {
+            let root = if words < 100 { "w2!" } else { "" };
+            history.check(
+                &tally,
+                &exact,
+                &format!("{} pena usc {root} NOT so", random_text(random, 5000, 12)),
+                at,
+            );
+        }
+    }
+}
+
+#[test]
+fn every_commit_has_exact_statistics_across_merges_and_restarts() {
+    for seed in 0..6 {
+        replay(seed, 120, 1 + seed as usize * 2, 12, 0.02);
+    }
+}
+
+#[test]
+fn commits_that_have_left_the_log_are_still_exact() {
+    // About 3 million changes, which is more than the log keeps.
+    replay(7, 70, 60, 1500, 0.0);
+}

@@ -1,0 +1,172 @@
+//! A small stand-in for the store: segments whose rows know their documents, and a collector.
+
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use rand::{Rng, rngs::StdRng, seq::SliceRandom};
+use tidemark_core::Commit;
+use tidemark_keyword::{Instructions, KeywordSegment, Source, Tally, encode, search_with};
+use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
+use tidemark_text::{Query, Statistics};
+
+/// A segment, and the number of the document in each of its rows.
+pub struct Part {
+    pub segment: KeywordSegment,
+    pub documents: Vec<usize>,
+}
+
+fn written<T>(write: impl FnOnce(&mut SectionWriter<'_>) -> std::io::Result<T>) -> (KeywordSegment, T) {
+    let mut file = Vec::new();
+    let mut out = SectionWriter::new(&mut file);
+    let rows = write(&mut out).unwrap();
+    out.finish().unwrap();
+    (KeywordSegment::open(&Sections::open(file.into()).unwrap()).unwrap(), rows)
+}
+
+pub fn fields(document: usize) -> String {
+    format!("{{\"number\":{document}}}")
+}
+
+impl Part {
+    pub fn build(texts: &[String], documents: &[usize]) -> Self {
+        let contents: Vec<Bytes> = documents.iter().map(|&n| encode(&texts[n], &fields(n))).collect();
+        let (segment, places) = written(|out| KeywordSegment::build(&contents, out));
+        Self { segment, documents: places.iter().map(|&place| documents[place as usize]).collect() }
+    }
+
+    pub fn merge(parts: &[Self], keep: impl Fn(usize) -> bool) -> Self {
+        let kept: Vec<Vec<u32>> = parts.iter().map(|part| part.rows(&keep)).collect();
+        let inputs: Vec<_> = parts.iter().zip(&kept).map(|(part, rows)| (&part.segment, &rows[..])).collect();
+        let (segment, origins) = written(|out| KeywordSegment::merge(&inputs, out));
+        let documents = origins.iter().map(|from| parts[from.segment as usize].documents[from.row as usize]);
+        Self { segment, documents: documents.collect() }
+    }
+
+    pub fn rows(&self, wanted: impl Fn(usize) -> bool) -> Vec<u32> {
+        (0..self.segment.rows()).filter(|&row| wanted(self.documents[row as usize])).collect()
+    }
+}
+
+pub fn one_segment(texts: &[String]) -> Vec<Part> {
+    vec![Part::build(texts, &Vec::from_iter(0..texts.len()))]
+}
+
+/// Segments of random sizes, some of them merged, with hidden rows dropped or kept.
+pub fn random_layout(random: &mut StdRng, texts: &[String], visible: &[bool]) -> Vec<Part> {
+    let mut documents = Vec::from_iter(0..texts.len());
+    documents.shuffle(random);
+    let mut parts = Vec::new();
+    while !documents.is_empty() {
+        let start = random.random_range(0..documents.len());
+        parts.push(Part::build(texts, &documents.split_off(start)));
+        if random.random_bool(0.3) {
+            let inputs = parts.split_off(random.random_range(0..parts.len()));
+            let keep_all = random.random();
+            parts.push(Part::merge(&inputs, |document| keep_all || visible[document]));
+        }
+    }
+    parts.shuffle(random);
+    parts
+}
+
+pub fn segments(parts: &[Part]) -> Vec<&KeywordSegment> {
+    parts.iter().map(|part| &part.segment).collect()
+}
+
+/// Searches the visible documents of some segments.
+pub struct Searcher<'a> {
+    parts: &'a [Part],
+    visible: &'a [bool],
+    tally: Tally,
+}
+
+impl<'a> Searcher<'a> {
+    pub fn new(parts: &'a [Part], visible: &'a [bool]) -> Self {
+        let held = |place: usize, row: u32| visible[parts[place].documents[row as usize]];
+        Self { parts, visible, tally: Tally::rebuild(Commit(1), &segments(parts), held) }
+    }
+
+    pub fn statistics(&self, query: &Query) -> Statistics {
+        let held = |place: usize, row: u32| self.visible[self.parts[place].documents[row as usize]];
+        self.tally.statistics(query, Commit(1), &segments(self.parts), held, &mut || Ok(())).unwrap()
+    }
+
+    pub fn best(&self, query: &Query, limit: usize) -> Vec<(usize, f32)> {
+        self.best_with(Instructions::best(), query, &self.statistics(query), None, limit)
+    }
+
+    pub fn best_with(
+        &self,
+        instructions: Instructions,
+        query: &Query,
+        statistics: &Statistics,
+        passes: Option<&[bool]>,
+        limit: usize,
+    ) -> Vec<(usize, f32)> {
+        let filter = |part: &Part| {
+            let mut rows = FixedBitSet::with_capacity(part.documents.len());
+            rows.extend(
+                part.rows(|n| passes.is_some_and(|passes| passes[n])).into_iter().map(|row| row as usize),
+            );
+            passes.map(|_| rows)
+        };
+        let filters: Vec<_> = self.parts.iter().map(filter).collect();
+        let sources = self.parts.iter().zip(&filters);
+        let sources: Vec<_> =
+            sources.map(|(part, rows)| Source { segment: &part.segment, filter: rows.as_ref() }).collect();
+        let mut best = Best { searcher: self, limit, hits: Vec::new(), offered: HashSet::new() };
+        search_with(instructions, &sources, query, statistics, &mut best).unwrap();
+        keep_best(&mut best.hits, limit);
+        best.hits
+    }
+}
+
+/// Best first, and the lower number among equals.
+pub fn keep_best(hits: &mut Vec<(usize, f32)>, limit: usize) {
+    hits.sort_by(|a, b| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0)));
+    hits.truncate(limit);
+}
+
+struct Best<'a> {
+    searcher: &'a Searcher<'a>,
+    limit: usize,
+    hits: Vec<(usize, f32)>,
+    offered: HashSet<usize>,
+}
+
+impl Collector for Best<'_> {
+    fn threshold(&self) -> f32 {
+        self.hits.get(self.limit - 1).map_or(f32::NEG_INFINITY, |hit| hit.1)
+    }
+
+    fn offer(&mut self, segment: usize, rows: &[Scored]) {
+        for &Scored { row, score } in rows {
+            let document = self.searcher.parts[segment].documents[row as usize];
+            assert!(self.offered.insert(document), "document {document} was offered twice");
+            if self.searcher.visible[document] {
+                self.hits.push((document, score));
+            }
+        }
+        if self.hits.len() >= self.limit {
+            keep_best(&mut self.hits, self.limit);
+        }
+    }
+
+    fn check(&mut self) -> Result<(), Stopped> {
+        Ok(())
+    }
+}
+
+/// A word whose rank is log-uniform, so that a few are everywhere and most are rare.
+pub fn random_word(random: &mut StdRng, vocabulary: u32) -> String {
+    format!("w{}", f64::from(vocabulary).powf(random.random()) as u32)
+}
+
+pub fn random_text(random: &mut StdRng, vocabulary: u32, words: usize) -> String {
+    (0..words).map(|_| random_word(random, vocabulary) + " ").collect()
+}
+
+pub fn random_flags(random: &mut StdRng, count: usize, share: f64) -> Vec<bool> {
+    (0..count).map(|_| random.random_bool(share)).collect()
+}
