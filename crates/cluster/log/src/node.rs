@@ -102,6 +102,9 @@ impl LogNode {
         });
         route(&router, &caretakers, |call: &GetCopies| call.index, |it, _| async move { Ok(it.status()) });
 
+        let keyword = opened.keyword.group.status();
+        self.env.spawn(client.sweep_holds(move || keyword.borrow().leading.is_some()));
+
         loop {
             room_sender.send_replace(stores.keyword.room().await);
             let ready = self.votes_if_it_should(&map) && caretakers.values().all(Caretaker::has_caught_up);

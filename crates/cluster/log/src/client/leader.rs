@@ -151,6 +151,11 @@ impl LogClient {
                 Err(Refusal::NotLeader { leader: None }) => {
                     cause = format!("the {index} index has no leader; most of its voters must be running");
                 }
+                // The leader has the request, and is slow or has only just fallen silent.
+                Err(Refusal::NotLeader { leader: Some(leader) }) if pending.contains(&leader) => {
+                    due = Instant::now() + LEADER_PATIENCE / 2;
+                    continue;
+                }
                 Err(Refusal::NotLeader { leader }) => likeliest = leader,
                 Err(Refusal::Overloaded) => {
                     (likeliest, cause) = (Some(node), Refusal::Overloaded.to_string())

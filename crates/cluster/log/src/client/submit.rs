@@ -26,6 +26,9 @@ use crate::placement;
 /// ties up; past it, that node fetches the batch itself.
 const LAST_COPY_GRACE: Duration = Duration::from_secs(1);
 
+/// The nodes that may be working on one batch. When all disks are slow, asking more would only slow them further.
+const MAX_ASKED: usize = placement::COPIES + 2;
+
 /// Writes that land together in one commit, or not at all.
 #[derive(Clone, Debug, Default)]
 pub struct Submission {
@@ -114,7 +117,8 @@ impl LogClient {
                 }
                 () = sleep_until(due.min(deadline)) => {
                     queue.extend(failed.drain(..));
-                    (to_start, due) = (needed - synced.len(), Instant::now() + patience);
+                    to_start = MAX_ASKED.saturating_sub(pending.len() + synced.len()).min(needed - synced.len());
+                    due = Instant::now() + patience;
                 }
             }
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future;
 use tidemark_core::{Commit, Commits, Index, SlotRange, Timestamp, limits};
 use tidemark_log::{LogError, Submission};
-use tidemark_wire::log::Rejection;
+use tidemark_wire::log::{Action, GetHolds, Order, Rejection, Submit};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -101,4 +101,19 @@ async fn a_hold_is_in_all_three_indexes_or_none() {
     assert_eq!(client.release_hold(&hold.id, soon()).await, Err(Rejection::NotFound.into()));
     let late = client.place_hold("late".into(), at, seconds(60), soon()).await;
     assert!(matches!(late, Err(LogError::Rejected(Rejection::CommitExpired { .. }))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_part_of_a_hold_that_a_dying_gateway_left_is_hidden_and_then_swept() {
+    let cluster = Cluster::start(6, 1, 0).await;
+    let (client, node, at) = (&cluster.client, &cluster.logs[0], Commits::default());
+    let whole = client.place_hold("cited".into(), at, seconds(3600), soon()).await.unwrap();
+    let action = Action::PlaceHold { id: "part".into(), label: String::new(), at, ttl_ms: 3_600_000 };
+    let order = Order { id: 1, expires: Commit(1000), action }.into();
+    cluster.rpc.call(node, &Submit { index: INDEX, order }, soon()).await.unwrap().unwrap();
+
+    let parts = async || cluster.rpc.call(node, &GetHolds { index: INDEX }, soon()).await.unwrap().len();
+    assert_eq!((parts().await, client.holds(soon()).await.unwrap()), (2, vec![whole.clone()]));
+    sleep(seconds(125)).await;
+    assert_eq!((parts().await, client.holds(soon()).await.unwrap()), (1, vec![whole]));
 }
