@@ -49,6 +49,7 @@ pub fn json_problem(error: &serde_json::Error) -> String {
     let message = match error.classify() {
         // A key's name says more than a line and column do.
         Category::Data => text.rsplit_once(" at line ").map_or(&*text, |(head, _)| head).into(),
+        _ if text.starts_with("number out of range") => "the number is too large to be finite".into(),
         _ => format!("not valid JSON: {text}"),
     };
     shortened(&message, MAX_MESSAGE_BYTES).into()

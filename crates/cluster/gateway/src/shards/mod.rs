@@ -160,3 +160,6 @@ fn choose(map: &ClusterMap, me: &Address) -> Vec<(u16, Address)> {
     }
     chosen
 }
+
+#[cfg(test)]
+mod tests;

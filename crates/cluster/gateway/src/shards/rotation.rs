@@ -79,14 +79,22 @@ impl Rotation {
             if marking {
                 *marks = [marks[1], replicas.iter().flatten().fold(marks[1], |most, &next| most.merge(next))];
             }
-            let wanted = marks[0].merge(self.watermark);
-            let least_behind =
-                replicas.iter().flatten().min_by_key(|applied| commits_behind(applied, &wanted));
-            // If none has all that is wanted, the nearest sets the standard.
-            let standard = least_behind.map(|&nearest| least(nearest, wanted));
-            let passes = |applied: &Commits| standard.is_some_and(|standard| applied.reaches(&standard));
-            in_rotation.push(replicas.iter().map(|applied| applied.as_ref().is_some_and(passes)).collect());
-            servable.extend(replicas.iter().flatten().copied().filter(passes).reduce(least));
+            let (mark, previous) = (marks[0], self.watermark);
+            let distance = |applied: &Commits| (!applied.reaches(&previous), commits_behind(applied, &mark));
+            let Some(nearest) = replicas.iter().flatten().copied().min_by_key(distance) else {
+                in_rotation.push(vec![false; replicas.len()]);
+                continue;
+            };
+            // If no replica has all that is wanted, the nearest sets the standard.
+            let keeps_up = |applied: &Commits| applied.reaches(&least(nearest, mark));
+            let even = replicas.iter().flatten().copied().filter(keeps_up).fold(nearest, least);
+            // One that is keeping up but is short of the watermark holds it still until it has caught up.
+            // Otherwise a replica that is always one commit behind the others could never come back.
+            let limit = even.merge(least(nearest, previous));
+            let takes_searches = |applied: &Commits| keeps_up(applied) && applied.reaches(&limit);
+            in_rotation
+                .push(replicas.iter().map(|applied| applied.as_ref().is_some_and(takes_searches)).collect());
+            servable.push(limit);
         }
         let complete = servable.len() == applied.len();
         self.watermark = servable.into_iter().reduce(least).unwrap_or(self.watermark);

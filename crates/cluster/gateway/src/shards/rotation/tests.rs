@@ -24,6 +24,18 @@ fn the_watermark_waits_briefly_for_a_replica_and_then_leaves_it_behind() {
 }
 
 #[test]
+fn a_replica_that_always_trails_a_little_comes_back() {
+    let mut now = Instant::now();
+    let mut rotation = Rotation::new(1, now);
+    let decisions = (2u64..12).map(|newest| {
+        now += MARK_EVERY / 3;
+        let applied = |behind: u64| Some(Commits::from_fn(|_| Commit(newest - behind)));
+        rotation.decide(&[vec![applied(0), applied(2).filter(|_| newest > 4)]], now).in_rotation[0][1]
+    });
+    assert_eq!(decisions.skip_while(|back| !back).filter(|back| *back).count(), 6);
+}
+
+#[test]
 fn the_watermark_goes_back_when_only_a_lagging_replica_is_left() {
     let ahead: &[&str] = &["9.9.9", "5.5.5"];
     assert_eq!(after(&[ahead, ahead, &["-", "5.5.5"]]), ("5.5.5".into(), vec![false, true]));
