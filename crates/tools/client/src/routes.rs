@@ -6,7 +6,7 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use tidemark_api::{
     DocumentResponse, Hold, HoldList, HoldRequest, MissingResponse, ReadRequest, ReadResponse, SearchRequest,
-    SearchResponse, Session, Status, WriteRequest, WriteResponse,
+    SearchResponse, Session, Status, Usage, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -74,6 +74,11 @@ impl Client {
 
     pub async fn status(&self) -> Result<Status, Error> {
         self.get("/v1/status").await
+    }
+
+    /// The CPU time and memory that the nodes have used.
+    pub async fn usage(&self) -> Result<Usage, Error> {
+        self.get("/v1/usage").await
     }
 
     /// One gateway's Prometheus metrics.

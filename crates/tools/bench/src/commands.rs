@@ -1,0 +1,184 @@
+//! The subcommands.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tidemark_client::{Client, ClientOptions};
+use tidemark_core::Timestamp;
+use tidemark_workload::CorpusShape;
+
+use crate::{
+    drive::{self, fleet, load},
+    options::{Part, Traffic},
+    plan::{Plan, since_epoch},
+    record::{Record, Run},
+    report::Report,
+};
+
+/// Time for the fleets' processes to start.
+const START_DELAY_MS: u64 = 2000;
+/// The search for the highest rate multiplies or divides by this until it has both a pass and a failure.
+const PEAK_STRIDE: f64 = 1.5;
+const PEAK_PRECISION: f64 = 1.05;
+const MAX_PEAK_RUNS: usize = 12;
+
+/// Measure a cluster under the stand-in workload, and check its answers
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Load the corpus into an empty cluster
+    Load {
+        /// This machine's share of the documents
+        #[arg(long, value_name = "I/N", default_value_t = Part::WHOLE)]
+        part: Part,
+        #[command(flatten)]
+        corpus: CorpusShape,
+        #[command(flatten)]
+        connection: ClientOptions,
+    },
+    /// Run writers and searches, check the answers and report. An empty cluster is loaded first; a loaded one
+    /// keeps its corpus
+    Run {
+        /// This machine's share of the traffic. `report` merges the parts' records
+        #[arg(long, value_name = "I/N", requires_all = ["start_at", "record"], conflicts_with = "json")]
+        part: Option<Part>,
+        /// When to start, in RFC 3339; the same for all parts
+        #[arg(long, value_name = "TIME")]
+        start_at: Option<Timestamp>,
+        /// Save what was sent and received
+        #[arg(long, value_name = "FILE")]
+        record: Option<PathBuf>,
+        #[command(flatten)]
+        options: RunOptions,
+    },
+    /// Repeat runs to find the highest rate of searches, starting from --searches
+    Peak(RunOptions),
+    /// Merge the records of a run's parts, check the answers and report
+    Report {
+        #[arg(required = true, value_name = "RECORD")]
+        records: Vec<PathBuf>,
+        /// Also write the report as JSON
+        #[arg(long, value_name = "FILE")]
+        json: Option<PathBuf>,
+    },
+    /// One index's writers; `run` starts these
+    #[command(hide = true)]
+    Fleet(ClientOptions),
+}
+
+#[derive(Debug, clap::Args)]
+struct RunOptions {
+    /// Also write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    #[command(flatten)]
+    traffic: Traffic,
+    #[command(flatten)]
+    corpus: CorpusShape,
+    #[command(flatten)]
+    connection: ClientOptions,
+}
+
+/// Fails if the run could not be made or an answer was wrong, but not if the cluster was merely slow.
+pub async fn run(args: Args) -> Result<()> {
+    match args.command {
+        Command::Load { part, corpus, connection } => {
+            load::load(&Client::new(&connection)?, corpus, part).await
+        }
+        Command::Run { part, start_at, record: path, options } => {
+            let part = part.unwrap_or(Part::WHOLE);
+            [&path, &options.json].into_iter().flatten().try_for_each(|path| check_writable(path))?;
+            let record = run_part(&options, options.traffic.clone(), part, start_at).await?;
+            path.map_or(Ok(()), |path| save(&path, &record))?;
+            match part {
+                Part::WHOLE => publish(&report(vec![record]).await?, options.json.as_deref()),
+                _ => Ok(()),
+            }
+        }
+        Command::Peak(options) => peak(&options).await,
+        Command::Report { records, json } => {
+            let records = records.iter().map(|path| Record::read(path)).collect::<Result<_>>()?;
+            publish(&report(records).await?, json.as_deref())
+        }
+        Command::Fleet(connection) => fleet::serve(Client::new(&connection)?).await,
+    }
+}
+
+async fn run_part(
+    options: &RunOptions,
+    traffic: Traffic,
+    part: Part,
+    start: Option<Timestamp>,
+) -> Result<Record> {
+    let client = Client::new(&options.connection)?;
+    let mut ledger = load::prepare(&client, part).await?;
+    if ledger.is_none() && part == Part::WHOLE {
+        load::load(&client, options.corpus, part).await?;
+        ledger = load::prepare(&client, part).await?;
+    }
+    let ledger = ledger.context("the cluster is empty; run `tidemark bench load` first")?;
+    let soon = Timestamp(since_epoch().as_millis() as i64).plus_millis(START_DELAY_MS);
+    drive::drive(&options.connection, &ledger, Plan::new(&ledger, traffic, start.unwrap_or(soon))?, part)
+        .await
+}
+
+async fn report(records: Vec<Record>) -> Result<Report> {
+    let run = Run::merge(records)?;
+    eprintln!("Checking the sampled answers against brute force.");
+    Ok(tokio::task::spawn_blocking(move || Report::new(&run)).await?)
+}
+
+fn publish(report: &Report, json: Option<&Path>) -> Result<()> {
+    println!("{report}");
+    json.map_or(Ok(()), |path| save(path, report))?;
+    ensure!(report.verification.violations.total() == 0, "the cluster broke a promise");
+    Ok(())
+}
+
+async fn peak(options: &RunOptions) -> Result<()> {
+    options.json.as_deref().map_or(Ok(()), check_writable)?;
+    let mut rate = f64::from(options.traffic.searches[0]);
+    let (mut best, mut too_high) = (None, None);
+    for _ in 0..MAX_PEAK_RUNS {
+        let traffic = Traffic { searches: vec![rate.round().max(1.0) as u32], ..options.traffic.clone() };
+        let report = report(vec![run_part(options, traffic, Part::WHOLE, None).await?]).await?;
+        if report.verification.violations.total() > 0 {
+            return publish(&report, options.json.as_deref());
+        }
+        let unmet = report.unmet_conditions();
+        println!(
+            "{} {}",
+            report.headline(),
+            unmet.first().map_or("Sustained.".into(), |name| format!("Unmet: {name}."))
+        );
+        if unmet.is_empty() {
+            best = Some((rate, report))
+        } else {
+            too_high = Some(rate)
+        }
+        rate = match (&best, too_high) {
+            (Some((low, _)), Some(high)) if high / low <= PEAK_PRECISION => break,
+            (Some((low, _)), Some(high)) => (low * high).sqrt(),
+            (Some(_), None) => rate * PEAK_STRIDE,
+            (None, _) => rate / PEAK_STRIDE,
+        };
+    }
+    println!();
+    publish(&best.context("the cluster sustained none of the rates")?.1, options.json.as_deref())
+}
+
+/// Finds a bad path before the run, not after it.
+fn check_writable(path: &Path) -> Result<()> {
+    let opened = std::fs::OpenOptions::new().create(true).append(true).open(path);
+    opened.map(drop).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn save(path: &Path, value: &impl serde::Serialize) -> Result<()> {
+    std::fs::write(path, serde_json::to_vec(value)?)
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,171 @@
+//! Brings a cluster to where a run can start: loaded, and with all that earlier runs set out to write.
+
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use tidemark_api::{ErrorCode, Op, ReadRequest, Session, Status};
+use tidemark_client::Client;
+use tidemark_core::Index;
+use tidemark_workload::{BURST_FACTOR, Block, Corpus, CorpusShape, EVENTS_PER_BLOCK, Version, document_id};
+
+use super::PATIENCE;
+use crate::{
+    ledger::Ledger,
+    options::Part,
+    requests::{batch_limit, block_ops, put, searchable_probe, writer_name},
+};
+
+/// With the next, enough to keep a large cluster busy, in about 100 MB.
+const BATCHES_IN_FLIGHT: usize = 24;
+const DOCUMENTS_PER_BATCH: u64 = 1000;
+const PROBE_PAUSE: Duration = Duration::from_millis(100);
+
+/// The status and the ledger, once all that is saved can be read.
+async fn inspect(client: &Client) -> Result<(Status, Option<Ledger>)> {
+    client
+        .status()
+        .await
+        .or_else(|error| if error.code().is_some() { Ok(Status::default()) } else { Err(error) })?;
+    client.wait_until_ready(PATIENCE).await?;
+    let saved = Session(client.status().await?.indexes.map(|index| index.saved_commit));
+    wait_until_searchable(client, saved).await?;
+    Ok((client.status().await?, Ledger::read(client, saved).await?))
+}
+
+/// Loads this part's share of the corpus. Loading again changes nothing.
+pub async fn load(client: &Client, corpus: CorpusShape, part: Part) -> Result<()> {
+    let (status, ledger) = inspect(client).await?;
+    let corpus = CorpusShape { dense_dims: status.dense_dims, token_dims: status.token_dims, ..corpus };
+    match ledger {
+        Some(ledger) => {
+            ensure!(ledger.corpus == corpus, "this cluster holds another corpus: {:?}", ledger.corpus);
+        }
+        None => {
+            // Another part may have written its ledger to the other two indexes already.
+            let empty = status.indexes.values().all(|index| index.documents <= 1) || part.count > 1;
+            ensure!(empty, "this cluster holds other documents; a benchmark needs one of its own");
+            Ledger::new(corpus).write(client).await?;
+        }
+    }
+    let size = batch_limit(&corpus).min(DOCUMENTS_PER_BATCH);
+    let batches =
+        part.share(corpus.documents.div_ceil(size)).map(|number| batch(number, size, 0..corpus.documents));
+    let (started, generator) = (Instant::now(), Corpus::new(corpus));
+    let puts = move |index, document| vec![put(&generator, index, Version::loaded(document))];
+    let count = write_all(client, "loading", batches.collect(), Arc::new(puts)).await?;
+    let seconds = started.elapsed().as_secs_f64();
+    let rate = count as f64 / seconds;
+    println!("Loaded {count} documents into all three indexes in {seconds:.1} s ({rate:.0} a second).");
+    Ok(())
+}
+
+/// The ledger of a loaded cluster, after finishing the last run's writes if it was cut short.
+pub async fn prepare(client: &Client, part: Part) -> Result<Option<Ledger>> {
+    let (status, Some(ledger)) = inspect(client).await? else { return Ok(None) };
+    let loaded = status.indexes.values().all(|index| index.documents > ledger.corpus.documents);
+    ensure!(loaded || ledger.last_run.end > 0, "the load is incomplete; run `tidemark bench load` again");
+    if part.is_first() {
+        let writers =
+            Index::ALL.into_iter().flat_map(|index| (0..ledger.last_writers).map(move |n| (index, n)));
+        try_join_all(writers.map(|(index, writer)| remove_writer(client, index, writer))).await?;
+    }
+    // Each writer delivers in order, so its last block vouches for the rest.
+    let Range { start, end } = ledger.last_run;
+    let last_blocks = end.saturating_sub(ledger.last_writers).max(start)..end;
+    if !holds_appends(client, &ledger.corpus, last_blocks.clone()).await? {
+        let size = (batch_limit(&ledger.corpus) / (EVENTS_PER_BLOCK * BURST_FACTOR)).max(1);
+        let (generator, bursts) = (Corpus::new(ledger.corpus), ledger.bursts.clone());
+        let ops = Arc::new(move |index, block| {
+            let burst = bursts.iter().any(|burst| burst.covers(index, Block(block)));
+            block_ops(&generator, index, Block(block), burst).collect()
+        });
+        for blocks in [start..last_blocks.start, last_blocks] {
+            let batches =
+                (0..(blocks.end - blocks.start).div_ceil(size)).map(|n| batch(n, size, blocks.clone()));
+            write_all(client, "finishing the last run", batches.collect(), ops.clone()).await?;
+        }
+    }
+    Ok(Some(ledger))
+}
+
+pub(super) async fn remove_writer(client: &Client, index: Index, writer: u64) -> Result<()> {
+    match client.remove_writer(index, &writer_name(index, writer)).await {
+        Err(error) if error.code() != Some(ErrorCode::NotFound) => {
+            Err(error).context("cannot remove a writer")
+        }
+        _ => Ok(()),
+    }
+}
+
+async fn holds_appends(client: &Client, corpus: &CorpusShape, blocks: Range<u64>) -> Result<bool> {
+    let appends: Vec<Version> = blocks.map(|block| Block(block).appended(corpus)).collect();
+    let ids = appends.iter().map(|append| document_id(append.document)).collect();
+    let request = ReadRequest { ids, ..Default::default() };
+    for index in Index::ALL.into_iter().filter(|_| !appends.is_empty()) {
+        let held = client.read(index, &request).await?.documents;
+        if held.iter().zip(&appends).any(|(held, append)| held.revision != Some(append.revision)) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn batch(number: u64, size: u64, all: Range<u64>) -> Range<u64> {
+    let start = all.start + number * size;
+    start..all.end.min(start + size)
+}
+
+/// Writes the ops of each numbered item to all three indexes, and returns the number of items once they are
+/// searchable.
+async fn write_all(
+    client: &Client,
+    title: &'static str,
+    batches: Vec<Range<u64>>,
+    ops: Arc<impl Fn(Index, u64) -> Vec<Op> + Send + Sync + 'static>,
+) -> Result<u64> {
+    let count = batches.iter().map(|batch| batch.end - batch.start).sum();
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len}, {eta} left")?;
+    let progress = ProgressBar::new(count).with_style(style).with_message(title);
+    let write = |index, items: Range<u64>| {
+        let (client, ops) = (client.clone(), ops.clone());
+        async move {
+            let generate = move || items.flat_map(|item| ops(index, item)).collect::<Vec<_>>().into();
+            let request = tokio::task::spawn_blocking(generate).await?;
+            let delivered =
+                tokio::spawn(async move { client.deliver(index, &request, PATIENCE).await }).await?;
+            anyhow::Ok(delivered.with_context(|| format!("cannot write to {index}"))?.response.session)
+        }
+    };
+    let session = stream::iter(batches)
+        .map(|items| async {
+            let sessions = try_join_all(Index::ALL.map(|index| write(index, items.clone()))).await?;
+            progress.inc(items.count() as u64);
+            anyhow::Ok(sessions)
+        })
+        .buffer_unordered(BATCHES_IN_FLIGHT)
+        .try_fold(Session::default(), async |all, sessions| {
+            Ok(sessions.into_iter().fold(all, Session::merge))
+        })
+        .await?;
+    wait_until_searchable(client, session).await?;
+    progress.finish_and_clear();
+    Ok(count)
+}
+
+pub(super) async fn wait_until_searchable(client: &Client, session: Session) -> Result<()> {
+    let (probe, deadline) = (searchable_probe(session), Instant::now() + PATIENCE);
+    loop {
+        match client.search(&probe).await {
+            Err(error) if error.is_transient() && Instant::now() < deadline => {
+                tokio::time::sleep(PROBE_PAUSE).await
+            }
+            outcome => return outcome.map(drop).context("saved writes did not become searchable"),
+        }
+    }
+}

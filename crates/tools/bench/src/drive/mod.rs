@@ -1,0 +1,69 @@
+//! Sends one machine's share of a run's traffic.
+
+pub mod fleet;
+pub mod load;
+mod monitor;
+mod paging;
+mod searches;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use tidemark_client::{Client, ClientOptions};
+use tidemark_core::{Index, PerIndex};
+use tidemark_workload::Corpus;
+
+use crate::{
+    ledger::Ledger,
+    options::Part,
+    plan::{Clock, Plan},
+    record::{RECORD_VERSION, Record},
+};
+
+/// How long one write is retried, and how long after the end a fleet may go on catching up.
+pub const PATIENCE: Duration = Duration::from_secs(150);
+
+/// What every task of a run needs.
+pub struct Driver {
+    client: Client,
+    corpus: Corpus,
+    plan: Plan,
+    part: Part,
+    clock: Clock,
+}
+
+impl Driver {
+    fn new(client: Client, plan: Plan, part: Part) -> Arc<Self> {
+        Arc::new(Self { client, corpus: Corpus::new(plan.corpus), clock: Clock::new(&plan), plan, part })
+    }
+}
+
+pub async fn drive(connection: &ClientOptions, ledger: &Ledger, plan: Plan, part: Part) -> Result<Record> {
+    raise_file_limit();
+    let driver = Driver::new(Client::new(connection)?, plan.clone(), part);
+    let late = driver.clock.now();
+    ensure!(late < 0.0, "the start time passed {late:.1} s ago; choose a later --start-at");
+    // Every part has read the ledger by the start, so only then may it change.
+    let note_run = async {
+        driver.clock.sleep_until(0.0).await;
+        if part.is_first() { ledger.with_run(&plan).write(&driver.client).await } else { Ok(()) }
+    };
+    let fleet = |index| fleet::run_process(connection, fleet::Orders { plan: plan.clone(), part, index });
+    let ((), keyword, dense, token, searches, snapshots) = tokio::try_join!(
+        note_run,
+        fleet(Index::Keyword),
+        fleet(Index::Dense),
+        fleet(Index::Token),
+        searches::run(driver.clone()),
+        async { if part.is_first() { monitor::watch(&driver, connection).await } else { Ok(Vec::new()) } },
+    )?;
+    let batches = PerIndex { keyword, dense, token };
+    Ok(Record { version: RECORD_VERSION, plan, part, batches, searches, snapshots })
+}
+
+/// Each search in flight takes a connection. If the limit stays low, the report shows the misses.
+fn raise_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
+}

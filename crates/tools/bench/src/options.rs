@@ -1,0 +1,90 @@
+//! What the user chooses about a run.
+
+use std::{fmt, str::FromStr};
+
+use clap::value_parser;
+use serde::{Deserialize, Serialize};
+use tidemark_core::Index;
+use tidemark_workload::QueryShape;
+
+/// All rates are for the whole cluster, however many machines share the work.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
+#[command(next_help_heading = "Traffic")]
+pub struct Traffic {
+    /// Searches a second. Several rates, joined by commas, are offered one after another
+    #[arg(long, value_name = "RATE", default_value = "6000", value_delimiter = ',')]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub searches: Vec<u32>,
+    /// Writes a second into each index
+    #[arg(long, value_name = "RATE", default_value_t = 30_000)]
+    pub writes: u32,
+    /// How long each rate is measured
+    #[arg(long, default_value_t = 300, value_parser = value_parser!(u32).range(1..))]
+    pub seconds: u32,
+    /// Unmeasured seconds at the start. Their first half has writes alone
+    #[arg(long, value_name = "SECONDS", default_value_t = 20, value_parser = value_parser!(u32).range(2..))]
+    pub warm_up: u32,
+    /// Writers in each of the three fleets
+    #[arg(long, default_value_t = 8, value_parser = value_parser!(u64).range(1..=1000))]
+    pub writers: u64,
+    /// The writers send no watermarks
+    #[arg(long)]
+    pub no_watermarks: bool,
+    /// Searches a second that go on paging for 30 s
+    #[arg(long, value_name = "RATE", default_value_t = 5)]
+    pub pagers: u32,
+    /// This index gets five times its writes for 15 s
+    #[arg(long, value_name = "INDEX", conflicts_with = "skew")]
+    pub burst: Option<Index>,
+    /// This index's fleet falls 60 s behind, then catches up
+    #[arg(long, value_name = "INDEX")]
+    pub skew: Option<Index>,
+    /// Measured seconds before the burst or the skew
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    pub calm: u32,
+    /// Answers of each of five kinds to check against brute force
+    #[arg(long, default_value_t = 100)]
+    pub checks: u32,
+    #[command(flatten)]
+    pub queries: QueryShape,
+}
+
+/// One machine's share of the work: the `number`th of `count`, from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    pub number: u32,
+    pub count: u32,
+}
+
+impl Part {
+    pub const WHOLE: Self = Self { number: 1, count: 1 };
+
+    /// The first part also does what must be done only once.
+    pub fn is_first(self) -> bool {
+        self.number == 1
+    }
+
+    /// This part's share of the numbers below `end`.
+    pub fn share(self, end: u64) -> impl Iterator<Item = u64> + Send {
+        (u64::from(self.number) - 1..end).step_by(self.count as usize)
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.number, self.count)
+    }
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.split_once('/')
+            .and_then(|(number, count)| {
+                Some(Self { number: number.parse().ok()?, count: count.parse().ok()? })
+            })
+            .filter(|part| (1..=part.count).contains(&part.number))
+            .ok_or("a part is I/N with I from 1 to N, such as 2/8")
+    }
+}

@@ -1,0 +1,175 @@
+//! A run's timetable. Every process works out the same one from the options, the ledger and the start time.
+
+use std::{
+    ops::Range,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Index, Timestamp};
+use tidemark_workload::{Block, CorpusShape, EVENTS_PER_BLOCK};
+
+use crate::{
+    ledger::{Burst, Ledger},
+    options::Traffic,
+};
+
+/// Time since the start of the run.
+pub type Seconds = f64;
+
+pub const WINDOW_SECONDS: u32 = 10;
+pub const STALENESS_LIMIT_MS: u64 = 5000;
+const BURST_SECONDS: Seconds = 15.0;
+const SKEW_SECONDS: Seconds = 60.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub corpus: CorpusShape,
+    pub traffic: Traffic,
+    pub start: Timestamp,
+    /// Earlier runs delivered all the blocks before this one.
+    pub first_block: u64,
+    pub earlier_bursts: Vec<Burst>,
+}
+
+impl Plan {
+    pub fn new(ledger: &Ledger, traffic: Traffic, start: Timestamp) -> Result<Self> {
+        let (first_block, earlier_bursts) = (ledger.last_run.end, ledger.bursts.clone());
+        let plan = Self { corpus: ledger.corpus, traffic, start, first_block, earlier_bursts };
+        ensure!(
+            plan.traffic.searches.len() == 1 || plan.traffic.seconds.is_multiple_of(WINDOW_SECONDS),
+            "with several rates, --seconds must be a multiple of {WINDOW_SECONDS}"
+        );
+        if let Some((_, during)) = plan.disturbance() {
+            let needed = during.end - plan.measured().start;
+            ensure!(during.end < plan.measured().end, "the burst or skew needs --seconds above {needed}");
+        }
+        Ok(plan)
+    }
+
+    /// The part of the warm-up that shows what writes cost without searches.
+    pub fn writes_alone(&self) -> Range<Seconds> {
+        0.0..f64::from(self.traffic.warm_up) / 2.0
+    }
+
+    pub fn measured(&self) -> Range<Seconds> {
+        self.step(0).start..self.step(self.traffic.searches.len() - 1).end
+    }
+
+    /// When the `number`th rate is measured.
+    pub fn step(&self, number: usize) -> Range<Seconds> {
+        let start = f64::from(self.traffic.warm_up) + number as f64 * f64::from(self.traffic.seconds);
+        start..start + f64::from(self.traffic.seconds)
+    }
+
+    pub fn search_rate(&self, time: Seconds) -> f64 {
+        let step = ((time - self.measured().start) / f64::from(self.traffic.seconds)) as usize;
+        self.traffic.searches[step.min(self.traffic.searches.len() - 1)].into()
+    }
+
+    /// The measured time, cut into windows.
+    pub fn windows(&self) -> impl Iterator<Item = Range<Seconds>> + use<> {
+        let (Range { start, end }, length) = (self.measured(), f64::from(WINDOW_SECONDS));
+        (0..((end - start) / length).ceil() as u32)
+            .map(move |number| start + f64::from(number) * length)
+            .map(move |start| start..end.min(start + length))
+    }
+
+    pub fn window_of(&self, time: Seconds) -> Option<usize> {
+        let measured = self.measured();
+        measured.contains(&time).then(|| ((time - measured.start) / f64::from(WINDOW_SECONDS)) as usize)
+    }
+
+    /// The index with a burst or a skew, and when.
+    pub fn disturbance(&self) -> Option<(Index, Range<Seconds>)> {
+        let start = self.measured().start + f64::from(self.traffic.calm);
+        let burst = self.traffic.burst.map(|index| (index, start..start + BURST_SECONDS));
+        burst.or(self.traffic.skew.map(|index| (index, start..start + SKEW_SECONDS)))
+    }
+
+    pub fn burst(&self) -> Option<Burst> {
+        let (index, during) = self.disturbance().filter(|_| self.traffic.burst.is_some())?;
+        Some(Burst { index, blocks: self.first_block_from(during.start)..self.first_block_from(during.end) })
+    }
+
+    pub fn blocks(&self) -> Range<u64> {
+        self.first_block..self.first_block_from(self.measured().end)
+    }
+
+    /// The first block that is due at or after `time`.
+    pub fn first_block_from(&self, time: Seconds) -> u64 {
+        self.first_block + (time * self.blocks_per_second()).ceil() as u64
+    }
+
+    /// When the source has the block's events.
+    pub fn due(&self, block: Block) -> Seconds {
+        (block.0 - self.first_block) as f64 / self.blocks_per_second()
+    }
+
+    fn blocks_per_second(&self) -> f64 {
+        f64::from(self.traffic.writes) / EVENTS_PER_BLOCK as f64
+    }
+
+    /// Writers take the blocks in turn. These are the `count` blocks of one writer from `first` on.
+    pub fn writer_blocks(&self, first: Block, count: u64) -> impl Iterator<Item = Block> + use<> {
+        let writers = self.traffic.writers;
+        (0..count).map(move |turn| Block(first.0 + turn * writers))
+    }
+
+    /// When a block's writer should send it: at its next tick. Writers tick in turn.
+    pub fn send_time(&self, index: Index, block: Block) -> Seconds {
+        let writers = self.traffic.writers;
+        let phase = ((block.0 - self.first_block) % writers) as f64 / writers as f64;
+        ((self.due(block) / tick(index) - phase).ceil() + phase) * tick(index)
+    }
+
+    pub fn timestamp(&self, time: Seconds) -> Timestamp {
+        Timestamp(self.start.0 + (time * 1000.0).floor() as i64)
+    }
+
+    pub fn time_of(&self, timestamp: Timestamp) -> Seconds {
+        (timestamp.0 - self.start.0) as f64 / 1000.0
+    }
+}
+
+/// The time between one writer's batches. Each fleet has its own pace.
+pub fn tick(index: Index) -> Seconds {
+    match index {
+        Index::Keyword => 0.1,
+        Index::Dense => 0.08,
+        Index::Token => 0.125,
+    }
+}
+
+pub fn since_epoch() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Tells the time since the start by the monotonic clock.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    set_at: Instant,
+    time_when_set: Seconds,
+}
+
+impl Clock {
+    pub fn new(plan: &Plan) -> Self {
+        Self {
+            set_at: Instant::now(),
+            time_when_set: since_epoch().as_secs_f64() - plan.start.0 as f64 / 1000.0,
+        }
+    }
+
+    pub fn now(&self) -> Seconds {
+        self.time_when_set + self.set_at.elapsed().as_secs_f64()
+    }
+
+    pub fn until(&self, time: Seconds) -> Duration {
+        Duration::from_secs_f64((time - self.now()).max(0.0))
+    }
+
+    pub async fn sleep_until(&self, time: Seconds) {
+        tokio::time::sleep(self.until(time)).await;
+    }
+}

@@ -1,0 +1,186 @@
+//! What one machine saw in a run.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tidemark_api::{SearchResponse, Stages};
+use tidemark_core::{Commit, PerIndex};
+use tidemark_workload::Block;
+
+use crate::{
+    latency::Latency,
+    options::Part,
+    plan::{Plan, Seconds},
+    requests::Question,
+};
+
+pub const RECORD_VERSION: u32 = 1;
+/// Enough to start looking for the cause.
+const EXAMPLES_KEPT: usize = 3;
+
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub version: u32,
+    pub plan: Plan,
+    pub part: Part,
+    pub batches: PerIndex<Vec<Batch>>,
+    pub searches: Searches,
+    /// One a second, in the first part alone.
+    pub snapshots: Vec<Snapshot>,
+}
+
+impl Record {
+    pub fn read(path: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+
+        let json = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let not_a_record = || format!("{} is not a record of `tidemark bench run`", path.display());
+        let Versioned { version } = serde_json::from_slice(&json).with_context(not_a_record)?;
+        ensure!(
+            version == RECORD_VERSION,
+            "{} is of version {version}, not {RECORD_VERSION}",
+            path.display()
+        );
+        serde_json::from_slice(&json).with_context(not_a_record)
+    }
+}
+
+/// All the records of one run.
+pub struct Run {
+    pub plan: Plan,
+    pub batches: PerIndex<Vec<Batch>>,
+    pub searches: Vec<Searches>,
+    pub snapshots: Vec<Snapshot>,
+}
+
+impl Run {
+    pub fn merge(mut records: Vec<Record>) -> Result<Self> {
+        records.sort_by_key(|record| record.part.number);
+        let plan = records.first().context("there are no records")?.plan.clone();
+        let count = records[0].part.count;
+        ensure!(records.len() == count as usize, "the run had {count} parts, not {}", records.len());
+        let mut run =
+            Self { plan, batches: PerIndex::default(), searches: Vec::new(), snapshots: Vec::new() };
+        for (number, mut record) in (1..).zip(records) {
+            ensure!(record.part == Part { number, count }, "part {number}/{count} is missing");
+            ensure!(record.plan == run.plan, "part {number} had other options or another start than part 1");
+            for index in tidemark_core::Index::ALL {
+                run.batches[index].append(&mut record.batches[index]);
+            }
+            run.searches.push(record.searches);
+            run.snapshots.extend(record.snapshots);
+        }
+        Ok(run)
+    }
+}
+
+/// An acknowledged write of `blocks` blocks of one writer, from `first` on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub first: Block,
+    pub blocks: u64,
+    pub sent: Seconds,
+    pub acknowledged: Seconds,
+    pub commit: Commit,
+    pub commit_time: Seconds,
+    /// Earlier than `commit` if the deletes went ahead of a throttle.
+    pub deletes_commit: Commit,
+    /// After an attempt of unknown outcome, the batch may be in any commit after this one.
+    pub unsure_after: Option<Commit>,
+    pub throttled: u32,
+    /// When a search first answered at this commit. Only some batches are probed.
+    pub searchable: Option<Seconds>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Searches {
+    pub windows: Vec<Window>,
+    /// The pages of slow readers, who come on top of the rate.
+    pub pages: Latency,
+    /// How late the generator sent its searches. It is part of their latency.
+    pub lateness: Latency,
+    pub misses: Findings,
+    pub violations: Findings,
+    pub short_lists: u64,
+    /// Answers in which some stage reported documents left out.
+    pub with_left_out: u64,
+    /// The most keyword commits that were being paged at once.
+    pub peak_paged_commits: usize,
+    pub samples: Vec<Sample>,
+    pub observations: Vec<Observation>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Window {
+    pub latency: Latency,
+    /// Refusals that the staleness limit required, which are not misses.
+    pub too_stale: u64,
+    pub max_staleness_ms: u64,
+}
+
+/// A search and all its pages, kept to be checked against brute force.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Sample {
+    pub question: Question,
+    pub pages: Vec<SearchResponse>,
+}
+
+/// The staleness that an answer or a refusal reported, kept to be checked against the true lag.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Observation {
+    pub sent: Seconds,
+    pub received: Seconds,
+    pub stages: Stages,
+    pub refused: bool,
+}
+
+/// The cluster's status at one moment.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub time: Seconds,
+    pub lag_ms: PerIndex<u64>,
+    pub documents: u64,
+    /// The bytes are those of one copy of the data: the shards' total, over the number of replicas.
+    pub disk_bytes: u64,
+    pub resident_bytes: u64,
+    pub anonymous_bytes: u64,
+    /// CPU time since the first snapshot, on all nodes, by kind of work.
+    pub work_seconds: BTreeMap<String, f64>,
+    /// The same for the rest of the CPU time, by role.
+    pub other_seconds: BTreeMap<String, f64>,
+}
+
+/// Counts of what went wrong, by kind.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings(pub BTreeMap<String, Finding>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Finding {
+    pub count: u64,
+    pub examples: Vec<String>,
+}
+
+impl Findings {
+    pub fn add(&mut self, kind: &str, example: String) {
+        self.add_many(kind, 1, &[example]);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(kind, finding)| self.add_many(kind, finding.count, &finding.examples));
+    }
+
+    fn add_many(&mut self, kind: &str, count: u64, examples: &[String]) {
+        let finding = self.0.entry(kind.into()).or_default();
+        finding.count += count;
+        let room = EXAMPLES_KEPT - finding.examples.len();
+        finding.examples.extend(examples.iter().take(room).cloned());
+    }
+
+    pub fn total(&self) -> u64 {
+        self.0.values().map(|finding| finding.count).sum()
+    }
+}

@@ -1,0 +1,124 @@
+//! A run's figures, and whether it counts.
+
+mod costs;
+mod print;
+mod verdict;
+mod writes;
+
+use std::ops::Range;
+
+use serde::Serialize;
+use tidemark_core::PerIndex;
+
+use self::{
+    costs::Costs,
+    verdict::Condition,
+    writes::{Disturbance, Writes},
+};
+use crate::{
+    latency::{Latency, Summary},
+    plan::{Plan, Seconds},
+    record::{Findings, Run, Searches},
+    verify::{Verification, verify},
+};
+
+const REPORT_VERSION: u32 = 1;
+
+#[derive(Serialize)]
+pub struct Report {
+    version: u32,
+    plan: Plan,
+    overall: Period,
+    /// One for each offered rate.
+    steps: Vec<Period>,
+    windows: Vec<Period>,
+    pages: Summary,
+    peak_paged_commits: usize,
+    generator_lateness: Summary,
+    misses: Findings,
+    short_lists: u64,
+    answers_with_left_out: u64,
+    writes: PerIndex<Writes>,
+    disturbance: Option<Disturbance>,
+    costs: Costs,
+    pub verification: Verification,
+    conditions: Vec<Condition>,
+    counts: bool,
+}
+
+/// The figures of some whole windows.
+#[derive(Serialize)]
+struct Period {
+    /// Since the end of the warm-up.
+    start_seconds: Seconds,
+    offered_rate: f64,
+    answered_rate: f64,
+    searches: Summary,
+    too_stale: u64,
+    max_staleness_ms: u64,
+    acknowledged: PerIndex<Summary>,
+    searchable: PerIndex<Summary>,
+}
+
+impl Period {
+    fn new(run: &Run, during: Range<Seconds>) -> Self {
+        let inside: Vec<bool> = run.plan.windows().map(|window| during.contains(&window.start)).collect();
+        let windows = || {
+            run.searches
+                .iter()
+                .flat_map(|part| part.windows.iter().zip(&inside))
+                .filter(|(_, inside)| **inside)
+                .map(|(window, _)| window)
+        };
+        let searches = windows().map(|window| &window.latency).sum::<Latency>().summary();
+        let rates: Vec<f64> = run
+            .plan
+            .windows()
+            .filter(|window| during.contains(&window.start))
+            .map(|window| run.plan.search_rate(window.start))
+            .collect();
+        Self {
+            start_seconds: during.start - run.plan.measured().start,
+            offered_rate: rates.iter().sum::<f64>() / rates.len() as f64,
+            answered_rate: (searches.count - searches.misses) as f64 / (during.end - during.start),
+            searches,
+            too_stale: windows().map(|window| window.too_stale).sum(),
+            max_staleness_ms: windows().map(|window| window.max_staleness_ms).max().unwrap_or(0),
+            acknowledged: PerIndex::from_fn(|index| writes::acknowledged(run, index, &during)),
+            searchable: PerIndex::from_fn(|index| writes::searchable(run, index, &during)),
+        }
+    }
+}
+
+impl Report {
+    /// Takes a while: it verifies the answers.
+    pub fn new(run: &Run) -> Self {
+        let (plan, parts) = (&run.plan, || run.searches.iter());
+        let merged = |latency: fn(&Searches) -> &Latency| parts().map(latency).sum::<Latency>().summary();
+        let mut misses = Findings::default();
+        parts().for_each(|part| misses.merge(&part.misses));
+        let overall = Period::new(run, plan.measured());
+        let mut report = Self {
+            version: REPORT_VERSION,
+            plan: plan.clone(),
+            steps: (0..plan.traffic.searches.len()).map(|step| Period::new(run, plan.step(step))).collect(),
+            windows: plan.windows().map(|window| Period::new(run, window)).collect(),
+            pages: merged(|part| &part.pages),
+            peak_paged_commits: parts().map(|part| part.peak_paged_commits).max().unwrap_or(0),
+            generator_lateness: merged(|part| &part.lateness),
+            misses,
+            short_lists: parts().map(|part| part.short_lists).sum(),
+            answers_with_left_out: parts().map(|part| part.with_left_out).sum(),
+            writes: PerIndex::from_fn(|index| Writes::new(run, index)),
+            disturbance: Disturbance::new(run),
+            costs: Costs::new(run, overall.answered_rate),
+            overall,
+            verification: verify(run),
+            conditions: Vec::new(),
+            counts: false,
+        };
+        report.conditions = verdict::conditions(&report);
+        report.counts = report.conditions.iter().all(|condition| condition.met);
+        report
+    }
+}

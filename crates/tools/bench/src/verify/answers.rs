@@ -1,0 +1,284 @@
+//! Compares one answer with the truth at its commits.
+
+use std::collections::{BTreeSet, HashSet};
+
+use serde::Serialize;
+use serde_json::Value;
+use tidemark_api::{Hit, SearchRequest, SearchResponse};
+use tidemark_core::{Index, Revision};
+use tidemark_workload::{Block, Corpus, Version, document_number};
+
+use super::{
+    brute_force::{Candidate, Job, Truth, dot},
+    history::{History, View},
+};
+use crate::{
+    ledger::LEDGER_ID,
+    plan::Seconds,
+    record::Findings,
+    requests::{CANDIDATES, Kind},
+};
+
+/// The contract's bounds: relative for keyword scores, and for each unit query vector otherwise.
+const KEYWORD_TOLERANCE: f64 = 1e-4;
+const VECTOR_TOLERANCE: f64 = 0.02;
+/// A neighbour is fresh if its vector was written this shortly before the pinned commit.
+const FRESH_FOR: Seconds = 30.0;
+const PAGE: usize = SearchRequest::DEFAULT_LIMIT as usize;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Share {
+    pub found: usize,
+    pub of: usize,
+}
+
+impl Share {
+    fn count(outcomes: impl Iterator<Item = bool>) -> Self {
+        outcomes.fold(Self::default(), |share, found| Self {
+            found: share.found + usize::from(found),
+            of: share.of + 1,
+        })
+    }
+
+    pub fn value(self) -> Option<f64> {
+        (self.of > 0).then(|| self.found as f64 / self.of as f64)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Quality {
+    /// Counts whole lists; the others count hits.
+    pub keyword_exact: Share,
+    pub recall_unfiltered: Share,
+    pub recall_filtered: Share,
+    /// For queries made from a document that had just been written.
+    pub recall_fresh_queries: Share,
+    /// Among the true neighbours that had just been written.
+    pub recall_fresh_neighbours: Share,
+    pub top_ten_overlap: Share,
+}
+
+impl Quality {
+    pub fn named(&mut self) -> [(&'static str, &mut Share); 6] {
+        [
+            ("keyword top 100 exact", &mut self.keyword_exact),
+            ("dense recall@100, unfiltered", &mut self.recall_unfiltered),
+            ("dense recall@100, filtered", &mut self.recall_filtered),
+            ("dense recall@100, fresh queries", &mut self.recall_fresh_queries),
+            ("dense recall@100, fresh neighbours", &mut self.recall_fresh_neighbours),
+            ("top 10 overlap with exact floats", &mut self.top_ten_overlap),
+        ]
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for ((_, share), (_, other)) in self.named().into_iter().zip({ *other }.named()) {
+            *share = Share { found: share.found + other.found, of: share.of + other.of };
+        }
+    }
+}
+
+struct Judge<'a> {
+    corpus: &'a Corpus,
+    history: &'a History<'a>,
+    job: &'a Job,
+    truth: &'a Truth,
+    violations: Findings,
+}
+
+pub fn judge(
+    corpus: &Corpus,
+    history: &History,
+    job: &Job,
+    truth: &Truth,
+    pages: &[SearchResponse],
+) -> (Quality, Findings) {
+    let mut judge = Judge { corpus, history, job, truth, violations: Findings::default() };
+    for page in pages {
+        page.hits
+            .iter()
+            .filter(|hit| hit.id != LEDGER_ID)
+            .for_each(|hit| judge.check_hit(hit, View::of(&page.stages)));
+    }
+    let quality = match job.question.kind {
+        Kind::Pipeline => judge.pipeline(pages),
+        Kind::Keyword => judge.keyword_stage(&pages[0].hits),
+        Kind::Dense | Kind::DenseFiltered | Kind::DenseFresh { .. } => judge.dense_stage(&pages[0]),
+    };
+    (quality, judge.violations)
+}
+
+fn documents<'a>(hits: impl IntoIterator<Item = &'a Hit>) -> HashSet<u64> {
+    hits.into_iter().filter_map(|hit| document_number(&hit.id)).collect()
+}
+
+fn keyword_scores_agree(reported: f32, exact: f64) -> bool {
+    (f64::from(reported) - exact).abs() <= KEYWORD_TOLERANCE * exact
+}
+
+impl Judge<'_> {
+    fn require(&mut self, holds: bool, problem: &str, detail: impl FnOnce() -> String) {
+        if !holds {
+            let Job { question, view, query } = self.job;
+            let example = format!(
+                "{} for {:?} ({question:?}) at {}, deletes through {}",
+                detail(),
+                query.text(),
+                view.at,
+                view.seals
+            );
+            self.violations.add(problem, example);
+        }
+    }
+
+    fn check_hit(&mut self, hit: &Hit, view: View) {
+        let (query, id) = (&self.job.query, &hit.id);
+        let document = document_number(id).unwrap_or(u64::MAX);
+        let held = self.history.eligible(document, view);
+        let problem = if held.is_some() { "a hit has the wrong revisions" } else { "a hit is not eligible" };
+        self.require(held == Some(hit.revisions), problem, || {
+            format!("{id} has {:?}, not {held:?},", hit.revisions)
+        });
+
+        let versions = hit.revisions.map(|&revision| Version { document, revision });
+        let (text, fields) = (self.corpus.words(versions.keyword), self.corpus.fields(versions.keyword));
+        let parsed = |json: &str| serde_json::from_str::<Value>(json).ok();
+        self.require(
+            parsed(hit.fields.json()) == parsed(&fields.json()),
+            "a hit has the wrong fields",
+            || id.clone(),
+        );
+        let admitted = query.admits(&text) && query.restriction.is_none_or(|filter| filter.admits(fields));
+        self.require(admitted, "a hit fails the filter or the phrase", || id.clone());
+        self.require(hit.snippet.is_some() == query.snippets, "a snippet is missing or unasked for", || {
+            id.clone()
+        });
+
+        let reported = hit.scores;
+        let (ordering, gathered) = match self.job.question.kind {
+            Kind::Pipeline => (reported.token, reported.keyword.or(reported.dense)),
+            Kind::Keyword => (reported.keyword, reported.keyword),
+            _ => (reported.dense, reported.dense),
+        };
+        self.require(
+            ordering == Some(hit.score) && gathered.is_some(),
+            "a hit lacks a stage's score",
+            || id.clone(),
+        );
+        for (index, score) in reported.iter().filter_map(|(index, score)| Some((index, (*score)?))) {
+            let within = |exact: f64, vectors: usize| {
+                (exact, (f64::from(score) - exact).abs() <= VECTOR_TOLERANCE * vectors as f64)
+            };
+            let (exact, close) = match index {
+                Index::Keyword if !self.job.question.has_text() => (0.0, false),
+                Index::Keyword => {
+                    let exact = self.truth.bm25.score(&query.words, &text);
+                    (exact, keyword_scores_agree(score, exact))
+                }
+                Index::Dense => within(dot(&query.vector, &self.corpus.vector(versions.dense)), 1),
+                Index::Token => within(
+                    self.token_score(versions.token),
+                    query.tokens.len() / self.corpus.shape().token_dims,
+                ),
+            };
+            self.require(close, &format!("a {index} score is wrong"), || {
+                format!("{id} scores {score}, not {exact},")
+            });
+        }
+    }
+
+    fn token_score(&self, version: Version) -> f64 {
+        let (rows, dims) = (self.corpus.tokens(version), self.corpus.shape().token_dims);
+        let best = |query| rows.chunks(dims).map(|row| dot(query, row)).fold(f64::MIN, f64::max);
+        self.job.query.tokens.chunks(dims).map(best).sum()
+    }
+
+    fn held(&self, index: Index, document: u64) -> Revision {
+        self.history.eligible(document, self.job.view).expect("a true candidate is eligible")[index]
+    }
+
+    fn require_full(&mut self, hits: &[Hit], expected: usize) {
+        let distinct = hits.iter().map(|hit| &hit.id).collect::<HashSet<_>>().len();
+        self.require(distinct == hits.len(), "a hit repeats", String::new);
+        self.require(hits.len() >= expected, "a hit list is short", || {
+            format!("{} hits, not {expected},", hits.len())
+        });
+    }
+
+    /// Each hit's own score has been checked, so equal scores rank by rank make an exact list, whatever the ties.
+    fn keyword_stage(&mut self, hits: &[Hit]) -> Quality {
+        let best = &self.truth.keyword;
+        self.require_full(hits, best.len());
+        let difference =
+            hits.iter().zip(best).find(|(hit, best)| !keyword_scores_agree(hit.score, best.score));
+        self.require(difference.is_none(), "keyword candidates are not the best", || {
+            difference.map_or(String::new(), |(hit, best)| format!("{} stands in place of {best:?}", hit.id))
+        });
+        let exact = self.violations.total() == 0 && hits.len() == best.len();
+        Quality { keyword_exact: Share::count([exact].into_iter()), ..Default::default() }
+    }
+
+    fn dense_stage(&mut self, page: &SearchResponse) -> Quality {
+        let (best, found) = (self.truth.dense.as_deref().unwrap_or_default(), documents(&page.hits));
+        self.require_full(&page.hits, best.len());
+        let fresh_since = self.history.plan.time_of(page.stages.dense.commit_time) - FRESH_FOR;
+        let is_fresh = |candidate: &&Candidate| {
+            let block = Block::of(self.held(Index::Dense, candidate.document));
+            block
+                .and_then(|block| self.history.batch(Index::Dense, block))
+                .is_some_and(|batch| batch.commit_time > fresh_since)
+        };
+        let is_found = |candidate: &Candidate| found.contains(&candidate.document);
+        let recall_fresh_neighbours = Share::count(best.iter().filter(is_fresh).map(is_found));
+        let mut quality = Quality { recall_fresh_neighbours, ..Default::default() };
+        *match self.job.question.kind {
+            Kind::DenseFiltered => &mut quality.recall_filtered,
+            Kind::DenseFresh { .. } => &mut quality.recall_fresh_queries,
+            _ => &mut quality.recall_unfiltered,
+        } = Share::count(best.iter().map(is_found));
+        quality
+    }
+
+    fn pipeline(&mut self, pages: &[SearchResponse]) -> Quality {
+        let Truth { keyword, dense, .. } = self.truth;
+        let united: BTreeSet<u64> =
+            keyword.iter().chain(dense.iter().flatten()).map(|best| best.document).collect();
+        self.require_full(&pages[0].hits, united.len().min(PAGE));
+        self.check_keyword_candidates(pages);
+        if dense.is_none() {
+            return Quality::default();
+        }
+        let score =
+            |document| self.token_score(Version { document, revision: self.held(Index::Token, document) });
+        let mut ranking: Vec<(f64, u64)> =
+            united.into_iter().map(|document| (score(document), document)).collect();
+        ranking.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let found = documents(&pages[0].hits);
+        let top_ten_overlap =
+            Share::count(ranking.iter().take(PAGE).map(|(_, document)| found.contains(document)));
+        Quality { top_ten_overlap, ..Default::default() }
+    }
+
+    /// No hit comes from below the keyword cut, and no candidate above it is skipped unless it was sealed.
+    fn check_keyword_candidates(&mut self, pages: &[SearchResponse]) {
+        let cut = self.truth.keyword.get(CANDIDATES - 1).map_or(0.0, |last| last.score);
+        let hits = || pages.iter().flat_map(|page| &page.hits);
+        for hit in hits() {
+            let below =
+                hit.scores.keyword.is_some_and(|score| f64::from(score) < cut * (1.0 - KEYWORD_TOLERANCE));
+            self.require(!below, "keyword candidates are not the best", || hit.id.clone());
+        }
+        let (found, last_page) = (documents(hits()), &pages[pages.len() - 1]);
+        let error = VECTOR_TOLERANCE * (self.job.query.tokens.len() / self.corpus.shape().token_dims) as f64;
+        let reached =
+            last_page.cursor.as_ref().and(hits().last()).map_or(f64::MIN, |hit| f64::from(hit.score) + error);
+        for best in self.truth.keyword.iter().filter(|best| best.score > cut * (1.0 + KEYWORD_TOLERANCE)) {
+            let Some(held) = self.history.eligible(best.document, View::of(&last_page.stages)) else {
+                continue;
+            };
+            let due = self.token_score(Version { document: best.document, revision: held.token }) > reached;
+            self.require(!due || found.contains(&best.document), "a candidate is skipped", || {
+                format!("{best:?}")
+            });
+        }
+    }
+}

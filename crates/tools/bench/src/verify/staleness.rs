@@ -1,0 +1,138 @@
+//! Compares reported staleness and deletes with what the writers know.
+//!
+//! A view's true lag is the age of the oldest event that it lacks. Without watermarks the cluster cannot know
+//! that; it must then report the age of the oldest new document that another index has and this one lacks.
+
+use serde::Serialize;
+use tidemark_core::{Commit, Index, PerIndex};
+use tidemark_workload::Block;
+
+use super::history::History;
+use crate::{
+    latency::{Latency, Summary},
+    plan::{STALENESS_LIMIT_MS, Seconds},
+    record::{Batch, Findings, Observation, Run},
+};
+
+/// Times are reported in whole milliseconds.
+const ROUNDING: Seconds = 0.002;
+/// The parts of a split run compare times from different machines.
+const CLOCK_DIFFERENCE: Seconds = 0.05;
+/// A watermark trails its source by a writer's tick and a commit, so a refusal this close to the limit is fair.
+const REFUSAL_MARGIN: Seconds = 1.0;
+/// A document that has been missing for longer is an orphan, and no longer counts.
+const ORPHAN_AGE: Seconds = 600.0;
+
+#[derive(Debug, Default, Serialize)]
+pub struct Staleness {
+    pub answers_checked: u64,
+    pub refusals_checked: u64,
+    /// Refusals of searches whose views were well within the limit.
+    pub needless_refusals: u64,
+    pub max_true_lag_ms: f64,
+    /// How much more than the true lag was reported, in the stalest stage.
+    pub overstated: Summary,
+}
+
+/// One index's batches, in the orders that the checks search them in.
+struct Deliveries<'a> {
+    by_writer: Vec<Vec<&'a Batch>>,
+    /// Times of acknowledgement, each with the highest commit acknowledged by then. Every batch has a delete.
+    deletes: Vec<(Seconds, Commit)>,
+}
+
+impl<'a> Deliveries<'a> {
+    fn new(run: &'a Run, index: Index) -> Self {
+        let writers = run.plan.traffic.writers;
+        let mut by_writer = vec![Vec::new(); writers as usize];
+        run.batches[index].iter().for_each(|batch| by_writer[(batch.first.0 % writers) as usize].push(batch));
+        let mut deletes: Vec<_> = run.batches[index]
+            .iter()
+            .map(|batch| (batch.acknowledged, batch.first_possible_delete()))
+            .collect();
+        deletes.sort_by(|a, b| a.0.total_cmp(&b.0));
+        (1..deletes.len()).for_each(|place| deletes[place].1 = deletes[place].1.max(deletes[place - 1].1));
+        Self { by_writer, deletes }
+    }
+
+    /// Each writer's first batch that `commit` certainly lacks.
+    fn missing(&self, commit: Commit) -> impl Iterator<Item = &'a Batch> {
+        let may_have = move |batch: &&Batch| batch.unsure_after.map_or(batch.commit, Commit::next) <= commit;
+        self.by_writer
+            .iter()
+            .filter_map(move |batches| batches.get(batches.partition_point(may_have)).copied())
+    }
+
+    fn deletes_acknowledged_by(&self, time: Seconds) -> Commit {
+        self.deletes[..self.deletes.partition_point(|delete| delete.0 < time)]
+            .last()
+            .map_or(Commit::ZERO, |delete| delete.1)
+    }
+}
+
+impl Batch {
+    fn first_possible_delete(&self) -> Commit {
+        self.unsure_after.map_or(self.deletes_commit, Commit::next)
+    }
+}
+
+pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Staleness {
+    let plan = &run.plan;
+    let slack = if run.searches.len() > 1 { CLOCK_DIFFERENCE } else { ROUNDING };
+    let deliveries = PerIndex::from_fn(|index| Deliveries::new(run, index));
+    let (mut staleness, mut overstated) = (Staleness::default(), Latency::default());
+    for observation in run.searches.iter().flat_map(|part| &part.observations) {
+        let Observation { sent, received, stages, refused } = observation;
+        // Since when each view has been behind: at all, and as far as the cluster can know.
+        let behind = PerIndex::from_fn(|index| {
+            let missing = deliveries[index].missing(stages[index].commit).map(|batch| plan.due(batch.first));
+            missing.fold(plan.time_of(stages[index].commit_time), f64::min)
+        });
+        let knowably_behind = PerIndex::from_fn(|index| match plan.traffic.no_watermarks {
+            false => behind[index],
+            true => (deliveries[index].missing(stages[index].commit))
+                .filter_map(|batch| held_elsewhere_since(history, observation, batch.first))
+                .fold(plan.time_of(stages[index].commit_time), f64::min),
+        });
+        let oldest = |times: PerIndex<Seconds>| times.values().copied().fold(f64::MAX, f64::min);
+        staleness.max_true_lag_ms = staleness.max_true_lag_ms.max((sent - oldest(behind)) * 1000.0);
+        if *refused {
+            let limit = STALENESS_LIMIT_MS as f64 / 1000.0;
+            staleness.refusals_checked += 1;
+            staleness.needless_refusals += u64::from(received - oldest(behind) + REFUSAL_MARGIN < limit);
+            continue;
+        }
+        staleness.answers_checked += 1;
+        let reported = stages.map(|stage| stage.staleness_ms as f64 / 1000.0);
+        overstated.record(reported.values().copied().fold(0.0, f64::max) - (sent - oldest(knowably_behind)));
+        for (index, stage) in stages.iter() {
+            let lag = sent - knowably_behind[index];
+            if reported[index] + slack < lag {
+                violations.add(
+                    "staleness is understated",
+                    format!("{index} lagged {lag:.3} s at {sent:.3} s, but said {stage:?}"),
+                );
+            }
+            let sealed = deliveries[index].deletes_acknowledged_by(sent - slack);
+            if stage.deletes_through < sealed {
+                violations.add(
+                    "an acknowledged delete was not checked",
+                    format!("{index} had acknowledged {sealed}, but said {stage:?}"),
+                );
+            }
+        }
+    }
+    Staleness { overstated: overstated.summary(), ..staleness }
+}
+
+/// When the block's new document first came to an index whose pinned view has it.
+fn held_elsewhere_since(history: &History, observation: &Observation, block: Block) -> Option<Seconds> {
+    let holders = observation.stages.iter().filter_map(|(index, stage)| {
+        history
+            .batch(index, block)
+            .filter(|batch| batch.commit <= stage.commit)
+            .map(|batch| batch.commit_time)
+    });
+    let counts = !history.is_ever_deleted(block.appended(&history.plan.corpus).document);
+    holders.reduce(f64::min).filter(|since| counts && observation.received - since < ORPHAN_AGE)
+}
