@@ -13,6 +13,7 @@ mod router;
 mod server;
 pub mod tls;
 mod traffic;
+mod usage;
 
 use std::{
     collections::HashMap,
@@ -33,6 +34,7 @@ pub use router::{Context, Router};
 pub use tls::ClusterKey;
 use traffic::Counters;
 pub use traffic::{MethodTraffic, Traffic};
+pub use usage::process_usage;
 
 /// How often each end of a connection checks on the other. Silence is counted in ticks, not in time, so a
 /// process that was itself paused does not blame its peers on waking.

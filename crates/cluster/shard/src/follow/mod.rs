@@ -1,0 +1,147 @@
+//! Brings one index's commits into the store.
+//!
+//! Three steps run side by side: *seal* notes each record's deletes the moment it arrives, *fetch* gets its
+//! puts, and *apply* makes it readable. Sealing never waits for the other two, so a delete hides a filing
+//! however far applying has fallen behind.
+
+mod relay;
+mod source;
+
+use std::{sync::Arc, time::Duration};
+
+pub(crate) use relay::Relay;
+use source::Source;
+use tidemark_core::Index;
+use tidemark_env::Lane;
+use tidemark_store::Tier;
+use tidemark_wire::record::{Changes, Record};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::{Instant, sleep, sleep_until},
+};
+
+use crate::{
+    Shard,
+    replica::{Ended, Replica},
+    upkeep,
+    usage::Work,
+};
+
+/// How far sealing may run ahead of applying, in deletes, with each record counted as [`RECORD_WEIGHT`] more.
+/// That is about 200 MB, or 15 minutes of full load. Past it, searches go to other replicas.
+const BACKLOG_WEIGHT: usize = 6_000_000;
+const RECORD_WEIGHT: usize = 16;
+
+/// The most of this partition's bytes that are fetched and applied in one step, if more than one commit waits.
+const STEP_BYTES: u64 = 4 << 20;
+const STEP_COMMITS: usize = 2048;
+
+/// A sealed record, and when it may be applied.
+type Waiting = (Arc<Record>, Instant);
+type Step = Vec<(Record, Changes)>;
+
+pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> Ended {
+    let backlog = Semaphore::new(BACKLOG_WEIGHT);
+    let follower = Follower { shard, replica, index, source: Source::new(shard, replica, index), backlog };
+    let (sealed, to_fetch) = mpsc::unbounded_channel();
+    let (fetched, to_apply) = mpsc::channel(1);
+    tokio::select! {
+        biased;
+        ended = follower.seal(sealed) => ended,
+        ended = follower.fetch(to_fetch, fetched) => ended,
+        ended = follower.apply(to_apply) => ended,
+    }
+}
+
+struct Follower<'a> {
+    shard: &'a Shard,
+    replica: &'a Replica,
+    index: Index,
+    source: Source<'a>,
+    /// Bounds the queue between sealing and fetching.
+    backlog: Semaphore,
+}
+
+fn weight(record: &Record) -> u32 {
+    (RECORD_WEIGHT + record.deletes.len()).min(BACKLOG_WEIGHT) as u32
+}
+
+impl Follower<'_> {
+    async fn seal(&self, sealed: mpsc::UnboundedSender<Waiting>) -> Ended {
+        let Self { replica, index, .. } = *self;
+        let mut last = replica.store.sealed_stamp(index);
+        loop {
+            let records = match self.source.records(last.commit).await {
+                Ok(records) => records,
+                Err(ended) => return ended,
+            };
+            for record in records {
+                if record.previous_hash != last.hash {
+                    return Ended::Diverged(index, last.commit);
+                }
+                self.backlog.acquire_many(weight(&record)).await.expect("it is never closed").forget();
+                replica.store.seal(index, &record);
+                last = record.stamp;
+                replica.update(|state| state.sealed[index] = last.commit);
+                replica.relays[index].add_record(&record);
+                let _ = sealed.send((record, Instant::now() + self.shard.config.apply_delay[index]));
+            }
+        }
+    }
+
+    async fn fetch(
+        &self,
+        mut waiting: mpsc::UnboundedReceiver<Waiting>,
+        fetched: mpsc::Sender<Step>,
+    ) -> Ended {
+        let step_bytes = STEP_BYTES * u64::from(self.shard.map().settings.partitions);
+        let mut next = None;
+        loop {
+            // Waiting for room first lets commits gather into one step while the last is being applied.
+            let room = fetched.reserve().await.expect("the steps end together");
+            if next.is_none() {
+                next = waiting.recv().await;
+            }
+            if let Some((_, due)) = next.as_ref().filter(|(_, due)| *due > Instant::now()) {
+                sleep_until(*due).await;
+            }
+            let (mut records, mut bytes) = (Vec::new(), 0);
+            while let Some((record, _)) = next.take_if(|(_, due)| {
+                *due <= Instant::now() && bytes < step_bytes && records.len() < STEP_COMMITS
+            }) {
+                bytes += record.batches.iter().map(|batch| u64::from(batch.bytes)).sum::<u64>();
+                self.backlog.add_permits(weight(&record) as usize);
+                records.push(record);
+                next = waiting.try_recv().ok();
+            }
+            match self.source.changes(&records).await {
+                Ok(changes) => {
+                    room.send(records.into_iter().map(Arc::unwrap_or_clone).zip(changes).collect())
+                }
+                Err(ended) => return ended,
+            }
+        }
+    }
+
+    async fn apply(&self, mut steps: mpsc::Receiver<Step>) -> Ended {
+        let Self { shard, replica, index, .. } = *self;
+        loop {
+            let step = steps.recv().await.expect("the steps end together");
+            while replica.store.unsaved_bytes(index) > upkeep::MAX_UNSAVED_BYTES {
+                sleep(Duration::from_millis(20)).await;
+            }
+            let store = replica.store.clone();
+            shard.meter.run(Lane::Apply(index), Work::Apply(index), move || store.apply(index, &step)).await;
+            replica.update(|state| state.applied[index] = replica.store.applied()[index]);
+
+            let store = replica.store.clone();
+            let merge = move || {
+                while store.maintain(index, Tier::Memory)? {}
+                Ok(())
+            };
+            if let Err(error) = shard.meter.run(Lane::Apply(index), Work::Compact(index), merge).await {
+                return Ended::Store(error);
+            }
+        }
+    }
+}

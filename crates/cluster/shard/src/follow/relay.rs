@@ -1,0 +1,133 @@
+//! The last few seconds of one index's commits, kept for the replicas that follow this one.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use tidemark_core::{Commit, Index};
+use tidemark_wire::{
+    Refusal,
+    record::{Changes, Record},
+};
+use tokio::sync::watch;
+
+/// About five seconds under load. A child that is further behind reads the log.
+const MAX_COMMITS: usize = 256;
+const MAX_BYTES: usize = 32 << 20;
+
+pub(crate) struct Relay {
+    /// Without children nothing is kept.
+    wanted: AtomicBool,
+    records: Recent<Record>,
+    changes: Recent<Changes>,
+}
+
+impl Relay {
+    pub fn new(index: Index, last: Commit) -> Self {
+        Self {
+            wanted: AtomicBool::new(false),
+            records: Recent::new(index, last),
+            changes: Recent::new(index, last),
+        }
+    }
+
+    pub(super) fn set_wanted(&self, wanted: bool) {
+        self.wanted.store(wanted, Relaxed);
+    }
+
+    pub(super) fn add_record(&self, record: &Arc<Record>) {
+        self.records
+            .push(self.wanted.load(Relaxed).then(|| (record.clone(), size_of_val(&record.deletes[..]))));
+    }
+
+    pub(super) fn add_changes(&self, commits: &[Changes]) {
+        for changes in commits {
+            let bytes = || {
+                changes
+                    .puts
+                    .iter()
+                    .map(|put| &put.content)
+                    .chain(&changes.directives)
+                    .map(|bytes| bytes.len())
+            };
+            self.changes.push(self.wanted.load(Relaxed).then(|| (Arc::new(changes.clone()), bytes().sum())));
+        }
+    }
+
+    pub async fn records(&self, after: Commit) -> Result<Vec<Arc<Record>>, Refusal> {
+        self.records.after(after, after.next()).await
+    }
+
+    pub async fn changes(&self, after: Commit, through: Commit) -> Result<Vec<Arc<Changes>>, Refusal> {
+        let mut changes = self.changes.after(after, through).await?;
+        changes.truncate(through.0.saturating_sub(after.0) as usize);
+        Ok(changes)
+    }
+}
+
+/// One item for each of a run of commits.
+struct Recent<T> {
+    index: Index,
+    window: watch::Sender<Window<T>>,
+}
+
+struct Window<T> {
+    /// With their sizes. The last belongs to the commit `last`.
+    items: VecDeque<(Arc<T>, usize)>,
+    bytes: usize,
+    last: Commit,
+}
+
+impl<T> Recent<T> {
+    fn new(index: Index, last: Commit) -> Self {
+        Self { index, window: watch::Sender::new(Window { items: VecDeque::new(), bytes: 0, last }) }
+    }
+
+    /// Moves on by one commit. Without an item, the run starts afresh.
+    fn push(&self, item: Option<(Arc<T>, usize)>) {
+        self.window.send_modify(|window| {
+            window.last = window.last.next();
+            let most = if item.is_some() { MAX_COMMITS } else { 0 };
+            window.bytes += item.as_ref().map_or(0, |(_, bytes)| *bytes);
+            window.items.extend(item);
+            while window.items.len() > most || window.bytes > MAX_BYTES {
+                window.bytes -= window.items.pop_front().map_or(0, |(_, bytes)| bytes);
+            }
+        });
+    }
+
+    /// Waits for the commit `least`, then returns everything after `after`.
+    async fn after(&self, after: Commit, least: Commit) -> Result<Vec<Arc<T>>, Refusal> {
+        let mut receiver = self.window.subscribe();
+        let window =
+            receiver.wait_for(|window| window.last >= least.max(after)).await.expect("the sender is here");
+        let before_first = window.last.0 - window.items.len() as u64;
+        let expired =
+            Refusal::Expired { index: self.index, wanted: after.next(), oldest: Commit(before_first + 1) };
+        let skipped = after.0.checked_sub(before_first).ok_or(expired)?;
+        Ok(window.items.range(skipped as usize..).map(|(item, _)| item.clone()).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_child_gets_an_unbroken_run_or_is_sent_to_the_log() {
+        let recent = Recent::new(Index::Dense, Commit(10));
+        for commit in 11..=15 {
+            recent.push((commit != 12).then(|| (Arc::new(commit), 1)));
+        }
+        assert_eq!(recent.after(Commit(12), Commit(13)).await.unwrap(), [13, 14, 15].map(Arc::new));
+        assert!(matches!(recent.after(Commit(11), Commit(12)).await, Err(Refusal::Expired { .. })));
+
+        recent.push(Some((Arc::new(16), MAX_BYTES)));
+        assert_eq!(recent.after(Commit(15), Commit(16)).await.unwrap(), [Arc::new(16)]);
+        assert!(recent.after(Commit(14), Commit(15)).await.is_err());
+    }
+}

@@ -1,0 +1,124 @@
+//! Keeps a store open, whatever state the disk is in.
+//!
+//! A shard's data is only a cache of the log and of its peers. An old disk is a checkpoint from which the
+//! shard follows the log. An empty or damaged one, or one older than the log, is refilled. In every case the
+//! shard answers nothing until it has applied what the log held when it opened.
+
+mod loans;
+mod refill;
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::select_all};
+pub(crate) use loans::Loans;
+use tidemark_core::{Index, SlotRange};
+use tidemark_env::Lane;
+use tidemark_store::{Store, StoreConfig, StoreError};
+use tidemark_wire::map::Report;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Shard, follow,
+    replica::{Ended, Replica},
+    training, upkeep,
+};
+
+const PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub(crate) async fn keep_open(shard: &Shard) -> StoreError {
+    loop {
+        let partition = wait_for_partition(shard).await;
+        let settings = shard.map().settings.clone();
+        let slots = SlotRange::of_partition(partition, settings.partitions);
+        let (disk, config) = (
+            shard.env.disk(),
+            StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into()),
+        );
+        let ended = match shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await {
+            Ok(store) => run_replica(shard, Replica::new(store, partition, slots)).await,
+            Err(error) => error.into(),
+        };
+        tracing::warn!(reason = %ended, "the shard has stopped serving");
+        stand_down(shard, ended.to_string());
+        match ended {
+            Ended::Reassigned => {}
+            Ended::Store(error @ StoreError::Newer { .. }) => return error,
+            Ended::Store(StoreError::Io { .. }) => sleep(RETRY_PAUSE).await,
+            Ended::Store(_) | Ended::LeftBehind(_) => refill::refill(shard, partition, slots).await,
+            // These files may be the last copy of saved writes, so only an operator may discard them.
+            Ended::Diverged(..) => std::future::pending().await,
+        }
+    }
+}
+
+fn stand_down(shard: &Shard, reason: String) {
+    *shard.replica.write() = Err(reason);
+    shard.membership.set_report(Report::default());
+}
+
+async fn wait_for_partition(shard: &Shard) -> u16 {
+    loop {
+        if let Some(partition) = shard.partition() {
+            stand_down(shard, "the shard is opening its files".into());
+            return partition;
+        }
+        *shard.replica.write() = Err("the shard is a spare".into());
+        shard.membership.set_report(Report { ready: true, ..Report::default() });
+        sleep(PAUSE).await;
+    }
+}
+
+async fn run_replica(shard: &Shard, replica: Replica) -> Ended {
+    tracing::info!(partition = replica.partition, commits = %replica.state().applied, "opened the store");
+    let replica = Arc::new(replica);
+    *shard.replica.write() = Ok(replica.clone());
+    let mut tasks = vec![
+        catch_up(shard, &replica).boxed(),
+        upkeep::report(shard, &replica).boxed(),
+        upkeep::scrub(shard, &replica).boxed(),
+        training::train(shard, &replica).boxed(),
+    ];
+    for index in Index::ALL {
+        tasks.push(follow::follow(shard, &replica, index).boxed());
+        tasks.push(upkeep::checkpoint(shard, &replica, index).boxed());
+        tasks.push(upkeep::compact(shard, &replica, index).boxed());
+    }
+    let (ended, _, others) = select_all(tasks).await;
+    drop(others);
+
+    stand_down(shard, ended.to_string());
+    replica.close();
+    // A merge or checkpoint that had started still runs. The files are not ours to change until it ends.
+    let store = Arc::downgrade(&replica.store);
+    drop(replica);
+    while store.strong_count() > 0 {
+        sleep(PAUSE).await;
+    }
+    ended
+}
+
+/// Marks the replica ready once it has applied a recent commit of each index, as their leaders know them.
+async fn catch_up(shard: &Shard, replica: &Replica) -> Ended {
+    let lag_bound = Duration::from_millis(shard.map().settings.lag_bound_ms);
+    for index in Index::ALL {
+        loop {
+            let asked = Instant::now();
+            let Ok(status) = shard.log.status(index, asked + RETRY_PAUSE).await else {
+                sleep(PAUSE).await;
+                continue;
+            };
+            let saved = status.saved;
+            replica.until(|state| state.applied[index] >= saved.commit).await;
+            if replica.contradicts(index, saved.commit, saved.hash) {
+                return Ended::Diverged(index, saved.commit);
+            }
+            if asked.elapsed() < lag_bound + shard.config.apply_delay[index] {
+                break;
+            }
+        }
+    }
+    tracing::info!(commits = %replica.state().applied, "the shard has caught up");
+    replica.update(|state| state.ready = true);
+    std::future::pending().await
+}

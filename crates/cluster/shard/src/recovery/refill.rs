@@ -1,0 +1,132 @@
+//! Replaces a store that is damaged or older than the log.
+//!
+//! The old files go only once there is a source: a peer, or a log that still starts at commit 1. A large copy
+//! takes longer than the log is kept, so it runs in passes. Each fetches only the files that the peer has
+//! written since the last, and the copy ends with a pass short enough for the log to cover.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use tidemark_core::{Commit, Index, SlotRange};
+use tidemark_env::{Disk, Lane};
+use tidemark_rpc::CallError;
+use tidemark_store::{Store, StoreError};
+use tidemark_wire::{
+    Address,
+    replica::{LendFiles, LentFile, ReadLentFile, ReturnFiles},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::Shard;
+
+const CHUNK_BYTES: u32 = 1 << 20;
+const CHUNKS_IN_FLIGHT: usize = 4;
+const CALL_PATIENCE: Duration = Duration::from_secs(15);
+const SHORT_PASS: Duration = Duration::from_secs(8);
+/// After this many the copy is opened as it is. If the log has moved on by then, it starts again.
+const MAX_PASSES: usize = 12;
+const RETRY_PAUSE_MS: u64 = 500;
+
+#[derive(Debug, thiserror::Error)]
+enum CopyError {
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Disk(#[from] std::io::Error),
+}
+
+/// Returns once the store is worth opening again, or the shard has been given another partition.
+pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) {
+    while shard.partition() == Some(partition) {
+        let mut peers = shard.ready_replicas(partition);
+        peers.retain(|peer| *peer != shard.address);
+        let outcome = if !peers.is_empty() {
+            let peer = peers.swap_remove(shard.env.random() as usize % peers.len());
+            let copy = PeerCopy { shard, peer, loan: shard.env.random_id() };
+            let outcome = copy.run(slots).await;
+            let _ = shard
+                .rpc
+                .call(&copy.peer, &ReturnFiles { loan: copy.loan }, Instant::now() + CALL_PATIENCE / 10)
+                .await;
+            Some(outcome)
+        } else if log_is_whole(shard).await {
+            Some(on_disk(shard, Store::wipe).await.map_err(CopyError::from))
+        } else {
+            *shard.replica.write() = Err("the shard is waiting for a peer to copy its partition from".into());
+            None
+        };
+        match outcome {
+            Some(Ok(())) => return,
+            Some(Err(error)) => tracing::info!(%error, "the copy did not finish; trying again"),
+            None => {}
+        }
+        sleep(Duration::from_millis(RETRY_PAUSE_MS + shard.env.random() % RETRY_PAUSE_MS)).await;
+    }
+}
+
+async fn log_is_whole(shard: &Shard) -> bool {
+    for index in Index::ALL {
+        let status = shard.log.status(index, Instant::now() + CALL_PATIENCE / 10).await;
+        if !status.is_ok_and(|status| status.trimmed == Commit::ZERO) {
+            return false;
+        }
+    }
+    true
+}
+
+async fn on_disk<T: Send + 'static>(shard: &Shard, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {
+    let disk = shard.env.disk();
+    shard.env.run(Lane::Io(Index::Keyword), move || job(&*disk)).await
+}
+
+struct PeerCopy<'a> {
+    shard: &'a Shard,
+    peer: Address,
+    loan: u128,
+}
+
+impl PeerCopy<'_> {
+    async fn run(&self, slots: SlotRange) -> Result<(), CopyError> {
+        let Self { shard, peer, loan } = self;
+        let mut have: Vec<LentFile> = Vec::new();
+        for pass in 0..MAX_PASSES {
+            let started = Instant::now();
+            let files =
+                shard.rpc.call(peer, &LendFiles { loan: *loan, slots }, started + CALL_PATIENCE).await?;
+            if pass == 0 {
+                tracing::info!(%peer, bytes = files.iter().map(|file| file.bytes).sum::<u64>(), "copying from a peer");
+                on_disk(shard, Store::wipe).await?;
+            }
+            for LentFile { name, .. } in have.extract_if(.., |file| !files.contains(file)).collect::<Vec<_>>()
+            {
+                on_disk(shard, move |disk| disk.remove(&name)).await?;
+            }
+            for file in files.iter().filter(|file| !have.contains(file)) {
+                self.copy_file(file).await?;
+            }
+            have = files;
+            if started.elapsed() < SHORT_PASS {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy_file(&self, file: &LentFile) -> Result<(), CopyError> {
+        let read = |offset| async move {
+            let request =
+                ReadLentFile { loan: self.loan, name: file.name.clone(), offset, length: CHUNK_BYTES };
+            (offset, self.shard.rpc.call(&self.peer, &request, Instant::now() + CALL_PATIENCE).await)
+        };
+        let offsets = (0..file.bytes.max(1)).step_by(CHUNK_BYTES as usize);
+        let mut chunks = stream::iter(offsets).map(read).buffered(CHUNKS_IN_FLIGHT);
+        while let Some((offset, chunk)) = chunks.next().await {
+            let (name, chunk, last) =
+                (file.name.clone(), chunk?, offset + u64::from(CHUNK_BYTES) >= file.bytes);
+            on_disk(self.shard, move |disk| Store::install(disk, &name, offset, &chunk, last)).await?;
+        }
+        Ok(())
+    }
+}

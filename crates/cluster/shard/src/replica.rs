@@ -1,0 +1,100 @@
+//! An open store, with the positions that calls wait on.
+
+use std::sync::Arc;
+
+use tidemark_core::{Commit, Commits, Index, PerIndex, SlotRange};
+use tidemark_store::{Store, StoreError};
+use tidemark_wire::{Refusal, shard::Room};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
+
+use crate::{follow::Relay, recovery::Loans};
+
+pub(crate) struct Replica {
+    pub store: Arc<Store>,
+    pub partition: u16,
+    pub slots: SlotRange,
+    pub relays: PerIndex<Relay>,
+    pub loans: Loans,
+    state: watch::Sender<State>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct State {
+    pub sealed: Commits,
+    /// Never ahead of `sealed`.
+    pub applied: Commits,
+    pub ready: bool,
+    pub room: Room,
+    closed: bool,
+}
+
+/// Why a replica stopped.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Ended {
+    #[error("the log no longer holds the {0} commits that this shard lacks")]
+    LeftBehind(Index),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the shard was given another partition")]
+    Reassigned,
+    #[error(
+        "{0} commit {1} here differs from the log's, so more disks were lost than the copies cover; restore \
+         a backup, or empty this shard's folder to accept the log's history"
+    )]
+    Diverged(Index, Commit),
+}
+
+impl Replica {
+    pub fn new(store: Store, partition: u16, slots: SlotRange) -> Self {
+        let (sealed, applied) = (store.sealed(), store.applied());
+        let state =
+            watch::Sender::new(State { sealed, applied, ready: false, room: Room::default(), closed: false });
+        let relays = PerIndex::from_fn(|index| Relay::new(index, applied[index]));
+        Self { store: Arc::new(store), partition, slots, relays, loans: Loans::default(), state }
+    }
+
+    pub fn state(&self) -> State {
+        *self.state.borrow()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.state().ready
+    }
+
+    pub fn update(&self, change: impl FnOnce(&mut State)) {
+        self.state.send_modify(change);
+    }
+
+    /// Wakes every waiting call, so that each lets go of the store.
+    pub fn close(&self) {
+        self.update(|state| state.closed = true);
+    }
+
+    /// Waits until the condition holds or the replica closes.
+    pub async fn until(&self, condition: impl Fn(&State) -> bool) {
+        let _ = self.state.subscribe().wait_for(|state| state.closed || condition(state)).await;
+    }
+
+    /// Waits until `applied` is readable and the deletes up to `sealed` are known.
+    pub async fn reach(&self, applied: Commits, sealed: Commits, deadline: Instant) -> Result<(), Refusal> {
+        let shortfall = |state: &State| {
+            [(applied, state.applied), (sealed, state.sealed)].into_iter().find_map(|(wanted, reached)| {
+                let index = Index::ALL.into_iter().find(|&index| reached[index] < wanted[index])?;
+                Some(Refusal::Behind { index, wanted: wanted[index], reached: reached[index] })
+            })
+        };
+        if shortfall(&self.state()).is_none() {
+            return Ok(());
+        }
+        let _ = timeout_at(deadline, self.until(|state| shortfall(state).is_none())).await;
+        shortfall(&self.state()).map_or(Ok(()), Err)
+    }
+
+    /// Whether this replica knows the commit under another hash.
+    pub fn contradicts(&self, index: Index, commit: Commit, hash: u64) -> bool {
+        commit > Commit::ZERO && self.store.stamp(index, commit).is_some_and(|stamp| stamp.hash != hash)
+    }
+}

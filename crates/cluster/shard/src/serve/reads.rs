@@ -1,0 +1,172 @@
+//! Gateways' calls. Each waits until the replica has the commits that it names, then runs on the store.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_core::Commits;
+use tidemark_rpc::Router;
+use tidemark_store::Store;
+use tidemark_wire::{
+    Call, Refusal,
+    shard::{Addressed, Answer, Fetch, Gather, GetDocument, HoldCosts, Missing, Prepare, Read, View},
+};
+use tokio::time::Instant;
+
+use super::{
+    holding, route,
+    scheduling::{self, Weight},
+};
+use crate::{
+    Shard,
+    usage::{Meter, Work},
+};
+
+/// Gives up waiting this early, so that the caller learns why instead of timing out.
+const REPLY_MARGIN: Duration = Duration::from_millis(10);
+/// Fetching this many hits takes about as long as waking another thread.
+const TRIVIAL_HITS: usize = 16;
+
+pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
+    route(router, shard, answer::<Prepare>);
+    route(router, shard, answer::<Gather>);
+    route(router, shard, answer::<Fetch>);
+    route(router, shard, answer::<GetDocument>);
+    route(router, shard, answer::<Read>);
+    route(router, shard, answer::<Missing>);
+    route(router, shard, answer::<HoldCosts>);
+}
+
+trait StoreCall: Call {
+    /// The commits that must be applied, and those whose deletes must be known.
+    fn needs(&self) -> View;
+
+    fn weight(&self) -> Weight {
+        Weight::Heavy
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal>;
+}
+
+async fn answer<C: StoreCall>(
+    shard: Arc<Shard>,
+    request: Addressed<C>,
+    deadline: Instant,
+) -> Result<Answer<C::Reply>, Refusal> {
+    let Addressed { slots, history, call } = request;
+    let replica = holding(&shard, slots)?;
+    let needs = call.needs();
+    replica
+        .reach(needs.at, needs.seals.merge(history.map(|(commit, _)| *commit)), deadline - REPLY_MARGIN)
+        .await?;
+    for (index, &(commit, hash)) in history.iter() {
+        if replica.contradicts(index, commit, hash) {
+            return Err(Refusal::Diverged { index, commit });
+        }
+    }
+    let (store, meter) = (replica.store.clone(), shard.meter.clone());
+    let reply =
+        scheduling::run(&shard.env, call.weight(), move |stop| call.run(&store, &meter, stop)).await?;
+    Ok(Answer { applied: replica.state().applied, reply })
+}
+
+impl StoreCall for Prepare {
+    fn needs(&self) -> View {
+        View { at: self.at, seals: self.at }
+    }
+
+    fn weight(&self) -> Weight {
+        if self.query.as_ref().is_some_and(|query| query.is_heavy()) {
+            Weight::Heavy
+        } else {
+            Weight::Ordinary
+        }
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Prepare, || store.prepare(self, stop))
+    }
+}
+
+impl StoreCall for Gather {
+    fn needs(&self) -> View {
+        self.view
+    }
+
+    fn weight(&self) -> Weight {
+        let heavy = self.dense.as_ref().is_some_and(|stage| stage.exact)
+            || self.keyword.as_ref().is_some_and(|stage| stage.query.is_heavy());
+        if heavy { Weight::Heavy } else { Weight::Ordinary }
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        let mut lap = meter.laps();
+        store.gather(self, stop, &mut |stage| lap(Work::Stage(stage)))
+    }
+}
+
+impl StoreCall for Fetch {
+    fn needs(&self) -> View {
+        self.view
+    }
+
+    fn weight(&self) -> Weight {
+        if self.snippets.is_none() && self.keys.len() <= TRIVIAL_HITS {
+            Weight::Trivial
+        } else {
+            Weight::Heavy
+        }
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Fetch, || store.fetch(self, stop))
+    }
+}
+
+impl StoreCall for GetDocument {
+    fn needs(&self) -> View {
+        self.view
+    }
+
+    fn weight(&self) -> Weight {
+        Weight::Ordinary
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Read, || store.get_document(self))
+    }
+}
+
+impl StoreCall for Read {
+    fn needs(&self) -> View {
+        let mut at = Commits::default();
+        at[self.index] = self.at;
+        View { at, seals: self.seals.unwrap_or(at) }
+    }
+
+    fn weight(&self) -> Weight {
+        if self.seals.is_some() && self.keys.len() > TRIVIAL_HITS { Weight::Heavy } else { Weight::Ordinary }
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Read, || store.read(self))
+    }
+}
+
+impl StoreCall for Missing {
+    fn needs(&self) -> View {
+        self.view
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Read, || store.missing(self))
+    }
+}
+
+impl StoreCall for HoldCosts {
+    fn needs(&self) -> View {
+        View { at: Commits::default(), seals: Commits::default() }
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Read, || store.hold_costs(self))
+    }
+}

@@ -1,0 +1,120 @@
+//! The chores of an open store: checkpoints, compaction, scrubbing, and telling the map how it is.
+
+use std::time::Duration;
+
+use tidemark_core::Index;
+use tidemark_env::{Lane, Space};
+use tidemark_store::{Store, StoreError, Tier};
+use tidemark_wire::{map::Report, shard::Room};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Shard,
+    replica::{Ended, Replica},
+    usage::Work,
+};
+
+/// The log keeps what is newer than the last checkpoint, and a restart replays it.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
+const CHECKPOINT_BYTES: u64 = 48 << 20;
+/// Applying pauses here, so a slow or full disk shows as lag rather than as memory.
+pub(crate) const MAX_UNSAVED_BYTES: u64 = 4 * CHECKPOINT_BYTES;
+const POLL: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// One file each time, so a partition is read through about every half hour.
+const SCRUB_EVERY: Duration = Duration::from_secs(30);
+
+pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -> Ended {
+    loop {
+        let due = Instant::now() + CHECKPOINT_EVERY;
+        while Instant::now() < due && replica.store.unsaved_bytes(index) < CHECKPOINT_BYTES {
+            sleep(POLL).await;
+        }
+        let job = move |store: &Store| store.checkpoint(index);
+        if let Err(ended) = attempt(shard, replica, Lane::Io(index), Work::Checkpoint(index), job).await {
+            return ended;
+        }
+    }
+}
+
+pub(crate) async fn compact(shard: &Shard, replica: &Replica, index: Index) -> Ended {
+    loop {
+        let job = move |store: &Store| store.maintain(index, Tier::Disk);
+        match attempt(shard, replica, Lane::Compact(index), Work::Compact(index), job).await {
+            Ok(Some(true)) => {}
+            Ok(_) => sleep(5 * POLL).await,
+            Err(ended) => return ended,
+        }
+    }
+}
+
+pub(crate) async fn scrub(shard: &Shard, replica: &Replica) -> Ended {
+    loop {
+        sleep(SCRUB_EVERY).await;
+        if let Err(ended) = attempt(shard, replica, Lane::Background, Work::Scrub, Store::scrub).await {
+            return ended;
+        }
+    }
+}
+
+/// Runs one chore. A failing disk, such as a full one, leaves the store sound, so that only costs a pause.
+async fn attempt<T: Send + 'static>(
+    shard: &Shard,
+    replica: &Replica,
+    lane: Lane,
+    work: Work,
+    job: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
+) -> Result<Option<T>, Ended> {
+    let store = replica.store.clone();
+    match shard.meter.run(lane, work, move || job(&store)).await {
+        Ok(outcome) => Ok(Some(outcome)),
+        Err(error @ StoreError::Io { .. }) => {
+            tracing::warn!(%work, %error, "the disk failed; trying again");
+            sleep(RETRY_PAUSE).await;
+            Ok(None)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Keeps the node's report current. Ends when the map gives the node another partition.
+pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
+    while shard.partition() == Some(replica.partition) {
+        let progress = replica.store.progress();
+        shard.membership.set_report(Report {
+            ready: replica.is_ready(),
+            partition: Some(replica.partition),
+            checkpointed: Some(replica.store.checkpointed()),
+            documents: progress.documents,
+        });
+        let disk = shard.env.disk();
+        if let Ok(space) = shard.env.run(Lane::Raft, move || disk.space()).await {
+            replica.update(|state| state.room = room(space, progress.disk_bytes));
+        }
+        replica.loans.expire();
+        sleep(2 * POLL).await;
+    }
+    Ended::Reassigned
+}
+
+/// The reserve is for what must go on when puts are refused: those already saved, and the merges that free
+/// space. It follows the store's size, so that a small store on a big, shared disk is not refused early.
+fn room(space: Space, stored_bytes: u64) -> Room {
+    let reserve = ((128 << 20) + stored_bytes / 8).min(space.total_bytes / 10);
+    match space.free_bytes {
+        free if free < reserve => Room::DeletesOnly,
+        free if free < 2 * reserve => Room::Puts,
+        _ => Room::Holds,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filling_disk_refuses_holds_and_then_puts() {
+        let at = |free_mib: u64| room(Space { total_bytes: 100 << 30, free_bytes: free_mib << 20 }, 4 << 30);
+        assert_eq!([at(2000), at(1000), at(500)], [Room::Holds, Room::Puts, Room::DeletesOnly]);
+    }
+}
