@@ -1,3 +1,74 @@
-//! The tidemark command.
+//! The `tidemark` command. [`cluster`] runs and administers nodes; [`client`] uses the HTTP API.
 
-fn main() {}
+mod client;
+mod cluster;
+mod demo;
+
+use std::{io, process::ExitCode};
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A search cluster whose answers come from pinned commits and say how stale they are
+#[derive(Parser)]
+#[command(name = "tidemark", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a local cluster, load it, show the promises at work, and end
+    Demo,
+    /// Run a whole cluster on this machine, until interrupted
+    Up(cluster::up::Args),
+    /// Run one node of a cluster
+    Node(cluster::node::Args),
+    /// Create a cluster, once its first log nodes are running
+    Init(cluster::init::Args),
+    /// Make a cluster key or an API key
+    #[command(subcommand)]
+    Key(cluster::key::Command),
+    /// Drain or forget a node, or recover from more loss than the copies cover
+    #[command(subcommand)]
+    Admin(cluster::admin::Command),
+    /// Show each index's commits and lag, and each node's state
+    Status(client::status::Args),
+    /// Keep commits readable for longer, so that a cited search can be repeated
+    Hold(client::hold::Args),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let outcome = match Cli::parse().command {
+        Command::Demo => demo::run().await,
+        Command::Up(args) => cluster::up::run(args).await,
+        Command::Node(args) => cluster::node::run(args).await,
+        Command::Init(args) => cluster::init::run(args).await,
+        Command::Key(command) => cluster::key::run(command),
+        Command::Admin(command) => cluster::admin::run(command).await,
+        Command::Status(args) => client::status::run(args).await,
+        Command::Hold(args) => client::hold::run(args).await,
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "tidemark", &mut script);
+            client::output::print(String::from_utf8_lossy(&script))
+        }
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        // The reader, such as `head`, has all that it wants.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+            ExitCode::SUCCESS
+        }
+        Err(error) => {
+            eprintln!("tidemark: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! `tidemark hold`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tidemark_client::{
+    Client, ClientOptions,
+    api::{Hold, HoldList, HoldRequest},
+};
+use tidemark_core::Commits;
+
+use super::output::{Format, or_dash, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Place a hold
+    Add {
+        /// Who needs it, and why
+        label: String,
+        /// How long it lasts, such as 12h or 30days
+        #[arg(long = "for", value_name = "TIME", value_parser = humantime::parse_duration)]
+        lasts: Duration,
+        /// The commits to keep, as a search reported them [default: the newest]
+        #[arg(long, value_name = "K.D.T")]
+        at: Option<Commits>,
+    },
+    /// List the holds, with the bytes that each keeps
+    List,
+    /// End a hold before it expires
+    End { id: String },
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = Client::new(&args.client)?;
+    match args.command {
+        Command::Add { label, lasts, at } => {
+            let hold = client.place_hold(&HoldRequest { ttl_seconds: lasts.as_secs(), label, at }).await?;
+            args.format.print(&hold, |hold| describe(std::slice::from_ref(hold)))
+        }
+        Command::List => {
+            args.format.print(&HoldList { holds: client.holds().await? }, |list| describe(&list.holds))
+        }
+        Command::End { id } => Ok(client.end_hold(&id).await?),
+    }
+}
+
+fn describe(holds: &[Hold]) -> String {
+    let row = |hold: &Hold| {
+        [
+            hold.id.clone(),
+            hold.at.to_string(),
+            hold.expires.to_string(),
+            or_dash(hold.bytes),
+            hold.label.clone(),
+        ]
+    };
+    table(["id", "commits", "expires", "bytes", "label"], holds.iter().map(row))
+}

@@ -1,0 +1,5 @@
+//! Commands that use a cluster through its HTTP API.
+
+pub mod hold;
+pub mod output;
+pub mod status;

@@ -1,0 +1,58 @@
+//! Printing for people, or as JSON for programs.
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
+
+use anyhow::Result;
+use comfy_table::{ContentArrangement, Table, presets};
+use serde::Serialize;
+
+#[derive(clap::Args)]
+pub struct Format {
+    /// Print JSON instead of a table
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl Format {
+    pub fn print<T: Serialize>(&self, value: &T, readable: impl FnOnce(&T) -> String) -> Result<()> {
+        print(if self.json { serde_json::to_string_pretty(value)? } else { readable(value) })
+    }
+}
+
+/// Unlike `println!`, returns an error if standard output has closed.
+pub fn print(text: impl Display) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Aligned columns. Cells may hold users' text, so none of it can act on the terminal.
+pub fn table<const N: usize>(header: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table
+        .load_preset(presets::NOTHING)
+        .set_content_arrangement(ContentArrangement::Dynamic)
+        .set_header(header);
+    table.add_rows(rows.into_iter().map(|row| row.map(|cell| inert(&cell))));
+    table.trim_fmt()
+}
+
+/// Text on one line, without control characters.
+pub fn inert(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}
+
+pub fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_cannot_move_the_cursor_or_add_a_line() {
+        assert_eq!(table(["id"], [["a\x1b[2J\nb".into()]]), " id\n a [2J b");
+    }
+}

@@ -1,0 +1,58 @@
+//! `tidemark admin`: the steps that a cluster does not take by itself.
+
+use anyhow::{Result, ensure};
+use tidemark_wire::{Address, map::NodeAction};
+
+use super::link::{self, CallerArgs};
+use crate::client::output::print;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Move a node's partition or vote elsewhere, so that it can be switched off
+    Drain(NodeArgs),
+    /// Take back a drain
+    Undrain(NodeArgs),
+    /// Take a node that is down off the map
+    Forget(NodeArgs),
+    /// Carry on with only the log nodes in --join, when the others are lost for good
+    ForceRecovery {
+        /// Confirms that writes which only the lost nodes had are gone, deletes among them
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        caller: CallerArgs,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct NodeArgs {
+    /// The node's address, as `tidemark status` shows it
+    #[arg(value_parser = link::address)]
+    node: Address,
+    #[command(flatten)]
+    caller: CallerArgs,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Drain(args) => act(args, NodeAction::Drain).await,
+        Command::Undrain(args) => act(args, NodeAction::Undrain).await,
+        Command::Forget(args) => act(args, NodeAction::Forget).await,
+        Command::ForceRecovery { accept_data_loss, caller } => {
+            ensure!(
+                accept_data_loss,
+                "this can lose saved writes and bring back sealed filings; add --accept-data-loss to go on"
+            );
+            let (_env, rpc, deadline) = caller.connect()?;
+            tidemark_consensus::force_recovery(&rpc, &caller.link.join.into_iter().collect(), deadline)
+                .await?;
+            print("The surviving log nodes now make up the cluster.")
+        }
+    }
+}
+
+async fn act(args: NodeArgs, action: NodeAction) -> Result<()> {
+    let (_env, rpc, deadline) = args.caller.connect()?;
+    tidemark_map::administer(&rpc, &args.caller.link.join, args.node, action, deadline).await?;
+    print("Saved. `tidemark status` shows the node's state.")
+}

@@ -1,0 +1,39 @@
+//! `tidemark key`.
+
+use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::PathBuf};
+
+use anyhow::{Context, Result};
+use tidemark_gateway::keys;
+use tidemark_rpc::ClusterKey;
+
+use crate::client::output::print;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Write a new cluster key, which every node needs as --cluster-key
+    Cluster { file: PathBuf },
+    /// Add an API key to the file that gateways take as --api-keys, and print its secret
+    Api {
+        file: PathBuf,
+        /// Names the key's holder in the audit log
+        #[arg(long)]
+        name: String,
+        /// search, write:keyword, write:dense, write:token or admin; several are joined by commas
+        #[arg(long = "role", value_name = "ROLE", required = true, value_delimiter = ',')]
+        roles: Vec<keys::Role>,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Cluster { file } => {
+            let pem = ClusterKey::generate_pem()?;
+            let created = fs::File::options().write(true).create_new(true).mode(0o600).open(&file);
+            created
+                .and_then(|mut out| out.write_all(pem.as_bytes()))
+                .with_context(|| format!("cannot make {}", file.display()))?;
+            print(format_args!("Wrote {}. Copy it to every node, and keep it secret.", file.display()))
+        }
+        Command::Api { file, name, roles } => print(keys::create(&file, &name, &roles)?),
+    }
+}

@@ -1,0 +1,23 @@
+//! Commands that run nodes, or talk to them directly.
+
+pub mod admin;
+pub mod init;
+pub mod key;
+mod link;
+pub mod node;
+pub mod settings;
+pub mod up;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// A future that completes at SIGINT or SIGTERM. They are caught from this call on.
+pub fn interrupted() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,201 @@
+//! `tidemark node`: one process in one role.
+
+use std::{
+    future::{pending, ready},
+    io::{self, IsTerminal},
+    net::SocketAddr,
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use tidemark_core::Index;
+use tidemark_env::Env;
+use tidemark_gateway::{Gateway, http};
+use tidemark_log::LogNode;
+use tidemark_map::{Identity, MapClient};
+use tidemark_rpc::Router;
+use tidemark_shard::ShardConfig;
+use tidemark_wire::{Address, map, shard::GetUsage};
+use tokio::sync::oneshot;
+use tracing_subscriber::EnvFilter;
+
+use super::link::{self, LinkArgs};
+
+/// A log node hands over its leaderships before it stops, if that takes no longer than this.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long)]
+    role: Role,
+    /// The node's own folder. It may be empty or old: the node catches up before it votes or answers
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "HOST:PORT", value_parser = link::address)]
+    listen: Address,
+    /// Where other nodes reach this one. It is also the node's name [default: --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = link::address)]
+    advertise: Option<Address>,
+    #[command(flatten)]
+    link: LinkArgs,
+    /// The rack or data centre. Copies are spread across zones
+    #[arg(long, value_name = "NAME")]
+    zone: Option<String>,
+    /// Log one JSON object a line. TIDEMARK_LOG sets the level, such as debug
+    #[arg(long)]
+    log_json: bool,
+    /// Stop when standard input closes, so as not to outlive the parent process
+    #[arg(long, hide = true)]
+    stop_with_stdin: bool,
+    #[command(flatten)]
+    shard: ShardArgs,
+    #[command(flatten)]
+    gateway: GatewayArgs,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Role {
+    /// Saves writes and orders them into commits
+    Log,
+    /// Holds one partition of all three indexes
+    Shard,
+    /// Serves the HTTP API
+    Gateway,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Shard")]
+struct ShardArgs {
+    /// Take no partition until one is short of replicas
+    #[arg(long)]
+    spare: bool,
+    /// Apply an index's commits this late, to rehearse lag: token=60s, say
+    #[arg(long, value_name = "INDEX=TIME", value_parser = apply_delay)]
+    apply_delay: Vec<(Index, Duration)>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Gateway")]
+struct GatewayArgs {
+    /// Where to serve the API
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400")]
+    http: String,
+    /// The file from `tidemark key api`. Needed beyond loopback
+    #[arg(long, value_name = "FILE", env = "TIDEMARK_API_KEYS")]
+    api_keys: Option<PathBuf>,
+    /// Serve HTTPS with this PEM certificate chain
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let stopping = stop_requested(args.stop_with_stdin)?;
+    start_logging(args.log_json);
+    let identity = args.identity()?;
+    let env = Env::real(&args.data).with_context(|| format!("cannot use {}", args.data.display()))?;
+    let (rpc, router) = (args.link.rpc(&env)?, Router::new());
+    let measured = env.clone();
+    router.route(move |_: GetUsage, _| ready(Ok(tidemark_rpc::process_usage(&measured))));
+    let membership = MapClient::join(env.clone(), rpc.clone(), args.link.join, identity).await?;
+    rpc.listen(&args.listen, router.clone())
+        .await
+        .with_context(|| format!("cannot listen on {}", args.listen))?;
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        address = &*membership.identity().address,
+        "the node is starting"
+    );
+
+    let serve = async {
+        match args.role {
+            Role::Log => {
+                let node = LogNode::start(env, rpc, &router, membership.clone()).await?;
+                stopping.await;
+                let _ = tokio::time::timeout(HANDOVER_PATIENCE, node.stop()).await;
+            }
+            Role::Shard => tokio::select! {
+                Err(error) = tidemark_shard::run(env, rpc, router, membership.clone(), args.shard.config()) => Err(error)?,
+                () = stopping => {}
+            },
+            Role::Gateway => {
+                let server = http::Server::bind(args.gateway.config()).await?;
+                server.serve(Gateway::start(env, rpc, membership.clone()), stopping).await;
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        outcome = serve => outcome,
+        Err(error) = membership.map() => Err(error.into()),
+    }
+}
+
+impl Args {
+    fn identity(&self) -> Result<Identity> {
+        let address = self.advertise.as_ref().unwrap_or(&self.listen).clone();
+        ensure!(
+            !address.ends_with(":0")
+                && !address.parse().is_ok_and(|socket: SocketAddr| socket.ip().is_unspecified()),
+            "other nodes cannot reach {address}; give this node's own host and port with --advertise"
+        );
+        let role = match self.role {
+            Role::Log => map::Role::Log,
+            Role::Shard => map::Role::Shard,
+            Role::Gateway => map::Role::Gateway,
+        };
+        Ok(Identity { address, role, zone: self.zone.clone(), spare: self.shard.spare })
+    }
+}
+
+impl ShardArgs {
+    fn config(self) -> ShardConfig {
+        let mut config = ShardConfig::default();
+        for (index, delay) in self.apply_delay {
+            config.apply_delay[index] = delay;
+        }
+        config
+    }
+}
+
+impl GatewayArgs {
+    fn config(self) -> http::Config {
+        let tls = self.tls_cert.zip(self.tls_key).map(|(certificate, key)| http::Tls { certificate, key });
+        http::Config { address: self.http, keys: self.api_keys, tls }
+    }
+}
+
+fn apply_delay(text: &str) -> Result<(Index, Duration)> {
+    let (index, delay) = text.split_once('=').context("write it as INDEX=TIME, such as token=60s")?;
+    Ok((index.parse()?, humantime::parse_duration(delay)?))
+}
+
+fn start_logging(json: bool) {
+    let filter = EnvFilter::try_from_env("TIDEMARK_LOG").unwrap_or_else(|_| "info,openraft=off".into());
+    let logger =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    if json { logger.json().init() } else { logger.with_ansi(io::stderr().is_terminal()).init() }
+}
+
+fn stop_requested(with_stdin: bool) -> Result<impl Future<Output = ()>> {
+    let interrupted = super::interrupted()?;
+    let stdin_closed = async move {
+        if !with_stdin {
+            return pending().await;
+        }
+        // Not tokio's stdin, whose blocked read would keep the runtime from shutting down.
+        let (closed, on_close) = oneshot::channel();
+        std::thread::spawn(move || closed.send(io::copy(&mut io::stdin(), &mut io::sink())));
+        let _ = on_close.await;
+    };
+    Ok(async move {
+        tokio::select! {
+            () = interrupted => {}
+            () = stdin_closed => {}
+        }
+    })
+}

@@ -1,0 +1,72 @@
+//! The options that are fixed when a cluster is created, shared by `init` and `up`.
+
+use std::time::Duration;
+
+use clap::value_parser;
+use tidemark_core::SLOTS;
+use tidemark_wire::map::Settings;
+
+/// The contract's defaults, at the size of a local cluster.
+pub const LOCAL: Settings = Settings {
+    partitions: 2,
+    replicas: 2,
+    dense_dims: 64,
+    token_dims: 32,
+    retention_ms: 60_000,
+    lag_bound_ms: 10_000,
+};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Fixed when the cluster is created")]
+pub struct SettingsArgs {
+    /// How many parts the documents are split into; aim at 2-4 million in each [default for up: 2]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=i64::from(SLOTS)))]
+    pub partitions: Option<u16>,
+    /// Copies of each partition [default: 3; for up: 2]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
+    replicas: Option<u16>,
+    /// Dimensions of a dense vector [default: 64]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
+    dense_dims: Option<u16>,
+    /// Dimensions of a token vector [default: 32]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
+    token_dims: Option<u16>,
+    /// How long a commit stays readable after the next replaces it [default: 60s]
+    #[arg(long, value_name = "TIME", value_parser = milliseconds)]
+    retention: Option<u64>,
+    /// How far an index may fall behind before its puts are throttled [default: 10s]
+    #[arg(long, value_name = "TIME", value_parser = milliseconds)]
+    lag_bound: Option<u64>,
+}
+
+impl SettingsArgs {
+    /// `defaults`, with whatever was given in their place.
+    pub fn over(&self, defaults: &Settings) -> Settings {
+        Settings {
+            partitions: self.partitions.unwrap_or(defaults.partitions),
+            replicas: self.replicas.unwrap_or(defaults.replicas),
+            dense_dims: self.dense_dims.unwrap_or(defaults.dense_dims),
+            token_dims: self.token_dims.unwrap_or(defaults.token_dims),
+            retention_ms: self.retention.unwrap_or(defaults.retention_ms),
+            lag_bound_ms: self.lag_bound.unwrap_or(defaults.lag_bound_ms),
+        }
+    }
+}
+
+pub fn describe(settings: &Settings) -> String {
+    let Settings { partitions, replicas, dense_dims, token_dims, retention_ms, lag_bound_ms } = *settings;
+    let time = |ms| humantime::format_duration(Duration::from_millis(ms));
+    format!(
+        "--partitions {partitions} --replicas {replicas} --dense-dims {dense_dims} --token-dims {token_dims} \
+         --retention {} --lag-bound {}",
+        time(retention_ms),
+        time(lag_bound_ms)
+    )
+}
+
+/// Under a second, ordinary searches would expire and ordinary writes be throttled.
+fn milliseconds(text: &str) -> anyhow::Result<u64> {
+    let ms = humantime::parse_duration(text)?.as_millis();
+    anyhow::ensure!((1000..=86_400_000).contains(&ms), "it must be between a second and a day");
+    Ok(ms as u64)
+}

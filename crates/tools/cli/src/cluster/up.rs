@@ -1,0 +1,91 @@
+//! `tidemark up`: a whole cluster on one machine, each node in its own process.
+
+use std::{
+    env, fs,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use tidemark_local::{Layout, LocalCluster, Shape};
+use tokio::time::sleep;
+
+use super::settings::{self, SettingsArgs};
+use crate::client::output::print;
+
+/// Keeps a node that can't start from spinning.
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+const MAX_GATEWAYS: usize = 8;
+const MAX_SHARDS: usize = 512;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the nodes keep their data and logs. It is reopened next time
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where to serve the API, on loopback. Several addresses, joined by commas, start a gateway each
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7400", value_delimiter = ',')]
+    http: Vec<String>,
+    #[command(flatten)]
+    settings: SettingsArgs,
+}
+
+pub const SHAPE: Shape =
+    Shape { host: std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), log_nodes: 3, gateways: MAX_GATEWAYS };
+
+pub async fn run(args: Args) -> Result<()> {
+    ensure!(args.http.len() <= MAX_GATEWAYS, "--http takes at most {MAX_GATEWAYS} addresses");
+    let interrupted = super::interrupted()?;
+    fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
+    let lock = fs::File::open(&args.dir)?;
+    lock.try_lock().ok().with_context(|| format!("another `tidemark up` is using {}", args.dir.display()))?;
+
+    let mut cluster = LocalCluster::new(&env::current_exe()?, &args.dir, layout(&args)?, &args.http);
+    let outcome = tokio::select! {
+        outcome = serve(&mut cluster, &args.dir) => outcome,
+        () = interrupted => Ok(()),
+    };
+    cluster.stop().await;
+    outcome
+}
+
+fn layout(args: &Args) -> Result<Layout> {
+    if let Some(layout) = Layout::load(&args.dir)? {
+        ensure!(
+            args.settings.over(&layout.settings) == layout.settings,
+            "the cluster in {} was created with {}; leave those options out, or choose another --dir",
+            args.dir.display(),
+            settings::describe(&layout.settings)
+        );
+        return Ok(layout);
+    }
+    let settings = args.settings.over(&settings::LOCAL);
+    let shards = usize::from(settings.partitions) * usize::from(settings.replicas);
+    ensure!(shards <= MAX_SHARDS, "that is {shards} shard processes; `up` starts at most {MAX_SHARDS}");
+    let layout = Layout::new(SHAPE, settings)?;
+    layout.save(&args.dir)?;
+    Ok(layout)
+}
+
+async fn serve(cluster: &mut LocalCluster, folder: &Path) -> Result<()> {
+    cluster.start()?;
+    if !cluster.layout.created {
+        cluster.init().await?;
+        cluster.layout.created = true;
+        cluster.layout.save(folder)?;
+    }
+    cluster.wait_until_ready().await?;
+    print(format_args!(
+        "Tidemark is ready at {}, with {} nodes. Data and logs are in {}. Ctrl-C stops it.",
+        cluster.urls().join(" and "),
+        cluster.nodes.len(),
+        folder.display()
+    ))?;
+    loop {
+        let place = cluster.next_exit().await;
+        eprintln!("{}; starting it again", cluster.nodes[place].last_words());
+        sleep(RESTART_PAUSE).await;
+        cluster.nodes[place].start()?;
+    }
+}

@@ -1,0 +1,80 @@
+//! The commands, as a person runs them.
+
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::{Child, Command},
+};
+
+use crate::harness::*;
+
+/// What a command printed: its output if it succeeded, or else its complaint.
+pub async fn tidemark(arguments: &[&str]) -> Result<String, String> {
+    let output = Command::new(PROGRAM).args(arguments).kill_on_drop(true).output().await.unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+#[tokio::test]
+async fn the_demo_runs_to_its_end() {
+    let shown = tidemark(&["demo"]).await.unwrap();
+    for part in ["left out", "is gone", "filing-new", "503 too_stale", "Done."] {
+        assert!(shown.contains(part), "{shown}");
+    }
+}
+
+async fn up(arguments: &[&str]) -> Child {
+    let mut up =
+        Command::new(PROGRAM).args(arguments).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let said = BufReader::new(up.stdout.as_mut().unwrap()).lines().next_line().await.unwrap();
+    assert!(said.unwrap().contains("ready"));
+    up
+}
+
+#[tokio::test]
+async fn up_stops_on_a_signal_and_reopens_its_data() {
+    let folder = tempfile::tempdir().unwrap();
+    let http = shape().free_addresses(1).unwrap().remove(0);
+    let command = ["up", "--dir", folder.path().to_str().unwrap(), "--http", &http];
+    let url = format!("http://{http}");
+
+    let mut running = up(&[&command[..], &["--dense-dims", "4", "--token-dims", "4"]].concat()).await;
+    let session = Gateway::new(url.clone()).load(&ranked(0..5)).await;
+    assert!(tidemark(&command).await.unwrap_err().contains("another `tidemark up`"));
+    kill_process(Pid::from_raw(running.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert!(running.wait().await.unwrap().success());
+    assert!(tidemark(&["status", "--url", &url]).await.unwrap_err().contains("cannot reach"));
+
+    let changed = tidemark(&[&command[..], &["--partitions", "3"]].concat()).await.unwrap_err();
+    assert!(changed.contains("--partitions 2"), "{changed}");
+    let _running = up(&command).await;
+    assert_eq!(ids(&Gateway::new(url).search(json!({"session": session})).await), names(0..5));
+}
+
+#[tokio::test]
+async fn status_and_holds_print_as_tables_or_json() {
+    let cluster = Cluster::start().await;
+    let run = async |arguments: &[&str]| {
+        tidemark(&[&arguments[..1], &["--url", &cluster.url], &arguments[1..]].concat()).await
+    };
+    let status: Value = run(&["status", "--json"]).await.unwrap().parse().unwrap();
+    assert_eq!(status["nodes"].as_array().unwrap().len(), 9);
+    assert_eq!(run(&["status"]).await.unwrap().matches("ready").count(), 9);
+
+    let hold: Value =
+        run(&["hold", "add", "Doe v. Roe", "--for", "2days", "--json"]).await.unwrap().parse().unwrap();
+    assert!(run(&["hold", "list"]).await.unwrap().contains("Doe v. Roe"));
+    run(&["hold", "end", hold["id"].as_str().unwrap()]).await.unwrap();
+    assert!(!run(&["hold", "list"]).await.unwrap().contains("Doe v. Roe"));
+}
+
+#[tokio::test]
+async fn init_runs_only_once() {
+    let cluster = Cluster::start().await;
+    let again =
+        tidemark(&["init", "--join", &cluster.local.layout.seeds(), "--partitions", "4"]).await.unwrap_err();
+    assert!(again.contains("already exists"), "{again}");
+}

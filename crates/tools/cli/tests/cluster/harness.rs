@@ -1,0 +1,269 @@
+//! Starts clusters, and writes filings into them.
+
+use std::{
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidemark_client::{Client, ClientOptions, Error, Method, Request};
+use tidemark_local::{Layout, LocalCluster, Node, Shape};
+use tidemark_wire::map::Settings;
+use tokio::time::{sleep, timeout};
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tidemark");
+pub const INDEXES: [&str; 3] = ["keyword", "dense", "token"];
+pub const SETTINGS: Settings = Settings {
+    partitions: 2,
+    replicas: 2,
+    dense_dims: 4,
+    token_dims: 4,
+    retention_ms: 60_000,
+    lag_bound_ms: 10_000,
+};
+/// Only turns a hang into a failure. No test measures speed.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Cluster {
+    pub local: LocalCluster,
+    pub gateways: Vec<Gateway>,
+    _folder: TempDir,
+}
+
+impl Cluster {
+    /// 3 log nodes, 2 x 2 shards and 2 gateways.
+    pub async fn start() -> Self {
+        Self::start_with(SETTINGS, |_| {}).await
+    }
+
+    pub async fn start_with(settings: Settings, adjust: impl FnMut(&mut Node)) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let layout = Layout::new(shape(), settings).unwrap();
+        let http = shape().free_addresses(2).unwrap();
+        let mut local = LocalCluster::new(Path::new(PROGRAM), folder.path(), layout, &http);
+        local.nodes.iter_mut().for_each(adjust);
+        local.start().unwrap();
+        local.init().await.unwrap();
+        let gateways = local.urls().into_iter().map(Gateway::new).collect();
+        let mut cluster = Self { local, gateways, _folder: folder };
+        cluster.start_stopped().await;
+        cluster
+    }
+
+    /// Starts every node that is not running, and waits until all are ready.
+    pub async fn start_stopped(&mut self) {
+        self.local.start().unwrap();
+        timeout(PATIENCE, self.local.wait_until_ready()).await.expect("the cluster became ready").unwrap();
+    }
+
+    pub async fn kill_all(&mut self) {
+        futures::future::join_all(self.local.nodes.iter_mut().map(Node::kill)).await;
+    }
+}
+
+/// Most tests don't care which gateway they use.
+impl std::ops::Deref for Cluster {
+    type Target = Gateway;
+
+    fn deref(&self) -> &Gateway {
+        &self.gateways[0]
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for node in &self.local.nodes {
+                let log = std::fs::read_to_string(&node.log_file).unwrap_or_default();
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!(
+                    "--- {} {}\n{}",
+                    node.plan.name,
+                    node.plan.address,
+                    lines[lines.len().saturating_sub(12)..].join("\n")
+                );
+            }
+        }
+    }
+}
+
+/// Linux has all of 127/8, so each cluster can have an address to itself and no test takes another's ports.
+pub fn shape() -> Shape {
+    let byte = || rand::random_range(2..255);
+    let host = if cfg!(target_os = "linux") {
+        Ipv4Addr::new(127, byte(), byte(), byte())
+    } else {
+        Ipv4Addr::LOCALHOST
+    };
+    Shape { host: host.into(), log_nodes: 3, gateways: 2 }
+}
+
+pub struct Gateway {
+    pub url: String,
+    pub client: Client,
+}
+
+/// An error response.
+#[derive(Debug)]
+pub struct Refused {
+    pub status: u16,
+    pub error: Value,
+}
+
+impl Refused {
+    #[track_caller]
+    pub fn assert(&self, status: u16, code: &str, cause: &str) {
+        assert_eq!((self.status, self.error["code"].as_str()), (status, Some(code)), "{self:?}");
+        assert!(self.error["message"].as_str().unwrap().contains(cause), "{self:?} should name {cause:?}");
+    }
+}
+
+impl Gateway {
+    pub fn new(url: String) -> Self {
+        Self { client: Client::new(&ClientOptions::new([&url])).unwrap(), url }
+    }
+
+    pub async fn get(&self, path: &str) -> Result<Value, Refused> {
+        self.send(Request::new(Method::GET, path)).await
+    }
+
+    pub async fn post(&self, path: &str, body: Value) -> Result<Value, Refused> {
+        self.send(Request::post(path, &body)).await
+    }
+
+    pub async fn delete(&self, path: &str) -> Result<Value, Refused> {
+        self.send(Request::new(Method::DELETE, path)).await
+    }
+
+    async fn send(&self, request: Request) -> Result<Value, Refused> {
+        match self.client.send(&Request { timeout: PATIENCE, repeatable: false, ..request }).await {
+            Ok(body) => Ok(serde_json::from_slice(&body).unwrap_or_default()),
+            Err(Error::Refused { status, error, .. }) => Err(Refused { status, error: json!(error) }),
+            Err(error) => panic!("{error}"),
+        }
+    }
+
+    pub async fn try_write(&self, index: &str, body: Value) -> Result<Value, Refused> {
+        self.post(&format!("/v1/indexes/{index}/write"), body).await
+    }
+
+    /// Returns once the ops are saved, which may be before they are readable.
+    pub async fn write(&self, index: &str, ops: impl Into<Value>) -> Value {
+        self.try_write(index, json!({"ops": ops.into()})).await.unwrap()
+    }
+
+    /// Puts filings into the given indexes, and returns a session that covers them.
+    pub async fn load_into(&self, indexes: &[&str], filings: &[Filing]) -> Value {
+        let mut session = json!("0.0.0");
+        for index in indexes {
+            let ops: Vec<_> = filings.iter().map(|filing| filing.put(index)).collect();
+            session =
+                self.try_write(index, json!({"ops": ops, "session": session})).await.unwrap()["session"]
+                    .take();
+        }
+        session
+    }
+
+    pub async fn load(&self, filings: &[Filing]) -> Value {
+        self.load_into(&INDEXES, filings).await
+    }
+
+    /// The three-stage search that ranks [`Filing::ranked`] in order, with `extra` keys added.
+    pub async fn try_search(&self, extra: Value) -> Result<Value, Refused> {
+        let query = json!({"text": "immunity", "vector": [1, 0, 0, 0], "tokens": [[1, 0, 0, 0]], "timeout_ms": 30_000});
+        self.post("/v1/search", with(query, extra)).await
+    }
+
+    pub async fn search(&self, extra: Value) -> Value {
+        self.try_search(extra).await.unwrap()
+    }
+
+    pub async fn read(&self, index: &str, body: Value) -> Value {
+        self.post(&format!("/v1/indexes/{index}/read"), body).await.unwrap()
+    }
+}
+
+#[derive(Clone)]
+pub struct Filing {
+    pub id: String,
+    pub revision: u64,
+    pub text: String,
+    pub fields: Value,
+    pub vector: [f32; 4],
+}
+
+impl Filing {
+    /// The filing that all three stages put at this rank, from 0, for the standard search.
+    pub fn ranked(rank: usize) -> Self {
+        Self {
+            id: name(rank),
+            revision: 1,
+            text: format!("immunity {}", "filler ".repeat(rank)),
+            fields: json!({"rank": rank, "court": if rank % 100 == 99 { "scotus" } else { "ca1" }}),
+            vector: [1.0 - rank as f32 / 4096.0, 0.0, 0.0, 0.0],
+        }
+    }
+
+    pub fn put(&self, index: &str) -> Value {
+        let content = match index {
+            "keyword" => json!({"text": self.text, "fields": self.fields}),
+            "dense" => json!({"vector": self.vector}),
+            _ => json!({"tokens": [self.vector]}),
+        };
+        with(json!({"op": "put", "id": self.id, "revision": self.revision}), content)
+    }
+}
+
+pub fn name(rank: usize) -> String {
+    format!("filing-{rank}")
+}
+
+pub fn names(ranks: impl IntoIterator<Item = usize>) -> Vec<String> {
+    ranks.into_iter().map(name).collect()
+}
+
+pub fn ranked(ranks: impl IntoIterator<Item = usize>) -> Vec<Filing> {
+    ranks.into_iter().map(Filing::ranked).collect()
+}
+
+pub fn deletes(ranks: impl IntoIterator<Item = usize>, revision: u64) -> Value {
+    ranks.into_iter().map(|rank| json!({"op": "delete", "id": name(rank), "revision": revision})).collect()
+}
+
+pub fn ids(answer: &Value) -> Vec<String> {
+    answer["hits"].as_array().unwrap().iter().map(|hit| hit["id"].as_str().unwrap().into()).collect()
+}
+
+/// An answer's commits, in the form that `at` takes.
+pub fn commits(answer: &Value) -> Value {
+    INDEXES.into_iter().map(|index| (index, answer["stages"][index]["commit"].clone())).collect()
+}
+
+/// An object with another's keys added. A null removes its key.
+pub fn with(mut object: Value, extra: Value) -> Value {
+    let keys = object.as_object_mut().unwrap();
+    keys.extend(extra.as_object().unwrap().clone());
+    keys.retain(|_, value| !value.is_null());
+    object
+}
+
+/// Repeats an attempt until it gives something.
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let wait = async {
+        loop {
+            match attempt().await {
+                Some(found) => return found,
+                None => sleep(Duration::from_millis(100)).await,
+            }
+        }
+    };
+    timeout(PATIENCE, wait).await.unwrap_or_else(|_| panic!("gave up waiting until {what}"))
+}
+
+/// A file of the optional test data, which lies beside the checkout.
+pub fn shared_data(name: &str) -> Option<PathBuf> {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../../shared/data").join(name);
+    path.exists().then_some(path)
+}

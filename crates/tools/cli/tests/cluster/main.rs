@@ -1,0 +1,9 @@
+//! Real clusters of processes, driven over HTTP as any client would. Requests are written as plain JSON, so
+//! that these tests also pin the API's names.
+
+mod bad_input;
+mod commands;
+mod harness;
+mod promises;
+mod restart;
+mod scores;
