@@ -12,7 +12,7 @@ use crate::table::{Ordinal, packed::PackedCommit};
 const MAX_BATCH: usize = 1024;
 
 /// A put, which a view includes by its pinned commits, or a delete, which it includes by its seals.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Event {
     is_delete: bool,
     index: Index,

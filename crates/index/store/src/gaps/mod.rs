@@ -93,7 +93,8 @@ impl Gaps {
     ) {
         self.update_open(ordinal, document, before, Event::put(index, version.born()));
         if version.is_arrival(all_sealed(document)) {
-            self.add(ordinal, document, index, version, version.since(version.revision()));
+            let times = [Revision(0), version.revision()].map(|sealed| (version, version.since(sealed)));
+            self.add(ordinal, document, index, times.into_iter());
         }
     }
 
@@ -109,16 +110,24 @@ impl Gaps {
         self.update_open(ordinal, document, before, Event::delete(index, commit));
         // The same delete in a second index can make nothing missing that the first could not.
         if document.tombstones().iter().filter(|other| other.revision.get() == revision).count() == 1 {
-            self.add_versions(ordinal, document, revision, |version| [version.since(revision)]);
+            for holder in Index::ALL {
+                let left = document.versions_above(holder, revision);
+                self.add(ordinal, document, holder, left.map(|version| (version, version.since(revision))));
+            }
         }
     }
 
     /// Adds all the gaps of a document that has been read back from disk.
     pub fn restore(&self, ordinal: Ordinal, document: &Document) {
         let sealed = all_sealed(document);
-        self.add_versions(ordinal, document, Revision(0), |version| {
-            [version.since(Revision(0)), version.since(sealed)]
-        });
+        for holder in Index::ALL {
+            let arrivals = |sealed| {
+                document
+                    .versions_above(holder, Revision(0))
+                    .map(move |version| (version, version.since(sealed)))
+            };
+            self.add(ordinal, document, holder, arrivals(Revision(0)).chain(arrivals(sealed)));
+        }
     }
 
     fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
@@ -140,33 +149,26 @@ impl Gaps {
         }
     }
 
-    fn add_versions<const N: usize>(
+    /// Adds a gap for each version of `holder` with its time, leaving out immediate repeats.
+    fn add<'a>(
         &self,
         ordinal: Ordinal,
         document: &Document,
-        above: Revision,
-        times: impl Fn(&Version) -> [Timestamp; N],
+        holder: Index,
+        arrivals: impl Iterator<Item = (&'a Version, Timestamp)>,
     ) {
-        for holder in Index::ALL {
-            let mut versions = document.versions_above(holder, above).peekable();
-            while let Some(version) = versions.next() {
-                // Of versions that share a time, the last stays a gap the longest.
-                let (own, next) = (times(version), versions.peek().map(|next| times(next)));
-                for (place, &since) in own.iter().enumerate() {
-                    if !own[..place].contains(&since) && !next.is_some_and(|next| next.contains(&since)) {
-                        self.add(ordinal, document, holder, version, since);
-                    }
+        let mut previous = PerIndex::from_fn(|_| None);
+        for (version, since) in arrivals {
+            for lacking in others(holder) {
+                let event = closed_by(document, lacking, holder, version, since);
+                if previous[lacking] == Some((since, event)) {
+                    continue;
                 }
-            }
-        }
-    }
-
-    fn add(&self, ordinal: Ordinal, document: &Document, holder: Index, version: &Version, since: Timestamp) {
-        for lacking in others(holder) {
-            let log = &self.logs[lacking][holder];
-            match closed_by(document, lacking, holder, version, since) {
-                Some(event) => log.add_closed(since, ordinal, event),
-                None => log.open(since, ordinal),
+                previous[lacking] = Some((since, event));
+                match event {
+                    Some(event) => self.logs[lacking][holder].add_closed(since, ordinal, event),
+                    None => self.logs[lacking][holder].open(since, ordinal),
+                }
             }
         }
     }

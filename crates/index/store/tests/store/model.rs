@@ -100,7 +100,13 @@ impl Model {
         Statistics {
             documents: texts().count() as u64,
             total_length: texts().flatten().count() as u64,
-            frequencies: search.query().terms().iter().map(|term| frequency(&term.text)).collect(),
+            // A forbidden word scores nothing, so it is not counted.
+            frequencies: search
+                .query()
+                .terms()
+                .iter()
+                .map(|term| if term.repeats > 0 { frequency(&term.text) } else { 0 })
+                .collect(),
         }
     }
 

@@ -1,0 +1,292 @@
+//! One partition of the stand-in with no network: loads it, then searches it under steady writes.
+//!
+//!     cargo bench -p tidemark-store --bench partition -- FOLDER [DOCUMENTS [SECONDS [LAGGING_INDEX]]]
+//!
+//! A folder that is already loaded is reopened. Times are thread CPU, and leave out making the data.
+//! A lagging index gets no writes, so the documents that it lacks pile up.
+
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
+use tidemark_core::{Commit, CommitStamp, DocKey, Index, SlotRange};
+use tidemark_env::Env;
+use tidemark_store::{Store, StoreConfig, Tier};
+use tidemark_text::Syntax;
+use tidemark_vector::{Corpus as _, Trainer, Vectors};
+use tidemark_wire::{
+    record::{Changes, Delete, Put, Record},
+    shard::{DenseStage, Fetch, Gather, GetDocument, KeywordStage, Prepare, View},
+};
+use tidemark_workload::{
+    Block, Corpus, CorpusShape, EVENTS_PER_BLOCK, EventKind, Query, QueryShape, Version, document_id,
+};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// One partition of eight; every generated document is given a key in it.
+const SLOTS: SlotRange = SlotRange { start: 0, end: 512 };
+const LOAD_COMMIT_DOCUMENTS: u64 = 1000;
+const COMMIT_PERIOD: Duration = Duration::from_millis(40);
+const BLOCKS_PER_COMMIT: u64 = 3750 * COMMIT_PERIOD.as_millis() as u64 / 1000 / EVENTS_PER_BLOCK;
+const RETAINED_COMMITS: u64 = 60_000 / COMMIT_PERIOD.as_millis() as u64;
+const CHECKPOINT_PERIOD: Duration = Duration::from_secs(5);
+const CHECKPOINT_BYTES: u64 = 64 << 20;
+
+struct Bench {
+    env: Env,
+    store: Store,
+    corpus: Corpus,
+    timings: Mutex<BTreeMap<String, Vec<Duration>>>,
+}
+
+fn key(document: u64) -> DocKey {
+    let mut key = DocKey::of(&document_id(document));
+    key.0[0] >>= 3;
+    key
+}
+
+impl Bench {
+    fn time<T>(&self, name: impl Into<String>, work: impl FnOnce() -> T) -> T {
+        let started = self.env.thread_cpu_time();
+        let result = work();
+        self.note(name, self.env.thread_cpu_time() - started);
+        result
+    }
+
+    fn note(&self, name: impl Into<String>, time: Duration) {
+        self.timings.lock().entry(name.into()).or_default().push(time);
+    }
+
+    fn puts(&self, index: Index, versions: &[Version]) -> Vec<Put> {
+        let (corpus, shape) = (&self.corpus, self.corpus.shape());
+        let each = |encode: &dyn Fn(Version) -> Bytes| versions.iter().copied().map(encode).collect();
+        let contents: Vec<Bytes> = match index {
+            Index::Keyword => each(&|v| tidemark_keyword::encode(&corpus.text(v), &corpus.fields(v).json())),
+            Index::Token => {
+                each(&|v| tidemark_vector::encode_tokens(&corpus.tokens(v), shape.token_dims).unwrap())
+            }
+            Index::Dense => {
+                let values: Vec<f32> = versions.iter().flat_map(|&version| corpus.vector(version)).collect();
+                let codebooks: Vec<_> = self.store.filing().1.into_values().next_back().into_iter().collect();
+                tidemark_vector::encode_dense(&values, shape.dense_dims, &codebooks).unwrap()
+            }
+        };
+        let put = |(&Version { document, revision }, content)| Put {
+            key: key(document),
+            id: document_id(document),
+            revision,
+            content,
+        };
+        versions.iter().zip(contents).map(put).collect()
+    }
+
+    fn commit(&self, index: Index, deletes: Vec<Delete>, changes: Changes) {
+        let previous = self.store.sealed_stamp(index);
+        let stamp = CommitStamp {
+            commit: previous.commit.next(),
+            time: self.env.now().max(previous.time),
+            ..previous
+        };
+        let floor = Commit(stamp.commit.0.saturating_sub(RETAINED_COMMITS));
+        let commits = [(Record { stamp, deletes, floor, ..Record::default() }, changes)];
+        self.time(format!("{index} seal"), || self.store.seal(index, &commits[0].0));
+        self.time(format!("{index} apply"), || self.store.apply(index, &commits));
+        self.time(format!("{index} merge in memory"), || {
+            while self.store.maintain(index, Tier::Memory).unwrap() {}
+        });
+    }
+
+    /// Runs each index's writes and one more job, with checkpoints and compaction beside them.
+    fn with_upkeep(&self, write: impl Fn(Index) + Sync, job: impl FnOnce()) {
+        let is_done = &AtomicBool::new(false);
+        thread::scope(|scope| {
+            for index in Index::ALL {
+                scope.spawn(move || self.checkpoint(index, is_done));
+                scope.spawn(move || self.compact(index, is_done));
+            }
+            thread::scope(|writers| {
+                let write = &write;
+                Index::ALL.into_iter().for_each(|index| _ = writers.spawn(move || write(index)));
+                job();
+            });
+            is_done.store(true, Relaxed);
+        });
+        Index::ALL.into_iter().for_each(|index| _ = self.store.checkpoint(index).unwrap());
+    }
+
+    fn checkpoint(&self, index: Index, is_done: &AtomicBool) {
+        let mut last = Instant::now();
+        while !is_done.load(Relaxed) {
+            thread::sleep(Duration::from_millis(50));
+            if last.elapsed() > CHECKPOINT_PERIOD || self.store.unsaved_bytes(index) > CHECKPOINT_BYTES {
+                last = Instant::now();
+                self.time(format!("{index} checkpoint"), || self.store.checkpoint(index).unwrap());
+            }
+        }
+    }
+
+    fn compact(&self, index: Index, is_done: &AtomicBool) {
+        while !is_done.load(Relaxed) {
+            if !self
+                .time(format!("{index} merge on disk"), || self.store.maintain(index, Tier::Disk).unwrap())
+            {
+                thread::sleep(Duration::from_millis(500));
+            }
+        }
+    }
+
+    fn load(&self, index: Index) {
+        let documents = self.corpus.shape().documents;
+        for first in (0..documents).step_by(LOAD_COMMIT_DOCUMENTS as usize) {
+            let versions: Vec<_> =
+                (first..documents.min(first + LOAD_COMMIT_DOCUMENTS)).map(Version::loaded).collect();
+            self.commit(
+                index,
+                Vec::new(),
+                Changes { puts: self.puts(index, &versions), directives: Vec::new() },
+            );
+        }
+        let mut trainer = Trainer::new(self.corpus.shape().dense_dims, SLOTS, 1);
+        while index == Index::Dense
+            && let Some(directive) = trainer.step(&self.store, Duration::ZERO, &|| false)
+        {
+            self.commit(
+                index,
+                Vec::new(),
+                Changes { puts: Vec::new(), directives: vec![directive.encode()] },
+            );
+        }
+        // Ends retention of the load, as a minute of commits would.
+        (0..RETAINED_COMMITS).for_each(|_| self.commit(index, Vec::new(), Changes::default()));
+    }
+
+    fn churn(&self, index: Index, first_block: u64, started: Instant, duration: Duration) {
+        for step in 0..duration.div_duration_f32(COMMIT_PERIOD) as u32 {
+            thread::sleep((started + COMMIT_PERIOD * step).saturating_duration_since(Instant::now()));
+            let blocks = (0..BLOCKS_PER_COMMIT)
+                .map(|block| Block(first_block + u64::from(step) * BLOCKS_PER_COMMIT + block));
+            let (mut deletes, mut versions) = (Vec::new(), Vec::new());
+            for event in blocks.flat_map(|block| block.events(self.corpus.shape(), false)) {
+                match event.kind {
+                    EventKind::Delete => deletes
+                        .push(Delete { key: key(event.version.document), revision: event.version.revision }),
+                    _ => versions.push(event.version),
+                }
+            }
+            self.commit(
+                index,
+                deletes,
+                Changes { puts: self.puts(index, &versions), directives: Vec::new() },
+            );
+        }
+    }
+
+    fn search(&self, query: &Query) {
+        let (store, shape) = (&self.store, self.corpus.shape());
+        let text = Arc::new(tidemark_text::Query::parse(&query.text(), Syntax::Legal).unwrap());
+        let vector = Arc::new(Vectors::quantize(&query.vector, shape.dense_dims).unwrap());
+        let probes = store.filing().1.values().next_back().map(|codebook| codebook.probes(&vector));
+        // A gateway's watermark trails a little.
+        let view = View { at: store.applied().map(|commit| Commit(commit.0 - 1)), seals: store.sealed() };
+        let prepare = Prepare { at: view.at, query: Some(text.clone()) };
+        let prepared = self.time("search: prepare", || store.prepare(&prepare, &|| false).unwrap());
+        let request = Gather {
+            view,
+            keyword: Some(KeywordStage { query: text, statistics: Arc::new(prepared.statistics.unwrap()) }),
+            dense: Some(DenseStage { vector, probes: probes.into_iter().collect(), exact: false }),
+            tokens: Some(Arc::new(Vectors::quantize(&query.tokens, shape.token_dims).unwrap())),
+            filter: Arc::new(query.restriction.map(|restriction| restriction.filter()).unwrap_or_default()),
+            same_revision: false,
+            candidates: 100,
+            depth: 30,
+        };
+        let mut laps = vec![(Index::Keyword, self.env.thread_cpu_time())];
+        let gathered =
+            store.gather(&request, &|| false, &mut |stage| laps.push((stage, self.env.thread_cpu_time())));
+        let kind = if query.restriction.is_some() { "filtered" } else { "plain" };
+        laps.windows(2)
+            .for_each(|pair| self.note(format!("search: {}, {kind}", pair[1].0), pair[1].1 - pair[0].1));
+        self.note("search: whole gather", laps[laps.len() - 1].1 - laps[0].1);
+
+        let keys = gathered.unwrap().dense.candidates.iter().take(2).map(|candidate| candidate.key).collect();
+        self.time("search: fetch", || store.fetch(&Fetch { view, keys, snippets: None }, &|| false).unwrap());
+        self.time("search: missing_since alone", || {
+            store.get_document(&GetDocument { view, key: None }).unwrap()
+        });
+    }
+
+    /// Prints the timings so far, with each one's share of `writes` writes to one index.
+    fn report(&self, title: &str, writes: u64) {
+        println!(
+            "\n{title}\n{:30}{:>9}{:>11}{:>11}{:>11}{:>11}",
+            "µs", "calls", "mean", "p99", "most", "a write"
+        );
+        for (name, mut times) in std::mem::take(&mut *self.timings.lock()) {
+            times.sort_unstable();
+            let micros = |time: Duration| time.as_secs_f64() * 1e6;
+            let (calls, total) = (times.len(), micros(times.iter().sum()));
+            let (p99, most) = (micros(times[calls * 99 / 100]), micros(times[calls - 1]));
+            let share = if name.starts_with("search") {
+                String::new()
+            } else {
+                format!("{:.2}", total / writes as f64)
+            };
+            println!("{name:30}{calls:9}{:11.1}{p99:11.0}{most:11.0}{share:>11}", total / calls as f64);
+        }
+        Index::ALL.into_iter().for_each(|index| println!("{index}: {:?}", self.store.layout(index)));
+        let progress = self.store.progress();
+        let per_document = |bytes| bytes / progress.documents.keyword;
+        let memory = per_document(self.env.process_usage().anonymous_bytes);
+        println!("bytes a document: {} on disk, {memory} in memory", per_document(progress.disk_bytes));
+    }
+}
+
+fn main() {
+    let arguments: Vec<String> = std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
+    let Some(folder) = arguments.first() else { return println!("name a folder to run this benchmark") };
+    let number = |place: usize, default| arguments.get(place).map_or(default, |text| text.parse().unwrap());
+    let (documents, duration) = (number(1, 2_500_000), Duration::from_secs(number(2, 90)));
+    let lagging: Option<Index> = arguments.get(3).map(|name| name.parse().unwrap());
+
+    let (env, corpus) =
+        (Env::real(Path::new(folder)).unwrap(), Corpus::new(CorpusShape { documents, ..Default::default() }));
+    let (config, started) =
+        (StoreConfig::new(SLOTS, corpus.shape().dense_dims, corpus.shape().token_dims), Instant::now());
+    let bench =
+        Bench { store: Store::open(env.disk(), config).unwrap(), env, corpus, timings: Mutex::default() };
+    if bench.store.documents() == 0 {
+        bench.with_upkeep(|index| bench.load(index), || ());
+        bench.report(&format!("Loaded and trained in {:.0?}", started.elapsed()), documents);
+    } else {
+        bench.report(&format!("Reopened in {:.1?}", started.elapsed()), 1);
+    }
+
+    // Follows on from an earlier run in the same folder.
+    let loading_commits = documents.div_ceil(LOAD_COMMIT_DOCUMENTS) + RETAINED_COMMITS;
+    let first_block = (bench.store.applied().keyword.0 - loading_commits) * BLOCKS_PER_COMMIT;
+    let (started, random) = (Instant::now(), &mut StdRng::seed_from_u64(1));
+    let write = |index| {
+        if Some(index) != lagging {
+            bench.churn(index, first_block, started, duration);
+        }
+    };
+    bench.with_upkeep(write, || {
+        thread::sleep(4 * COMMIT_PERIOD);
+        while started.elapsed() < duration {
+            bench.search(&bench.corpus.query(&QueryShape::default(), Query::draw_number(random)));
+        }
+    });
+    bench.report(&format!("Searched under writes for {duration:?}"), duration.as_secs() * 3750);
+}
