@@ -64,7 +64,7 @@ pub struct NodeStatus {
     pub draining: bool,
 }
 
-/// What this gateway and each shard that answers have used since they started.
+/// What this gateway and each shard and log node that answers have used since they started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Usage {
     pub nodes: Vec<NodeUsage>,

@@ -146,13 +146,16 @@ impl Cluster {
     pub async fn usage(&self) -> Usage {
         let (map, deadline) = (self.map.borrow().clone(), Instant::now() + USAGE_PATIENCE);
         let seconds = |micros| Duration::from_micros(micros).as_secs_f64();
-        let shards = map.with_role(Role::Shard).filter(|shard| shard.state != map::NodeState::Down);
-        let shards = shards.map(|shard| shard.address.clone()).collect::<Vec<_>>();
-        let shards = join_all(shards.into_iter().map(|address| async move {
+        let others = map
+            .members
+            .iter()
+            .filter(|node| node.role != Role::Gateway && node.state != map::NodeState::Down);
+        let others = others.map(|node| (node.address.clone(), node_role(node.role))).collect::<Vec<_>>();
+        let others = join_all(others.into_iter().map(|(address, role)| async move {
             let usage = self.rpc.call(&address, &GetUsage, deadline).await.ok()?;
             Some(NodeUsage {
                 address: address.to_string(),
-                role: NodeRole::Shard,
+                role,
                 cpu_seconds: seconds(usage.cpu_micros),
                 work_seconds: usage
                     .work_micros
@@ -172,7 +175,7 @@ impl Cluster {
             resident_bytes: process.resident_bytes,
             anonymous_bytes: process.anonymous_bytes,
         };
-        Usage { nodes: shards.await.into_iter().flatten().chain([own]).collect() }
+        Usage { nodes: others.await.into_iter().flatten().chain([own]).collect() }
     }
 
     pub async fn administer(&self, address: &str, action: NodeAction) -> Result<(), ApiError> {
@@ -187,6 +190,14 @@ impl Cluster {
     }
 }
 
+fn node_role(role: Role) -> NodeRole {
+    match role {
+        Role::Log => NodeRole::Log,
+        Role::Shard => NodeRole::Shard,
+        Role::Gateway => NodeRole::Gateway,
+    }
+}
+
 fn node_status(member: &Member, survey: &Survey) -> NodeStatus {
     let standing =
         survey.replicas().find(|(replica, _)| replica.address == member.address).map(|found| found.1);
@@ -197,11 +208,7 @@ fn node_status(member: &Member, survey: &Survey) -> NodeStatus {
     };
     NodeStatus {
         address: member.address.to_string(),
-        role: match member.role {
-            Role::Log => NodeRole::Log,
-            Role::Shard => NodeRole::Shard,
-            Role::Gateway => NodeRole::Gateway,
-        },
+        role: node_role(member.role),
         partition: member.partition,
         state: match state {
             map::NodeState::Ready => NodeState::Ready,

@@ -308,7 +308,7 @@ async fn status(State(service): Shared, request: Request) -> Answer {
     done(&service.gateway.status().await?)
 }
 
-/// The CPU time and memory of this gateway and of every shard.
+/// The CPU time and memory of this gateway, and of every shard and log node that answers.
 #[utoipa::path(get, path = "/v1/usage", responses((status = 200, description = "The totals", body = api::Usage)))]
 async fn usage(State(service): Shared, request: Request) -> Answer {
     service.allow(&request, &[Role::Admin])?;

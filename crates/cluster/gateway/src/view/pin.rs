@@ -3,7 +3,10 @@
 //! An attempt sees its commits only through its [`Pin`], and nothing but its result outlives it. So no
 //! answer can mix two attempts.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::future::try_join_all;
 use tidemark_api::{ApiError, ErrorCode};
@@ -104,6 +107,10 @@ pub struct Pin<'a> {
     pub wanted: &'a Wanted,
     pub at: Commits,
     seat: Seat,
+    /// Whose history shards must share: the latest barrier when the pin was made, and then the pin's own.
+    /// A later one would make them wait for commits that the request does not need.
+    earlier: Option<Arc<Seen>>,
+    passed: OnceLock<Arc<Seen>>,
 }
 
 impl Cluster {
@@ -141,7 +148,14 @@ impl Cluster {
             let Some((index, commit)) =
                 at.iter().find(|(index, at)| at.0 > watermark[*index].0 + COMMITS_AHEAD)
             else {
-                return Ok(Pin { cluster: self, wanted, at, seat });
+                return Ok(Pin {
+                    cluster: self,
+                    wanted,
+                    at,
+                    seat,
+                    earlier: self.waves.seen(),
+                    passed: OnceLock::new(),
+                });
             };
             self.waves.pass(&seat, wanted.deadline).await?.check_exists(at)?;
             if !watch_pause(wanted.arrived, wanted.deadline).await {
@@ -182,7 +196,8 @@ async fn watch_pause(since: Instant, deadline: Instant) -> bool {
 impl Pin<'_> {
     /// Passes the seal barrier. Shards show and count documents only in a view, and only this makes one.
     pub async fn view(&self) -> Result<View, Failure> {
-        let seen: Arc<Seen> = self.cluster.waves.pass(&self.seat, self.wanted.deadline).await?;
+        let seen = self.cluster.waves.pass(&self.seat, self.wanted.deadline).await?;
+        let seen = self.passed.get_or_init(|| seen);
         let named = self.at.merge(self.wanted.seals);
         // What the watermark names exists, though perhaps only since the barrier began.
         let watermark = self.seat.wave.survey.watermark;
@@ -198,14 +213,14 @@ impl Pin<'_> {
 
     /// Calls one partition.
     pub async fn ask<C: Call>(&self, partition: u16, call: C, pace: Pace) -> Result<C::Reply, Failure> {
-        let Cluster { shards, waves, .. } = self.cluster;
+        let newest = self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.newest).unwrap_or_default();
         let request = Addressed {
             slots: SlotRange::of_partition(partition, self.partitions()),
-            history: waves.history(),
+            history: newest.map(|stamp| (stamp.commit, stamp.hash)),
             call,
         };
         let first = self.seat.route()[usize::from(partition)].as_ref();
-        let reply = shards.call(partition, first, &request, pace, self.wanted.deadline).await;
+        let reply = self.cluster.shards.call(partition, first, &request, pace, self.wanted.deadline).await;
         reply.map_err(|error| match from_shard(partition, error) {
             // Only commits that the client named can be too old for good.
             error if error.code == ErrorCode::ViewExpired && self.wanted.at == PerIndex::default() => {

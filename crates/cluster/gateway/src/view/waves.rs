@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{Commit, CommitStamp, Commits, PerIndex};
+use tidemark_core::{CommitStamp, Commits, PerIndex};
 use tidemark_env::Env;
 use tidemark_wire::Address;
 use tokio::{
@@ -239,12 +239,6 @@ impl Waves {
     /// The latest barrier. It began before the caller's request did, so it proves nothing about seals.
     pub fn seen(&self) -> Option<Arc<Seen>> {
         self.passed.borrow().clone()
-    }
-
-    /// The newest known commits with their hashes, for shards to compare with their own.
-    pub fn history(&self) -> PerIndex<(Commit, u64)> {
-        let newest = self.passed.borrow().as_ref().map(|seen| seen.newest).unwrap_or_default();
-        newest.map(|stamp| (stamp.commit, stamp.hash))
     }
 
     pub(super) fn with_history<T>(&self, read: impl FnOnce(&History, Now) -> T) -> T {
