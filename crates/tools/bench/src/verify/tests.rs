@@ -270,7 +270,7 @@ fn altered_hits_are_caught() {
         (Kind::Dense, |hits| hits[0].scores.dense = Some(hits[0].score + 0.03), "a dense score is wrong"),
         (Kind::Pipeline, |hits| hits[9].scores.token = Some(0.0), "a token score is wrong"),
         (Kind::Pipeline, |hits| hits[0].fields = Default::default(), "a hit has the wrong fields"),
-        (Kind::Pipeline, |hits| drop(hits.remove(0)), "a candidate is skipped"),
+        (Kind::Pipeline, |hits| drop(hits.drain(..5)), "a candidate is skipped"),
     ];
     for (kind, fault, problem) in cases {
         let mut sample = MODEL.sample(kind, UNFILTERED_QUERY, view("0.0.0", "0.0.0"));
