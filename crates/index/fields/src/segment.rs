@@ -88,6 +88,20 @@ impl FieldsSegment {
         Ok(segment)
     }
 
+    /// The name and size in bytes of each field.
+    pub fn sizes(&self) -> impl Iterator<Item = (&[u8], usize)> {
+        self.fields().map(|field| {
+            let data = match field.layout {
+                Layout::Narrow(column) => column.len(),
+                Layout::Wide(column) => size_of_val(column),
+                Layout::Lists(rows) => size_of_val(rows),
+            };
+            let values =
+                field.terms.last().map_or(0, |last| last.bytes_end.get() as usize - field.first_byte);
+            (field.name, data + values + size_of_val(field.terms))
+        })
+    }
+
     pub(crate) fn rows(&self) -> usize {
         self.rows as usize
     }

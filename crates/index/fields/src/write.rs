@@ -45,16 +45,32 @@ impl FieldsSegment {
 
     /// Writes the sections for rows taken from `inputs`. Values that only dropped rows had leave no trace.
     pub fn merge(inputs: &[&Self], origins: &[Origin], out: &mut SectionWriter<'_>) -> io::Result<()> {
-        let mut new_rows: Vec<Vec<u32>> = inputs.iter().map(|input| vec![DROPPED; input.rows()]).collect();
-        for (new_row, origin) in (0..).zip(origins) {
-            new_rows[origin.segment as usize][origin.row as usize] = new_row;
+        Self::rearrange(inputs, origins.iter().copied().map(Some), |_| true, out)
+    }
+
+    /// Writes the `wanted` fields of rows taken from `inputs`, none twice. A row with no origin has no fields.
+    pub fn rearrange(
+        inputs: &[&Self],
+        origins: impl ExactSizeIterator<Item = Option<Origin>>,
+        wanted: impl Fn(&[u8]) -> bool,
+        out: &mut SectionWriter<'_>,
+    ) -> io::Result<()> {
+        let (rows, mut new_rows) = (origins.len(), vec![Vec::new(); inputs.len()]);
+        for (new_row, Origin { segment, row }) in
+            (0..).zip(origins).filter_map(|(row, origin)| Some((row, origin?)))
+        {
+            let own = &mut new_rows[segment as usize];
+            own.resize(inputs[segment as usize].rows(), DROPPED);
+            assert_eq!(std::mem::replace(&mut own[row as usize], new_row), DROPPED, "no row is taken twice");
         }
         let mut parts: Vec<(Field<'_>, &[u32])> = (inputs.iter().zip(&new_rows))
+            .filter(|(_, new_rows)| !new_rows.is_empty())
             .flat_map(|(input, new_rows)| input.fields().map(|field| (field, &new_rows[..])))
+            .filter(|(field, _)| wanted(field.name))
             .collect();
         parts.sort_by_key(|(field, _)| field.name);
 
-        let mut writer = Writer::new(origins.len(), out)?;
+        let mut writer = Writer::new(rows, out)?;
         for parts in parts.chunk_by(|(a, _), (b, _)| a.name == b.name) {
             let all_terms =
                 parts.iter().flat_map(|(field, _)| (0..field.term_count()).map(|t| field.term(t)));

@@ -119,16 +119,17 @@ fn measure(name: &str, partition: &Partition, queries: &[Vectors], partitions: u
     let searches: Vec<Search<'_>> = (queries.iter().zip(&hints).zip(sets.iter().cycle()))
         .map(|((query, probes), set)| {
             let eligible = (share < 1.0).then_some(set);
-            let (depth, matching) =
+            let (depth, listing_cost) =
                 (if partitions == 1 { 100 } else { 30 }, eligible.map(|set| set.count_ones(..)));
-            Search { probes, partitions, depth, eligible, matching, ..Search::new(query) }
+            Search { probes, partitions, depth, eligible, listing_cost, ..Search::new(query) }
         })
         .collect();
     print!("{name} ({share}), 1 of {partitions}: recall {:.3}", recall(partition, &searches));
     let mut ways = vec![("chosen", searches.clone())];
     if share < 1.0 {
-        let told =
-            |matching, exact| searches.iter().map(|&search| Search { matching, exact, ..search }).collect();
+        let told = |listing_cost, exact| {
+            searches.iter().map(|&search| Search { listing_cost, exact, ..search }).collect()
+        };
         ways.extend([
             ("whole cells", told(None, false)),
             ("listed cells", told(Some(0), false)),

@@ -58,8 +58,8 @@ impl DenseCollector for Dense<'_, '_> {
         self.collector.is_eligible(segment, row)
     }
 
-    fn matching_at_most(&self) -> Option<usize> {
-        self.at_most
+    fn listing_cost(&self) -> Option<usize> {
+        self.at_most.map(|rows| rows * 8)
     }
 
     fn matching_rows(&mut self) -> Vec<FixedBitSet> {

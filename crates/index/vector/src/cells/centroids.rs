@@ -4,7 +4,7 @@ use zerocopy::IntoBytes;
 
 use crate::{
     entries,
-    kernel::{BLOCK_CELLS, CellQuads, Kernel},
+    kernel::{BLOCK_CELLS, CellQuads, Kernel, RowBatch},
 };
 
 /// Rows that share each load of a centroid.
@@ -14,6 +14,7 @@ const CHUNK_CELLS: usize = 512;
 
 pub(crate) struct Centroids {
     width: usize,
+    rows: Vec<u8>,
     quads: Vec<CellQuads>,
     /// One over each centroid's length, so that rows are filed by direction alone.
     unit_scales: Vec<f32>,
@@ -25,16 +26,16 @@ impl Centroids {
         let mut quads = vec![CellQuads::default(); rows.len() / size_of::<CellQuads>()];
         for (cell, row) in rows.chunks(width).enumerate() {
             for (step, &quad) in entries::<[i8; 4]>(row).iter().enumerate() {
-                quads[cell / BLOCK_CELLS * (width / 4) + step][cell % BLOCK_CELLS] = quad;
+                quads[cell / BLOCK_CELLS * (width / 4) + step].0[cell % BLOCK_CELLS] = quad;
             }
         }
         let unit_scales = rows.chunks(width).map(|row| 1.0 / Self::length(row).max(1.0)).collect();
-        Self { width, quads, unit_scales }
+        Self { width, rows: rows.to_vec(), quads, unit_scales }
     }
 
     /// The length of an int8 row.
     pub fn length(row: &[u8]) -> f32 {
-        (row.iter().map(|&value| i32::from(value as i8).pow(2)).sum::<i32>() as f32).sqrt()
+        (dot(row, row) as f32).sqrt()
     }
 
     pub fn cells(&self) -> usize {
@@ -48,17 +49,14 @@ impl Centroids {
     /// A row's dot product with each centroid, times that cell's entry in `scales`.
     pub fn scores(&self, row: &[i8], scales: &[f32]) -> Vec<f32> {
         let mut scores = vec![0.0; self.cells()];
-        Kernel::best().cell_scores([row.as_bytes()], &self.quads, scales, &mut scores);
+        Kernel::best().cell_scores(&RowBatch::new([row.as_bytes()]), &self.quads, scales, &mut scores);
         scores
     }
 
     /// The cosine between a row and one centroid.
     pub fn cosine(&self, row: &[u8], cell: u16) -> f32 {
-        let (cell, steps) = (usize::from(cell), self.width / 4);
-        let centroid = self.quads[cell / BLOCK_CELLS * steps..][..steps]
-            .iter()
-            .flat_map(|quads| quads[cell % BLOCK_CELLS]);
-        let dot: i32 = centroid.zip(row).map(|(a, &b)| i32::from(a) * i32::from(b as i8)).sum();
+        let cell = usize::from(cell);
+        let dot = dot(&self.rows[cell * self.width..], row);
         dot as f32 * self.unit_scales[cell] / Self::length(row).max(1.0)
     }
 
@@ -73,7 +71,7 @@ impl Centroids {
     }
 
     fn nearest_batch<const N: usize>(&self, rows: [&[u8]; N], scores: &mut [f32]) -> [u16; N] {
-        let kernel = Kernel::best();
+        let (kernel, rows) = (Kernel::best(), RowBatch::new(rows));
         let mut best = [(f32::NEG_INFINITY, 0); N];
         let chunks = self
             .quads
@@ -81,7 +79,7 @@ impl Centroids {
             .zip(self.unit_scales.chunks(CHUNK_CELLS));
         for (chunk, (quads, scales)) in chunks.enumerate() {
             let scores = &mut scores[..N * scales.len()];
-            kernel.cell_scores(rows, quads, scales, scores);
+            kernel.cell_scores(&rows, quads, scales, scores);
             for (best, scores) in best.iter_mut().zip(scores.chunks(scales.len())) {
                 let highest = kernel.run(
                     #[inline(always)]
@@ -95,6 +93,10 @@ impl Centroids {
         }
         best.map(|(_, cell)| cell)
     }
+}
+
+fn dot(a: &[u8], b: &[u8]) -> i32 {
+    a.iter().zip(b).map(|(&a, &b)| i32::from(a as i8) * i32::from(b as i8)).sum()
 }
 
 #[inline(always)]

@@ -14,6 +14,8 @@ use crate::kernel::BLOCK_CELLS;
 pub(crate) const LEVELS: usize = 256;
 const LEVELS_PER_DEVIATION: f32 = 16.0;
 const LEVEL_OF_MEAN: f32 = 64.0;
+/// About how many levels a list's scores fall from its middle to its end.
+const USUAL_FALL: f64 = 5.0;
 
 /// Maps one query's scores to levels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,8 +41,11 @@ impl Ruler {
         (Self { levels_per_score: f64::from(slope) / unit, level_of_zero }, levels)
     }
 
-    pub fn level(self, score: f32) -> u8 {
-        (f64::from(score) * self.levels_per_score + f64::from(self.level_of_zero)) as u8
+    /// The level of a list of best rows, from its middle and last scores. Rows near the last are the likeliest
+    /// to be missed, so a list that is all near its last, as when the best are sealed, counts as lower.
+    pub fn list_level(self, middle: f32, last: f32) -> u8 {
+        let level = |score: f32| f64::from(score) * self.levels_per_score + f64::from(self.level_of_zero);
+        level(last).min(level(middle) - USUAL_FALL) as u8
     }
 }
 
@@ -84,7 +89,7 @@ impl Probes {
     }
 }
 
-/// For each level of the k-th best row, the lowest level of cell that a search must scan.
+/// For each level of the best rows found so far, the lowest level of cell that a search must scan.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach(pub(crate) [u8; Self::BANDS]);
 
@@ -93,6 +98,13 @@ impl Reach {
     pub const EVERYTHING: Self = Self([0; Self::BANDS]);
     pub(crate) const BANDS: usize = 32;
     pub(crate) const BAND_LEVELS: usize = LEVELS / Self::BANDS;
+
+    /// Lowers one band's floor. The bands below keep no higher, as a worse score must never ask for less.
+    pub(crate) fn widened(mut self, band: usize, levels: u8) -> Self {
+        let floor = self.0[band].saturating_sub(levels);
+        self.0[..=band].iter_mut().for_each(|lower| *lower = floor.min(*lower));
+        self
+    }
 
     /// The table has an entry for the middle of each band of levels, and straight lines join them.
     pub(crate) fn floor(&self, row_level: u8) -> u8 {

@@ -51,10 +51,10 @@ impl<'a> Layer<'a> {
         Self { generation, reach, codebook, search, scanned: u16::from(probes.top) + 1, probes, levels }
     }
 
-    /// The levels to scan next, if the k-th best score so far calls for more.
-    pub fn next_round(&mut self, kth_score: f32) -> Option<Range<u16>> {
+    /// The levels to scan next, if the middle and last of the best scores so far call for more.
+    pub fn next_round(&mut self, scores: Option<(f32, f32)>) -> Option<Range<u16>> {
         let floor =
-            if kth_score.is_finite() { self.reach.floor(self.probes.ruler.level(kth_score)) } else { 0 };
+            scores.map_or(0, |(middle, last)| self.reach.floor(self.probes.ruler.list_level(middle, last)));
         let round = self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())..self.scanned;
         (!round.is_empty()).then(|| {
             self.scanned = round.start;
@@ -101,7 +101,7 @@ impl<'a> Layer<'a> {
     pub fn list(&mut self, segment: &DenseSegment, matching: &FixedBitSet) -> Listed {
         let (own, levels) = (segment.directory.rows_of(self.generation), self.levels());
         let mut bounds = vec![0_u32; LEVELS + 2];
-        let mut found = Vec::with_capacity(matching.count_ones(..));
+        let mut found = Vec::new();
         Kernel::best().run(
             #[inline(always)]
             || {

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use fixedbitset::{Block, FixedBitSet};
 use tidemark_segment::{Scored, Stopped};
-use zerocopy::IntoBytes;
+use zerocopy::little_endian::F32;
 
 use super::{DenseCollector, DenseSegment};
 use crate::{
@@ -13,10 +14,15 @@ use crate::{
 
 /// Rows scored between two readings of the threshold.
 const BLOCK_ROWS: usize = 256;
+const SIFT_ROWS: usize = 8;
+/// Hopeful rows wait until there are this many, so that their cache misses overlap.
+const SETTLE_ROWS: usize = 24;
 /// Rows of neighbouring cells are listed together, up to about this many, so prefetching runs across them.
 const LIST_ROWS: usize = 8192;
 /// The bytes of rows scored between two checks for a stop: about 100 µs.
 const CHECK_BYTES: usize = 1 << 20;
+/// Testing a hopeful row takes about as long as scoring this many bytes.
+const HOPEFUL_BYTES: usize = 1024;
 
 /// The best scores among the eligible rows scanned so far.
 pub(super) struct Leaders {
@@ -38,10 +44,15 @@ impl Leaders {
     }
 
     /// The k-th best score. It is the same whatever the order of the rows.
-    pub fn kth(&self) -> f32 {
+    fn kth(&self) -> f32 {
         self.k
             .checked_sub(1)
             .map_or(f32::INFINITY, |last| self.scores.get(last).copied().unwrap_or(f32::NEG_INFINITY))
+    }
+
+    /// The middle and last of the k best scores, once there are k.
+    pub fn middle_and_last(&self) -> Option<(f32, f32)> {
+        (self.scores.len() == self.k).then(|| (self.scores[self.k / 2], self.kth()))
     }
 
     fn wants(&self, score: f32) -> bool {
@@ -89,16 +100,18 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         }
     }
 
+    /// Scores the rows of these ranges that are in `mask`, or all of them.
     pub fn ranges(
         &mut self,
         place: usize,
         segment: &DenseSegment,
         ranges: &[Range<u32>],
+        mask: Option<&FixedBitSet>,
     ) -> Result<(), Stopped> {
         let mut list = std::mem::take(&mut self.list);
         for range in ranges {
             for start in range.clone().step_by(LIST_ROWS) {
-                list.extend(start..range.end.min(start + LIST_ROWS as u32));
+                list_rows(start..range.end.min(start + LIST_ROWS as u32), mask, &mut list);
                 if list.len() >= LIST_ROWS {
                     self.rows(place, segment, &list)?;
                     list.clear();
@@ -118,12 +131,12 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             .for_each(|&row| prefetch(segment.plane_row(&segment.coarse, row)));
         for start in (0..rows.len()).step_by(BLOCK_ROWS) {
             let count = BLOCK_ROWS.min(rows.len() - start);
-            let gate = self.collector.threshold().min(self.leaders.kth());
-            self.sift(segment, &rows[start..], count, gate);
-            if !self.hopeful_rows.is_empty() {
-                self.settle(place, segment, gate);
+            self.sift(segment, &rows[start..], count);
+            self.unchecked_bytes += count * width;
+            if self.hopeful_rows.len() >= SETTLE_ROWS || start + count == rows.len() {
+                self.unchecked_bytes += self.hopeful_rows.len() * HOPEFUL_BYTES;
+                self.settle(place, segment);
             }
-            self.unchecked_bytes += count * width + self.hopeful_rows.len() * BLOCK_ROWS;
             if self.unchecked_bytes >= CHECK_BYTES {
                 self.unchecked_bytes = 0;
                 self.collector.check()?;
@@ -132,30 +145,50 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         Ok(())
     }
 
-    /// Finds those of the first `count` rows that could reach `gate`, whatever their fine planes hold.
-    fn sift(&mut self, segment: &DenseSegment, rows: &[u32], count: usize, gate: f32) {
+    /// A row that scores less matters neither to the collector nor to the probing rule.
+    fn gate(&self) -> f32 {
+        self.collector.threshold().min(self.leaders.kth())
+    }
+
+    /// Notes those of the first `count` rows that could reach the gate, whatever their fine planes hold.
+    fn sift(&mut self, segment: &DenseSegment, rows: &[u32], count: usize) {
         let (scales, dots) = (segment.scales(), &mut [0; BLOCK_ROWS][..count]);
-        rows[..count].iter().for_each(|&row| prefetch(scales[row as usize].as_bytes()));
+        // Scales lie sixteen to a cache line, so rows that follow one another need few prefetches.
+        let step = if count > 8 && rows[8].wrapping_sub(rows[0]) == 8 { 8 } else { 1 };
+        for &row in rows[..count].iter().step_by(step) {
+            tidemark_segment::prefetch(scales.as_ptr().wrapping_add(row as usize));
+        }
         self.kernel.row_dots(&self.query, &segment.coarse, rows, dots);
-        self.hopeful_rows.clear();
-        self.hopeful_dots.clear();
-        let (slack, query_scale) = (self.slack, self.query_scale);
-        for (&row, &dot) in rows.iter().zip(&*dots) {
-            // The same steps as the score's, on a larger number, so rounding cannot put it below the score.
-            if (dot + slack) as f32 * 256.0 * scales[row as usize].get() * query_scale >= gate {
-                prefetch(segment.plane_row(&segment.fine, row));
-                self.hopeful_rows.push(row);
-                self.hopeful_dots.push(dot);
+        let (slack, query_scale, gate) = (self.slack, self.query_scale, self.gate());
+        // The score's own steps, on a larger number, so rounding cannot put this below the score.
+        let at_most = |dot: i32, scale: f32| (dot + slack) as f32 * 256.0 * scale * query_scale;
+        for (rows, dots) in rows.chunks(SIFT_ROWS).zip(dots.chunks(SIFT_ROWS)) {
+            // Most groups are consecutive rows with no hope among them, which SIMD tells in a few steps.
+            if let Ok(dots) = <&[i32; SIFT_ROWS]>::try_from(dots)
+                && let Some(scales) = consecutive(rows, scales)
+                && !(0..SIFT_ROWS)
+                    .fold(false, |any, row| any | (at_most(dots[row], scales[row].get()) >= gate))
+            {
+                continue;
+            }
+            for (&row, &dot) in rows.iter().zip(dots) {
+                if at_most(dot, scales[row as usize].get()) >= gate {
+                    prefetch(segment.plane_row(&segment.fine, row));
+                    self.hopeful_rows.push(row);
+                    self.hopeful_dots.push(dot);
+                }
             }
         }
     }
 
-    /// Works out the hopeful rows' scores, and offers those that reach `gate`.
-    fn settle(&mut self, place: usize, segment: &DenseSegment, gate: f32) {
-        let fine_dots = &mut [0; BLOCK_ROWS][..self.hopeful_rows.len()];
+    /// Works out the hopeful rows' scores, and offers those that reach the gate.
+    fn settle(&mut self, place: usize, segment: &DenseSegment) {
+        let (gate, fine_dots) = (self.gate(), &mut [0; BLOCK_ROWS + SETTLE_ROWS][..self.hopeful_rows.len()]);
         self.kernel.row_dots(&self.query, &segment.fine, &self.hopeful_rows, fine_dots);
         self.scored.clear();
-        for ((&row, &coarse), &fine) in self.hopeful_rows.iter().zip(&self.hopeful_dots).zip(&*fine_dots) {
+        for ((row, coarse), &fine) in
+            self.hopeful_rows.drain(..).zip(self.hopeful_dots.drain(..)).zip(&*fine_dots)
+        {
             let dot = 256 * i64::from(coarse) + i64::from(fine);
             // Adding zero turns -0 into 0, so that equal scores have equal bits.
             let score = dot as f32 * segment.scales()[row as usize].get() * self.query_scale + 0.0;
@@ -165,11 +198,35 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         }
         // Best first, the thresholds rise at once and most of the rest need no test.
         self.scored.sort_unstable_by(|a, b| b.score.total_cmp(&a.score));
+        self.collector.offer(place, &self.scored);
+        // The collector has just brought most of these into the cache.
         for scored in &self.scored {
             if self.leaders.wants(scored.score) && self.collector.eligible(place, scored.row) {
                 self.leaders.add(scored.score);
             }
         }
-        self.collector.offer(place, &self.scored);
     }
+}
+
+/// Adds the rows of a range that are in `mask`, or all of them.
+pub(super) fn list_rows(range: Range<u32>, mask: Option<&FixedBitSet>, list: &mut Vec<u32>) {
+    let Some(mask) = mask else { return list.extend(range) };
+    let mut first = range.start;
+    while first < range.end {
+        let count = (Block::BITS - first % Block::BITS).min(range.end - first);
+        let block = mask.as_slice().get((first / Block::BITS) as usize).copied().unwrap_or(0);
+        let mut bits = (block >> (first % Block::BITS)) & (Block::MAX >> (Block::BITS - count));
+        while bits != 0 {
+            list.push(first + bits.trailing_zeros());
+            bits &= bits - 1;
+        }
+        first += count;
+    }
+}
+
+/// The scales of a group of rows, if they follow one another.
+fn consecutive<'a>(rows: &[u32], scales: &'a [F32]) -> Option<&'a [F32; SIFT_ROWS]> {
+    let rows: &[u32; SIFT_ROWS] = rows.try_into().ok()?;
+    let strays = (0..).zip(rows).fold(0, |strays, (step, row)| strays | (row.wrapping_sub(step) ^ rows[0]));
+    scales[rows[0] as usize..].first_chunk().filter(|_| strays == 0)
 }

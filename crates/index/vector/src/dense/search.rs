@@ -1,12 +1,12 @@
 //! The dense stage on one partition.
 //!
 //! **What** a search returns is the best eligible rows of a set of cells. The set grows by rounds, and after
-//! each the choice to go on rests on two facts: the k-th best score among the eligible rows of the cells so
+//! each the choice to go on rests on two facts: the k best scores among the eligible rows of the cells so
 //! far, and whether those rows number `candidates`. Both follow from the query and the pinned commits.
 //! Segment layout, dead rows, the gateway's hints and the collector's depth have no say.
 //!
 //! **How** it finds those cells' rows is then free to depend on anything. It scans whole cells and tests the
-//! few rows that score well, or lists the rows that pass the filter and scores only those.
+//! few rows that score well, or gets the set of rows that pass the filter and scores only those.
 
 use std::{cmp::Reverse, ops::Range};
 
@@ -17,24 +17,25 @@ use tidemark_segment::{Collector, Stopped};
 use super::{
     DenseSegment,
     layer::{Layer, Listed},
-    scan::{Leaders, Scan},
+    scan::{Leaders, Scan, list_rows},
 };
 use crate::{Codebooks, Filing, Probes, Vectors, kernel::Kernel};
 
 /// The k-th score of fewer rows than this is too noisy a guide.
 const LEAST_K: usize = 8;
-/// A filter that passes less than one row in this many is listed from the start.
-const NARROW_FILTER: usize = 24;
-/// Listing a matching row costs about as much as scanning this many rows of a cell.
-const LISTING_COST: usize = 2;
+/// A filtered search scans about one row in this many, so a listing that costs less is made at once.
+const USUAL_SCAN: usize = 24;
+/// If less than one row in this many matches, it is quicker to go through those than through the cells.
+const SPARSE_MATCHES: usize = 200;
 
 /// What the dense stage asks of the store, beyond collecting.
 pub trait DenseCollector: Collector {
     /// Whether the row may become a candidate: in every pinned view, unsealed and passing the filter.
     fn eligible(&mut self, segment: usize, row: u32) -> bool;
 
-    /// About how many rows pass the filter, if there is one. It affects only speed.
-    fn matching_at_most(&self) -> Option<usize> {
+    /// If there is a filter: about how many rows could be scanned in the time that [`Self::matching_rows`]
+    /// takes. It affects only speed.
+    fn listing_cost(&self) -> Option<usize> {
         None
     }
 
@@ -68,11 +69,15 @@ impl DenseSearch<'_> {
         segments.sort_by_key(|(_, segment)| Reverse(segment.rows()));
         let Some(width) = segments.first().map(|(_, segment)| segment.width()) else { return Ok(()) };
         let rows: usize = segments.iter().map(|(_, segment)| segment.rows() as usize).sum();
-        let matching = collector.matching_at_most();
+        let listing_cost = collector.listing_cost();
 
         if self.exact {
-            let listed = matching.is_some_and(|matching| matching * LISTING_COST * 2 < rows);
-            return scan_all(&segments, listed, Scan::new(self.query, width, Leaders::none(), collector));
+            let masks = listing_cost.filter(|&cost| cost < rows / 2).map(|_| collector.matching_rows());
+            let mut scan = Scan::new(self.query, width, Leaders::none(), collector);
+            return segments.iter().try_for_each(|&(place, segment)| {
+                let all = 0..segment.rows();
+                scan.ranges(place, segment, &[all], masks.as_ref().map(|masks| &masks[place]))
+            });
         }
         let candidates = self.candidates as usize;
         let share = (candidates * usize::from(self.slots.end - self.slots.start)).div_ceil(SLOTS.into());
@@ -83,28 +88,14 @@ impl DenseSearch<'_> {
                 .reaches()
                 .map(|(generation, reach)| Layer::new(self, generation, reach))
                 .collect(),
-            rows_before_listing: matching
-                .map(|matching| if matching * NARROW_FILTER < rows { 0 } else { matching * LISTING_COST }),
+            rows_before_listing: listing_cost.map(|cost| if cost * USUAL_SCAN < rows { 0 } else { cost }),
+            masks: None,
             listed: None,
             segments,
             candidates,
         }
         .run()
     }
-}
-
-fn scan_all(
-    segments: &[(usize, &DenseSegment)],
-    listed: bool,
-    mut scan: Scan<'_, impl DenseCollector>,
-) -> Result<(), Stopped> {
-    let matching = listed.then(|| scan.collector.matching_rows());
-    segments.iter().try_for_each(|&(place, segment)| match &matching {
-        Some(matching) => {
-            scan.rows(place, segment, &matching[place].ones().map(|row| row as u32).collect::<Vec<_>>())
-        }
-        None => scan.ranges(place, segment, std::slice::from_ref(&(0..segment.rows()))),
-    })
 }
 
 struct Probing<'a, C> {
@@ -114,25 +105,27 @@ struct Probing<'a, C> {
     candidates: usize,
     /// Under a filter, how many more rows of whole cells may be scanned before listing would have been cheaper.
     rows_before_listing: Option<usize>,
-    /// By layer and then segment, once the filter's rows have been listed.
+    /// The rows that may pass the filter, once they have been listed.
+    masks: Option<Vec<FixedBitSet>>,
+    /// If those are few: the same in order of level, by layer and then segment.
     listed: Option<Vec<Vec<Listed>>>,
 }
 
 impl<C: DenseCollector> Probing<'_, C> {
     fn run(&mut self) -> Result<(), Stopped> {
         loop {
-            while self.advance(|leaders| leaders.kth())? {}
-            if self.has_enough()? || !self.advance(|_| f32::NEG_INFINITY)? {
+            while self.advance(Leaders::middle_and_last)? {}
+            if self.has_enough()? || !self.advance(|_| None)? {
                 return Ok(());
             }
         }
     }
 
-    /// Scans a round of each layer that this score calls for. Says whether any did.
-    fn advance(&mut self, score: impl Fn(&Leaders) -> f32) -> Result<bool, Stopped> {
+    /// Scans a round of each layer that these scores call for. Says whether any did.
+    fn advance(&mut self, scores: impl Fn(&Leaders) -> Option<(f32, f32)>) -> Result<bool, Stopped> {
         let mut advanced = false;
         for layer in 0..self.layers.len() {
-            if let Some(levels) = self.layers[layer].next_round(score(&self.scan.leaders)) {
+            if let Some(levels) = self.layers[layer].next_round(scores(&self.scan.leaders)) {
                 self.scan_round(layer, &levels)?;
                 advanced = true;
             }
@@ -141,26 +134,41 @@ impl<C: DenseCollector> Probing<'_, C> {
     }
 
     fn scan_round(&mut self, layer: usize, levels: &Range<u16>) -> Result<(), Stopped> {
-        if self.listed.is_none() && self.rows_before_listing != Some(0) {
-            let ranges = self.ranges(layer, levels);
-            if let Some(left) = &mut self.rows_before_listing {
-                *left = left.saturating_sub(ranges.iter().flatten().map(ExactSizeIterator::len).sum());
-            }
-            if self.rows_before_listing != Some(0) {
-                let mut found = self.segments.iter().zip(&ranges);
-                return found
-                    .try_for_each(|(&(place, segment), ranges)| self.scan.ranges(place, segment, ranges));
+        let mut ranges = Vec::new();
+        if self.listed.is_none() {
+            ranges = self.ranges(layer, levels);
+            let rows: usize = ranges.iter().flatten().map(ExactSizeIterator::len).sum();
+            match self.rows_before_listing.take() {
+                Some(left) if left <= rows => self.list_matches(),
+                left => self.rows_before_listing = left.map(|left| left - rows),
             }
         }
-        let listed = self.listed.get_or_insert_with(|| {
-            let matching = self.scan.collector.matching_rows();
+        for (order, &(place, segment)) in self.segments.iter().enumerate() {
+            match &self.listed {
+                Some(listed) => self.scan.rows(place, segment, listed[layer][order].rows(levels))?,
+                None => self.scan.ranges(
+                    place,
+                    segment,
+                    &ranges[order],
+                    self.masks.as_ref().map(|masks| &masks[place]),
+                )?,
+            }
+        }
+        Ok(())
+    }
+
+    fn list_matches(&mut self) {
+        let masks = self.masks.insert(self.scan.collector.matching_rows());
+        let (matches, rows) = Kernel::best().run(
+            #[inline(always)]
+            || masks.iter().fold((0, 0), |(matches, rows), mask| (matches + count(mask), rows + mask.len())),
+        );
+        if matches * SPARSE_MATCHES < rows {
             let list = |layer: &mut Layer<'_>| {
-                self.segments.iter().map(|&(place, segment)| layer.list(segment, &matching[place])).collect()
+                self.segments.iter().map(|&(place, segment)| layer.list(segment, &masks[place])).collect()
             };
-            self.layers.iter_mut().map(list).collect()
-        });
-        let mut found = self.segments.iter().zip(&listed[layer]);
-        found.try_for_each(|(&(place, segment), listed)| self.scan.rows(place, segment, listed.rows(levels)))
+            self.listed = Some(self.layers.iter_mut().map(list).collect());
+        }
     }
 
     /// For each segment, the rows of the layer's cells at these levels.
@@ -185,24 +193,32 @@ impl<C: DenseCollector> Probing<'_, C> {
             return Ok(true);
         }
         // The scan counted only rows that passed its threshold, which depends on their order. Count them all.
-        let (mut lacking, mut tested) = (self.candidates, 0_usize);
+        let (mut lacking, mut tested, mut rows) = (self.candidates, 0_usize, Vec::new());
         for layer in 0..self.layers.len() {
             let levels = self.layers[layer].scanned();
-            let ranges = if self.listed.is_none() { self.ranges(layer, &levels) } else { Vec::new() };
-            for (order, &(place, _)) in self.segments.iter().enumerate() {
-                let listed =
-                    self.listed.iter().flat_map(|listed| listed[layer][order].rows(&levels)).copied();
-                for row in listed.chain(ranges.get(order).into_iter().flatten().cloned().flatten()) {
-                    lacking -= usize::from(self.scan.collector.eligible(place, row));
-                    tested += 1;
-                    if lacking == 0 {
-                        return Ok(true);
-                    } else if tested.is_multiple_of(1024) {
-                        self.scan.collector.check()?;
+            let found = self.ranges(layer, &levels);
+            for (&(place, _), ranges) in self.segments.iter().zip(found) {
+                for range in ranges {
+                    rows.clear();
+                    list_rows(range, self.masks.as_ref().map(|masks| &masks[place]), &mut rows);
+                    for &row in &rows {
+                        lacking -= usize::from(self.scan.collector.eligible(place, row));
+                        tested += 1;
+                        if lacking == 0 {
+                            return Ok(true);
+                        } else if tested.is_multiple_of(1024) {
+                            self.scan.collector.check()?;
+                        }
                     }
                 }
             }
         }
         Ok(false)
     }
+}
+
+/// The set's own count is not inlined, and so would not use the processor's instruction.
+#[inline(always)]
+fn count(set: &FixedBitSet) -> usize {
+    set.as_slice().iter().map(|block| block.count_ones() as usize).sum()
 }

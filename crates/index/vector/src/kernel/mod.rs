@@ -15,9 +15,29 @@ pub(crate) const BLOCK_TOKENS: usize = 8;
 const CACHE_LINE: usize = 64;
 
 /// Four dimensions of each of a block's centroids. No value is -128.
-pub(crate) type CellQuads = [[i8; 4]; BLOCK_CELLS];
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub(crate) struct CellQuads(pub [[i8; 4]; BLOCK_CELLS]);
 /// Two dimensions of each of a block's query vectors.
 pub(crate) type TokenPairs = [[i16; 2]; BLOCK_TOKENS];
+
+/// `N` int8 rows, interleaved four dimensions at a time.
+pub(crate) struct RowBatch<const N: usize> {
+    quads: Vec<[[i8; 4]; N]>,
+    /// The sum of each row's values.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
+    sums: [i32; N],
+}
+
+impl<const N: usize> RowBatch<N> {
+    pub fn new(rows: [&[u8]; N]) -> Self {
+        let quads = rows.map(crate::entries::<[i8; 4]>);
+        Self {
+            quads: (0..quads[0].len()).map(|step| std::array::from_fn(|row| quads[row][step])).collect(),
+            sums: rows.map(|row| row.iter().map(|&value| i32::from(value as i8)).sum()),
+        }
+    }
+}
 
 /// An instruction set that this processor is known to have.
 #[derive(Clone, Copy, Debug)]
@@ -68,13 +88,15 @@ impl Kernel {
     /// Writes, for each of `N` rows in turn, its dot product with each centroid times that centroid's scale.
     pub fn cell_scores<const N: usize>(
         self,
-        rows: [&[u8]; N],
+        rows: &RowBatch<N>,
         cells: &[CellQuads],
         scales: &[f32],
         out: &mut [f32],
     ) {
-        let rows = rows.map(|row| row.as_chunks().0);
-        assert_eq!((cells.len() * BLOCK_CELLS, out.len()), (scales.len() * rows[0].len(), scales.len() * N));
+        assert_eq!(
+            (cells.len() * BLOCK_CELLS, out.len()),
+            (scales.len() * rows.quads.len(), scales.len() * N)
+        );
         match self.0 {
             Level::Portable => portable::cell_scores(rows, cells, scales, out),
             // SAFETY: the processor has AVX2.

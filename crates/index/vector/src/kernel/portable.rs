@@ -1,6 +1,6 @@
 //! The kernels as plain loops: the fallback, and the reference for the others.
 
-use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, TokenPairs};
+use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, RowBatch, TokenPairs};
 
 pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     for (dot, &row) in dots.iter_mut().zip(rows) {
@@ -9,20 +9,15 @@ pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     }
 }
 
-pub fn cell_scores<const N: usize>(
-    rows: [&[[u8; 4]]; N],
-    cells: &[CellQuads],
-    scales: &[f32],
-    out: &mut [f32],
-) {
-    for (row, out) in rows.iter().zip(out.chunks_mut(scales.len())) {
-        let blocks = cells.chunks(row.len()).zip(scales.chunks(BLOCK_CELLS));
+pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32], out: &mut [f32]) {
+    for (row, out) in out.chunks_mut(scales.len()).enumerate() {
+        let blocks = cells.chunks(rows.quads.len()).zip(scales.chunks(BLOCK_CELLS));
         for ((block, scales), out) in blocks.zip(out.chunks_mut(BLOCK_CELLS)) {
             let mut dots = [0; BLOCK_CELLS];
-            for (own, quads) in row.iter().zip(block) {
-                for (dot, quad) in dots.iter_mut().zip(quads) {
+            for (own, quads) in rows.quads.iter().zip(block) {
+                for (dot, quad) in dots.iter_mut().zip(&quads.0) {
                     *dot +=
-                        own.iter().zip(quad).map(|(&a, &b)| i32::from(a as i8) * i32::from(b)).sum::<i32>();
+                        own[row].iter().zip(quad).map(|(&a, &b)| i32::from(a) * i32::from(b)).sum::<i32>();
                 }
             }
             for ((out, dot), scale) in out.iter_mut().zip(dots).zip(scales) {

@@ -34,7 +34,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn row_dots_agree(seed: u64, steps in 1_usize..=256, count in 0_usize..90) {
+    fn row_dots_agree(seed: u64, steps in prop_oneof![1_usize..=8, 1_usize..=256], count in 0_usize..90) {
         let (random, width) = (&mut StdRng::seed_from_u64(seed), steps * ROW_STEP);
         let query = values(random, width, (32_000.0 / (width as f32).sqrt()) as i16);
         let plane: Vec<u8> = (0..20 * width).map(|_| random.random()).collect();
@@ -52,9 +52,10 @@ proptest! {
         let (random, width) = (&mut StdRng::seed_from_u64(seed), steps * ROW_STEP);
         let rows: [Vec<u8>; 3] = std::array::from_fn(|_| bytes(random, width));
         let (cells, scales) = (bytes(random, blocks * BLOCK_CELLS * width), scales(random, blocks * BLOCK_CELLS));
+        let cells: Vec<CellQuads> = crate::entries(&cells).iter().copied().map(CellQuads).collect();
         let scores = |kernel: Kernel| {
             let mut out = vec![0.0; 3 * scales.len()];
-            kernel.cell_scores(rows.each_ref().map(Vec::as_slice), crate::entries(&cells), &scales, &mut out);
+            kernel.cell_scores(&RowBatch::new(rows.each_ref().map(Vec::as_slice)), &cells, &scales, &mut out);
             out.into_iter().map(f32::to_bits).collect::<Vec<_>>()
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(scores(kernel), scores(PLAIN), "{kernel:?}"));

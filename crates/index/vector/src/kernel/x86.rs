@@ -1,10 +1,12 @@
-//! The kernels in AVX2 and AVX-512. Loads are checked conversions of arrays, so none can stray.
+//! The kernels in AVX2 and AVX-512.
 
 use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, ROW_STEP, TokenPairs, portable, prefetch, rows_ahead};
+use super::{
+    BLOCK_CELLS, BLOCK_TOKENS, CACHE_LINE, CellQuads, ROW_STEP, RowBatch, TokenPairs, portable, rows_ahead,
+};
 
 #[target_feature(enable = "avx2,popcnt")]
 pub fn run<T>(work: impl FnOnce() -> T) -> T {
@@ -13,23 +15,40 @@ pub fn run<T>(work: impl FnOnce() -> T) -> T {
 
 #[target_feature(enable = "avx2")]
 pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
-    let (width, steps) = (query.len(), query.as_chunks::<ROW_STEP>().0);
-    let bytes = |row: u32| &plane[row as usize * width..][..width];
-    let mut ahead = rows.iter().skip(rows_ahead(width));
+    // Short rows spend much of their time on the loop itself, unless its length is known.
+    match query.len() {
+        64 => row_dots_of::<64>(query, plane, rows, dots),
+        128 => row_dots_of::<128>(query, plane, rows, dots),
+        _ => row_dots_of::<0>(query, plane, rows, dots),
+    }
+}
+
+/// `WIDTH` is the query's length, or zero to read that at run time.
+#[target_feature(enable = "avx2")]
+fn row_dots_of<const WIDTH: usize>(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
+    let width = if WIDTH == 0 { query.len() } else { WIDTH };
+    let steps = query[..width].as_chunks::<ROW_STEP>().0;
+    let rows_needed = rows[..dots.len()].iter().copied().max().map_or(0, |last| last as usize + 1);
+    assert!(rows_needed * width <= plane.len());
+    let start = |row: u32| plane.as_ptr().wrapping_add(row as usize * width);
+
+    let mut ahead = rows.get(rows_ahead(width)..).unwrap_or_default().as_chunks::<4>().0.iter();
     let (fours, rest) = dots.as_chunks_mut::<4>();
     for (dots, four) in fours.iter_mut().zip(rows.as_chunks::<4>().0) {
-        let mut sums = [_mm256_setzero_si256(); 4];
-        let mut own: [&[[u8; ROW_STEP]]; 4] = [&[]; 4];
-        for (own, &row) in own.iter_mut().zip(four) {
-            *own = &bytes(row).as_chunks().0[..steps.len()];
-            if let Some(&next) = ahead.next() {
-                prefetch(bytes(next));
+        if let Some(next) = ahead.next() {
+            for &row in next {
+                for line in 0..width.div_ceil(CACHE_LINE) {
+                    tidemark_segment::prefetch(start(row).wrapping_add(line * CACHE_LINE));
+                }
             }
         }
+        let mut sums = [_mm256_setzero_si256(); 4];
         for (step, &query) in steps.iter().enumerate() {
-            for (sum, own) in sums.iter_mut().zip(own) {
-                let widened = _mm256_cvtepi8_epi16(transmute!(own[step]));
-                *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(widened, transmute!(query)));
+            for (sum, &row) in sums.iter_mut().zip(four) {
+                // SAFETY: these bytes are within the row, and the assertion put every scored row in the plane.
+                let bytes = unsafe { _mm_loadu_si128(start(row).add(step * ROW_STEP).cast()) };
+                *sum =
+                    _mm256_add_epi32(*sum, _mm256_madd_epi16(_mm256_cvtepi8_epi16(bytes), transmute!(query)));
             }
         }
         let halves =
@@ -41,27 +60,21 @@ pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
 }
 
 #[target_feature(enable = "avx2")]
-pub fn cell_scores<const N: usize>(
-    rows: [&[[u8; 4]]; N],
-    cells: &[CellQuads],
-    scales: &[f32],
-    out: &mut [f32],
-) {
+pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32], out: &mut [f32]) {
     const HALF: usize = BLOCK_CELLS / 2;
-    let (steps, ones) = (rows[0].len(), _mm256_set1_epi16(1));
-    let rows = rows.map(|row| &row[..steps]);
+    let (steps, ones) = (rows.quads.len(), _mm256_set1_epi16(1));
     for (half, &half_scales) in scales.as_chunks::<HALF>().0.iter().enumerate() {
         let mut sums = [_mm256_setzero_si256(); N];
-        for (step, quads) in cells[half / 2 * steps..][..steps].iter().enumerate() {
-            let centroids: __m256i = transmute!(quads.as_chunks::<HALF>().0[half % 2]);
+        for (own, quads) in rows.quads.iter().zip(&cells[half / 2 * steps..]) {
+            let centroids: __m256i = transmute!(quads.0.as_chunks::<HALF>().0[half % 2]);
             let sizes = _mm256_abs_epi8(centroids);
-            for (sum, row) in sums.iter_mut().zip(rows) {
+            for (sum, &own) in sums.iter_mut().zip(own) {
                 // The multiplier wants one side unsigned, so the centroids' signs move to the row.
-                let signed = _mm256_sign_epi8(_mm256_set1_epi32(transmute!(row[step])), centroids);
+                let signed = _mm256_sign_epi8(_mm256_set1_epi32(transmute!(own)), centroids);
                 *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(_mm256_maddubs_epi16(sizes, signed), ones));
             }
         }
-        for (row, sum) in sums.into_iter().enumerate() {
+        for (row, &sum) in sums.iter().enumerate() {
             let scores: [f32; HALF] =
                 transmute!(_mm256_mul_ps(_mm256_cvtepi32_ps(sum), transmute!(half_scales)));
             out[row * scales.len() + half * HALF..][..HALF].copy_from_slice(&scores);
@@ -71,27 +84,26 @@ pub fn cell_scores<const N: usize>(
 
 #[target_feature(enable = "avx512f,avx512vnni")]
 pub fn cell_scores_vnni<const N: usize>(
-    rows: [&[[u8; 4]]; N],
+    rows: &RowBatch<N>,
     cells: &[CellQuads],
     scales: &[f32],
     out: &mut [f32],
 ) {
-    let steps = rows[0].len();
-    let rows = rows.map(|row| &row[..steps]);
     // Adding 128 makes the centroids unsigned, and adds 128 times the row's sum to each product.
-    let excess = rows.map(|row| 128 * row.as_flattened().iter().map(|&v| i32::from(v as i8)).sum::<i32>());
-    for (block, &block_scales) in scales.as_chunks::<BLOCK_CELLS>().0.iter().enumerate() {
-        let mut sums = [_mm512_setzero_si512(); N];
-        for (sum, excess) in sums.iter_mut().zip(excess) {
-            *sum = _mm512_set1_epi32(-excess);
-        }
-        for (step, &quads) in cells[block * steps..][..steps].iter().enumerate() {
-            let centroids = _mm512_xor_si512(transmute!(quads), _mm512_set1_epi8(i8::MIN));
-            for (sum, row) in sums.iter_mut().zip(rows) {
-                *sum = _mm512_dpbusd_epi32(*sum, centroids, _mm512_set1_epi32(transmute!(row[step])));
+    let mut corrections = [_mm512_setzero_si512(); N];
+    for (correction, sum) in corrections.iter_mut().zip(rows.sums) {
+        *correction = _mm512_set1_epi32(-128 * sum);
+    }
+    let blocks = cells.chunks_exact(rows.quads.len()).zip(scales.as_chunks::<BLOCK_CELLS>().0);
+    for (block, (block_quads, &block_scales)) in blocks.enumerate() {
+        let mut sums = corrections;
+        for (own, quads) in rows.quads.iter().zip(block_quads) {
+            let centroids = _mm512_xor_si512(transmute!(quads.0), _mm512_set1_epi8(i8::MIN));
+            for (sum, &own) in sums.iter_mut().zip(own) {
+                *sum = _mm512_dpbusd_epi32(*sum, centroids, _mm512_set1_epi32(transmute!(own)));
             }
         }
-        for (row, sum) in sums.into_iter().enumerate() {
+        for (row, &sum) in sums.iter().enumerate() {
             let scores: [f32; BLOCK_CELLS] =
                 transmute!(_mm512_mul_ps(_mm512_cvtepi32_ps(sum), transmute!(block_scales)));
             out[row * scales.len() + block * BLOCK_CELLS..][..BLOCK_CELLS].copy_from_slice(&scores);

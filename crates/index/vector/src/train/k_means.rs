@@ -5,7 +5,7 @@ use rand::{Rng, rngs::StdRng};
 use super::{Sample, Stop};
 use crate::{cells::Centroids, quantize::narrowed};
 
-const ROUNDS: usize = 8;
+const ROUNDS: usize = 6;
 /// A cell with fewer rows than this is started again elsewhere, while there are rounds left to settle it.
 const LEAST_ROWS: u32 = 3;
 const SETTLING_ROUNDS: usize = 2;

@@ -61,6 +61,10 @@ impl Sample {
         &self.plane[row * self.width()..][..self.width()]
     }
 
+    pub(super) fn same(&self, a: usize, b: usize) -> bool {
+        self.scales[a] == self.scales[b] && self.row(a) == self.row(b)
+    }
+
     /// A row at unit length, or zeros.
     pub(super) fn direction(&self, row: usize) -> impl Iterator<Item = f32> {
         let inverse = 1.0 / Centroids::length(self.row(row)).max(1.0);

@@ -4,19 +4,17 @@
 //! deep list in the sample stands for a filtered search, or for many candidates. Each kind must reach the
 //! target at each depth on its own, so that easy queries cannot hide hard ones.
 
-use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use rand::{Rng, rngs::StdRng};
 
 use super::{Sample, Stop};
 use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
 
-/// The promise is 0.95. The rest covers sampling error and queries unlike the made-up ones.
-const TARGET_RECALL: f32 = 0.97;
-const DEPTHS: [usize; 6] = [6, 20, 64, 256, 1024, 4096];
-const QUERIES_OF_A_KIND: usize = 160;
+/// The promise is 0.95. The margin covers sampling error and queries unlike the made-up ones.
+const TARGET_RECALL: f32 = 0.975;
+const DEPTHS: [usize; 6] = [4, 12, 48, 200, 800, 3200];
+const QUERIES_OF_A_KIND: usize = 200;
 /// A band of levels is fitted only if it has this many outcomes.
-const LEAST_OUTCOMES: usize = 24;
-/// One row in this many counts as badly served by the codebook.
-const STRAY_SHARE: usize = 50;
+const LEAST_OUTCOMES: usize = 50;
 /// Rows scored against every query before moving on, so that they are read from memory once.
 const BLOCK_BYTES: usize = 128 << 10;
 
@@ -32,15 +30,13 @@ enum Kind {
     Foreign,
     /// Near one of the newest documents.
     Fresh,
-    /// Near one of the documents furthest from their centroids.
-    Stray,
 }
 
-const KINDS: [Kind; 6] = [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Foreign, Kind::Fresh, Kind::Stray];
+const KINDS: [Kind; 5] = [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Foreign, Kind::Fresh];
 
 /// Where one query's true best rows, to one depth, were filed.
 struct Outcome {
-    /// The level of the last of them.
+    /// Their level as a list.
     row_level: u8,
     /// For each level, the share of them in cells below it: what stopping there would miss.
     missed: [f32; LEVELS],
@@ -74,16 +70,11 @@ impl Trial {
     ) -> Option<Self> {
         let depths: Vec<usize> = DEPTHS.into_iter().filter(|depth| depth * 4 <= sample.len()).collect();
         let Some(&deepest) = depths.last() else { return Some(Self { classes: Vec::new() }) };
-        let fits = sample.fits(codebook.centroids());
-        let mut by_fit: Vec<usize> = (0..sample.len()).collect();
-        let strays = by_fit
-            .select_nth_unstable_by(sample.len() / STRAY_SHARE + 1, |&a, &b| fits[a].total_cmp(&fits[b]))
-            .0;
 
         let mut classes = Vec::new();
         for kind in KINDS {
             let queries: Vec<Query> =
-                (0..QUERIES_OF_A_KIND).map(|_| Query::new(kind, sample, fresh, strays, random)).collect();
+                (0..QUERIES_OF_A_KIND).map(|_| Query::new(kind, sample, fresh, random)).collect();
             let mut outcomes: Vec<Vec<Outcome>> = depths.iter().map(|_| Vec::new()).collect();
             for (query, best) in queries.iter().zip(best_rows(&queries, sample, deepest, stop)?) {
                 let (ruler, levels) = codebook.levels(&query.vector);
@@ -95,7 +86,7 @@ impl Trial {
                         best.iter().map(|&(_, row)| levels[usize::from(sample.cells[row as usize])]),
                     );
                     outcomes.push(Outcome {
-                        row_level: ruler.level(best[best.len() - 1].0),
+                        row_level: ruler.list_level(best[best.len() / 2].0, best[best.len() - 1].0),
                         missed,
                         scanned,
                     });
@@ -117,29 +108,27 @@ impl Trial {
             .exp()
     }
 
-    /// The narrowest reach under which every class meets the target.
+    /// A narrow reach under which every class meets the target.
     pub fn fit(&self) -> Reach {
         let mut reach = self.fit_pooled();
-        for class in &self.classes {
-            while recall(class.iter(), &reach) < TARGET_RECALL {
-                // Widen only where this class falls short, as other bands serve other queries.
-                let falls_short =
-                    |band: usize| recall(class.iter().filter(|o| o.band() == band), &reach) < TARGET_RECALL;
-                let short: Vec<usize> = (0..Reach::BANDS).filter(|&band| falls_short(band)).collect();
-                let before = reach;
-                short.into_iter().for_each(|band| reach.0[band] = reach.0[band].saturating_sub(1));
-                if reach == before {
-                    // Those bands are at the bottom, and the slopes to their neighbours are what miss.
-                    reach.0 = reach.0.map(|floor| floor.saturating_sub(1));
-                }
-            }
+        // Take the widening that mends the most for its cost, until nothing is left to mend.
+        while self.shortfall(&reach) > 0.0 {
+            let (shortfall, cost) = (self.shortfall(&reach), self.cost(&reach));
+            let worth =
+                |wider: &Reach| (shortfall - self.shortfall(wider)) / (self.cost(wider) / cost - 0.999);
+            let choices = (0..Reach::BANDS).flat_map(|band| [1, 3].map(|levels| reach.widened(band, levels)));
+            let best = choices.map(|wider| (worth(&wider), wider)).max_by(|a, b| a.0.total_cmp(&b.0));
+            let everywhere = Reach(reach.0.map(|floor| floor.saturating_sub(1)));
+            reach = best.filter(|&(worth, _)| worth > 0.0).map_or(everywhere, |(_, wider)| wider);
         }
-        // Searches stop at the first k-th score that allows it, so a worse score must never ask for less.
-        (1..Reach::BANDS).rev().for_each(|band| reach.0[band - 1] = reach.0[band - 1].min(reach.0[band]));
         reach
     }
 
-    /// Meets the target in each band over all classes together.
+    fn shortfall(&self, reach: &Reach) -> f32 {
+        self.classes.iter().map(|class| (TARGET_RECALL - recall(class.iter(), reach)).max(0.0)).sum()
+    }
+
+    /// Meets the target in each band over all classes together, so that easy regions cannot hide hard ones.
     fn fit_pooled(&self) -> Reach {
         let mut reach = Reach::EVERYTHING;
         for band in 0..Reach::BANDS {
@@ -148,13 +137,15 @@ impl Trial {
             reach.0[band] = if outcomes.len() < LEAST_OUTCOMES {
                 reach.0[band.saturating_sub(1)]
             } else {
+                // Allow for half a query's worth of misses that so few outcomes did not happen to show.
+                let allowed = (1.0 - TARGET_RECALL) * outcomes.len() as f32 - 0.5;
                 let meets = |&level: &u8| {
-                    mean(outcomes.iter().map(|o| o.missed[usize::from(level)])) <= 1.0 - TARGET_RECALL
+                    outcomes.iter().map(|o| o.missed[usize::from(level)]).sum::<f32>() <= allowed
                 };
                 (0..=u8::MAX).take_while(meets).last().unwrap_or(0)
             };
         }
-        reach
+        (0..Reach::BANDS).fold(reach, |reach, band| reach.widened(band, 0))
     }
 }
 
@@ -180,15 +171,14 @@ fn shares_below(levels: impl ExactSizeIterator<Item = u8>) -> [f32; LEVELS] {
 
 struct Query {
     vector: Vectors,
-    /// The rows that it was made from, which would be too easy to find.
+    /// The rows that it was made from, which would be too easy to find. One may be sampled twice.
     sources: [usize; 2],
 }
 
 impl Query {
-    fn new(kind: Kind, sample: &Sample, fresh: usize, strays: &[usize], random: &mut StdRng) -> Self {
+    fn new(kind: Kind, sample: &Sample, fresh: usize, random: &mut StdRng) -> Self {
         let first = match kind {
             Kind::Fresh if fresh > 0 => random.random_range(sample.len() - fresh..sample.len()),
-            Kind::Stray => *strays.choose(random).expect("there is at least one"),
             _ => random.random_range(0..sample.len()),
         };
         let second = random.random_range(0..sample.len());
@@ -197,7 +187,7 @@ impl Query {
             Kind::Noisy => (0.0, 1.0),
             Kind::Blend => (1.0, 0.0),
             Kind::Foreign => (-1.0, 0.0),
-            Kind::Fresh | Kind::Stray => (0.0, 0.4),
+            Kind::Fresh => (0.0, 0.4),
         };
         // Uniform values up to this size make a vector of length `noise`.
         let noise = noise * (3.0 / sample.dims as f32).sqrt();
@@ -232,10 +222,7 @@ fn best_rows(
             Kernel::best().row_dots(values, &sample.plane, rows, &mut dots);
             for ((&row, &dot), row_scale) in rows.iter().zip(&dots).zip(&sample.scales[rows[0] as usize..]) {
                 let score = dot as f32 * row_scale * scale;
-                // A source may be in the sample twice, as one of the newest too, so compare contents.
-                if score > *bar
-                    && query.sources.iter().all(|&source| sample.row(source) != sample.row(row as usize))
-                {
+                if score > *bar && !query.sources.iter().any(|&source| sample.same(source, row as usize)) {
                     best.push((score, row));
                 }
             }

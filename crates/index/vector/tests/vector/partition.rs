@@ -50,8 +50,8 @@ pub struct Search<'a> {
     pub depth: usize,
     /// The eligible documents, if not all are.
     pub eligible: Option<&'a FixedBitSet>,
-    /// What the search is told about their number.
-    pub matching: Option<usize>,
+    /// What the search is told that listing them costs.
+    pub listing_cost: Option<usize>,
 }
 
 impl<'a> Search<'a> {
@@ -64,7 +64,7 @@ impl<'a> Search<'a> {
             partitions: 1,
             depth: 100,
             eligible: None,
-            matching: None,
+            listing_cost: None,
         }
     }
 }
@@ -250,8 +250,8 @@ impl DenseCollector for Top<'_> {
             && self.partition.live_document(segment, row).is_some()
     }
 
-    fn matching_at_most(&self) -> Option<usize> {
-        self.search.matching
+    fn listing_cost(&self) -> Option<usize> {
+        self.search.listing_cost
     }
 
     fn matching_rows(&mut self) -> Vec<FixedBitSet> {

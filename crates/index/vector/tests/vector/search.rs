@@ -65,12 +65,12 @@ fn layout_hints_depth_and_strategy_change_nothing() {
             approximate += usize::from(expected != merged.search(Search { exact: true, ..search }));
 
             let hints = merged.hints(query);
-            for (depth, matching) in
+            for (depth, listing_cost) in
                 [(400, None), (1, None), (30, Some(0)), (5, Some(set.count_ones(..))), (60, Some(600))]
             {
                 for (replica, probes) in [(&scattered, &hints[..]), (&scattered, &[]), (&merged, &hints[..])]
                 {
-                    let found = replica.search(Search { depth, matching, probes, ..search });
+                    let found = replica.search(Search { depth, listing_cost, probes, ..search });
                     assert_eq!(found, expected[..depth.min(expected.len())], "step {step}, share {share}");
                 }
             }
@@ -92,8 +92,8 @@ fn eligible_rows_are_found_however_far_from_the_query() {
     partition.apply(&move_to(1, 256));
 
     let (query, eligible) = (Vectors::quantize(&near[..DIMS], DIMS).unwrap(), (0..100).collect());
-    for matching in [None, Some(100)] {
-        let search = Search { partitions: 8, eligible: Some(&eligible), matching, ..Search::new(&query) };
+    for listing_cost in [None, Some(100)] {
+        let search = Search { partitions: 8, eligible: Some(&eligible), listing_cost, ..Search::new(&query) };
         assert_eq!(partition.search(search).len(), 100);
     }
 }
