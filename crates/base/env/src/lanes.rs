@@ -24,6 +24,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tidemark_core::Index;
 use tokio::sync::oneshot;
 
+use crate::usage::thread_cpu_time;
+
 /// The part of a node's cores that one index may use for applying while searches queue. Three indexes in a
 /// burst together leave searches more than half.
 const APPLY_SHARE: f64 = 0.15;
@@ -213,21 +215,20 @@ impl Pool {
         let queued_before = self.queued_searches.load(Relaxed);
         state.running += 1;
         let running = state.running;
+        let cpu_before = matches!(self.lane, Lane::Apply(_)).then(thread_cpu_time);
         MutexGuard::unlocked(state, job);
         state.running -= 1;
         let took = started.elapsed();
         state.busy += took;
-        if matches!(self.lane, Lane::Apply(_)) && self.queued_searches.load(Relaxed) != queued_before {
-            state.rests_until =
-                state.rests_until.max(Some(Instant::now() + rest_after(took, running, self.cores)));
+        if let Some(cpu_before) = cpu_before.filter(|_| self.queued_searches.load(Relaxed) != queued_before) {
+            // The time in which `running` jobs like this one would use just the lane's share. Time that the
+            // job spent waiting for a core counts as rest, or overload would push the lane below its share.
+            let fair_time =
+                (thread_cpu_time() - cpu_before).mul_f64(running as f64 / (self.cores as f64 * APPLY_SHARE));
+            let rest = fair_time.saturating_sub(took).min(LONGEST_REST);
+            state.rests_until = state.rests_until.max(Some(Instant::now() + rest));
         }
     }
-}
-
-/// How long to rest after a job so that `running` such threads together keep to [`APPLY_SHARE`].
-fn rest_after(took: Duration, running: usize, cores: usize) -> Duration {
-    let excess = running as f64 / (cores as f64 * APPLY_SHARE) - 1.0;
-    took.mul_f64(excess.max(0.0)).min(LONGEST_REST)
 }
 
 /// Only Linux gives each thread its own nice value; elsewhere this would slow the whole process.

@@ -54,10 +54,14 @@ async fn applying_rests_after_a_job_during_which_searches_queued() {
     let (env, apply) = (one_core(), Lane::Apply(Index::Keyword));
     let (started, has_started) = tokio::sync::oneshot::channel();
     let (release, released) = mpsc::channel();
+    let clock = env.clone();
     let first = env.run(apply, move || {
+        let began = Instant::now();
         started.send(()).unwrap();
         released.recv().unwrap();
-        Instant::now()
+        let until = clock.thread_cpu_time() + Duration::from_millis(60);
+        while clock.thread_cpu_time() < until {}
+        began
     });
     let crowd = async {
         has_started.await.unwrap();
@@ -65,9 +69,9 @@ async fn applying_rests_after_a_job_during_which_searches_queued() {
         tokio::join!(search(), search(), search());
         release.send(()).unwrap();
     };
-    let (first_ended, ()) = tokio::join!(first, crowd);
-    // The job took at least 60 ms, and may have 15% of the one core.
-    assert!(env.run(apply, Instant::now).await - first_ended >= Duration::from_millis(300));
+    let (first_began, ()) = tokio::join!(first, crowd);
+    // The job used 60 ms of the one core, which is its share of 400 ms.
+    assert!(env.run(apply, Instant::now).await - first_began >= Duration::from_millis(390));
 }
 
 #[tokio::test(start_paused = true)]
