@@ -290,6 +290,31 @@ async fn a_node_finds_its_cluster_after_all_its_seeds_have_been_drained() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map() {
+    let mut cluster = Cluster::running().await;
+    let old_disk = cluster.bed.disk("log1:1").snapshot();
+    for name in ["shard3:1", "shard4:1", "shard5:1", "shard6:1", "shard7:1"] {
+        cluster.start(name).await.unwrap();
+        cluster.joined(name).await.unwrap();
+        cluster.bed.crash(name);
+    }
+    LOGS.into_iter().for_each(|name| cluster.bed.crash(name));
+    cluster.bed.disk("log1:1").restore(&old_disk);
+    cluster.start("log1:1").await.unwrap();
+    let (operator, survivors) = (Rpc::new(cluster.bed.env("operator:1")), ["log1:1".into()].into());
+    tidemark_consensus::force_recovery(&operator, &survivors, Instant::now() + seconds(20)).await.unwrap();
+    cluster
+        .until(20, |map| voters(map) == ["log1:1"] && states(map) == "ready ready down down ready ready")
+        .await;
+
+    cluster.start_all(&LOGS[1..]).await;
+    cluster.until(20, |map| voters(map) == LOGS).await;
+    sleep(seconds(10)).await;
+    cluster.bed.crash("log1:1");
+    cluster.until(10, |map| states(map) == "ready down ready ready ready ready").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_thousand_shards_join_in_few_versions_and_then_cost_almost_nothing() {
     let mut cluster = Cluster::new();
     cluster.bed.network.set_delay(Duration::from_millis(1));

@@ -285,14 +285,15 @@ fn voters_change_one_at_a_time() {
 }
 
 #[test]
-fn after_a_forced_recovery_the_voters_grow_back() {
+fn after_a_forced_recovery_the_voters_grow_back_to_an_odd_number() {
     let mut cluster = Cluster::new(1, 1);
+    cluster.stop("c-log");
+    cluster.wait(4);
     cluster.voters = ["a-log".into()].into();
-    for expected in ["a-log b-log", "a-log b-log c-log"] {
-        cluster.wait(1);
-        assert_eq!(cluster.names(|member| member.voter), expected);
-        cluster.finish_voter_change();
-    }
+    cluster.wait(1);
+    assert_eq!(cluster.names(|member| member.voter), "a-log");
+    cluster.start(Role::Log, "c-new");
+    assert_eq!(cluster.names(|member| member.voter), "a-log b-log c-new");
 }
 
 #[test]

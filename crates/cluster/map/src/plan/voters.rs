@@ -13,7 +13,7 @@ use tidemark_wire::{
 use super::Observations;
 use crate::roster::Roster;
 
-/// Replaces or adds at most one voter. `actual` are the map group's voters.
+/// Replaces one voter, or makes up for those that a forced recovery dropped. `actual` are the map group's voters.
 pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet<Address>) {
     if !roster.voters_changing {
         // They differ only if an operator has forced a recovery.
@@ -34,13 +34,17 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     if leaving.is_none() && (staying.len() >= roster.voter_count || roster.voters_changing) {
         return;
     }
-    let spares = roster
-        .members()
-        .filter(|member| !member.voter && !is_unfit(member) && seen.report(&member.address).is_some());
-    let crowding = |spare: &&Member| staying.iter().filter(|voter| voter.zone == spare.zone).count();
-    let Some(joining) = spares.min_by_key(crowding).map(|spare| spare.address.clone()) else { return };
+    let is_spare =
+        |member: &&Member| !member.voter && !is_unfit(member) && seen.report(&member.address).is_some();
+    let mut spares: Vec<&Member> = roster.members().filter(is_spare).collect();
+    spares.sort_by_key(|spare| staying.iter().filter(|voter| voter.zone == spare.zone).count());
+    // Growing to an even number would add a node that can fail, and no failure that can be survived.
+    let wanted = if leaving.is_none() && staying.len() % 2 == 1 { 2 } else { 1 };
+    let Some(joining) = spares.get(..wanted) else { return };
 
-    roster.member_mut(&joining).voter = true;
+    for address in joining.iter().map(|spare| spare.address.clone()).collect::<Vec<_>>() {
+        roster.member_mut(&address).voter = true;
+    }
     if let Some(leaving) = leaving {
         roster.member_mut(&leaving).voter = false;
     }
