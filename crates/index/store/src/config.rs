@@ -20,6 +20,8 @@ pub struct StoreConfig {
     pub min_file_cap_bytes: u64,
     /// An index is compacted once this much of its files is garbage. Halving it about doubles the rewriting.
     pub max_garbage_percent: u64,
+    /// A dense segment gets a copy of the common fields at this size. Smaller ones are soon merged away.
+    pub min_projected_rows: u32,
 }
 
 impl StoreConfig {
@@ -35,6 +37,7 @@ impl StoreConfig {
             max_memory_merge_bytes: 8 << 20,
             min_file_cap_bytes: 16 << 20,
             max_garbage_percent: 15,
+            min_projected_rows: 4096,
         }
     }
 

@@ -8,6 +8,7 @@
 //! - `segment` is a run of commits' rows and deletes, in any index's format.
 //! - `index` makes, merges, saves and reopens one index's segments.
 //! - `gaps` finds the documents that one index has and another lacks.
+//! - `projection` keeps fields in dense row order, for filtered dense search.
 //! - `read` answers requests.
 
 mod config;
@@ -18,6 +19,7 @@ mod filings;
 mod formats;
 mod gaps;
 mod index;
+mod projection;
 mod read;
 mod retention;
 mod segment;

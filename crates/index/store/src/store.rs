@@ -15,6 +15,7 @@ use crate::{
     documents::Documents,
     formats::KeywordFormat,
     index::{self, IndexStore},
+    projection::Projector,
 };
 
 /// Runs the same code on whichever index is named.
@@ -63,6 +64,7 @@ pub struct Store {
     pub(crate) dense: IndexStore<DenseSegment>,
     pub(crate) token: IndexStore<TokenSegment>,
     pub(crate) tally: Tally,
+    pub(crate) projector: Projector,
     /// The path of the file last scrubbed.
     scrubbed: Mutex<String>,
 }
@@ -80,7 +82,16 @@ impl Store {
         let texts: Vec<_> = segments.iter().map(|segment| &segment.format.text).collect();
         let tally = Tally::rebuild(commit, &texts, |place, row| segments[place].is_visible(row, commit));
 
-        let store = Self { config, documents, keyword, dense, token, tally, scrubbed: Mutex::default() };
+        let store = Self {
+            config,
+            documents,
+            keyword,
+            dense,
+            token,
+            tally,
+            projector: Projector::default(),
+            scrubbed: Mutex::default(),
+        };
         store.prune_gaps();
         let Documents { table, gaps } = &*store.documents;
         table.ordinals().for_each(|ordinal| gaps.restore(ordinal, &table.lock(ordinal)));
@@ -186,6 +197,9 @@ impl Store {
 
     /// Makes one merge if one is due, and says whether it did.
     pub fn maintain(&self, index: Index, tier: Tier) -> Result<bool, StoreError> {
+        if (index, tier) == (Index::Dense, Tier::Disk) {
+            self.refresh_projections();
+        }
         with_index!(self, index, |store| match tier {
             Tier::Memory => Ok(store.merge_in_memory()),
             Tier::Disk => store.merge_on_disk(self.bytes()),

@@ -1,41 +1,76 @@
-//! The dense stage, and the way from a filter's keyword rows to the dense rows of the same documents.
+//! The dense stage, and the two ways from a filter to the dense rows that pass it.
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Index, SlotRange};
+use tidemark_core::{Commit, Filter, Index};
 use tidemark_segment::{Collector, Scored, Stopped};
 use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment};
 use tidemark_wire::shard::DenseStage;
 
 use super::collector::StageCollector;
-use crate::segment;
+use crate::{
+    Store,
+    projection::{BATCH, Projected},
+    segment,
+};
 
-/// Documents are looked up this many at a time, with their cache misses overlapped.
-const BATCH: usize = 64;
+/// Finding one keyword row's dense row takes about as long as scanning this many rows.
+const LOOK_UP_COST: usize = 8;
+/// A pass over a column covers about this many rows in the time that one is scanned.
+const COLUMN_SPEED: usize = 64;
 
 pub fn search(
+    store: &Store,
     stage: &DenseStage,
     candidates: u32,
-    slots: SlotRange,
+    filter: &Filter,
     collector: &mut StageCollector<'_, DenseSegment>,
 ) -> Result<(), Stopped> {
-    let dense = &collector.reader.dense;
+    let (dense, at) = (&collector.reader.dense, collector.reader.view.at);
     let segments: Vec<_> = dense.snapshot.segments.iter().map(|segment| &segment.format).collect();
-    let at_most = collector.conditions.as_mut().map(|conditions| conditions.at_most()).transpose()?;
     let search = DenseSearch {
         query: &stage.vector,
         probes: &stage.probes,
         exact: stage.exact,
         candidates,
-        slots,
+        slots: store.config.shape.slots,
         filing: &dense.snapshot.filings.at(dense.stamp.commit),
         codebooks: &dense.snapshot.filings.codebooks,
     };
-    search.run(&segments, &mut Dense { collector, at_most })
+    let Some(conditions) = &mut collector.conditions else {
+        return search.run(&segments, &mut Dense { collector, listing: None });
+    };
+
+    let matches = conditions.at_most()?;
+    let projections = store.projector.current.load();
+    let projected: Vec<_> =
+        dense.snapshot.segments.iter().map(|segment| projections.project(segment, filter, at)).collect();
+    let (rows, named) =
+        segments.iter().zip(&projected).fold((0, 0), |(rows, named), (segment, projected)| {
+            let own = segment.rows() as usize;
+            (rows + own, named + projected.as_ref().map_or(own, Projected::at_most))
+        });
+    // Rows that the copies name in vain have to be scanned.
+    let cost = rows / COLUMN_SPEED + named.saturating_sub(matches);
+    let listing = if cost < matches * LOOK_UP_COST {
+        Listing { cost, projected: Some(projected), look_up_after: projections.keyword_through }
+    } else {
+        Listing { cost: matches * LOOK_UP_COST, projected: None, look_up_after: Commit::ZERO }
+    };
+    search.run(&segments, &mut Dense { collector, listing: Some(listing) })
+}
+
+/// How the rows that pass a search's conditions will be found, if they are asked for.
+struct Listing<'p> {
+    cost: usize,
+    /// By dense segment. All the rows of one that has no copy of the fields may pass.
+    projected: Option<Vec<Option<Projected<'p>>>>,
+    /// Matching keyword rows born after this are looked up one by one.
+    look_up_after: Commit,
 }
 
 struct Dense<'c, 'a> {
     collector: &'c mut StageCollector<'a, DenseSegment>,
-    at_most: Option<usize>,
+    listing: Option<Listing<'c>>,
 }
 
 impl Collector for Dense<'_, '_> {
@@ -59,36 +94,56 @@ impl DenseCollector for Dense<'_, '_> {
     }
 
     fn listing_cost(&self) -> Option<usize> {
-        self.at_most.map(|rows| rows * 8)
+        self.listing.as_ref().map(|listing| listing.cost)
     }
 
     fn matching_rows(&mut self) -> Vec<FixedBitSet> {
-        let StageCollector { reader, segments, conditions, is_stopped, .. } = &mut *self.collector;
-        let conditions = conditions.as_mut().expect("only a search with conditions has matching rows");
-        let (table, at) = (&reader.documents.table, reader.view.at);
-        let mut matching: Vec<_> =
-            segments.iter().map(|segment| FixedBitSet::with_capacity(segment.rows() as usize)).collect();
-        let mut versions = Vec::with_capacity(BATCH);
-        for (place, keyword) in reader.keyword.snapshot.segments.iter().enumerate() {
-            let Ok(rows) = conditions.superset(place) else {
-                *is_stopped = true;
-                break;
-            };
-            let rows: Vec<u32> = rows.ones().map(|row| row as u32).collect();
-            for batch in rows.chunks(BATCH) {
-                batch.iter().for_each(|&row| keyword.prefetch_row(row));
-                let visible = batch.iter().filter(|&&row| keyword.is_visible(row, at.keyword));
-                let ordinals = visible.map(|&row| keyword.ordinal(row));
-                ordinals.clone().for_each(|ordinal| table.prefetch(ordinal));
-                versions.clear();
-                versions.extend(ordinals.filter_map(|ordinal| {
-                    Some((ordinal, table.lock(ordinal).held(Index::Dense, at.dense)?.born()))
-                }));
-                for location in segment::locate_all(segments, &versions).into_iter().flatten() {
-                    matching[location.segment].insert(location.row as usize);
+        let listing = self.listing.as_ref().expect("only a search with conditions lists rows");
+        let mut matching = Vec::new();
+        for (place, segment) in self.collector.segments.iter().enumerate() {
+            matching.push(match listing.projected.as_ref().map(|projected| &projected[place]) {
+                Some(Some(projected)) => projected.rows(),
+                other => {
+                    let mut rows = FixedBitSet::with_capacity(segment.rows() as usize);
+                    rows.set_range(.., other.is_some());
+                    rows
                 }
-            }
+            });
         }
+        self.collector.is_stopped |= look_up(self.collector, listing.look_up_after, &mut matching).is_err();
         matching
     }
+}
+
+/// Adds the dense rows of the documents whose keyword rows were born after `after` and may pass.
+fn look_up(
+    collector: &mut StageCollector<'_, DenseSegment>,
+    after: Commit,
+    matching: &mut [FixedBitSet],
+) -> Result<(), Stopped> {
+    let (reader, mut versions) = (collector.reader, Vec::with_capacity(BATCH));
+    let (table, at) = (&reader.documents.table, reader.view.at);
+    let segments = reader.keyword.snapshot.segments.iter().enumerate();
+    for (place, keyword) in segments.filter(|(_, segment)| segment.span().last > after) {
+        let conditions = collector.conditions.as_mut().expect("a listing has conditions");
+        let rows: Vec<u32> = conditions.superset(place)?.ones().map(|row| row as u32).collect();
+        for (number, batch) in rows.chunks(BATCH).enumerate() {
+            if number % 16 == 15 {
+                collector.check()?;
+            }
+            batch.iter().for_each(|&row| keyword.prefetch_row(row));
+            let visible =
+                batch.iter().filter(|&&row| keyword.born(row) > after && keyword.is_visible(row, at.keyword));
+            let ordinals = visible.map(|&row| keyword.ordinal(row));
+            ordinals.clone().for_each(|ordinal| table.prefetch(ordinal));
+            versions.clear();
+            versions.extend(ordinals.filter_map(|ordinal| {
+                Some((ordinal, table.lock(ordinal).held(Index::Dense, at.dense)?.born()))
+            }));
+            for location in segment::locate_all(collector.segments, &versions).into_iter().flatten() {
+                matching[location.segment].insert(location.row as usize);
+            }
+        }
+    }
+    Ok(())
 }

@@ -60,7 +60,7 @@ impl Store {
                 let conditions = Conditions::new(&reader.keyword, filters.as_ref(), query, stop);
                 let segments = &reader.dense.snapshot.segments;
                 let mut collector = StageCollector::new(reader, segments, request, conditions, stop);
-                dense::search(stage, request.candidates, self.config.shape.slots, &mut collector)?;
+                dense::search(self, stage, request.candidates, &request.filter, &mut collector)?;
                 dense = collector.finish()?;
                 lap(Index::Dense);
             }

@@ -157,7 +157,7 @@ impl<F> Segment<F> {
     }
 
     #[inline]
-    fn died(&self, row: u32) -> Commit {
+    pub fn died(&self, row: u32) -> Commit {
         Commit(self.lives[row as usize].died.load(Ordering::Relaxed))
     }
 

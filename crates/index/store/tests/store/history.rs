@@ -165,7 +165,11 @@ impl History {
 
 /// Merges as eagerly as it can, and collects all garbage.
 pub fn eager_config() -> StoreConfig {
-    StoreConfig { max_garbage_percent: 0, ..StoreConfig::new(SlotRange::ALL, DENSE_DIMS, TOKEN_DIMS) }
+    StoreConfig {
+        max_garbage_percent: 0,
+        min_projected_rows: 1,
+        ..StoreConfig::new(SlotRange::ALL, DENSE_DIMS, TOKEN_DIMS)
+    }
 }
 
 pub fn open(disk: &MemoryDisk) -> Store {

@@ -1,0 +1,58 @@
+//! Filtered dense search gives the same answers through copied fields as through look-ups, while the two
+//! indexes are edited apart from each other.
+
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::{Commit, Index};
+use tidemark_env::MemoryDisk;
+use tidemark_store::{Store, StoreConfig, Tier};
+
+use crate::{
+    history::{DENSE_DIMS, History, Op, coarse_vector, compact, eager_config, open, put},
+    queries::Search,
+};
+
+#[test]
+fn copied_fields_never_hide_a_match() {
+    const DOCUMENTS: u32 = 1500;
+    let random = &mut StdRng::seed_from_u64(1);
+    let copying = open(&MemoryDisk::new(0));
+    let plain = Store::open(
+        Arc::new(MemoryDisk::new(0)),
+        StoreConfig { min_projected_rows: u32::MAX, ..eager_config() },
+    )
+    .unwrap();
+    let mut history = History::new();
+    history.commit_to_all((0..DOCUMENTS).map(|document| put(document, 1)));
+
+    // Enough dense commits for the oldest to fall out of what the copies serve.
+    for revision in 2..1000 {
+        let index = [Index::Keyword, Index::Dense][random.random_range(0..2)];
+        let ops = (0..random.random_range(0..5)).map(|_| {
+            let document = random.random_range(0..DOCUMENTS).min(random.random_range(0..DOCUMENTS));
+            if random.random_bool(0.05) { Op::Delete(document, 1) } else { put(document, revision) }
+        });
+        history.commit(index, ops.collect::<Vec<_>>());
+        for store in [&copying, &plain] {
+            history.feed(store);
+            while store.maintain(index, Tier::Memory).unwrap() {}
+        }
+        match random.random_range(0..100) {
+            0 => compact(&copying),
+            1..20 => drop(copying.maintain(Index::Dense, Tier::Disk).unwrap()),
+            _ => {}
+        }
+
+        let mut view = history.view();
+        for index in [Index::Keyword, Index::Dense] {
+            let back = [0, 0, 3, 30, 1000][random.random_range(0..5)];
+            view.at[index] = Commit(view.at[index].0.saturating_sub(random.random_range(0..=back)).max(1));
+        }
+        let vector = coarse_vector(random, DENSE_DIMS);
+        let search = Search { vector, court: Some(random.random_range(0..4)), ..Search::default() };
+        let found = search.run(&copying, view).dense;
+        assert!(found.candidates.len() > 200);
+        assert!(found == search.run(&plain, view).dense, "revision {revision} at {view:?}");
+    }
+}
