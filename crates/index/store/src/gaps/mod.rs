@@ -12,6 +12,8 @@
 //! L's revision away and leave H's.
 
 mod log;
+#[cfg(test)]
+mod tests;
 
 use log::{Event, GapLog};
 use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp};

@@ -1,0 +1,68 @@
+//! The gaps' one duty, tried on every view of many short histories of a single document.
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::{CommitStamp, DocKey};
+use tidemark_wire::record::Delete;
+
+use super::*;
+use crate::documents::Documents;
+
+const COMMITS: u64 = 4;
+const REVISIONS: u64 = 5;
+
+/// Seals run ahead of applies, and commits often share a time.
+fn random_history(random: &mut StdRng) -> (Documents, Ordinal) {
+    let (documents, key) = (Documents::default(), DocKey::default());
+    let ordinal = documents.table.find_or_add(key);
+    let (mut sealed, mut applied) = (Commits::default(), PerIndex::<CommitStamp>::default());
+    while applied.values().any(|stamp| stamp.commit.0 < COMMITS) {
+        let index = Index::ALL[random.random_range(0..3)];
+        let revision = |commit: Commit, random: &mut StdRng| {
+            Revision((commit.0 + random.random_range(0..4)).saturating_sub(2).clamp(1, REVISIONS))
+        };
+        if sealed[index].0 < COMMITS && random.random_bool(0.5) {
+            sealed[index] = sealed[index].next();
+            if random.random_bool(0.25) {
+                let revision = Revision(revision(sealed[index], random).0.saturating_sub(1).max(1));
+                documents.delete(index, sealed[index], &[Delete { key, revision }]);
+            }
+        } else if applied[index].commit < sealed[index] {
+            let stamp = &mut applied[index];
+            (stamp.commit, stamp.time) =
+                (stamp.commit.next(), stamp.time.plus_millis(random.random_range(0..3)));
+            if random.random_bool(0.6) {
+                documents.put(index, stamp, ordinal, revision(stamp.commit, random));
+            }
+        }
+    }
+    (documents, ordinal)
+}
+
+fn all_views() -> impl Iterator<Item = View> {
+    let pairs = || (0..=COMMITS).flat_map(|at| (at..=COMMITS).map(move |seals| (Commit(at), Commit(seals))));
+    let triples = pairs().flat_map(move |keyword| {
+        pairs().flat_map(move |dense| pairs().map(move |token| PerIndex { keyword, dense, token }))
+    });
+    triples.map(|triple| View { at: triple.map(|pair| pair.0), seals: triple.map(|pair| pair.1) })
+}
+
+#[test]
+fn every_view_that_lacks_a_document_gets_a_lead_to_it() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(600, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed));
+        let (document, restored) = (documents.table.lock(ordinal), Gaps::default());
+        restored.restore(ordinal, &document);
+        for (view, index) in all_views().flat_map(|view| Index::ALL.map(|index| (view, index))) {
+            let Some(since) = document.missing_since(index, &view) else { continue };
+            for gaps in [&documents.gaps, &restored] {
+                let mut is_found = false;
+                gaps.visit(index, &view, PerIndex::from_fn(|_| since), since, |_, _| {
+                    is_found = true;
+                    None
+                });
+                assert!(is_found, "seed {seed}: {index} at {view:?}");
+            }
+        }
+    }
+}
