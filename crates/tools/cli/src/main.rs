@@ -7,6 +7,7 @@ mod demo;
 use std::{io, process::ExitCode};
 
 use clap::{CommandFactory, Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,6 +46,9 @@ enum Command {
 
 #[tokio::main]
 async fn main() -> ExitCode {
+    // Each client's connection is an open file, and the usual soft limit is only 1,024.
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     let outcome = match Cli::parse().command {
         Command::Demo => demo::run().await,
         Command::Up(args) => cluster::up::run(args).await,

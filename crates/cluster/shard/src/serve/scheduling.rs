@@ -107,10 +107,9 @@ mod tests {
         let outcome = run(&env, Weight::Ordinary, move |stop| {
             let lane = std::thread::current().name().unwrap().to_owned();
             seen.lock().push(lane.clone());
-            while lane == "search" {
-                if stop() {
-                    return Err(Refusal::DeadlinePassed);
-                }
+            if lane == "search" {
+                while !stop() {}
+                return Err(Refusal::DeadlinePassed);
             }
             Ok(7)
         });

@@ -58,6 +58,19 @@ impl Cluster {
         timeout(PATIENCE, self.local.wait_until_ready()).await.expect("the cluster became ready").unwrap();
     }
 
+    pub fn node(&mut self, name: &str) -> &mut Node {
+        self.local.nodes.iter_mut().find(|node| node.plan.name == name).unwrap()
+    }
+
+    /// The names of a partition's shards.
+    pub async fn replicas(&self, partition: u16) -> Vec<String> {
+        let status = self.client.status().await.unwrap();
+        let holds = |node: &&Node| {
+            status.nodes.iter().any(|it| it.address == node.plan.address && it.partition == Some(partition))
+        };
+        self.local.nodes.iter().filter(holds).map(|node| node.plan.name.clone()).collect()
+    }
+
     pub async fn kill_all(&mut self) {
         futures::future::join_all(self.local.nodes.iter_mut().map(Node::kill)).await;
     }
@@ -178,6 +191,27 @@ impl Gateway {
 
     pub async fn search(&self, extra: Value) -> Value {
         self.try_search(extra).await.unwrap()
+    }
+
+    /// Asks until the answer is not a 503, which a fault may cause for a while.
+    pub async fn search_through_faults(&self, extra: Value) -> Result<Value, Refused> {
+        let attempt = async || {
+            Some(self.try_search(extra.clone()).await)
+                .filter(|outcome| !matches!(outcome, Err(Refused { status: 503, .. })))
+        };
+        eventually("the search is answered", attempt).await
+    }
+
+    /// Waits until none of these commits is kept without a hold.
+    pub async fn outlive(&self, commits: &Value) {
+        let expired = async || {
+            let status = self.get("/v1/status").await.ok()?;
+            INDEXES
+                .iter()
+                .all(|index| status["indexes"][index]["oldest_commit"].as_u64() > commits[index].as_u64())
+                .then_some(())
+        };
+        eventually("the commits expire", expired).await;
     }
 
     pub async fn read(&self, index: &str, body: Value) -> Value {

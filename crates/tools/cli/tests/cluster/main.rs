@@ -3,7 +3,10 @@
 
 mod bad_input;
 mod commands;
+mod failover;
 mod harness;
+mod lag;
 mod promises;
 mod restart;
+mod retention;
 mod scores;

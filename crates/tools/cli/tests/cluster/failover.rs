@@ -1,0 +1,135 @@
+//! Replicas die, stall and come back. Whichever answers, the answer is the same.
+
+use std::{fs, time::Duration};
+
+use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// One partition, so that stopping one shard sends every call to the other.
+const PAIR: Settings = Settings { partitions: 1, ..SETTINGS };
+
+#[tokio::test]
+async fn pages_join_up_across_replicas_with_different_files() {
+    let mut cluster = Cluster::start_with(PAIR, |_| {}).await;
+    // One replica applies commit by commit. The other catches up in one step, into different segments.
+    cluster.node("shard-2").kill().await;
+    for start in (0..100).step_by(10) {
+        cluster
+            .load(
+                &(start..start + 10)
+                    .map(|rank| Filing { id: name(rank), ..Filing::ranked(0) })
+                    .collect::<Vec<_>>(),
+            )
+            .await;
+    }
+    cluster.write("keyword", deletes(35..65, 1)).await;
+    let whole = cluster.search(json!({"session": cluster.load(&[]).await, "limit": 50})).await;
+    cluster.start_stopped().await;
+
+    let (mut paged, mut next) = (Vec::new(), json!({"at": commits(&whole)}));
+    for page in 0..10 {
+        let stalled = if page % 2 == 0 { "shard-1" } else { "shard-2" };
+        cluster.node(stalled).pause();
+        let answer = cluster.search(with(next, json!({"limit": 5}))).await;
+        cluster.node(stalled).resume();
+        paged.extend(answer["hits"].as_array().unwrap().clone());
+        next = json!({"cursor": answer["cursor"]});
+    }
+    assert_eq!(Value::from(paged), whole["hits"]);
+}
+
+#[tokio::test]
+async fn a_returning_replica_never_shows_what_was_deleted_while_it_was_away() {
+    let mut cluster = Cluster::start_with(PAIR, |_| {}).await;
+    cluster.search(json!({"session": cluster.load(&ranked(0..20)).await})).await;
+    cluster.node("shard-2").kill().await;
+    // A batch in flight when the other replica dies is on both in the end, or on neither.
+    cluster.write("dense", deletes([0], 1)).await;
+    let filings = ranked(20..2000);
+    let Cluster { local, gateways, .. } = &mut cluster;
+    let doomed = local.nodes.iter_mut().find(|node| node.plan.name == "shard-1").unwrap();
+    let (session, ()) = tokio::join!(gateways[0].load(&filings), doomed.kill());
+
+    let mut answers = Vec::new();
+    for alone in ["shard-2", "shard-1"] {
+        cluster.node(alone).start().unwrap();
+        assert_eq!(ids(&cluster.search_through_faults(json!({})).await.unwrap()), names(1..11));
+        let pin = answers.first().map_or(json!({"session": session}), |first| json!({"at": commits(first)}));
+        answers.push(cluster.search(with(pin, json!({"limit": 1000}))).await);
+        cluster.node(alone).kill().await;
+    }
+    assert_eq!(answers[0]["hits"], answers[1]["hits"]);
+}
+
+#[tokio::test]
+async fn replicas_that_are_older_than_the_log_empty_or_damaged_refill_from_a_peer() {
+    let mut cluster = Cluster::start_with(Settings { replicas: 5, ..PAIR }, |_| {}).await;
+    cluster.load(&ranked(0..500)).await;
+    let segments = cluster.node("shard-5").folder.join("store/keyword");
+    let largest = || {
+        fs::read_dir(&segments)
+            .ok()?
+            .flatten()
+            .filter_map(|file| Some((file.metadata().ok()?.len(), file.path())))
+            .max()
+    };
+    eventually("a segment is on disk", async || largest().filter(|(bytes, _)| *bytes > 20_000)).await;
+    sleep(Duration::from_secs(1)).await;
+    let (old, empty, damaged) = ("shard-3", "shard-4", "shard-5");
+    for name in [old, empty, damaged] {
+        cluster.node(name).kill().await;
+    }
+    fs::remove_dir_all(&cluster.node(empty).folder).unwrap();
+    let (_, path) = largest().unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1000] ^= 4;
+    fs::write(&path, bytes).unwrap();
+
+    cluster.write("token", deletes([0], 1)).await;
+    cluster.load(&ranked(500..600)).await;
+    let backlog = async || {
+        cluster
+            .client
+            .metrics()
+            .await
+            .ok()?
+            .lines()
+            .filter(|line| line.starts_with("tidemark_log_backlog_bytes"))
+            .map(|line| line.ends_with(" 0.0"))
+            .reduce(|a, b| a && b)?
+            .then_some(())
+    };
+    eventually("the log has been trimmed", backlog).await;
+    cluster.start_stopped().await;
+    let expected = cluster.search(json!({"limit": 600})).await;
+    assert_eq!(ids(&expected), names(1..600));
+
+    for alone in [old, empty, damaged] {
+        assert!(fs::read_to_string(&cluster.node(alone).log_file).unwrap().contains("copying from a peer"));
+        let others: Vec<_> = (1..=5).map(|n| format!("shard-{n}")).filter(|name| name != alone).collect();
+        others.iter().for_each(|name| cluster.node(name).pause());
+        let answer =
+            cluster.search_through_faults(json!({"at": commits(&expected), "limit": 600})).await.unwrap();
+        others.iter().for_each(|name| cluster.node(name).resume());
+        assert_eq!(answer["hits"], expected["hits"]);
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_answered_while_the_log_is_out_of_reach() {
+    let mut cluster = Cluster::start().await;
+    let first = cluster.search(json!({"session": cluster.load(&ranked(0..3)).await})).await;
+    ["log-1", "log-2"].into_iter().for_each(|name| cluster.node(name).pause());
+    sleep(Duration::from_secs(5)).await;
+    for pin in [json!({"max_staleness_ms": 2000}), json!({}), json!({"at": commits(&first)})] {
+        assert_eq!(cluster.try_search(with(pin, json!({"timeout_ms": 500}))).await.unwrap_err().status, 503);
+    }
+    ["log-1", "log-2"].into_iter().for_each(|name| cluster.node(name).resume());
+    assert_eq!(
+        cluster.search_through_faults(json!({"max_staleness_ms": 2000})).await.unwrap()["hits"],
+        first["hits"]
+    );
+}
