@@ -81,8 +81,8 @@ impl Attempt<'_> {
         let ((stamps, gather), view) = try_join(self.prepare(), pin.view()).await?;
         let mut evidence = Evidence { stamps, seals: view.seals, ..Evidence::default() };
         // Waiting for fresher commits needs no gathering. A refusal does, to report every stage in full.
-        if let Err(wait @ Failure::Retry(_)) = pin.stages(&evidence, &Index::ALL) {
-            return Err(wait);
+        if let Err(Failure::Wait) = pin.stages(&evidence, &Index::ALL) {
+            return Err(Failure::Wait);
         }
 
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });

@@ -140,7 +140,9 @@ impl Replica {
                     Refusal::NotReady(_) | Refusal::Diverged { .. } => {
                         state.health = Some(NodeState::CatchingUp)
                     }
-                    Refusal::Behind { index, reached, .. } => state.applied[index] = reached,
+                    Refusal::Behind { index, reached, .. } => {
+                        state.applied[index] = state.applied[index].min(reached)
+                    }
                     // A quick refusal must not pass for a quick answer.
                     Refusal::Overloaded => state.latency = (state.latency * 7 + LONGEST_SAMPLE) / 8,
                     _ => {}

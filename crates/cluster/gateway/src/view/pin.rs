@@ -93,6 +93,8 @@ pub enum Failure {
     Final(ApiError),
     /// Another attempt may succeed. The error is reported if the deadline comes first.
     Retry(ApiError),
+    /// The commits are a little too stale, and there is time to wait for fresher ones.
+    Wait,
 }
 
 impl From<ApiError> for Failure {
@@ -130,6 +132,7 @@ impl Cluster {
         loop {
             match attempt(self.pin(wanted).await?).await {
                 Ok(answer) => return Ok(answer),
+                Err(Failure::Wait) => pause = pause.min((wanted.deadline - Instant::now()) / 4),
                 Err(Failure::Retry(_)) if Instant::now() + 2 * pause < wanted.deadline => {}
                 Err(Failure::Retry(error) | Failure::Final(error)) => return Err(error),
             }

@@ -13,6 +13,9 @@ use crate::error::unavailable;
 /// An index that is further behind rarely catches up within a deadline, and a prompt refusal is more use.
 const FRESHNESS_WAIT: Duration = Duration::from_millis(1000);
 
+/// The longest that a healthy index goes without a commit.
+const IDLE_COMMIT_GAP_MS: u64 = 250;
+
 /// What the shards said about a view.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Evidence {
@@ -63,16 +66,19 @@ impl Pin<'_> {
         let Some(&stalest) = too_stale.last() else { return Ok(stages) };
 
         let staleness = stages[stalest].staleness_ms;
+        let patience = FRESHNESS_WAIT.min((self.wanted.deadline - self.wanted.arrived) / 2);
+        let may_freshen = too_stale.iter().all(|&index| self.wanted.at[index].is_none())
+            && Duration::from_millis(staleness - limit) < FRESHNESS_WAIT
+            && Instant::now() < self.wanted.arrived + patience;
+        if may_freshen {
+            return Err(Failure::Wait);
+        }
         let cause = self.cause(stalest, evidence, limit);
         let message =
             format!("the {stalest} stage is {staleness} ms stale, over the limit of {limit} ms: {cause}");
         let error =
             ApiError { stages: Some(Box::new(stages)), ..ApiError::new(ErrorCode::TooStale, message) };
-        let patience = FRESHNESS_WAIT.min((self.wanted.deadline - self.wanted.arrived) / 2);
-        let may_freshen = too_stale.iter().all(|&index| self.wanted.at[index].is_none())
-            && Duration::from_millis(staleness - limit) < FRESHNESS_WAIT
-            && Instant::now() < self.wanted.arrived + patience;
-        Err(if may_freshen { Failure::Retry(error) } else { Failure::Final(error) })
+        Err(Failure::Final(error))
     }
 
     /// Why a stage is stale, and the remedy.
@@ -111,5 +117,3 @@ impl Pin<'_> {
         }
     }
 }
-
-const IDLE_COMMIT_GAP_MS: u64 = 250;
