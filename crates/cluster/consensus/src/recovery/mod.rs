@@ -34,6 +34,9 @@ use crate::{
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// A retired voter may stay up for good, so it asks less often.
+const RETIRED_PAUSE: Duration = Duration::from_secs(1);
+
 /// Answers come from memory. Silence for this long only costs another try.
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -84,7 +87,8 @@ pub(crate) async fn call_the_roll(replica: &Replica) -> Bounds {
                     Wait::NotMember | Wait::Lost => {}
                 }
                 replica.report_waiting(&wait);
-                sleep(RETRY_PAUSE).await;
+                let is_retired = wait == Wait::NotMember && replica.lineage().is_some();
+                sleep(if is_retired { RETIRED_PAUSE } else { RETRY_PAUSE }).await;
             }
         }
         previous = answers;

@@ -156,6 +156,8 @@ impl Replica {
             () = self.reach_floor(raft) => {}
             never = self.revise_floor() => match never {},
         }
+        // Raft may apply an entry before it is on this disk, and "ready" says that the disk is a copy again.
+        self.storage.log.flush().await?;
         if !self.holding().whole {
             self.storage.log.save(None, |head| head.whole = true).await?;
         }

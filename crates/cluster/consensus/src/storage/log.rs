@@ -140,11 +140,20 @@ impl Log {
 
     /// Empties the log, and moves the group's files out of the way.
     pub(super) async fn set_aside(&self) -> io::Result<()> {
-        let (done, moved) = oneshot::channel();
-        self.jobs.send(Job::SetAside(done)).await.map_err(io::Error::other)?;
-        moved.await.map_err(io::Error::other)?;
+        self.run(Job::SetAside).await?;
         *self.contents.write() = Contents::default();
         Ok(())
+    }
+
+    /// Waits until all changes so far are on the disk.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.run(Job::Flush).await
+    }
+
+    async fn run(&self, job: fn(oneshot::Sender<()>) -> Job) -> io::Result<()> {
+        let (done, finished) = oneshot::channel();
+        self.jobs.send(job(done)).await.map_err(io::Error::other)?;
+        finished.await.map_err(io::Error::other)
     }
 }
 

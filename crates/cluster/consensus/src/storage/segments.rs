@@ -126,12 +126,9 @@ impl Segments {
         let names = self.disk.list(&self.folder)?;
         let numbers: Vec<u64> =
             names.iter().filter_map(|name| name.strip_suffix(".log")?.parse().ok()).collect();
-        // Newest first, so that a newer format is seen before any damage.
-        for &number in numbers.iter().rev() {
-            let file = self.disk.open(&self.path(number))?;
-            let header = file.read_at(0, FILE_HEADER_BYTES.min(file.size()? as usize))?;
-            state_file::decode::<()>(&self.path(number), FORMAT_VERSION, &header)?;
-        }
+        // A newer format outranks damage, since files that are thought damaged are set aside.
+        let errors = numbers.iter().filter_map(|&number| self.check_header(number).err());
+        errors.min_by_key(|error| matches!(error, StateFileError::Damaged { .. })).map_or(Ok(()), Err)?;
         for &number in &numbers {
             let path = self.path(number);
             let damaged = || StateFileError::Damaged { path: path.clone() };
@@ -155,6 +152,12 @@ impl Segments {
             }
         }
         Ok(())
+    }
+
+    fn check_header(&self, number: u64) -> Result<(), StateFileError> {
+        let file = self.disk.open(&self.path(number))?;
+        let header = file.read_at(0, FILE_HEADER_BYTES.min(file.size()? as usize))?;
+        state_file::decode(&self.path(number), FORMAT_VERSION, &header)
     }
 
     /// What a killed process left unsynced can still be read, and is about to be relied on.

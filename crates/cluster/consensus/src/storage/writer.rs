@@ -29,7 +29,13 @@ const JOBS_PER_FRAME: usize = 64;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every job is a write")]
 pub(super) enum Job {
-    Write { head: Head, change: Option<Change>, done: Done },
+    Write {
+        head: Head,
+        change: Option<Change>,
+        done: Done,
+    },
+    /// Waits for the writes before it, and needs no room on the disk.
+    Flush(oneshot::Sender<()>),
     SetAside(oneshot::Sender<()>),
 }
 
@@ -74,14 +80,16 @@ pub(super) async fn run(
     let segments = Arc::new(Mutex::new(segments));
     let mut jobs = Vec::new();
     while queue.recv_many(&mut jobs, JOBS_PER_FRAME).await > 0 {
-        let (mut frame, mut waiting) = (Frame::default(), Vec::new());
+        let (mut frame, mut waiting): (Option<Frame>, _) = (None, Vec::new());
         for job in jobs.drain(..) {
             match job {
                 Job::Write { head, change, done } => {
+                    let frame = frame.get_or_insert_default();
                     frame.head = head;
                     frame.changes.extend(change);
                     waiting.push(done);
                 }
+                Job::Flush(done) => waiting.push(Done::Notify(done)),
                 Job::SetAside(done) => {
                     (frame, waiting) = Default::default();
                     let segments = segments.clone();
@@ -90,7 +98,7 @@ pub(super) async fn run(
                 }
             }
         }
-        if !waiting.is_empty() {
+        if let Some(frame) = frame {
             let segments = segments.clone();
             persist(&env, &stalled, move || frame.write_to(&mut segments.lock())).await;
         }

@@ -1,10 +1,6 @@
 //! The seal barrier. The harness checks what each pass covers; these tests are about when it passes.
 
-use futures::future::join_all;
-use tidemark_consensus::Barrier;
-use tidemark_rpc::Rpc;
-
-use crate::harness::{Cluster, address, addresses, after, pause};
+use crate::harness::{Cluster, address, pause};
 
 #[tokio::test(start_paused = true)]
 async fn barriers_go_on_without_delay_through_an_election() {
@@ -56,34 +52,4 @@ async fn new_seeds_lead_to_voters_that_are_all_new() {
     cluster.testbed.network.heal();
     cluster.barrier.set_seeds(vec![address('e')]);
     cluster.settle("def").await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn callers_share_a_round_that_began_after_they_arrived() {
-    let cluster = Cluster::new(1, "abc").await;
-    let barrier = Barrier::start(Rpc::new(cluster.testbed.env("other:1")), Vec::from_iter(addresses("a")));
-    let arrive = |caller: u64| {
-        let barrier = &barrier;
-        async move {
-            pause(500 + caller / 10).await;
-            let arrived = after(0);
-            let started = barrier.pass(after(10)).await.unwrap().started;
-            assert!(started >= arrived);
-            started
-        }
-    };
-    let mut rounds = join_all((0..1_000).map(arrive)).await;
-    rounds.dedup();
-    assert!(rounds.len() <= 22, "{} rounds in 100 ms", rounds.len());
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_idle_client_learns_of_new_commits() {
-    let cluster = Cluster::new(1, "abc").await;
-    cluster.write(3).await;
-    pause(110).await;
-    assert_eq!(
-        cluster.barrier.latest().borrow().as_ref().unwrap().stamps.keyword.commit,
-        cluster.acknowledged()
-    );
 }

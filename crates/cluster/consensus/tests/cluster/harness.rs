@@ -48,6 +48,7 @@ impl StateMachine for Ledger {
 
 #[derive(Clone)]
 pub struct Node {
+    pub rpc: Rpc,
     pub voter: Voter,
     pub group: Group<Ledger>,
 }
@@ -84,6 +85,13 @@ pub async fn pause(millis: u64) {
     sleep(Duration::from_millis(millis)).await;
 }
 
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let names: String = self.nodes.lock().keys().collect();
+        self.kill(&names);
+    }
+}
+
 impl Cluster {
     /// Starts nodes, one for each letter, but creates no group.
     pub async fn uninitialised(seed: u64, names: &str) -> Arc<Self> {
@@ -113,7 +121,7 @@ impl Cluster {
             for id in GroupId::ALL {
                 let group = voter.host(id, Ledger::default()).await.unwrap();
                 if id == WRITTEN {
-                    self.nodes.lock().insert(name, Node { voter: voter.clone(), group });
+                    self.nodes.lock().insert(name, Node { rpc: rpc.clone(), voter: voter.clone(), group });
                 }
             }
         }
@@ -219,7 +227,7 @@ impl Cluster {
         self.check_replicas();
         let (acknowledged, existing) =
             (self.acknowledged(), self.history.lock().seen.keys().next_back().copied());
-        let passed = self.barrier.pass(after(millis)).await.ok()?;
+        let passed = self.barrier.pass_now(after(millis)).await.ok()?;
         let stamp = passed.stamps.keyword;
         assert!(
             stamp.commit >= acknowledged,
@@ -238,7 +246,7 @@ impl Cluster {
         self.write(1).await;
         let acknowledged = self.acknowledged();
         for name in names.chars() {
-            let Node { voter, group } = self.node(name);
+            let Node { voter, group, .. } = self.node(name);
             let caught_up = async {
                 while !voter.is_ready() || group.read(Ledger::stamp).commit < acknowledged {
                     pause(10).await;

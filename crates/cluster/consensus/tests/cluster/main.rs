@@ -3,5 +3,6 @@
 mod barrier;
 mod harness;
 mod membership;
+mod random_faults;
 mod recovery;
 mod service;

@@ -169,3 +169,26 @@ async fn one_wrong_clock_does_not_move_the_median() {
         assert!((median.0 - true_time.0).abs() <= 2, "{name} has {median} at {true_time}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_state_of_the_group_makes_a_storm_of_calls() {
+    let cluster = Cluster::new(1, "abc").await;
+    let check = async |state: &str| {
+        let nodes: Vec<_> = "abc".chars().filter_map(|name| cluster.running(name)).collect();
+        let methods = || nodes.iter().flat_map(|node| node.rpc.traffic().methods.into_values());
+        let calls = || methods().map(|method| method.calls_made).sum::<u64>();
+        let before = calls();
+        pause(4_000).await;
+        let per_second = (calls() - before) / 4;
+        assert!(per_second < 300, "{state}: {per_second} calls a second");
+    };
+    check("idle").await;
+    let [leader, follower, _] = cluster.by_role("abc");
+    cluster.kill(&leader);
+    check("one down").await;
+    cluster.kill(&follower);
+    cluster.start(&follower).await;
+    check("one down and one waiting").await;
+    cluster.start(&leader).await;
+    check("recovering").await;
+}

@@ -1,7 +1,8 @@
-//! One round of the barrier: ask every voter, and stop at the first answers that settle all three indexes.
+//! Passing the barrier: ask every voter, and stop at the first answers that settle all three indexes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -24,23 +25,30 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long the known voters have before the seeds are asked too, in case all were replaced.
 const PATIENCE: Duration = Duration::from_millis(100);
 
-pub(super) struct Asker {
+/// A client of the barrier. Clones share what they learn of the voters.
+#[derive(Clone)]
+pub struct Barrier {
     rpc: Rpc,
-    seeds: Mutex<Vec<Address>>,
-    /// Those of the last round that passed.
-    voters: Mutex<BTreeSet<Address>>,
+    seeds: Arc<Mutex<Vec<Address>>>,
+    /// As of the last pass.
+    voters: Arc<Mutex<BTreeSet<Address>>>,
 }
 
-impl Asker {
-    pub fn new(rpc: Rpc, seeds: Vec<Address>) -> Self {
-        Self { rpc, voters: Mutex::new(seeds.iter().cloned().collect()), seeds: Mutex::new(seeds) }
+impl Barrier {
+    /// `seeds` are log nodes. One that is a voter is enough to find the rest.
+    pub fn start(rpc: Rpc, seeds: Vec<Address>) -> Self {
+        let voters = Arc::new(Mutex::new(seeds.iter().cloned().collect()));
+        Self { rpc, voters, seeds: Arc::new(Mutex::new(seeds)) }
     }
 
+    /// Replaces the nodes that are asked when the known voters don't answer.
     pub fn set_seeds(&self, seeds: Vec<Address>) {
         *self.seeds.lock() = seeds;
     }
 
-    pub async fn round(&self, deadline: Instant) -> Result<Passed, BarrierError> {
+    /// Asks at once, with one call to each voter. The result serves every request that arrived before this
+    /// call, so a busy caller should share it among them. Passes may overlap.
+    pub async fn pass_now(&self, deadline: Instant) -> Result<Arc<Passed>, BarrierError> {
         let started = Instant::now();
         let ask = |node: Address, not_before: Option<Instant>| async move {
             if let Some(instant) = not_before {
@@ -54,7 +62,7 @@ impl Asker {
         let mut wake = started + PATIENCE;
         loop {
             let unsettled = match self.conclude(&answers, started) {
-                Ok(passed) => return Ok(passed),
+                Ok(passed) => return Ok(Arc::new(passed)),
                 Err(unsettled) => unsettled,
             };
             if Instant::now() >= deadline {
