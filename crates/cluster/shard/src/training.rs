@@ -25,7 +25,7 @@ const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
     let started = Instant::now();
     let dims = usize::from(shard.map().settings.dense_dims);
-    let mut trainer = Trainer::new(dims, replica.slots, shard.env.random());
+    let mut trainer = Trainer::new(dims, shard.env.random());
     loop {
         if replica.partition != 0 || shard.ready_replicas(0).first() != Some(&shard.address) {
             sleep(PAUSE).await;

@@ -158,7 +158,7 @@ impl Bench {
                 Changes { puts: self.puts(index, &versions), directives: Vec::new() },
             );
         }
-        let mut trainer = Trainer::new(self.corpus.shape().dense_dims, SLOTS, 1);
+        let mut trainer = Trainer::new(self.corpus.shape().dense_dims, 1);
         while index == Index::Dense
             && let Some(directive) = trainer.step(&self.store, Duration::ZERO, &|| false)
         {

@@ -14,7 +14,6 @@ use fixedbitset::FixedBitSet;
 use partition::{Partition, Search, recall};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rand_distr::StandardNormal;
-use tidemark_core::SlotRange;
 use tidemark_vector::{Corpus as _, Trainer, Vectors, encode_dense};
 use tidemark_workload::{Corpus, CorpusShape, Version};
 
@@ -55,7 +54,7 @@ fn main() {
         documents.take(QUERIES).map(|document| Vectors::quantize(&blurred(document), dims).unwrap()).collect()
     };
 
-    let (mut partition, mut trainer) = (Partition::new(dims), Trainer::new(dims, SlotRange::ALL, 1));
+    let (mut partition, mut trainer) = (Partition::new(dims), Trainer::new(dims, 1));
     let mut settle = |partition: &mut Partition, second: u64| {
         let start = Instant::now();
         let directives: Vec<String> =
@@ -120,7 +119,7 @@ fn measure(name: &str, partition: &Partition, queries: &[Vectors], partitions: u
         .map(|((query, probes), set)| {
             let eligible = (share < 1.0).then_some(set);
             let (depth, listing_cost) =
-                (if partitions == 1 { 100 } else { 30 }, eligible.map(|set| set.count_ones(..)));
+                (if partitions == 1 { 100 } else { 30 }, eligible.map(|set| 8 * set.count_ones(..)));
             Search { probes, partitions, depth, eligible, listing_cost, ..Search::new(query) }
         })
         .collect();

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
-use tidemark_core::SlotRange;
 
 use super::{
     Corpus, Sample, Stop, k_means,
@@ -50,7 +49,7 @@ pub struct Trainer {
 }
 
 impl Trainer {
-    pub fn new(dims: usize, _slots: SlotRange, seed: u64) -> Self {
+    pub fn new(dims: usize, seed: u64) -> Self {
         Self {
             dims,
             random: StdRng::seed_from_u64(seed),

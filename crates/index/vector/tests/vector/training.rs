@@ -4,7 +4,6 @@ use std::{cell::Cell, time::Duration};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::SlotRange;
 use tidemark_vector::{Corpus, Directive, Generation, Trainer, Vectors};
 
 use crate::{
@@ -15,7 +14,7 @@ use crate::{
 const DIMS: usize = 32;
 
 fn trainer() -> Trainer {
-    Trainer::new(DIMS, SlotRange::ALL, 5)
+    Trainer::new(DIMS, 5)
 }
 
 fn trained(vectors: &[f32]) -> (Partition, Trainer) {
