@@ -22,11 +22,10 @@ const PEAK_STRIDE: f64 = 1.5;
 const PEAK_PRECISION: f64 = 1.05;
 const MAX_PEAK_RUNS: usize = 12;
 
-/// Measure a cluster under the stand-in workload, and check its answers
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    command: Command,
+    command: Box<Command>,
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -86,7 +85,7 @@ struct RunOptions {
 
 /// Fails if the run could not be made or an answer was wrong, but not if the cluster was merely slow.
 pub async fn run(args: Args) -> Result<()> {
-    match args.command {
+    match *args.command {
         Command::Load { part, corpus, connection } => {
             load::load(&Client::new(&connection)?, corpus, part).await
         }

@@ -40,6 +40,8 @@ enum Command {
     Status(client::status::Args),
     /// Keep commits readable for longer, so that a cited search can be repeated
     Hold(client::hold::Args),
+    /// Measure a cluster under the stand-in workload, and check its answers
+    Bench(tidemark_bench::Args),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -58,6 +60,7 @@ async fn main() -> ExitCode {
         Command::Admin(command) => cluster::admin::run(command).await,
         Command::Status(args) => client::status::run(args).await,
         Command::Hold(args) => client::hold::run(args).await,
+        Command::Bench(args) => tidemark_bench::run(args).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "tidemark", &mut script);
