@@ -19,8 +19,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::Shard;
 
-const CHUNK_BYTES: u32 = 1 << 20;
-const CHUNKS_IN_FLIGHT: usize = 4;
+/// The kernel gives a file huge pages only if it is written in whole ones.
+const CHUNK_BYTES: u32 = 2 << 20;
+const CHUNKS_IN_FLIGHT: usize = 3;
 const CALL_PATIENCE: Duration = Duration::from_secs(15);
 const SHORT_PASS: Duration = Duration::from_secs(8);
 /// After this many the copy is opened as it is. If the log has moved on by then, it starts again.
