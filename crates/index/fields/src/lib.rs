@@ -6,6 +6,7 @@
 
 mod matcher;
 mod segment;
+mod sweep;
 mod term;
 mod write;
 

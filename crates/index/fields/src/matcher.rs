@@ -2,18 +2,18 @@
 
 use std::ops::{Bound, Range};
 
-use fixedbitset::{Block, FixedBitSet};
+use fixedbitset::FixedBitSet;
 use tidemark_core::{Condition, Filter, Scalar};
 
 use crate::{
     FieldsSegment,
     segment::{Field, Layout},
+    sweep::{self, Code, CodeRange},
     term,
 };
 
-const BLOCK_ROWS: usize = Block::BITS as usize;
 /// Up to this many ranges of terms, a pass over the column for each beats a table look-up for each row.
-const MOST_RANGE_PASSES: usize = 6;
+const MOST_RANGE_PASSES: usize = 12;
 
 /// Says which rows of one segment pass a filter.
 pub struct Matcher<'a> {
@@ -30,8 +30,7 @@ enum Test<'a> {
 
 /// The codes that a column must hold.
 enum Codes {
-    /// The first code and the number of codes, for each range.
-    Ranges(Vec<(u16, u16)>),
+    Ranges(Vec<CodeRange>),
     Set(FixedBitSet),
 }
 
@@ -72,8 +71,8 @@ impl Matcher<'_> {
     pub fn matches(&self, row: u32) -> bool {
         let row = row as usize;
         self.tests.iter().all(|test| match test {
-            Test::Narrow(column, codes) => codes.contains(column[row].into()),
-            Test::Wide(column, codes) => codes.contains(u16::from_le_bytes(column[row])),
+            Test::Narrow(column, codes) => codes.contains(column[row].get()),
+            Test::Wide(column, codes) => codes.contains(column[row].get()),
             Test::Rows(rows) => rows.contains(row),
         })
     }
@@ -88,93 +87,44 @@ impl Matcher<'_> {
         let mut rows = FixedBitSet::with_capacity(self.rows);
         if self.at_most > 0 {
             rows.insert_range(..);
-            self.tests.iter().for_each(|test| test.retain(&mut rows));
+            for test in &self.tests {
+                match test {
+                    Test::Narrow(column, codes) => codes.retain(&mut rows, column),
+                    Test::Wide(column, codes) => codes.retain(&mut rows, column),
+                    Test::Rows(listed) => rows.intersect_with(listed),
+                }
+            }
         }
         rows
     }
 }
 
-impl Test<'_> {
-    fn retain(&self, rows: &mut FixedBitSet) {
-        #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") {
-            #[target_feature(enable = "avx2")]
-            fn widely(test: &Test<'_>, rows: &mut FixedBitSet) {
-                test.retain_inline(rows);
-            }
-            // SAFETY: the processor has AVX2.
-            return unsafe { widely(self, rows) };
-        }
-        self.retain_inline(rows);
-    }
-
-    #[inline(always)]
-    fn retain_inline(&self, rows: &mut FixedBitSet) {
-        match self {
-            Self::Rows(listed) => rows.intersect_with(listed),
-            Self::Narrow(column, Codes::Ranges(ranges)) => {
-                retain_where(rows, column, ranges, |code, &(first, count)| {
-                    code.wrapping_sub(first as u8) < count as u8
-                });
-            }
-            Self::Wide(column, Codes::Ranges(ranges)) => {
-                retain_where(rows, column, ranges, |code, &(first, count)| {
-                    u16::from_le_bytes(code).wrapping_sub(first) < count
-                });
-            }
-            Self::Narrow(column, Codes::Set(set)) => {
-                retain_where(rows, column, &[set], |code, set| set.contains(code.into()));
-            }
-            Self::Wide(column, Codes::Set(set)) => {
-                retain_where(rows, column, &[set], |code, set| set.contains(u16::from_le_bytes(code).into()));
-            }
-        }
-    }
-}
-
-/// Keeps the rows whose code passes any of `choices`. Shaped so that the compiler turns it into SIMD.
-#[inline(always)]
-fn retain_where<Code: Copy, Choice>(
-    rows: &mut FixedBitSet,
-    column: &[Code],
-    choices: &[Choice],
-    passes: impl Fn(Code, &Choice) -> bool,
-) {
-    let (whole, rest) = column.as_chunks::<BLOCK_ROWS>();
-    let last = rest.first().map(|&filler| std::array::from_fn(|row| *rest.get(row).unwrap_or(&filler)));
-    for (block, codes) in rows.as_mut_slice().iter_mut().zip(whole.iter().chain(&last)) {
-        let mut passed = [0_u8; BLOCK_ROWS];
-        for choice in choices {
-            for (passed, &code) in passed.iter_mut().zip(codes) {
-                *passed |= u8::from(passes(code, choice));
-            }
-        }
-        *block &= packed(&passed);
-    }
-}
-
-/// Turns bytes of 0 or 1 into bits.
-#[inline(always)]
-fn packed(flags: &[u8; BLOCK_ROWS]) -> Block {
-    // The product gathers the lowest bit of each of eight bytes in its top byte.
-    let eight =
-        |flags: &[u8; 8]| (u64::from_le_bytes(*flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) as Block;
-    flags.as_chunks().0.iter().enumerate().fold(0, |bits, (place, flags)| bits | eight(flags) << (8 * place))
-}
-
 impl Codes {
     fn new(terms: &[Range<usize>]) -> Self {
         if terms.len() <= MOST_RANGE_PASSES {
-            Self::Ranges(terms.iter().map(|terms| (terms.start as u16, terms.len() as u16)).collect())
+            let range = |terms: &Range<usize>| CodeRange {
+                first: terms.start as u16,
+                extent: (terms.len() - 1) as u16,
+            };
+            Self::Ranges(terms.iter().map(range).collect())
         } else {
             Self::Set(terms.iter().cloned().flatten().collect())
+        }
+    }
+
+    fn retain(&self, rows: &mut FixedBitSet, column: &[impl Code]) {
+        match self {
+            Self::Ranges(ranges) => sweep::retain_ranges(rows, column, ranges),
+            Self::Set(set) => {
+                sweep::retain_where(rows.as_mut_slice(), column, |code| set.contains(code.into()))
+            }
         }
     }
 
     #[inline]
     fn contains(&self, code: u16) -> bool {
         match self {
-            Self::Ranges(ranges) => ranges.iter().any(|&(first, count)| code.wrapping_sub(first) < count),
+            Self::Ranges(ranges) => ranges.iter().any(|range| range.contains(code)),
             Self::Set(set) => set.contains(code.into()),
         }
     }

@@ -128,8 +128,9 @@ fn every_width_of_column_tells_its_last_value_from_an_absent_one() {
     for distinct in [255, 256, 65_535, 65_536] {
         let rows: Vec<Value> = (0..distinct).map(|n| json!({"n": n})).chain([json!({})]).collect();
         let segment = built(&rows).0;
-        let odd = Condition::AnyOf((distinct - 21..=distinct).step_by(2).map(Scalar::Integer).collect());
-        for condition in [Condition::Range(Bound::Included(Scalar::Integer(0)), Bound::Unbounded), odd] {
+        let from = |least| Condition::Range(Bound::Included(Scalar::Integer(least)), Bound::Unbounded);
+        let odd = Condition::AnyOf((distinct - 41..=distinct).step_by(2).map(Scalar::Integer).collect());
+        for condition in [from(0), from(133), odd] {
             assert_agrees(&segment, &rows, &Filter(vec![("n".into(), condition)]));
         }
     }

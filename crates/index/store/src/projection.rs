@@ -12,10 +12,13 @@
 
 use std::{
     cmp::Reverse,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Commits, Filter, Index, Revision};
@@ -33,8 +36,10 @@ use crate::{
 
 /// Searches at dense commits further back than this, ten seconds or so, do without the copies.
 const RECENT_COMMITS: u64 = 400;
-/// A copy is made afresh once one live row in this many is unknown to it.
+/// A copy is made afresh once one live row in this many is unknown to it, but not within this many keyword
+/// commits of the last time.
 const STALE_SHARE: usize = 32;
+const LEAST_AGE_COMMITS: u64 = 200;
 /// The memory that the copied fields may take.
 const BYTES_A_ROW: usize = 16;
 /// A field that takes less than a byte in this many rows has too few matches to be worth copying.
@@ -70,8 +75,20 @@ pub struct Projections {
 
 #[derive(Default)]
 pub struct Projector {
-    pub current: ArcSwap<Projections>,
+    current: ArcSwap<Projections>,
+    /// No copies are made until a filtered search has come, so that a first load doesn't pay for them.
+    is_wanted: AtomicBool,
     refreshing: Mutex<()>,
+}
+
+impl Projector {
+    /// The copies, for a filtered search.
+    pub fn current(&self) -> Guard<Arc<Projections>> {
+        if !self.is_wanted.load(Relaxed) {
+            self.is_wanted.store(true, Relaxed);
+        }
+        self.current.load()
+    }
 }
 
 /// One dense segment's rows that may pass a filter, apart from keyword rows after `keyword_through`.
@@ -115,6 +132,9 @@ impl Projections {
 impl Store {
     /// Catches the copies up with the keyword index, and makes those that are missing or stale.
     pub(crate) fn refresh_projections(&self) {
+        if !self.projector.is_wanted.load(Relaxed) {
+            return;
+        }
         let _refreshing = self.projector.refreshing.lock();
         let (old, table) = (self.projector.current.load_full(), &self.documents.table);
         let (keyword, dense) = (Arc::clone(&self.keyword.snapshot()), Arc::clone(&self.dense.snapshot()));
@@ -136,7 +156,7 @@ impl Store {
             .filter(|(segment, _)| segment.rows() >= self.config.min_projected_rows);
         let list = large.filter_map(|(segment, projection)| {
             let kept = projection.map(|projection| projection.tidied(segment, dense_from));
-            kept.filter(|projection| !projection.is_stale(segment))
+            kept.filter(|projection| !projection.is_stale(segment, keyword.applied.commit))
                 .or_else(|| Some(Projection::new(table, &keyword, segment)?.tidied(segment, dense_from)))
         });
         let keyword_through = keyword.applied.commit;
@@ -232,9 +252,9 @@ impl Projection {
         self
     }
 
-    fn is_stale(&self, segment: &Dense) -> bool {
-        self.unknown.partition_point(|&(Reverse(died), _)| died == Commit::NEVER) * STALE_SHARE
-            > segment.rows() as usize
+    fn is_stale(&self, segment: &Dense, keyword: Commit) -> bool {
+        let alive = self.unknown.partition_point(|&(Reverse(died), _)| died == Commit::NEVER);
+        alive * STALE_SHARE > segment.rows() as usize && keyword.0 >= self.copy.at.0 + LEAST_AGE_COMMITS
     }
 }
 

@@ -41,7 +41,7 @@ pub fn search(
     };
 
     let matches = conditions.at_most()?;
-    let projections = store.projector.current.load();
+    let projections = store.projector.current();
     let projected: Vec<_> =
         dense.snapshot.segments.iter().map(|segment| projections.project(segment, filter, at)).collect();
     let (rows, named) =

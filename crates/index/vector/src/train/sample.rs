@@ -79,6 +79,24 @@ impl Sample {
         }
     }
 
+    /// The rows that may train a codebook, and the rows that may measure one. Other partitions' rows are
+    /// unseen by training, and fit less well than seen ones. A row's half follows from its contents, so later
+    /// audits keep the two apart as well. If all fall in one half, as copies of one row do, both get them all.
+    pub(super) fn halves(self) -> (Self, Self) {
+        let mix = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let (training, unseen): (Vec<usize>, Vec<usize>) =
+            (0..self.len()).partition(|&row| self.row(row).iter().fold(0, mix) >> 63 == 0);
+        if training.is_empty() || unseen.is_empty() {
+            return (self.clone(), self);
+        }
+        let half = |rows| {
+            let mut half = Self::new(self.dims);
+            half.extend(&self, rows);
+            half
+        };
+        (half(training), half(unseen))
+    }
+
     /// Files the rows under other centroids.
     pub(super) fn assign(&mut self, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
         let rows: Vec<&[u8]> = self.plane.chunks(self.width()).collect();

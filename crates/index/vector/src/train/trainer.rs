@@ -4,13 +4,15 @@
 
 use std::time::Duration;
 
-use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
     Corpus, Sample, Stop, k_means,
     trial::{Trial, mean},
 };
-use crate::{Codebook, Directive, Filing, Generation, Reach, dense::row_width, kernel::BLOCK_CELLS};
+use crate::{
+    Codebook, Directive, Filing, Generation, Reach, cells::Centroids, dense::row_width, kernel::BLOCK_CELLS,
+};
 
 /// A partition with fewer rows is scanned whole in about the time that probing would take.
 const LEAST_ROWS: usize = 16_384;
@@ -21,7 +23,7 @@ const MOST_CELLS: usize = 16_384;
 /// Bounds the memory of the rows that a codebook is trained and measured on.
 const TRAINING_BYTES: usize = 192 << 20;
 /// Bounds the time of an audit to about two seconds.
-const AUDIT_BYTES: usize = 24 << 20;
+const AUDIT_BYTES: usize = 48 << 20;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
 /// A step of a move files about this many bytes of rows again, which takes some tens of milliseconds.
@@ -113,20 +115,13 @@ impl Trainer {
         now: Duration,
         stop: Stop<'_>,
     ) -> Option<Directive> {
-        let (spread, fresh) =
-            self.samples(corpus, (cells * ROWS_A_CELL).min(TRAINING_BYTES / row_width(self.dims)));
-        let directive = install(Generation(last.0 + 1), &spread, &fresh, cells, &mut self.random, stop)?;
-        (self.drifted, self.trained_at) = (false, Some(now));
-        Some(directive)
-    }
-
-    fn samples(&self, corpus: &dyn Corpus, rows: usize) -> (Sample, Sample) {
+        let rows = (cells * ROWS_A_CELL).min(TRAINING_BYTES / row_width(self.dims));
         let (mut spread, mut fresh) = (Sample::new(self.dims), Sample::new(self.dims));
         corpus.sample(rows, &mut spread);
-        // Were most rows sampled, the newest would be there twice and leak into the measurement.
-        let unsampled = (corpus.documents() as usize).saturating_sub(spread.len());
-        corpus.newest((rows / FRESH_SHARE).min(unsampled), &mut fresh);
-        (spread, fresh)
+        corpus.newest(rows / FRESH_SHARE, &mut fresh);
+        let directive = install(Generation(last.0 + 1), spread, fresh, cells, &mut self.random, stop)?;
+        (self.drifted, self.trained_at) = (false, Some(now));
+        Some(directive)
     }
 
     /// Measures recall on the rows as they are filed, and looks for drift.
@@ -148,12 +143,13 @@ impl Trainer {
             return None;
         }
         self.next_audit += AUDIT_PAUSE.1.mul_f64(rows as f64 / most_rows as f64);
-        let (mut sample, fresh) = (Sample::new(self.dims), &state.2);
+        let mut sample = Sample::new(self.dims);
         corpus.sample(rows, &mut sample);
         // Another trainer may have begun a move, and then the sampled cells are not all this codebook's.
         if corpus.filing().0 != *filing {
             return None;
         }
+        let (mut sample, fresh) = (sample.halves().1, &state.2.clone().halves().1);
         let has_drifted = |rows: &Sample| {
             let distance = mean(rows.fits(codebook.centroids()).into_iter().map(|fit| 1.0 - fit));
             distance > DRIFT * (1.0 - codebook.fit()) + 1e-4
@@ -173,7 +169,7 @@ impl Trainer {
 }
 
 /// Trains a codebook of about `cells` cells on a sample, and returns the directive that installs it.
-/// Returns nothing if it is stopped or the sample has fewer than two rows.
+/// Returns nothing if it is stopped or the sample is empty.
 pub fn train(
     generation: Generation,
     sample: &Sample,
@@ -182,37 +178,40 @@ pub fn train(
     stop: &dyn Fn() -> bool,
 ) -> Option<Directive> {
     let cells = cells.clamp(1, MOST_CELLS).next_multiple_of(BLOCK_CELLS);
-    install(generation, sample, &Sample::new(sample.dims), cells, &mut StdRng::seed_from_u64(seed), stop)
+    install(
+        generation,
+        sample.clone(),
+        Sample::new(sample.dims),
+        cells,
+        &mut StdRng::seed_from_u64(seed),
+        stop,
+    )
 }
 
-/// Trains on half of each sample and measures on the other half, as other partitions' rows are unseen too.
+/// Trains on half of each sample and measures on the other half.
 fn install(
     generation: Generation,
-    spread: &Sample,
-    fresh: &Sample,
+    spread: Sample,
+    fresh: Sample,
     cells: usize,
     random: &mut StdRng,
     stop: Stop<'_>,
 ) -> Option<Directive> {
-    let (mut training, mut unseen) = (Sample::new(spread.dims), Sample::new(spread.dims));
-    for sample in [spread, fresh] {
-        let mut order: Vec<usize> = (0..sample.len()).collect();
-        order.shuffle(random);
-        let (first, second) = order.split_at(sample.len() / 2);
-        training.extend(sample, first.iter().copied());
-        unseen.extend(sample, second.iter().copied());
-    }
+    let ((mut training, mut unseen), (fresh_training, fresh_unseen)) = (spread.halves(), fresh.halves());
+    let spread_rows = unseen.len();
+    training.extend(&fresh_training, 0..fresh_training.len());
+    unseen.extend(&fresh_unseen, 0..fresh_unseen.len());
     if training.is_empty() {
         return None;
     }
     let rows = k_means::centroids(&mut training, cells, random, stop)?;
-    let centroids = crate::cells::Centroids::new(&rows, spread.width());
+    let centroids = Centroids::new(&rows, training.width());
     unseen.assign(&centroids, stop)?;
-    let fit = mean(unseen.fits(&centroids).into_iter().take(spread.len().div_ceil(2)));
+    let fit = mean(unseen.fits(&centroids).into_iter().take(spread_rows));
     // A row's own direction is only partly its centroid's.
     let lengths: Vec<f32> =
         k_means::lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)).collect();
-    let codebook = Codebook::new(generation, spread.dims, &rows, &lengths, fit);
-    let reach = Trial::run(&codebook, &unseen, fresh.len().div_ceil(2), random, stop)?.fit();
+    let codebook = Codebook::new(generation, training.dims, &rows, &lengths, fit);
+    let reach = Trial::run(&codebook, &unseen, fresh_unseen.len(), random, stop)?.fit();
     Some(Directive::Install { codebook: codebook.bytes().clone(), reach })
 }
