@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeSet,
-    io::{BufWriter, Write},
+    io::Write,
     sync::{Arc, atomic::Ordering},
 };
 
@@ -15,7 +15,7 @@ use tidemark_env::{File, state_file};
 
 use super::{
     IndexStore,
-    files::{self, Appender, Manifest},
+    files::{self, Manifest, PageWriter},
 };
 use crate::{
     StoreError,
@@ -23,9 +23,6 @@ use crate::{
     formats::IndexFormat,
     segment::{Merge, Segment},
 };
-
-/// Whole huge pages, so that the kernel can cache and map the file in them.
-const WRITE_BYTES: usize = 2 << 20;
 
 type NamedFile = (String, Arc<dyn File>);
 
@@ -84,7 +81,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let path = files::segment_path(F::INDEX, number);
         let mut write = || {
             let file = self.disk.create(&path)?;
-            let mut out = BufWriter::with_capacity(WRITE_BYTES, Appender(&*file));
+            let mut out = PageWriter::new(&*file);
             merge.write(&mut out)?;
             out.flush()?;
             file.sync()?;

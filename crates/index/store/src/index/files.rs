@@ -66,15 +66,33 @@ pub fn codebook_path(index: Index, generation: Generation) -> String {
     format!("{FOLDER}/{index}/{:010}.codebook", generation.0)
 }
 
-pub struct Appender<'a>(pub &'a dyn File);
+/// Appends in whole huge pages. Linux then caches and maps the file in them, and a search that reads at random
+/// has far fewer page tables to walk. One write of another size would misalign all that follow.
+pub struct PageWriter<'a> {
+    file: &'a dyn File,
+    page: Vec<u8>,
+}
 
-impl Write for Appender<'_> {
+impl<'a> PageWriter<'a> {
+    const PAGE_BYTES: usize = 2 << 20;
+
+    pub fn new(file: &'a dyn File) -> Self {
+        Self { file, page: Vec::new() }
+    }
+}
+
+impl Write for PageWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.append(bytes).map(|()| bytes.len())
+        if self.page.len() == Self::PAGE_BYTES {
+            self.flush()?;
+        }
+        let taken = bytes.len().min(Self::PAGE_BYTES - self.page.len());
+        self.page.extend_from_slice(&bytes[..taken]);
+        Ok(taken)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        self.file.append(&self.page).map(|()| self.page.clear())
     }
 }
 
