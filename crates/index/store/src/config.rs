@@ -27,7 +27,7 @@ pub struct StoreConfig {
 impl StoreConfig {
     /// A merge needs room for its output beside its inputs, and the three indexes may merge at once.
     /// So no file may be larger than this fraction of the store.
-    const FILES_PER_STORE: u64 = 8;
+    const FILES_PER_STORE: u64 = 10;
     /// Keeps offsets within 32 bits, and a merge under a minute.
     const MAX_FILE_BYTES: u64 = 2 << 30;
 
@@ -36,7 +36,7 @@ impl StoreConfig {
             shape: Shape { slots, dense_dims, token_dims },
             max_memory_merge_bytes: 8 << 20,
             min_file_cap_bytes: 16 << 20,
-            max_garbage_percent: 15,
+            max_garbage_percent: 10,
             min_projected_rows: 4096,
         }
     }

@@ -12,6 +12,9 @@ use tidemark_wire::shard::Content;
 
 pub trait IndexFormat: Format {
     const INDEX: Index;
+    /// A row is merged only into a segment this many times the size of its own. A higher figure means less
+    /// rewriting and more segments to search.
+    const GROWTH: u64;
 
     /// The row as a client reads it.
     fn read(&self, row: u32) -> Content;
@@ -53,6 +56,7 @@ impl Format for KeywordFormat {
 
 impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
+    const GROWTH: u64 = 3;
 
     fn read(&self, row: u32) -> Content {
         Content::Keyword { text: self.text.text(row), fields: self.text.fields(row).into() }
@@ -65,6 +69,8 @@ impl IndexFormat for KeywordFormat {
 
 impl IndexFormat for DenseSegment {
     const INDEX: Index = Index::Dense;
+    /// Rows are small, and each segment adds to the cost of every probe.
+    const GROWTH: u64 = 2;
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vector(row))
@@ -77,6 +83,8 @@ impl IndexFormat for DenseSegment {
 
 impl IndexFormat for TokenSegment {
     const INDEX: Index = Index::Token;
+    /// Rows are only looked up, which takes no longer with more segments.
+    const GROWTH: u64 = 6;
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vectors(row))

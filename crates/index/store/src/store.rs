@@ -16,6 +16,7 @@ use crate::{
     formats::KeywordFormat,
     index::{self, IndexStore},
     projection::Projector,
+    read::RecentViews,
 };
 
 /// Runs the same code on whichever index is named.
@@ -64,6 +65,7 @@ pub struct Store {
     pub(crate) dense: IndexStore<DenseSegment>,
     pub(crate) token: IndexStore<TokenSegment>,
     pub(crate) tally: Tally,
+    pub(crate) recent_views: RecentViews,
     pub(crate) projector: Projector,
     /// The path of the file last scrubbed.
     scrubbed: Mutex<String>,
@@ -90,6 +92,7 @@ impl Store {
             token,
             tally,
             projector: Projector::default(),
+            recent_views: RecentViews::default(),
             scrubbed: Mutex::default(),
         };
         store.prune_gaps();

@@ -14,6 +14,7 @@ use crate::{
     index::{Delta, Snapshot, Step},
     segment::{Location, Segment},
     store::with_index,
+    table::Table,
 };
 
 impl Store {
@@ -67,7 +68,7 @@ impl Store {
         let mut moved = Vec::new();
         if !directives.is_empty() {
             let moves = Arc::make_mut(&mut filings).follow(first, directives, self.config.shape.dense_dims);
-            moved = rows_to_move(&snapshot, &moves);
+            moved = rows_to_move(&snapshot, &self.documents.table, &moves);
         }
         drop(snapshot);
 
@@ -86,12 +87,14 @@ impl Store {
 }
 
 /// A row moves by being put again. That comes before its commit's own puts and loses to its deletes.
-fn rows_to_move(snapshot: &Snapshot<DenseSegment>, moves: &[Moved]) -> Vec<Put> {
+fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moves: &[Moved]) -> Vec<Put> {
     let mut puts = Vec::new();
     for segment in snapshot.segments.iter().filter(|_| !moves.is_empty()) {
         let rows = segment.visible_rows(snapshot.applied.commit);
         let moving = rows.filter(|&row| moves.iter().any(|moved| moved.contains(segment.catalog.key(row))));
-        puts.extend(moving.map(|row| segment.put(row)));
+        puts.extend(moving.map(|row| {
+            segment.put(row, table, snapshot.applied.commit).expect("the newest commit is readable")
+        }));
     }
     puts
 }

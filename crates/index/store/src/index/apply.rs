@@ -133,8 +133,8 @@ impl<F: IndexFormat> IndexStore<F> {
             let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put.revision) else {
                 continue;
             };
-            let stored = StoredRow { key: put.key.0, version: born.version };
-            outcome.rows.push(NewRow { ordinal, stored, id: &put.id, content: &put.content });
+            let stored = StoredRow { key: put.key, id: &put.id, version: born.version };
+            outcome.rows.push(NewRow { ordinal, stored, content: &put.content });
             if let Some(replaced) = born.replaced {
                 outcome.end(ordinal, replaced, record.stamp.commit);
             }

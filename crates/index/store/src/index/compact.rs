@@ -17,7 +17,9 @@ impl<F: IndexFormat> IndexStore<F> {
         let snapshot = self.snapshot.load_full();
         let segments = &snapshot.segments[snapshot.count_through(*frozen)..];
         let weights: Vec<_> = segments.iter().map(|segment| weigh(segment, &snapshot.retention)).collect();
-        let Some(run) = policy::in_memory(&weights, self.config.max_memory_merge_bytes) else { return false };
+        let Some(run) = policy::in_memory(&weights, F::GROWTH, self.config.max_memory_merge_bytes) else {
+            return false;
+        };
 
         let mut merge = Merge::new(&segments[run], &snapshot.retention);
         let mut bytes = Vec::with_capacity(merge.inputs.iter().map(|input| input.bytes as usize).sum());
@@ -47,7 +49,8 @@ impl<F: IndexFormat> IndexStore<F> {
         // Half is left for the other indexes and the checkpoints.
         let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes / 2;
         let cap_bytes = self.config.file_cap_bytes(store_bytes);
-        let Some(run) = policy::on_disk(&weights, cap_bytes, free_bytes, self.config.max_garbage_percent)
+        let Some(run) =
+            policy::on_disk(&weights, F::GROWTH, cap_bytes, free_bytes, self.config.max_garbage_percent)
         else {
             return Ok(false);
         };

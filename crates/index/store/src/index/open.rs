@@ -22,7 +22,7 @@ use crate::{
     documents::Documents,
     filings::Filings,
     formats::IndexFormat,
-    segment::{self, Segment},
+    segment::{self, Catalog, Segment},
     table::Table,
 };
 
@@ -100,11 +100,13 @@ fn read_segment<F: IndexFormat>(
     let path = files::segment_path(F::INDEX, number);
     let bytes = disk.map(&path).map_err(StoreError::reading(&path))?;
     let segment = Sections::open(bytes).and_then(|sections| {
-        Segment::open(&sections, Some(number), |_, stored| {
-            let ordinal = table.find_or_add(DocKey(stored.key));
-            table.lock(ordinal).insert_version(F::INDEX, stored.version);
-            (ordinal, Commit::NEVER)
-        })
+        let catalog = Catalog::open(&sections)?;
+        let ordinals = table.find_or_add_all(catalog.keys().iter().copied().map(DocKey));
+        let lives = ordinals.zip(catalog.versions()?).map(|(ordinal, version)| {
+            table.lock(ordinal).insert_version(F::INDEX, version);
+            (ordinal, version.born(), Commit::NEVER)
+        });
+        Segment::open(&sections, Some(number), lives)
     });
     let segment = segment.map_err(StoreError::damaged(&path))?;
     for stored in segment.catalog.tombstones() {

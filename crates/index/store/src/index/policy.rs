@@ -4,9 +4,6 @@ use std::ops::Range;
 
 use crate::segment::Span;
 
-/// A row is rewritten only into a segment this many times the size of its own, which bounds how often.
-const GROWTH: u64 = 3;
-
 #[derive(Clone, Copy, Debug)]
 pub struct Weight {
     pub span: Span,
@@ -43,20 +40,21 @@ fn longest_run(
     best.map(|(run, _)| run)
 }
 
-pub fn in_memory(weights: &[Weight], cap_bytes: u64) -> Option<Range<usize>> {
-    longest_run(weights, cap_bytes, |output, largest| output >= GROWTH * largest)
+pub fn in_memory(weights: &[Weight], growth: u64, cap_bytes: u64) -> Option<Range<usize>> {
+    longest_run(weights, cap_bytes, |output, largest| output >= growth * largest)
 }
 
 /// `free_bytes` is what a merge may write; `cap_bytes` is the size that files should not grow past.
 pub fn on_disk(
     weights: &[Weight],
+    growth: u64,
     cap_bytes: u64,
     free_bytes: u64,
     max_garbage_percent: u64,
 ) -> Option<Range<usize>> {
     // A file that ends up near the cap is not merged again, so less growth will do for that last step.
     let grows =
-        |output, largest| output >= GROWTH * largest || (output > cap_bytes / 2 && 2 * output >= 3 * largest);
+        |output, largest| output >= growth * largest || (output > cap_bytes / 2 && 2 * output >= 3 * largest);
     let limit = cap_bytes.min(free_bytes);
     let by_size = longest_run(weights, limit, grows);
     let by_garbage =
@@ -113,7 +111,7 @@ mod tests {
             let bytes = 40 + checkpoint * 7 % 25;
             weights.push(weight(bytes, 0));
             loaded += bytes;
-            while let Some(run) = on_disk(&weights, (loaded / 4).max(16), u64::MAX, 15) {
+            while let Some(run) = on_disk(&weights, 3, (loaded / 4).max(16), u64::MAX, 15) {
                 let bytes = output_bytes(&weights[run.clone()], loaded / 4).expect("within the cap");
                 weights.splice(run, [weight(bytes, 0)]);
                 written += bytes;
@@ -125,13 +123,16 @@ mod tests {
 
     #[test]
     fn garbage_is_collected_where_it_is_densest_and_only_past_the_limit() {
-        assert_eq!(on_disk(&[weight(90, 10), weight(90, 12)], 100, u64::MAX, 15), None);
-        assert_eq!(on_disk(&[weight(90, 10), weight(70, 40), weight(90, 20)], 100, u64::MAX, 15), Some(1..2));
+        assert_eq!(on_disk(&[weight(90, 10), weight(90, 12)], 3, 100, u64::MAX, 15), None);
+        assert_eq!(
+            on_disk(&[weight(90, 10), weight(70, 40), weight(90, 20)], 3, 100, u64::MAX, 15),
+            Some(1..2)
+        );
     }
 
     #[test]
     fn a_nearly_full_disk_gets_the_merges_that_fit() {
-        assert_eq!(on_disk(&[weight(60, 90), weight(20, 20)], 100, 30, 15), Some(1..2));
-        assert_eq!(on_disk(&[weight(60, 90), weight(20, 20)], 100, 10, 15), None);
+        assert_eq!(on_disk(&[weight(60, 90), weight(20, 20)], 3, 100, 30, 15), Some(1..2));
+        assert_eq!(on_disk(&[weight(60, 90), weight(20, 20)], 3, 100, 10, 15), None);
     }
 }

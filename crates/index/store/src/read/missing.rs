@@ -1,11 +1,12 @@
 //! The documents that one index lacks and another has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use parking_lot::Mutex;
 use tidemark_core::{Index, PerIndex, Timestamp};
 use tidemark_wire::{
     Refusal,
-    shard::{Missing, MissingDocument},
+    shard::{Missing, MissingDocument, View},
 };
 
 use super::{Halt, Reader};
@@ -14,13 +15,40 @@ use crate::{Store, store::with_index, table::Ordinal};
 /// A document that has been missing for longer than this is an orphan, and says nothing about lag.
 const ORPHAN_AFTER_MS: i64 = 10 * 60 * 1000;
 
+/// Enough for a few gateways, each a commit or two apart.
+const REMEMBERED_VIEWS: usize = 8;
+
+type MissingSince = PerIndex<Option<Timestamp>>;
+
+/// `missing_since` depends on the view alone, and searches that arrive together share theirs.
+#[derive(Default)]
+pub struct RecentViews(Mutex<VecDeque<(View, MissingSince)>>);
+
+impl RecentViews {
+    fn get_or(&self, view: View, work_out: impl FnOnce() -> MissingSince) -> MissingSince {
+        let known = self.0.lock().iter().find(|entry| entry.0 == view).map(|entry| entry.1);
+        known.unwrap_or_else(|| {
+            // If the view expires meanwhile this may be wrong, but then nobody gets an answer at it again.
+            let answer = work_out();
+            let mut recent = self.0.lock();
+            recent.truncate(REMEMBERED_VIEWS - 1);
+            recent.push_front((view, answer));
+            answer
+        })
+    }
+}
+
 impl Reader<'_> {
     fn times(&self) -> PerIndex<Timestamp> {
         self.stamps().map(|stamp| stamp.time)
     }
 
     /// For each index, when the oldest document that it lacks reached another index, orphans apart.
-    pub(super) fn missing_since(&self) -> PerIndex<Option<Timestamp>> {
+    pub(super) fn missing_since(&self) -> MissingSince {
+        self.recent_views.get_or(self.view, || self.find_missing_since())
+    }
+
+    fn find_missing_since(&self) -> MissingSince {
         let times = self.times();
         let now = times.values().max().copied().unwrap_or_default();
         let from = Timestamp((now.0 - ORPHAN_AFTER_MS).max(0));

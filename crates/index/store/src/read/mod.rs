@@ -15,6 +15,7 @@ mod upkeep;
 use std::sync::Arc;
 
 use arc_swap::Guard;
+pub use missing::RecentViews;
 use tidemark_core::{Commit, CommitStamp, Index, PerIndex};
 use tidemark_segment::Stopped;
 use tidemark_vector::{DenseSegment, TokenSegment};
@@ -77,6 +78,7 @@ impl<F: IndexFormat> Pinned<F> {
 struct Reader<'a> {
     view: View,
     documents: &'a Documents,
+    recent_views: &'a RecentViews,
     keyword: Pinned<KeywordFormat>,
     dense: Pinned<DenseSegment>,
     token: Pinned<TokenSegment>,
@@ -98,6 +100,7 @@ impl Store {
         let reader = Reader {
             view,
             documents: &self.documents,
+            recent_views: &self.recent_views,
             keyword: Pinned::new(&self.keyword, view.at.keyword)?,
             dense: Pinned::new(&self.dense, view.at.dense)?,
             token: Pinned::new(&self.token, view.at.token)?,

@@ -55,7 +55,10 @@ impl Store {
         mut visit: impl FnMut(Scanned),
     ) -> Result<(), Refusal> {
         for segment in Pinned::new(store, commit)?.snapshot.segments.iter() {
-            segment.visible_rows(commit).for_each(|row| visit(Scanned::Put(segment.put(row))));
+            let puts = segment
+                .visible_rows(commit)
+                .filter_map(|row| segment.put(row, &self.documents.table, commit));
+            puts.for_each(|put| visit(Scanned::Put(put)));
         }
         for ordinal in self.documents.table.ordinals() {
             let document = self.documents.table.lock(ordinal);

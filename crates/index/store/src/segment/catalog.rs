@@ -1,6 +1,6 @@
 //! The store's own sections of a segment: whose each row is, and the deletes of the segment's commits.
 
-use std::io::{self, Write};
+use std::io;
 
 use bytes::Bytes;
 use tidemark_core::{Commit, DocKey};
@@ -24,10 +24,11 @@ impl Span {
     pub const MAX_COMMITS: u64 = u32::MAX as u64;
 }
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct StoredRow {
-    pub key: [u8; 16],
+/// What the store keeps of a row.
+#[derive(Clone, Copy)]
+pub struct StoredRow<'a> {
+    pub key: DocKey,
+    pub id: &'a str,
     pub version: Version,
 }
 
@@ -41,28 +42,32 @@ pub struct StoredTombstone {
 
 pub struct Catalog {
     pub span: Span,
-    rows: Bytes,
+    keys: Bytes,
+    /// Compressed to about a sixth, since only opening and merging read them.
+    versions: Bytes,
     id_ends: Bytes,
     ids: Bytes,
     tombstones: Bytes,
 }
 
 impl Catalog {
-    /// `rows` gives each row with its id, in the format's row order.
+    /// `rows` come in the format's order.
     pub fn write<'a>(
         span: Span,
-        rows: impl Iterator<Item = (&'a StoredRow, &'a str)>,
+        rows: impl Iterator<Item = StoredRow<'a>>,
         tombstones: &[StoredTombstone],
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
-        let (mut ids, mut id_ends) = (Vec::new(), Vec::new());
-        out.section("s.span", [PackedCommit::from(span.first), span.last.into()].as_bytes())?;
-        out.begin("s.rows")?;
-        for (row, id) in rows {
-            out.write_all(row.as_bytes())?;
-            ids.extend_from_slice(id.as_bytes());
+        let (mut keys, mut versions, mut ids, mut id_ends) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for row in rows {
+            keys.push(row.key.0);
+            versions.push(row.version);
+            ids.extend_from_slice(row.id.as_bytes());
             id_ends.push(U32::new(ids.len().try_into().map_err(io::Error::other)?));
         }
+        out.section("s.span", [PackedCommit::from(span.first), span.last.into()].as_bytes())?;
+        out.section("s.keys", keys.as_bytes())?;
+        out.section("s.vers", &zstd::bulk::compress(versions.as_bytes(), 1)?)?;
         out.section("s.idends", id_ends.as_bytes())?;
         out.section("s.ids", &ids)?;
         out.section("s.tombs", tombstones.as_bytes())
@@ -73,19 +78,28 @@ impl Catalog {
             .map_err(|_| Damaged::Malformed("s.span"))?;
         let catalog = Self {
             span: Span { first: first.get(), last: last.get() },
-            rows: sections.get("s.rows")?,
+            keys: sections.get("s.keys")?,
+            versions: sections.get("s.vers")?,
             id_ends: sections.get("s.idends")?,
             ids: sections.get("s.ids")?,
             tombstones: sections.get("s.tombs")?,
         };
-        let fits = catalog.rows.len() == catalog.id_ends.len() / 4 * size_of::<StoredRow>()
-            && catalog.id_ends.len().is_multiple_of(4)
+        let fits = catalog.id_ends.len() == catalog.keys().len() * size_of::<U32>()
             && catalog.tombstones.len().is_multiple_of(size_of::<StoredTombstone>());
         if fits { Ok(catalog) } else { Err(Damaged::Malformed("catalog")) }
     }
 
-    pub fn rows(&self) -> &[StoredRow] {
-        FromBytes::ref_from_bytes(&self.rows).expect("checked on opening")
+    pub fn keys(&self) -> &[[u8; 16]] {
+        self.keys.as_chunks().0
+    }
+
+    /// Every row's version.
+    pub fn versions(&self) -> Result<Vec<Version>, Damaged> {
+        let mut versions = vec![Version::default(); self.keys().len()];
+        match zstd::bulk::decompress_to_buffer(&self.versions, versions.as_mut_bytes()) {
+            Ok(bytes) if bytes == versions.as_bytes().len() => Ok(versions),
+            _ => Err(Damaged::Malformed("s.vers")),
+        }
     }
 
     pub fn tombstones(&self) -> &[StoredTombstone] {
@@ -93,7 +107,7 @@ impl Catalog {
     }
 
     pub fn key(&self, row: u32) -> DocKey {
-        DocKey(self.rows()[row as usize].key)
+        DocKey(self.keys()[row as usize])
     }
 
     fn id_bytes(&self, row: u32) -> &[u8] {
@@ -107,6 +121,7 @@ impl Catalog {
     }
 
     pub fn row_bytes(&self, row: u32) -> u64 {
-        (size_of::<StoredRow>() + size_of::<U32>() + self.id_bytes(row).len()) as u64
+        let version = self.versions.len() / self.keys().len();
+        (size_of::<DocKey>() + version + size_of::<U32>() + self.id_bytes(row).len()) as u64
     }
 }

@@ -20,7 +20,11 @@ use tidemark_segment::{Damaged, Format, Sections, prefetch};
 use tidemark_wire::record::Put;
 pub use write::{Merge, NewRow, build};
 
-use crate::{formats::IndexFormat, retention::Retention, table::Ordinal};
+use crate::{
+    formats::IndexFormat,
+    retention::Retention,
+    table::{Ordinal, Table},
+};
 
 /// Whose a row is and when it lived. Not stored: a restart works the deaths out from births and deletes.
 struct Life {
@@ -61,21 +65,19 @@ pub struct Segment<F> {
 }
 
 impl<F: Format> Segment<F> {
-    /// `describe` gives each row's ordinal and death.
+    /// `rows` gives each row's ordinal, birth and death.
     pub fn open(
         sections: &Sections,
         file: Option<u64>,
-        mut describe: impl FnMut(usize, &StoredRow) -> (Ordinal, Commit),
+        rows: impl Iterator<Item = (Ordinal, Commit, Commit)>,
     ) -> Result<Self, Damaged> {
         let catalog = Catalog::open(sections)?;
         let mut dead = Vec::new();
-        let lives = catalog.rows().iter().enumerate().map(|(row, stored)| {
-            let (ordinal, died) = describe(row, stored);
+        let lives = rows.enumerate().map(|(row, (ordinal, born, died))| {
             if died != Commit::NEVER {
                 dead.push((died, row as u32));
             }
-            let born = (stored.version.born().0 - catalog.span.first.0) as u32;
-            Life { ordinal, born, died: AtomicU64::new(died.0) }
+            Life { ordinal, born: (born.0 - catalog.span.first.0) as u32, died: AtomicU64::new(died.0) }
         });
         let lives: Box<[Life]> = lives.collect();
         dead.sort_unstable();
@@ -126,14 +128,11 @@ impl<F: Format> Segment<F> {
 }
 
 impl<F: IndexFormat> Segment<F> {
-    /// A put that would make this row again.
-    pub fn put(&self, row: u32) -> Put {
-        Put {
-            key: self.catalog.key(row),
-            id: self.catalog.id(row).into(),
-            revision: self.catalog.rows()[row as usize].version.revision(),
-            content: self.format.encode(row),
-        }
+    /// A put that would make this row again, unless `commit`, which holds the row, has expired.
+    pub fn put(&self, row: u32, table: &Table, commit: Commit) -> Option<Put> {
+        let revision = table.lock(self.ordinal(row)).held(F::INDEX, commit)?.revision();
+        let (key, id) = (self.catalog.key(row), self.catalog.id(row).into());
+        Some(Put { key, id, revision, content: self.format.encode(row) })
     }
 }
 

@@ -15,8 +15,7 @@ use crate::{retention::Retention, table::Ordinal};
 /// A put that won.
 pub struct NewRow<'a> {
     pub ordinal: Ordinal,
-    pub stored: StoredRow,
-    pub id: &'a str,
+    pub stored: StoredRow<'a>,
     pub content: &'a Bytes,
 }
 
@@ -31,11 +30,11 @@ pub fn build<F: Format>(
     let mut out = SectionWriter::new(&mut bytes);
     let order = F::build(&contents, &mut out)?;
     let ordered = order.iter().map(|&place| &rows[place as usize]);
-    Catalog::write(span, ordered.map(|row| (&row.stored, row.id)), tombstones, &mut out)?;
+    Catalog::write(span, ordered.clone().map(|row| row.stored), tombstones, &mut out)?;
     out.finish()?;
-    let describe = |row: usize, _: &StoredRow| (rows[order[row] as usize].ordinal, Commit::NEVER);
+    let lives = ordered.map(|row| (row.ordinal, row.stored.version.born(), Commit::NEVER));
     Sections::open(bytes.into_boxed_slice().into())
-        .and_then(|sections| Segment::open(&sections, None, describe))
+        .and_then(|sections| Segment::open(&sections, None, lives))
         .map_err(io::Error::other)
 }
 
@@ -67,9 +66,15 @@ impl<'a, F: Format> Merge<'a, F> {
 
         let mut out = SectionWriter::new(file);
         self.origins = F::merge(&formats, &mut out)?;
-        let rows = self.origins.iter().map(|origin| {
-            let catalog = &self.inputs[origin.segment as usize].catalog;
-            (&catalog.rows()[origin.row as usize], catalog.id(origin.row))
+        let versions = self.inputs.iter().map(|input| input.catalog.versions());
+        let versions: Vec<_> = versions.collect::<Result<_, _>>().map_err(io::Error::other)?;
+        let rows = self.origins.iter().map(|&Origin { segment, row }| {
+            let catalog = &self.inputs[segment as usize].catalog;
+            StoredRow {
+                key: catalog.key(row),
+                id: catalog.id(row),
+                version: versions[segment as usize][row as usize],
+            }
         });
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, rows, &self.tombstones(), &mut out)?;
@@ -93,11 +98,11 @@ impl<'a, F: Format> Merge<'a, F> {
     }
 
     pub fn open(&self, written: Bytes, file: Option<u64>) -> Result<Segment<F>, Damaged> {
-        Segment::open(&Sections::open(written)?, file, |row, _| {
-            let Origin { segment, row } = self.origins[row];
+        let lives = self.origins.iter().map(|&Origin { segment, row }| {
             let input = &self.inputs[segment as usize];
-            (input.ordinal(row), input.died(row))
-        })
+            (input.ordinal(row), input.born(row), input.died(row))
+        });
+        Segment::open(&Sections::open(written)?, file, lives)
     }
 
     /// Ends the merged rows that ended in the inputs while the merge ran.

@@ -96,6 +96,25 @@ impl Table {
         })
     }
 
+    /// [`Self::find_or_add`] for each key. It asks for entries well before it reads them, and leaves them cached.
+    pub fn find_or_add_all(
+        &self,
+        keys: impl Iterator<Item = DocKey> + Clone,
+    ) -> impl Iterator<Item = Ordinal> {
+        const AHEAD: usize = 8;
+        let prefetch = |key| {
+            let likely =
+                self.key_map(key).read().find(spread(tag(key)), |entry| entry.0 == tag(key)).copied();
+            likely.inspect(|entry| self.prefetch(entry.1));
+        };
+        let mut ahead = keys.clone();
+        ahead.by_ref().take(AHEAD).for_each(prefetch);
+        keys.map(move |key| {
+            ahead.next().into_iter().for_each(prefetch);
+            self.find_or_add(key)
+        })
+    }
+
     fn key_map(&self, key: DocKey) -> &KeyMap {
         &self.keys[usize::from(key.0[7]) % KEY_MAPS]
     }
