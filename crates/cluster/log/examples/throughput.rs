@@ -52,6 +52,7 @@ fn soon() -> Instant {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let options = Options::parse();
+    tracing_subscriber::fmt::init();
     let folder = tempfile::tempdir_in(&options.dir)?;
     let mut nodes = Vec::new();
     for number in 0..options.log_nodes.max(VOTERS) {

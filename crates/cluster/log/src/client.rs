@@ -6,6 +6,7 @@ mod leader;
 mod peers;
 mod records;
 mod submit;
+mod window;
 
 use std::sync::Arc;
 
@@ -21,11 +22,17 @@ use tidemark_wire::{
 use tokio::{sync::watch, time::Instant};
 
 pub use self::submit::Submission;
-use self::{leader::Leader, peers::Suspects};
+use self::{leader::Leader, peers::Suspects, window::Window};
 use crate::placement::{self, COPIES};
 
 /// Encoding or checking this much takes about as long as handing it to another thread and back.
 const INLINE_BYTES: usize = 256 << 10;
+
+/// The batches of one index that a client stores at once: full rate even if a sync takes half a second.
+const STORING_BYTES: usize = 12 << 20;
+
+/// The orders for one index that a client sends at once: thousands a second at the usual pace of commits.
+const ORDERS_AT_ONCE: usize = 256;
 
 /// Why something was not acknowledged. All but `Unknown` mean that it certainly did not take effect.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -64,6 +71,8 @@ struct Knowledge {
     leader: Leader,
     slow_for_records: Suspects,
     slow_for_batches: Suspects,
+    storing: Window<STORING_BYTES>,
+    ordering: Window<ORDERS_AT_ONCE>,
 }
 
 impl LogClient {

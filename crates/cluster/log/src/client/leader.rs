@@ -90,6 +90,7 @@ impl LogClient {
         order: Order,
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
+        let _place = self.indexes[index].ordering.enter(1, deadline).await?;
         let (recent, asked) = (&self.indexes[index].leader.recent, Instant::now());
         let Asked { reply, in_doubt } =
             self.ask_leader(index, &Submit { index, order: Arc::new(order) }, deadline).await;

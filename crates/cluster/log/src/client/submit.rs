@@ -53,6 +53,7 @@ impl LogClient {
         let mut write = Write { deletes, watermarks, ..Write::default() };
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
+            let _place = self.indexes[index].storing.enter(size, deadline).await?;
             let encoded = self.compute(index, size, move || batch::encode(id, expires, &puts, &directives));
             let batch = encoded.await.map_err(|error| match error {
                 BatchError::TooLarge(bytes) => LogError::TooLarge { bytes },

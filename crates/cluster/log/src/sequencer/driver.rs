@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_consensus::{Group, Position, ProposeError, Voter};
+use tidemark_consensus::{Group, Position, Voter};
 use tidemark_core::{Commit, Index, Timestamp};
 use tidemark_env::Env;
 use tidemark_wire::{
@@ -85,13 +85,10 @@ impl Driver {
                     counted = Some((commit, at.unwrap_or_else(Instant::now)));
                     self.acknowledge(position, waiting, ticked.outcomes);
                 }
-                Err(error) => {
+                // A deposed leader's entry may still be committed by a voter that has it.
+                Err(_) => {
                     counted = None;
-                    let refusal = match error {
-                        ProposeError::NotLeader { leader } => Refusal::NotLeader { leader },
-                        _ => lost_majority(self.index),
-                    };
-                    refuse(waiting, &refusal);
+                    refuse(waiting, &lost_majority(self.index));
                 }
             }
         }

@@ -10,6 +10,7 @@ use futures::future;
 use tidemark_core::{Commit, SlotRange};
 use tidemark_env::MemoryDisk;
 use tidemark_log::LogError;
+use tidemark_wire::{Call, log::StoreBatch};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -71,6 +72,22 @@ async fn an_error_says_whether_the_write_may_have_been_saved() {
     let deletes: Vec<_> = cluster.history().await.iter().flat_map(|record| record.deletes.clone()).collect();
     assert_eq!(deletes, [delete(1).deletes, delete(3).deletes].concat());
     assert_eq!(cluster.saved_puts().await, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_puts_waits_in_the_client_and_lets_deletes_by() {
+    let cluster = Cluster::start(4, 3, 0).await;
+    cluster.submit(delete(0)).await;
+    cluster.bed.network.set_delay(Duration::from_millis(50));
+    let flood = future::join_all((0..60).map(|number| cluster.submit(puts([number], 1 << 20))));
+    let watch = async {
+        sleep(Duration::from_millis(40)).await;
+        let sent = cluster.rpc.traffic().methods[&StoreBatch::METHOD].bytes_sent;
+        assert!(sent <= 3 * (12 << 20), "{sent} bytes in flight");
+        cluster.submit(delete(1)).await.commit
+    };
+    let (stamps, sealed) = tokio::join!(flood, watch);
+    assert!(sealed < stamps[59].commit);
 }
 
 #[tokio::test(start_paused = true)]
