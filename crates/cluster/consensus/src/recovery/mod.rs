@@ -84,7 +84,7 @@ pub(crate) async fn call_the_roll(replica: &Replica) -> Bounds {
                 match &wait {
                     Wait::Absent(members) => members.iter().for_each(|member| replica.note_contact(member)),
                     Wait::Superseded(lineage) => replica.note_lineage(*lineage),
-                    Wait::NotMember | Wait::Lost => {}
+                    Wait::NotMember | Wait::HalfCreated | Wait::Lost => {}
                 }
                 replica.report_waiting(&wait);
                 let is_retired = wait == Wait::NotMember && replica.lineage().is_some();

@@ -25,7 +25,17 @@ pub(crate) struct Holding {
     pub committed: Option<LogId>,
     /// The latest roster that it knows to be committed, and any later one in its log.
     pub rosters: Vec<Roster>,
+    /// Raft has it as leader, whether or not it hears a majority.
+    pub elected: bool,
+    /// It leads, and hears a majority.
     pub leading: bool,
+}
+
+impl Holding {
+    /// Whether `node`, whose answer this is, leads or could campaign.
+    fn may_lead(&self, node: &Address) -> bool {
+        self.elected || self.rosters.iter().rev().take(2).any(|roster| roster.voters().contains(node))
+    }
 }
 
 /// Bounds on all that a replica may have forgotten.
@@ -44,6 +54,8 @@ pub(crate) struct Bounds {
 pub(crate) enum Wait {
     #[error("this node is not a voter; a new cluster needs `tidemark init`")]
     NotMember,
+    #[error("most voters have no log yet; if `tidemark init` was cut short, run it again")]
+    HalfCreated,
     #[error("waiting for a leader, or else for {} to start (an empty data folder will do)", listed(.0))]
     Absent(BTreeSet<Address>),
     #[error(
@@ -71,7 +83,9 @@ pub(crate) fn judge(
     let best = related().max_by_key(|answer| (&answer.last, &answer.committed)).ok_or(Wait::NotMember)?;
     let members: BTreeSet<Address> =
         best.rosters.iter().flat_map(|roster| &roster.members).cloned().collect();
-    let floor = best.last.clone().filter(|_| members.contains(me)).ok_or(Wait::NotMember)?;
+    if !members.contains(me) {
+        return Err(Wait::NotMember);
+    }
 
     let is_present = |member: &Address| {
         answers
@@ -86,9 +100,18 @@ pub(crate) fn judge(
     let is_lost = |voter: &Address| !answers[voter].whole || answers[voter].lineage != Some(lineage);
     let lost_quorum =
         best.rosters.iter().flat_map(|roster| &roster.halves).any(|half| is_majority(half, is_lost));
+    // A learner's or a retired leader's log may be the longest, yet nobody could be elected on it. The voters
+    // hold all that is committed, and a sitting leader all that forgotten acknowledgements could still commit.
+    let contenders =
+        answers.iter().filter(|(node, answer)| answer.lineage == Some(lineage) && answer.may_lead(node));
+    let floor = contenders.filter_map(|(_, answer)| answer.last.clone()).max().ok_or(Wait::Lost)?;
     let committed = related().filter_map(|answer| answer.committed.clone()).max();
     if lost_quorum || committed.as_ref() > Some(&floor) {
-        return Err(Wait::Lost);
+        return Err(if floor.index == 0 && committed <= Some(floor) {
+            Wait::HalfCreated
+        } else {
+            Wait::Lost
+        });
     }
     let ballot = related().filter_map(|answer| answer.ballot.clone()).max();
     Ok((Bounds { lineage, ballot, floor, committed }, members))
@@ -132,6 +155,14 @@ mod tests {
     fn an_old_roster_gives_way_to_that_of_the_best_log() {
         let answers = [holding(1, 5, "abc"), holding(1, 9, "abd"), holding(1, 5, "abc")];
         assert_eq!(verdict(answers), Err(Wait::Absent(nodes("d"))));
+    }
+
+    #[test]
+    fn a_retired_voter_sets_the_floor_only_while_it_still_leads() {
+        for (elected, floor) in [(false, 5), (true, 9)] {
+            let (voter, retired) = (holding(1, 5, "abc"), Holding { elected, ..holding(1, 9, "abc") });
+            assert_eq!(verdict([voter.clone(), voter.clone(), voter, retired]).unwrap().floor.index, floor);
+        }
     }
 
     #[test]

@@ -126,6 +126,7 @@ impl Replica {
 
     pub fn holding(&self) -> Holding {
         let leading = self.status.borrow().leading.is_some();
+        let elected = self.running().is_some_and(|running| running.raft.is_leader());
         let state = self.state.lock();
         let log = self.storage.log.contents();
         let applied = self.storage.machine.applied();
@@ -147,6 +148,7 @@ impl Replica {
             last: log.last().max(applied.log_id.as_ref()).cloned(),
             committed: committed.max(state.committed.as_ref()).cloned(),
             rosters,
+            elected,
             leading,
         }
     }

@@ -53,3 +53,25 @@ async fn a_change_cut_short_at_any_moment_leaves_a_working_group() {
         cluster.settle("abd").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_leader_with_the_longest_log_does_not_block_an_election() {
+    let cluster = Cluster::new(1, "abc").await;
+    cluster.start("d").await;
+    let [leader, second, third] = cluster.by_role("abc");
+    let (target, node) = (format!("{second}{third}d"), cluster.node(cluster.leader().unwrap()));
+    let mut status = node.group.status();
+    tokio::select! {
+        biased;
+        _ = status.wait_for(|status| status.voters == addresses(&target)) => {}
+        _ = node.voter.change_voters(addresses(&target), after(10_000)) => panic!("the leader never applied the change"),
+    }
+    cluster.isolate(&leader);
+    assert!(!cluster.try_write(0, after(50)).await);
+    cluster.cut_power("abcd");
+    cluster.testbed.network.heal();
+    cluster.start("abcd").await;
+    cluster.write(1).await;
+    cluster.change_voters('d', &target).await.unwrap();
+    cluster.settle(&target).await;
+}

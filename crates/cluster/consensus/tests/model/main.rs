@@ -42,6 +42,11 @@ fn replacement(part: RangeInclusive<usize>) -> Protocol {
     Protocol { rosters: Roster::path(THREE, 0b1011)[part].to_vec(), writes: 0, ..group(0b1111) }
 }
 
+/// The same, but node 3 replaces the leader.
+fn leader_leaving(part: RangeInclusive<usize>) -> Protocol {
+    Protocol { rosters: Roster::path(THREE, 0b1110)[part].to_vec(), ..replacement(0..=0) }
+}
+
 fn assert_holds(protocol: Protocol) {
     let checker = protocol.clone().checker().threads(2).finish_when(HasDiscoveries::AnyFailures);
     let checker = checker.spawn_dfs().join();
@@ -72,6 +77,8 @@ fn replacing_a_voter_is_safe() {
     for step in 0..4 {
         assert_holds(replacement(step..=step + 1));
     }
+    assert_holds(Protocol { writes: 1, barriers: false, ..leader_leaving(2..=3) });
+    assert_holds(leader_leaving(3..=4));
 }
 
 #[test]
@@ -83,6 +90,8 @@ fn larger_sizes_are_safe() {
     assert_holds(Protocol { restarts: 2, restartable: 0b111, barriers: false, ..group(FIVE) });
     assert_holds(replacement(1..=3));
     assert_holds(replacement(2..=4));
+    assert_holds(leader_leaving(1..=3));
+    assert_holds(leader_leaving(2..=4));
 }
 
 #[test]
@@ -91,6 +100,7 @@ fn weaker_recovery_loses_a_write() {
         assert_breaks(group(THREE), flaw, NOTHING_LOST);
     }
     assert_breaks(Protocol { barriers: false, ..five_voters() }, Flaw::RollCallOfAQuorum, NOTHING_LOST);
+    assert_breaks(leader_leaving(3..=4), Flaw::FloorOfVotersAlone, NOTHING_LOST);
 }
 
 #[test]

@@ -11,6 +11,8 @@ pub enum Flaw {
     TrustTheDisk,
     KeepTheOldBallot,
     RollCallOfAQuorum,
+    /// A leader that is no longer a voter is left out of the floor.
+    FloorOfVotersAlone,
     AdmitOnAnOldEntry,
     AnswerBeforeReady,
     AcknowledgeAtCommit,
@@ -82,6 +84,12 @@ impl Protocol {
         &self.rosters[node.log.entry(node.applied).roster as usize..=node.log.roster() as usize]
     }
 
+    /// As in openraft, a voter of the previous roster may campaign until the latest is committed.
+    fn may_campaign(&self, node: &Node, index: usize) -> bool {
+        node.log.length > 0
+            && self.open_rosters(node).iter().rev().take(2).any(|roster| has(roster.voters(), index))
+    }
+
     fn is_confirmed(&self, state: &State, length: u8) -> bool {
         self.roster(&state.committed, length).is_quorum(nodes_where(|node| state.confirmed[node] >= length))
     }
@@ -113,14 +121,7 @@ impl Protocol {
         match action {
             Action::Campaign(candidate) => {
                 let node = &mut state.nodes[candidate];
-                // As in openraft, a voter of the previous roster campaigns until the latest is committed.
-                let is_voter = self
-                    .open_rosters(node)
-                    .iter()
-                    .rev()
-                    .take(2)
-                    .any(|roster| has(roster.voters(), candidate));
-                require(node.log.length > 0 && is_voter && node.would_vote_for(node.log.last()))?;
+                require(self.may_campaign(node, candidate) && node.would_vote_for(node.log.last()))?;
                 node.ballot = (node.ballot / 8 + 1) * 8 + candidate as u8;
                 node.role = Role::Candidate { votes: 1 << candidate };
                 state.elections += 1;
@@ -239,7 +240,14 @@ impl Protocol {
                         && best.log.length > 0
                         && self.open_rosters(best).iter().all(is_complete),
                 )?;
-                let (ballot, floor) = (answers().map(|answer| answer.ballot).max()?, best.log.last());
+                let may_lead = |&other: &usize| {
+                    let leads = matches!(state.nodes[other].role, Role::Leader { .. });
+                    self.may_campaign(&state.nodes[other], other)
+                        || (leads && self.flaw != Some(Flaw::FloorOfVotersAlone))
+                };
+                let contenders = self.each_node().filter(|&other| has(present, other)).filter(may_lead);
+                let floor = contenders.map(|other| state.nodes[other].log.last()).max()?;
+                let ballot = answers().map(|answer| answer.ballot).max()?;
                 self.open(&mut state.nodes[node], ballot, floor);
             }
             _ => unreachable!("{action:?} is no step of recovery"),
