@@ -9,8 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// The mean latency to hold under overload. The slowest 1% then take about twice as long.
-const TARGET: Duration = Duration::from_millis(80);
+/// The mean latency to hold under overload. Below it, the slowest 1% can still be within 200 ms.
+const TARGET: Duration = Duration::from_millis(100);
 const WINDOW: Duration = Duration::from_millis(100);
 /// Enough to keep the shards busy, and for a modest number of clients never to be refused.
 const MIN_RUNNING: u32 = 64;

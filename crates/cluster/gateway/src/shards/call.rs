@@ -3,6 +3,7 @@
 //! Every attempt sends the same request, naming the same commits, so it never matters whose reply is used.
 
 use std::{
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
@@ -10,10 +11,14 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, ready},
+    stream::FuturesUnordered,
+};
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{Call, Refusal, shard::Addressed};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::{Replica, Shards};
 
@@ -31,6 +36,15 @@ pub enum Pace {
     Quick,
     /// Its own work may take long, so it is hedged only when its replica is seen to be unwell.
     Slow,
+}
+
+/// Why one more replica should be asked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    /// The last one is slow or busy.
+    Hedge,
+    /// The last one has failed, fallen behind or gone silent.
+    Replacement,
 }
 
 /// Bounds the extra calls caused by slowness, which under overload would only add to it. Calls that
@@ -81,42 +95,68 @@ impl Shards {
         deadline: Instant,
     ) -> Result<C::Reply, CallError> {
         self.hedges.earn();
-        let mut sent = Instant::now();
-        let mut failure = CallError::Unreachable(LinkError::Io("no replica is up and ready".into()));
-        let first = first.filter(|replica| replica.standing(sent).is_sound()).cloned();
-        let Some(mut latest) = first.or_else(|| self.next_replica(partition, &[])) else {
-            return Err(failure);
+        let sent = Instant::now();
+        let sound = first.filter(|replica| replica.is_sound(sent)).cloned();
+        let Some(first) = sound.or_else(|| self.next_replica(partition, &[])) else {
+            return Err(CallError::Unreachable(LinkError::Io("no replica is up and ready".into())));
         };
-        let mut asked = Vec::new();
-        let mut attempts = FuturesUnordered::new();
-        attempts.push(self.attempt(latest.clone(), request, pace, deadline));
+        let mut attempt = pin!(self.attempt(&first, request, pace, deadline));
+        // Nearly every call ends here, having allocated nothing.
+        let attempt = match timeout_at(sent + CHECK_EVERY, &mut attempt).await {
+            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(error)) => ready(Err(error)).boxed(),
+            Err(_) => attempt.boxed(),
+        };
+        Box::pin(self.persist((first.clone(), sent), attempt, request, pace, deadline)).await
+    }
+
+    /// Carries on with a call whose first attempt has failed or is late.
+    async fn persist<'a, C: Call>(
+        &'a self,
+        (mut latest, mut sent): (Arc<Replica>, Instant),
+        first: BoxFuture<'a, Result<C::Reply, CallError>>,
+        request: &'a Addressed<C>,
+        pace: Pace,
+        deadline: Instant,
+    ) -> Result<C::Reply, CallError> {
+        let mut attempts = FuturesUnordered::from_iter([first]);
+        let mut asked = vec![latest.clone()];
+        let mut failure = None;
+        let mut next_check = sent + CHECK_EVERY;
         loop {
-            // `None`: keep waiting. Otherwise whether asking one more replica takes from the budget.
-            let charged = match timeout(CHECK_EVERY, attempts.next()).await {
+            let need = match timeout_at(next_check, attempts.next()).await {
                 Ok(Some(Ok(reply))) => return Ok(reply),
                 Ok(Some(Err(error @ CallError::Refused(Refusal::Invalid(_))))) => return Err(error),
                 Ok(Some(Err(error))) => {
                     let overloaded = matches!(error, CallError::Refused(Refusal::Overloaded));
-                    failure = std::cmp::max_by_key(failure, error, weight);
-                    attempts.is_empty().then_some(overloaded)
+                    failure = failure.into_iter().chain([error]).max_by_key(weight);
+                    match (attempts.is_empty(), overloaded) {
+                        (false, _) => continue,
+                        (true, true) => Need::Hedge,
+                        (true, false) => Need::Replacement,
+                    }
                 }
-                Ok(None) => return Err(failure),
+                Ok(None) => return Err(failure.expect("every attempt has failed")),
                 Err(_) => {
-                    let standing = latest.standing(Instant::now());
-                    let patience = (standing.latency * HEDGE_AFTER_LATENCIES).min(HEDGE_AFTER_AT_MOST);
-                    let late = pace == Pace::Quick && asked.is_empty() && sent.elapsed() >= patience;
-                    if standing.is_sound() { late.then_some(true) } else { Some(false) }
+                    let now = Instant::now();
+                    next_check = now + CHECK_EVERY;
+                    let patience =
+                        (latest.standing(now).latency * HEDGE_AFTER_LATENCIES).min(HEDGE_AFTER_AT_MOST);
+                    if !latest.is_sound(now) {
+                        Need::Replacement
+                    } else if pace == Pace::Quick && asked.len() == 1 && now - sent >= patience {
+                        Need::Hedge
+                    } else {
+                        continue;
+                    }
                 }
             };
-            let Some(charged) = charged.filter(|_| Instant::now() < deadline) else { continue };
-            asked.push(latest.clone());
-            match self.next_replica(partition, &asked).filter(|_| !charged || self.hedges.spend()) {
-                Some(next) => {
-                    self.metrics.count_extra_call(if attempts.is_empty() { "retry" } else { "hedge" });
-                    attempts.push(self.attempt(next.clone(), request, pace, deadline));
-                    (latest, sent) = (next, Instant::now());
-                }
-                None => drop(asked.pop()),
+            let next = self.next_replica(latest.partition, &asked).filter(|_| Instant::now() < deadline);
+            if let Some(next) = next.filter(|_| need == Need::Replacement || self.hedges.spend()) {
+                self.metrics.count_extra_call(if attempts.is_empty() { "retry" } else { "hedge" });
+                (latest, sent) = (next.clone(), Instant::now());
+                asked.push(next.clone());
+                attempts.push(async move { self.attempt(&next, request, pace, deadline).await }.boxed());
             }
         }
     }
@@ -134,7 +174,7 @@ impl Shards {
 
     async fn attempt<C: Call>(
         &self,
-        replica: Arc<Replica>,
+        replica: &Replica,
         request: &Addressed<C>,
         pace: Pace,
         deadline: Instant,

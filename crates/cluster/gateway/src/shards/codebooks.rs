@@ -23,12 +23,10 @@ impl Shards {
         loop {
             sleep(CHECK_EVERY).await;
             let replicas = self.replicas();
-            // The last partition, as the first one trains.
-            let standings =
-                replicas.iter().flatten().rev().map(|replica| (replica, replica.standing(Instant::now())));
-            let mut sound = standings.filter(|(_, standing)| standing.is_sound());
+            let now = Instant::now();
+            let mut sound = replicas.iter().flatten().filter(|replica| replica.is_sound(now));
             let Some((replica, progress)) =
-                sound.find_map(|(replica, standing)| Some((replica, standing.progress?)))
+                sound.find_map(|replica| Some((replica, replica.standing(now).progress?)))
             else {
                 continue;
             };

@@ -62,10 +62,6 @@ impl Standing {
     pub fn is_ready(&self) -> bool {
         self.health == Some(NodeState::Ready)
     }
-
-    pub fn is_sound(&self) -> bool {
-        self.is_ready() && self.in_rotation && !self.silent
-    }
 }
 
 /// A quick call in flight. If it is abandoned, the time until then still counts against the replica.
@@ -108,6 +104,12 @@ impl Replica {
             latency: state.latency,
             weight: 1.0 / (cost * cost),
         }
+    }
+
+    /// Whether it is ready, in the rotation and speaking.
+    pub fn is_sound(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        state.health == Some(NodeState::Ready) && state.in_rotation && !state.is_silent(now)
     }
 
     pub fn set_in_rotation(&self, in_rotation: bool) {
