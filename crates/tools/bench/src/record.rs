@@ -136,6 +136,8 @@ pub struct Observation {
     pub received: Seconds,
     pub stages: Stages,
     pub refused: bool,
+    /// A later page, whose commits are old by the reader's choice.
+    pub paged: bool,
 }
 
 /// The cluster's status at one moment.

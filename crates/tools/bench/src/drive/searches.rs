@@ -151,7 +151,8 @@ impl Analysts {
             Err(error) => required_refusal(request, error).copied(),
         };
         if let Some(stages) = stages.filter(|_| observed) {
-            let observation = Observation { sent, received: clock.now(), stages, refused: outcome.is_err() };
+            let (refused, paged) = (outcome.is_err(), request.cursor.is_some());
+            let observation = Observation { sent, received: clock.now(), stages, refused, paged };
             self.seen.lock().observations.push(observation);
         }
         outcome

@@ -82,7 +82,7 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
     let deliveries = PerIndex::from_fn(|index| Deliveries::new(run, index));
     let (mut staleness, mut overstated) = (Staleness::default(), Latency::default());
     for observation in run.searches.iter().flat_map(|part| &part.observations) {
-        let Observation { sent, received, stages, refused } = observation;
+        let Observation { sent, received, stages, refused, paged } = observation;
         // Since when each view has been behind: at all, and as far as the cluster can know.
         let behind = PerIndex::from_fn(|index| {
             let missing = deliveries[index].missing(stages[index].commit).map(|batch| plan.due(batch.first));
@@ -95,7 +95,9 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
                 .fold(plan.time_of(stages[index].commit_time), f64::min),
         });
         let oldest = |times: PerIndex<Seconds>| times.values().copied().fold(f64::MAX, f64::min);
-        staleness.max_true_lag_ms = staleness.max_true_lag_ms.max((sent - oldest(behind)) * 1000.0);
+        if !paged {
+            staleness.max_true_lag_ms = staleness.max_true_lag_ms.max((sent - oldest(behind)) * 1000.0);
+        }
         if *refused {
             let limit = STALENESS_LIMIT_MS as f64 / 1000.0;
             staleness.refusals_checked += 1;

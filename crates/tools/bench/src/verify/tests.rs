@@ -295,7 +295,7 @@ fn staleness_and_deletes_are_held_to_what_the_writers_know() {
     // next new document reached the others at 5 s, and the commit itself is from 4.5 s.
     let observe = |at, seals, staleness_ms, refused| {
         let stages = stages(view(at, seals), staleness_ms);
-        MODEL.run(Vec::new(), vec![Observation { sent: 10.6, received: 10.7, stages, refused }])
+        MODEL.run(Vec::new(), vec![Observation { sent: 10.6, received: 10.7, stages, refused, paged: false }])
     };
     assert_eq!(verify(&observe("20.20.8", "20.20.20", 6600, false)).violations.total(), 0);
     assert_caught(&observe("20.20.8", "20.20.20", 6500, false), "staleness is understated");

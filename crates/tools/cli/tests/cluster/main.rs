@@ -2,6 +2,7 @@
 //! that these tests also pin the API's names.
 
 mod bad_input;
+mod bench;
 mod commands;
 mod failover;
 mod harness;

@@ -1,0 +1,108 @@
+//! `tidemark bench` against a real cluster. Its answers are checked here, but never its speed.
+
+use std::{
+    process::Stdio,
+    time::{Duration, SystemTime},
+};
+
+use serde_json::Value;
+use tidemark_core::Timestamp;
+use tidemark_wire::map::Settings;
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
+
+use crate::{commands::tidemark, harness::*};
+
+const TRAFFIC: &str = "--writes 200 --searches 20 --pagers 1 --warm-up 2 --checks 5 --writers 2";
+
+struct Bench {
+    cluster: Cluster,
+    folder: tempfile::TempDir,
+}
+
+impl Bench {
+    async fn start() -> Self {
+        let settings = Settings { replicas: 1, dense_dims: 16, token_dims: 8, ..SETTINGS };
+        Self { cluster: Cluster::start_with(settings, |_| {}).await, folder: tempfile::tempdir().unwrap() }
+    }
+
+    /// `FILES` stands for a scratch folder, and `URL` for the option that names the gateways.
+    fn arguments(&self, line: &str) -> Vec<String> {
+        let (url, files) = (format!("--url={}", self.cluster.local.urls().join(",")), self.folder.path());
+        let words = ["bench"].into_iter().chain(line.split(' '));
+        words.map(|word| word.replace("URL", &url).replace("FILES", files.to_str().unwrap())).collect()
+    }
+
+    async fn run(&self, line: &str) -> Result<String, String> {
+        tidemark(&self.arguments(line).iter().map(String::as_str).collect::<Vec<_>>()).await
+    }
+
+    /// A broken promise fails the command. This makes sure that something was checked.
+    async fn assert_checked(&self, line: &str) {
+        let shown = self.run(&format!("{line} --json FILES/report")).await.unwrap();
+        let report: Value =
+            serde_json::from_slice(&std::fs::read(self.folder.path().join("report")).unwrap()).unwrap();
+        assert!(report["verification"]["answers_checked"].as_u64() > Some(0), "{shown}");
+        assert!(shown.trim_end().ends_with("The run does not count."), "{shown}");
+    }
+}
+
+#[tokio::test]
+async fn runs_follow_one_another_also_after_an_interruption() {
+    let bench = Bench::start().await;
+    assert!(
+        bench
+            .run("run URL --burst dense --seconds 10 --documents 2000")
+            .await
+            .unwrap_err()
+            .contains("--seconds")
+    );
+    bench.assert_checked(&format!("run URL {TRAFFIC} --documents 2000 --seconds 3")).await;
+    assert!(bench.run("load URL --documents 3000").await.unwrap_err().contains("another corpus"));
+
+    let mut interrupted = Command::new(PROGRAM);
+    interrupted.args(bench.arguments(&format!("run URL {TRAFFIC} --seconds 20 --burst token --calm 0")));
+    let mut interrupted = interrupted.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let writing = async {
+        while bench
+            .cluster
+            .client
+            .status()
+            .await
+            .unwrap()
+            .indexes
+            .values()
+            .any(|index| index.source_time.is_none())
+        {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, writing).await.unwrap();
+    interrupted.kill().await.unwrap();
+    bench
+        .assert_checked(&format!(
+            "run URL {TRAFFIC} --seconds 3 --no-watermarks --phrases 0.3 --proximity 0.3 --snippets 0.5"
+        ))
+        .await;
+}
+
+#[tokio::test]
+async fn a_run_splits_into_parts_and_merges() {
+    let bench = Bench::start().await;
+    let load = async |part| bench.run(&format!("load URL --documents 2000 --part {part}/2")).await;
+    tokio::try_join!(load(1), load(2)).unwrap();
+
+    let start = Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64).plus_millis(15_000);
+    let run = async |part| {
+        bench
+            .run(&format!(
+                "run URL {TRAFFIC} --seconds 3 --part {part}/2 --start-at {start} --record FILES/{part}"
+            ))
+            .await
+    };
+    tokio::try_join!(run(1), run(2)).unwrap();
+    assert!(bench.run("report FILES/1").await.unwrap_err().contains("2 parts"));
+    bench.assert_checked("report FILES/2 FILES/1").await;
+}
