@@ -24,7 +24,7 @@ impl Damping {
 
     #[inline(always)]
     pub fn of(self, length: u32) -> f32 {
-        K1 * (1.0 - B) + self.per_word * length as f32
+        K1 * (1.0 - B) + self.per_word * length as i32 as f32
     }
 
     /// What a posting would score with a weight of 255, rounded up. Segments store the greatest of these.

@@ -66,6 +66,16 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// The places of the set bits, ascending.
+#[inline(always)]
+pub(crate) fn ones(mut bits: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let place = std::num::NonZero::new(bits)?.trailing_zeros();
+        bits &= bits - 1;
+        Some(place)
+    })
+}
+
 /// Hints that `slice[index]` will be read soon. The index may be out of range.
 #[inline(always)]
 pub(crate) fn prefetch<T>(slice: &[T], index: usize) {

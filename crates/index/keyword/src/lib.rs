@@ -11,6 +11,7 @@ mod postings;
 mod search;
 mod segment;
 mod tally;
+mod word_key;
 
 pub use binding::Binding;
 pub use content::{encode, fields_of};

@@ -36,7 +36,10 @@ pub fn snippet(query: &Query, text: &str) -> Snippet {
             let earliest = window.first.saturating_sub(LEAD_WORDS);
             let starts = scan.starts(Unit::Sentence);
             let sentence = starts[..starts.partition_point(|&start| start <= window.first)].last();
-            let first = sentence.map_or(earliest, |&start| start.max(earliest));
+            let mut first = sentence.map_or(earliest, |&start| start.max(earliest));
+            while scan.offsets[window.first as usize].0 - scan.offsets[first as usize].0 > MAX_BYTES / 2 {
+                first += 1;
+            }
             (first, window.last.max(first + WORDS - 1))
         }
         None => (0, WORDS - 1),

@@ -8,10 +8,11 @@
 mod searches;
 mod writes;
 
-use std::{io::Write, time::Duration};
+use std::{io::Write, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use clap::{Parser, Subcommand};
+use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use tidemark_keyword::{KeywordSegment, encode};
 use tidemark_segment::{Format, SectionWriter, Sections};
@@ -59,9 +60,13 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     result
 }
 
-fn content(corpus: &Corpus, document: u64) -> Bytes {
-    let version = Version::loaded(document);
-    encode(&corpus.text(version), &corpus.fields(version).json())
+/// Writes one segment of these documents.
+fn write_documents(corpus: &Corpus, documents: Range<u64>, file: &mut dyn Write) {
+    let versions = Vec::from_iter(documents.map(Version::loaded));
+    let content = |&version: &Version| encode(&corpus.text(version), &corpus.fields(version).json());
+    let parts =
+        versions.par_chunks(20_000).map(|versions| build(&Vec::from_iter(versions.iter().map(content))));
+    merge(&parts.collect::<Vec<_>>(), file);
 }
 
 fn write_to<T>(file: &mut dyn Write, write: impl FnOnce(&mut SectionWriter<'_>) -> std::io::Result<T>) {

@@ -11,7 +11,7 @@ use tidemark_segment::{Collector, Scored, Stopped};
 use tidemark_text::{Query, Statistics, Syntax};
 use tidemark_workload::{Corpus, QueryShape, spell};
 
-use crate::{build, content, merge, open, timed};
+use crate::{open, timed, write_documents};
 
 const SEGMENTS: u32 = 12;
 const COMMIT: Commit = Commit(1);
@@ -87,15 +87,8 @@ fn load(corpus: &Corpus, options: &Options) -> Vec<KeywordSegment> {
     let segments = Vec::from_iter((0..SEGMENTS).map(|number| {
         let path = options.folder.join(format!("{number}.segment"));
         if !path.exists() {
-            let numbers = Vec::from_iter(start(number)..start(number + 1));
-            let part = |numbers: &[u64]| build(&Vec::from_iter(numbers.iter().map(|&n| content(corpus, n))));
-            let parts = std::thread::scope(|threads| {
-                let builders = numbers
-                    .chunks(numbers.len().div_ceil(4))
-                    .map(|numbers| threads.spawn(move || part(numbers)));
-                Vec::from_iter(Vec::from_iter(builders).into_iter().map(|builder| builder.join().unwrap()))
-            });
-            merge(&parts, &mut BufWriter::new(File::create(&path).expect("the file can be made")));
+            let file = &mut BufWriter::new(File::create(&path).expect("the file can be made"));
+            write_documents(corpus, start(number)..start(number + 1), file);
         }
         // SAFETY: nothing changes the file while it is mapped.
         let map =

@@ -16,7 +16,9 @@ const TIERS: usize = 4;
 pub fn run(corpus: &Corpus) {
     let commits = FAN_IN.pow(TIERS as u32) as u64;
     // The rows that die. Each is first counted in, so that every count stays right.
-    let old = build(&Vec::from_iter((0..commits * PUTS).map(|n| crate::content(corpus, n + commits * PUTS))));
+    let mut file = Vec::new();
+    crate::write_documents(corpus, commits * PUTS..2 * commits * PUTS, &mut file);
+    let old = open(file.into());
     let tally = Tally::rebuild(Commit::ZERO, &[&old], |_, _| true);
     let mut dying: Vec<u32> = (0..old.rows()).collect();
     let random = &mut StdRng::seed_from_u64(1);

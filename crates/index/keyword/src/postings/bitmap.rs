@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zerocopy::little_endian::{U32, U64};
 
-use crate::encoding::Reader;
+use crate::encoding::{Reader, ones};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Bitmap<'a> {
@@ -55,11 +55,9 @@ impl<'a> Bitmap<'a> {
         let mut first_row = words.start as u32 * 64;
         let mut posting = self.rank(first_row);
         for word in &self.words[words] {
-            let mut bits = word.get();
-            while bits != 0 {
-                visit(posting, first_row + bits.trailing_zeros());
+            for bit in ones(word.get()) {
+                visit(posting, first_row + bit);
                 posting += 1;
-                bits &= bits - 1;
             }
             first_row += 64;
         }

@@ -6,7 +6,7 @@
 use bitpacking::{BitPacker, BitPacker4x};
 use zerocopy::little_endian::U32;
 
-use crate::encoding::Reader;
+use crate::encoding::{Reader, prefetch};
 
 pub(crate) const BLOCK: usize = BitPacker4x::BLOCK_LEN;
 
@@ -49,18 +49,22 @@ impl Decoded {
         self.block * BLOCK
     }
 
-    /// How many of the block's rows come before `row`, up to 127.
+    /// How many of the block's rows come before `row`.
     #[inline(always)]
-    fn rank(&self, row: u32) -> usize {
-        let mut rank = 0;
-        for step in [64, 32, 16, 8, 4, 2, 1] {
-            rank = std::hint::select_unpredictable(
-                self.rows[(rank + step - 1) % BLOCK] < row,
-                rank + step,
-                rank,
-            );
-        }
-        rank % BLOCK
+    pub fn rank(&self, row: u32) -> usize {
+        self.rows.partition_point(|&other| other < row)
+    }
+
+    /// The last of every 16 rows.
+    #[inline(always)]
+    pub fn pivots(&self) -> [u32; 8] {
+        std::array::from_fn(|group| self.rows[16 * group + 15])
+    }
+
+    /// Whether `row` could be in no other block.
+    #[inline(always)]
+    pub fn covers(&self, row: u32) -> bool {
+        (self.low..=self.high).contains(&row)
     }
 }
 
@@ -128,6 +132,8 @@ impl<'a> Blocks<'a> {
             None => (0, 0),
         };
         let (width, packed) = (self.packed[start], &self.packed[start + 1..]);
+        // The next block is the likeliest to be wanted next.
+        (3..9).for_each(|line| prefetch(packed, 64 * line));
         let count = (self.count - block * BLOCK).min(BLOCK);
         if count == BLOCK {
             BitPacker4x::new().decompress_sorted(previous, packed, rows, width);
@@ -137,23 +143,20 @@ impl<'a> Blocks<'a> {
         count
     }
 
-    /// The first posting at or after `row`, and whether it is that row's. Its block is left in `decoded`.
-    /// Past the last posting it gives a place in the last block that is not the row's.
+    /// Leaves in `decoded` the block that covers `row`.
     #[inline(always)]
-    pub fn locate(&self, row: u32, decoded: &mut Decoded) -> (usize, bool) {
-        if row < decoded.low || row > decoded.high {
-            // Probes mostly move forward, and not far.
-            let near = decoded.block + 1;
-            let block = match self.last_rows.get(near) {
-                Some(last) if decoded.low <= decoded.high && (decoded.high..=last.get()).contains(&row) => {
-                    near
-                }
-                _ => self.last_rows.partition_point(|last| last.get() < row),
-            };
-            self.decode(block, decoded);
+    pub fn seek(&self, row: u32, decoded: &mut Decoded) {
+        if decoded.covers(row) {
+            return;
         }
-        let rank = decoded.rank(row);
-        (decoded.first_posting() + rank, decoded.rows[rank] == row)
+        // Probes mostly move forward, and not far.
+        let next = decoded.block + 1;
+        let near = self.last_rows.get(next..).and_then(<[U32]>::first_chunk::<8>);
+        let block = match near.filter(|near| self.last_rows[next - 1].get() < row && row <= near[7].get()) {
+            Some(near) => next + near.iter().filter(|last| last.get() < row).count(),
+            None => self.last_rows.partition_point(|last| last.get() < row),
+        };
+        self.decode(block, decoded);
     }
 
     #[inline(always)]
@@ -189,11 +192,13 @@ fn write_short_block(previous: u32, rows: &[u32], out: &mut Vec<u8>) {
 /// Reads 8 bytes at a time, which the padding after the last list allows.
 #[inline(always)]
 fn read_short_block(mut previous: u32, packed: &[u8], width: u8, rows: &mut [u32]) {
-    let mask = (1u64 << width) - 1;
+    let (mask, width) = ((1u64 << width) - 1, usize::from(width));
+    let packed = &packed[..rows.len() * width / 8 + 8];
     for (index, row) in rows.iter_mut().enumerate() {
-        let bit = index * usize::from(width);
-        let window = packed[bit / 8..].first_chunk().expect("lists are followed by padding");
-        previous += (u64::from_le_bytes(*window) >> (bit % 8) & mask) as u32;
+        let bit = index * width;
+        // SAFETY: `bit` is below `rows.len() * width`, so the 8 bytes are within `packed`.
+        let window = unsafe { packed.as_ptr().add(bit / 8).cast::<u64>().read_unaligned() };
+        previous += (u64::from_le(window) >> (bit % 8) & mask) as u32;
         *row = previous;
     }
 }

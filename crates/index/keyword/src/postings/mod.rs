@@ -56,7 +56,8 @@ pub(crate) struct Postings<'a> {
     pub impact: u8,
     /// Empty for a list of one block.
     pub zone_impacts: &'a [u8],
-    /// Capped at 255.
+    count: usize,
+    /// Capped at 255. Runs on for at least 64 bytes past the list's own.
     pub small_tfs: &'a [u8],
     large_tfs: &'a [[U32; 2]],
     marks: &'a [U40],
@@ -79,7 +80,9 @@ impl<'a> Postings<'a> {
         let (one_byte_positions, two_byte_positions) = (reader.varint(), reader.varint());
         let zone_impacts = reader.array(if count > BLOCK { lengths.zones() } else { 0 });
         let marks = reader.array((count - 1) / MARK_SPACING);
-        let (small_tfs, large_tfs) = (reader.array(count), reader.array(large));
+        let small_tfs = reader.0;
+        reader.array::<u8>(count);
+        let large_tfs = reader.array(large);
         let rows = match dense {
             true => Rows::Dense(Bitmap::read(reader, lengths.rows())),
             false => Rows::Sparse(Blocks::read(reader, count)),
@@ -88,6 +91,7 @@ impl<'a> Postings<'a> {
             rows,
             impact,
             zone_impacts,
+            count,
             small_tfs,
             large_tfs,
             marks,
@@ -98,7 +102,7 @@ impl<'a> Postings<'a> {
     }
 
     pub fn count(&self) -> usize {
-        self.small_tfs.len()
+        self.count
     }
 
     #[inline(always)]
@@ -120,7 +124,8 @@ impl<'a> Postings<'a> {
         match &self.rows {
             Rows::Dense(bitmap) => bitmap.contains(row).then(|| bitmap.rank(row)),
             Rows::Sparse(blocks) => {
-                Some(blocks.locate(row, decoded)).filter(|found| found.1).map(|found| found.0)
+                blocks.seek(row, decoded);
+                decoded.rows.binary_search(&row).ok().map(|place| decoded.first_posting() + place)
             }
         }
     }

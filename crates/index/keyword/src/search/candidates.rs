@@ -6,10 +6,11 @@ use tidemark_segment::{Scored, Stopped};
 
 use super::{
     Run,
+    kernels::Kernels,
     plan::{List, Plan},
 };
 use crate::{
-    bm25,
+    bm25::{self, Damping},
     encoding::prefetch,
     postings::{Decoded, Rows},
     segment::Lengths,
@@ -29,6 +30,7 @@ pub(super) struct Candidates {
     dampings: [f32; CAPACITY],
     /// The candidates that the list being probed has, and their postings in it.
     hits: [u8; CAPACITY],
+    /// Before the first probe, each row's tf in the leading list instead.
     postings: [u32; CAPACITY],
     finished: Vec<Scored>,
 }
@@ -48,24 +50,50 @@ impl Default for Candidates {
 }
 
 impl Candidates {
+    /// Takes each row, its tf in the leading list (0 if there is none), and whether it is wanted at all.
     #[inline(always)]
-    pub fn push_if(&mut self, wanted: bool, row: u32, score: f32, damping: f32) {
-        let at = self.count % CAPACITY;
-        (self.rows[at], self.scores[at], self.dampings[at]) = (row, score, damping);
-        self.count += usize::from(wanted);
+    pub fn extend(&mut self, rows: impl Iterator<Item = (u32, u32, bool)>) {
+        let mut count = self.count;
+        for (row, tf, wanted) in rows {
+            (self.rows[count % CAPACITY], self.postings[count % CAPACITY]) = (row, tf);
+            count += usize::from(wanted);
+        }
+        self.count = count;
+    }
+
+    /// Looks up the rows' lengths, and scores the leading list.
+    #[inline(always)]
+    fn begin(&mut self, lengths: &Lengths, damping: Damping, lead_weight: f32) {
+        let (mut exact, mut unsure) = ([0; CAPACITY], 0);
+        for (at, (&row, length)) in self.rows[..self.count].iter().zip(&mut exact).enumerate() {
+            let sure;
+            (*length, sure) = lengths.guess(row);
+            self.hits[unsure % CAPACITY] = at as u8;
+            unsure += usize::from(!sure);
+        }
+        for &at in &self.hits[..unsure] {
+            exact[usize::from(at)] = lengths.read(self.rows[usize::from(at)]);
+        }
+        for (at, &length) in exact[..self.count.next_multiple_of(16)].iter().enumerate() {
+            self.dampings[at] = damping.of(length);
+            self.scores[at] = bm25::score(lead_weight, self.postings[at], self.dampings[at]);
+        }
     }
 
     /// Keeps the rows that could reach `cut` if they gained all of their zone's `rest`.
     #[inline(always)]
     fn prune(&mut self, rest: &[f32], lengths: &Lengths, cut: f32) {
-        for at in 0..std::mem::take(&mut self.count).min(CAPACITY) {
-            let (row, score) = (self.rows[at], self.scores[at]);
-            self.push_if(score + rest[lengths.zone_of(row)] >= cut, row, score, self.dampings[at]);
+        let mut kept = 0;
+        for at in 0..self.count.min(CAPACITY) {
+            let (row, score, to) = (self.rows[at], self.scores[at], kept % CAPACITY);
+            (self.rows[to], self.scores[to], self.dampings[to]) = (row, score, self.dampings[at]);
+            kept += usize::from(score + rest[lengths.zone_of(row)] >= cut);
         }
+        self.count = kept;
     }
 
     #[inline(always)]
-    fn probe(&mut self, list: &List<'_>, decoded: &mut Decoded) {
+    fn probe(&mut self, kernels: impl Kernels, list: &List<'_>, decoded: &mut Decoded) {
         let mut found = 0;
         let rows = &self.rows[..self.count];
         match &list.postings.rows {
@@ -80,10 +108,15 @@ impl Candidates {
                 }
             }
             Rows::Sparse(blocks) => {
+                let mut pivots = decoded.pivots();
                 for (at, &row) in rows.iter().enumerate() {
-                    let (posting, present) = blocks.locate(row, decoded);
-                    (self.hits[found % CAPACITY], self.postings[found % CAPACITY]) =
-                        (at as u8, posting as u32);
+                    if !decoded.covers(row) {
+                        blocks.seek(row, decoded);
+                        pivots = decoded.pivots();
+                    }
+                    let (place, present) = kernels.find(&decoded.rows, &pivots, row);
+                    self.hits[found % CAPACITY] = at as u8;
+                    self.postings[found % CAPACITY] = (decoded.first_posting() + place) as u32;
                     found += usize::from(present);
                 }
             }
@@ -98,14 +131,23 @@ impl Candidates {
 impl Run<'_> {
     /// Adds the lists from `first` on to the candidates' scores, offers those that are left, and empties the batch.
     #[inline(always)]
-    pub(super) fn finish_batch(&mut self, plan: &mut Plan<'_>, first: usize) -> Result<(), Stopped> {
+    pub(super) fn finish_batch(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &mut Plan<'_>,
+        first: usize,
+    ) -> Result<(), Stopped> {
         let cut = self.cut();
+        self.candidates.begin(plan.lengths, self.damping, plan.lists[plan.done].weight);
+        if first > plan.done {
+            self.candidates.prune(plan.rest(first), plan.lengths, cut);
+        }
         for index in first..plan.lists.len() {
             if self.candidates.count == 0 {
                 return Ok(());
             }
             self.spend(8 * self.candidates.count)?;
-            self.candidates.probe(&plan.lists[index], &mut self.decoded[index]);
+            self.candidates.probe(kernels, &plan.lists[index], &mut self.decoded[index]);
             self.candidates.prune(plan.rest(index + 1), plan.lengths, cut);
         }
         // Only the rows of a lead can come up again.

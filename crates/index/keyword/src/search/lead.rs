@@ -2,7 +2,7 @@
 
 use tidemark_segment::Stopped;
 
-use super::{Run, candidates::BATCH, plan::Plan};
+use super::{Run, candidates::BATCH, kernels::Kernels, plan::Plan};
 use crate::{
     bm25,
     postings::{BLOCK, Decoded, Rows},
@@ -10,7 +10,7 @@ use crate::{
 
 impl Run<'_> {
     #[inline(always)]
-    pub(super) fn lead(&mut self, plan: &mut Plan<'_>) -> Result<(), Stopped> {
+    pub(super) fn lead(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<(), Stopped> {
         if !plan.prepare(self.cut()) {
             return Ok(());
         }
@@ -26,19 +26,23 @@ impl Run<'_> {
             let (low, high) = blocks.reach(block);
             let zones = lengths.zone_of(low)..=lengths.zone_of(high.min(lengths.rows() - 1));
             let own = list.bound(*blocks.impacts.get(block).unwrap_or(&list.postings.impact));
-            if rest[zones].iter().any(|&rest| own + rest >= cut) {
+            let needed =
+                cut - rest[zones].iter().fold(0.0, |most: f32, &rest| if rest > most { rest } else { most });
+            if own >= needed {
                 let count = blocks.decode(block, &mut decoded);
-                for (posting, &row) in (block * BLOCK..).zip(&decoded.rows[..count]) {
-                    let damping = self.damping.of(lengths.of(row));
-                    let score = bm25::score(list.weight, list.postings.tf(posting), damping);
-                    let in_reach = score + rest[lengths.zone_of(row)] >= cut;
-                    let wanted = in_reach & allowed.is_none_or(|rows| rows.contains(row as usize));
-                    self.candidates.push_if(wanted, row, score, damping);
-                }
+                // Most postings have a tf of 1, and often none of those can be enough.
+                let least_damping = self.damping.of(lengths.shortest_in(lengths.zone_of(decoded.rows[0])));
+                let least_tf = 1 + u32::from(bm25::score(list.weight, 1, least_damping) < needed);
+                self.candidates.extend((block * BLOCK..).zip(&decoded.rows[..count]).map(
+                    |(posting, &row)| {
+                        let tf = list.postings.tf(posting);
+                        (row, tf, (tf >= least_tf) & allowed.is_none_or(|rows| rows.contains(row as usize)))
+                    },
+                ));
                 self.spend(2 * count)?;
             }
             if self.candidates.count >= BATCH || block + 1 == blocks.blocks() {
-                self.finish_batch(plan, later)?;
+                self.finish_batch(kernels, plan, later)?;
             }
         }
         Ok(())

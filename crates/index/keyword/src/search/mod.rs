@@ -27,6 +27,7 @@ use candidates::Candidates;
 pub use kernels::Instructions;
 use kernels::Kernels;
 use plan::Plan;
+use sweep::Window;
 
 use crate::{
     KeywordSegment,
@@ -73,6 +74,7 @@ pub fn search_with(
         offered: HashSet::with_capacity(256),
         candidates: Candidates::default(),
         decoded: vec![Decoded::default(); weights.len()],
+        window: Window::FIRST,
         work: 0,
     };
     instructions.run(&mut run, &mut plans)
@@ -88,17 +90,18 @@ struct Run<'a> {
     candidates: Candidates,
     /// For each list of the current segment, the block last probed.
     decoded: Vec<Decoded>,
+    window: Window,
     /// Roughly the nanoseconds spent since the collector was last asked whether to stop.
     work: usize,
 }
 
 impl Run<'_> {
     #[inline(always)]
-    fn all<K: Kernels>(&mut self, kernels: K, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
+    fn all(&mut self, kernels: impl Kernels, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
         for rank in 0..self.decoded.len() {
             for plan in plans.iter_mut() {
                 if plan.lists.get(plan.done).is_some_and(|list| list.rank == rank) && plan.should_lead() {
-                    self.lead(plan)?;
+                    self.lead(kernels, plan)?;
                     plan.done += 1;
                 }
             }

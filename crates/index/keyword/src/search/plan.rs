@@ -14,6 +14,9 @@ use crate::{
     segment::{Lengths, WordHash},
 };
 
+/// About how many rows a sweep passes in the time of one probe. Search times are flat from 16 to 64.
+const SWEPT_ROWS_PER_PROBE: usize = 32;
+
 /// A term that a segment has.
 pub(super) struct List<'a> {
     /// Its place among the query's weights.
@@ -91,13 +94,14 @@ impl Plan<'_> {
         &self.rest[first * self.lengths.zones()..][..self.lengths.zones()]
     }
 
-    /// Whether the next list is short enough that probing for its rows beats sweeping it with the others.
+    /// Whether the next list is short enough that probing for its rows beats sweeping it with the others. The
+    /// more lists come later, the more probes a row needs and the less likely that leads can spare the sweep.
     #[inline(always)]
     pub fn should_lead(&self) -> bool {
         let postings = &self.lists[self.done].postings;
         let later = self.lists.len() - self.done - 1;
         matches!(postings.rows, Rows::Sparse(_))
-            && postings.count() * later * later <= self.lengths.rows() as usize / 16
+            && postings.count() * later * later <= self.lengths.rows() as usize / SWEPT_ROWS_PER_PROBE
     }
 }
 

@@ -1,6 +1,6 @@
-//! Deals with all the remaining lists of a segment together, a zone at a time.
+//! Deals with all the remaining lists of a segment together, a window of one zone at a time.
 //!
-//! Each row of the zone has a byte, and each posting adds its score to it, rounded up on a scale where
+//! Each row of the window has a byte, and each posting adds its score to it, rounded up on a scale where
 //! [`MARK`] is what a row needs. The rows of a zone have nearly one length, so the score follows from the tf
 //! by a table of 16 entries, and a dense list is added 64 rows at a time. Rows that reach the mark become
 //! candidates. The cost is linear in the postings, however many terms there are.
@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     bm25,
+    encoding::ones,
     postings::{BLOCK, Blocks, Decoded, Rows},
     segment::MAX_ZONE_ROWS,
 };
@@ -25,18 +26,36 @@ use crate::{
 const MARK: u8 = 250;
 /// The lightest lists are left to the probes while together they bound less than this share of the threshold.
 /// They are the longest, and tell least about which rows are good.
-const UNSWEPT_SHARE: f32 = 0.15;
-/// With no more allowed rows in a zone than this, probing for them all is quicker than a sweep.
-const FEW_ROWS: u32 = 12;
+const UNSWEPT_SHARE: f32 = 0.25;
+/// If a filter allows no more than one row in this many, probing for them all is quicker than a sweep.
+const PROBED_ONE_IN: u32 = 512;
 
-/// A byte for each row of a zone. All are 0 between zones.
+/// How many rows to sweep at once. The mark is set before each window, so while the threshold is low or rising
+/// fast, a large one would make candidates of far too many rows.
+pub(super) struct Window(u32);
+
+impl Window {
+    pub const FIRST: Self = Self(512);
+    /// Windows grow while they yield fewer candidates than this, and shrink at four times as many.
+    const CANDIDATES: u32 = 32;
+
+    fn adapt(&mut self, candidates: u32) {
+        if candidates < Self::CANDIDATES {
+            self.0 = (self.0 * 2).min(MAX_ZONE_ROWS as u32);
+        } else if candidates > 4 * Self::CANDIDATES {
+            self.0 = (self.0 / 2).max(Self::FIRST.0);
+        }
+    }
+}
+
+/// A byte for each row of a window. All are 0 between windows.
 #[repr(align(64))]
 pub(super) struct Sums(pub [[u8; 64]; MAX_ZONE_ROWS / 64]);
 
 impl Sums {
     #[inline(always)]
-    pub fn add(&mut self, row_in_zone: u32, tf: u8, table: &Table) {
-        let sum = &mut self.0.as_flattened_mut()[row_in_zone as usize % MAX_ZONE_ROWS];
+    pub fn add(&mut self, row_in_window: u32, tf: u8, table: &Table) {
+        let sum = &mut self.0.as_flattened_mut()[row_in_window as usize % MAX_ZONE_ROWS];
         *sum = sum.saturating_add(table[usize::from(tf.min(15))]);
     }
 
@@ -49,16 +68,18 @@ impl Sums {
         table: &Table,
         decoded: &mut Decoded,
     ) {
-        let mut posting = blocks.locate(rows.start, decoded).0;
+        blocks.seek(rows.start, decoded);
+        let mut posting = decoded.first_posting() + decoded.rank(rows.start);
         loop {
-            let in_block = decoded.rows[posting % BLOCK..].iter().zip(&tfs[posting.min(tfs.len())..]);
-            for (&row, &tf) in in_block {
-                if !rows.contains(&row) {
+            let in_block = &decoded.rows[posting - decoded.first_posting()..];
+            for (&row, &tf) in in_block.iter().zip(&tfs[posting..]) {
+                // The padding of the last block is in no zone.
+                if row >= rows.end {
                     return;
                 }
                 self.add(row - rows.start, tf, table);
             }
-            let next = posting / BLOCK + 1;
+            let next = decoded.first_posting() / BLOCK + 1;
             if next == blocks.blocks() {
                 return;
             }
@@ -83,7 +104,7 @@ fn table(list: &List<'_>, bound: f32, least_damping: f32, scale: f32) -> Table {
 
 impl Run<'_> {
     #[inline(always)]
-    pub(super) fn sweep<K: Kernels>(&mut self, kernels: K, plan: &mut Plan<'_>) -> Result<(), Stopped> {
+    pub(super) fn sweep(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<(), Stopped> {
         if !plan.prepare(self.cut()) {
             return Ok(());
         }
@@ -91,61 +112,99 @@ impl Run<'_> {
         let mut sums = Sums([[0; 64]; _]);
         let mut swept = vec![Decoded::default(); plan.lists.len()];
         let mut chosen = [0; MAX_ZONE_ROWS / 64];
-        for zone in 0..plan.lengths.zones() {
-            let cut = self.cut();
-            if plan.rest(plan.done)[zone] < cut {
+        let mut next_row = 0;
+        while next_row < plan.lengths.rows() {
+            let zone = plan.lengths.zone_of(next_row);
+            let zone_end = plan.lengths.zone_rows(zone).end;
+            if plan.rest(plan.done)[zone] < self.cut() {
+                next_row = zone_end;
                 continue;
             }
-            let rows = plan.lengths.zone_rows(zone);
+            let rows = next_row..zone_end.min(next_row + self.window.0);
+            next_row = rows.end;
             let words = rows.start as usize / 64..(rows.end as usize).div_ceil(64);
             let allowed = plan.allowed().map(|allowed| &allowed.as_slice()[words.clone()]);
             let chosen = &mut chosen[..words.len()];
-            if allowed
-                .is_some_and(|allowed| allowed.iter().map(|word| word.count_ones()).sum::<u32>() <= FEW_ROWS)
-            {
+            let allowed_rows = allowed.map(|words| words.iter().map(|word| word.count_ones()).sum::<u32>());
+            if allowed_rows.is_some_and(|allowed| allowed <= rows.len() as u32 / PROBED_ONE_IN) {
                 chosen.fill(u64::MAX);
             } else {
-                let unswept = |first: usize| plan.rest(first)[zone];
-                let end = (plan.done..plan.lists.len()).find(|&first| unswept(first) < cut * UNSWEPT_SHARE);
-                let end = end.unwrap_or(plan.lists.len());
-                // With no threshold yet the scale is infinite, and any posting reaches the mark.
-                let scale = f32::from(MARK) / (cut - unswept(end));
-                let least_damping = self.damping.of(plan.lengths.shortest_in(zone));
-                for (list, decoded) in plan.lists[..end].iter().zip(&mut swept).skip(plan.done) {
-                    let bound = list.zone_bound(zone);
-                    if bound == 0.0 {
-                        continue;
-                    }
-                    let (table, tfs) = (table(list, bound, least_damping, scale), list.postings.small_tfs);
-                    match &list.postings.rows {
-                        Rows::Dense(bitmap) => {
-                            kernels.add_dense(&mut sums, bitmap, tfs, words.clone(), &table)
-                        }
-                        Rows::Sparse(blocks) => sums.add_sparse(blocks, tfs, &rows, &table, decoded),
-                    }
+                let lists = self.add_up(kernels, plan, &rows, &mut sums, &mut swept);
+                for (sums, chosen) in sums.0.iter_mut().zip(chosen.iter_mut()) {
+                    *chosen = kernels.at_least(sums, MARK);
+                    *sums = [0; 64];
                 }
-                kernels.take_marked(&mut sums, MARK, chosen);
-                self.spend((end - plan.done) * words.len())?;
+                self.spend(lists * words.len())?;
             }
             for (chosen, &allowed) in chosen.iter_mut().zip(allowed.unwrap_or(&[])) {
                 *chosen &= allowed as u64;
             }
-            for (first_row, &(mut bits)) in (rows.start..).step_by(64).zip(chosen.iter()) {
-                while bits != 0 {
-                    let row = first_row + bits.trailing_zeros();
-                    bits &= bits - 1;
-                    if row < rows.end {
-                        self.candidates.push_if(true, row, 0.0, self.damping.of(plan.lengths.of(row)));
-                    }
-                    if self.candidates.count >= BATCH {
-                        self.finish_batch(plan, plan.done)?;
-                    }
-                }
-            }
-            if self.candidates.count >= BATCH / 8 {
-                self.finish_batch(plan, plan.done)?;
+            let count = chosen.iter().map(|word| word.count_ones()).sum();
+            self.window.adapt(count);
+            if count > 0 {
+                self.take_chosen(kernels, plan, rows, chosen)?;
             }
         }
-        self.finish_batch(plan, plan.done)
+        self.finish_batch(kernels, plan, plan.done)
+    }
+
+    /// Adds the postings in some rows of one zone to their sums. Returns the number of lists that it read.
+    #[inline(always)]
+    fn add_up(
+        &self,
+        kernels: impl Kernels,
+        plan: &Plan<'_>,
+        rows: &Range<u32>,
+        sums: &mut Sums,
+        swept: &mut [Decoded],
+    ) -> usize {
+        let (cut, zone) = (self.cut(), plan.lengths.zone_of(rows.start));
+        let unswept = |first: usize| plan.rest(first)[zone];
+        let mut end = plan.lists.len();
+        while end > plan.done && unswept(end - 1) < cut * UNSWEPT_SHARE {
+            end -= 1;
+        }
+        // With no threshold yet the scale is infinite, and any posting reaches the mark.
+        let scale = f32::from(MARK) / (cut - unswept(end));
+        let least_damping = self.damping.of(plan.lengths.of(rows.start));
+        for (list, decoded) in plan.lists[..end].iter().zip(swept).skip(plan.done) {
+            let (bound, tfs) = (list.zone_bound(zone), list.postings.small_tfs);
+            if bound == 0.0 {
+                continue;
+            }
+            let table = table(list, bound, least_damping, scale);
+            match &list.postings.rows {
+                Rows::Dense(bitmap) => {
+                    let words = rows.start as usize / 64..(rows.end as usize).div_ceil(64);
+                    kernels.add_dense(sums, bitmap, tfs, words, &table);
+                }
+                Rows::Sparse(blocks) => sums.add_sparse(blocks, tfs, rows, &table, decoded),
+            }
+        }
+        end - plan.done
+    }
+
+    /// Makes candidates of the `rows` whose bits are set.
+    #[inline(always)]
+    fn take_chosen(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &mut Plan<'_>,
+        rows: Range<u32>,
+        chosen: &[u64],
+    ) -> Result<(), Stopped> {
+        for (first_row, words) in rows.clone().step_by(64 * 64).zip(chosen.chunks(64)) {
+            let occupied =
+                words.iter().enumerate().fold(0, |bits, (at, &word)| bits | u64::from(word != 0) << at);
+            for word in ones(occupied) {
+                let found = ones(words[word as usize]).map(|bit| first_row + 64 * word + bit);
+                self.candidates.extend(found.map(|row| (row, 0, row < rows.end)));
+                if self.candidates.count >= BATCH {
+                    self.finish_batch(kernels, plan, plan.done)?;
+                }
+            }
+        }
+        // A small batch is less efficient, but raises the threshold sooner.
+        if self.candidates.count >= BATCH / 8 { self.finish_batch(kernels, plan, plan.done) } else { Ok(()) }
     }
 }

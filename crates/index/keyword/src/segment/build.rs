@@ -8,44 +8,41 @@ use tidemark_segment::SectionWriter;
 use tidemark_text::{Boundary, Unit, Words};
 
 use super::{
-    Column, FIELDS, LENGTHS, Lengths, TEXTS, WordHash,
+    Column, FIELDS, LENGTHS, Lengths, TEXTS,
     dictionary::{DictionaryWriter, sort_prefix},
     unit_word,
 };
-use crate::{content, postings::position_width};
+use crate::{content, postings::position_width, word_key::WordKey};
 
 /// Numbers words in the order in which they are first seen.
 struct Vocabulary {
-    numbers: HashTable<u32>,
+    numbers: HashTable<(WordKey, u32)>,
     words: Vec<Known>,
     spellings: Vec<u8>,
 }
 
 struct Known {
-    hash: WordHash,
     spelling: Range<usize>,
     occurrences: u32,
 }
 
 impl Vocabulary {
     fn with_capacity(words: usize) -> Self {
-        Self {
-            numbers: HashTable::with_capacity(words),
-            words: Vec::with_capacity(words),
-            spellings: Vec::new(),
-        }
+        let spellings = Vec::with_capacity(8 * words);
+        Self { numbers: HashTable::with_capacity(words), words: Vec::with_capacity(words), spellings }
     }
 
     /// Counts an occurrence of `word`, and returns its number.
-    #[inline]
-    fn note(&mut self, word: &[u8]) -> u32 {
-        let hash = WordHash::of(word);
-        let same = |&number: &u32| self.spelling(number) == word;
-        let number = self.numbers.find(hash.0, same).copied().unwrap_or_else(|| {
+    #[inline(always)]
+    fn note(&mut self, word: &[u8], key: WordKey) -> u32 {
+        let same = |&(other, number): &(WordKey, u32)| {
+            other == key && (word.len() <= WordKey::EXACT_BYTES || self.spelling(number) == word)
+        };
+        let number = self.numbers.find(key.table_hash(), same).map(|known| known.1).unwrap_or_else(|| {
             let (number, start) = (self.words.len() as u32, self.spellings.len());
             self.spellings.extend_from_slice(word);
-            self.words.push(Known { hash, spelling: start..self.spellings.len(), occurrences: 0 });
-            self.numbers.insert_unique(hash.0, number, |&number| self.words[number as usize].hash.0);
+            self.words.push(Known { spelling: start..self.spellings.len(), occurrences: 0 });
+            self.numbers.insert_unique(key.table_hash(), (key, number), |known| known.0.table_hash());
             number
         });
         self.words[number as usize].occurrences += 1;
@@ -88,10 +85,16 @@ struct Filing<'a> {
 fn read_words(text: &str, vocabulary: &mut Vocabulary, occurrences: &mut Vec<Occurrence>) -> u32 {
     let (mut words, mut position) = (Words::new(text), 0);
     while let Some((word, boundary)) = words.next_with_boundary() {
-        occurrences.push(Occurrence { owner: vocabulary.note(word.text.as_bytes()), position });
+        occurrences.push(Occurrence {
+            owner: vocabulary.note(word.text.as_bytes(), WordKey::of_read(&word)),
+            position,
+        });
         if boundary != Boundary::None {
             for unit in Unit::ALL.into_iter().filter(|&unit| boundary.ends(unit)) {
-                occurrences.push(Occurrence { owner: vocabulary.note(unit_word(unit)), position });
+                occurrences.push(Occurrence {
+                    owner: vocabulary.note(unit_word(unit), WordKey::of(unit_word(unit))),
+                    position,
+                });
             }
         }
         position += 1;
@@ -147,7 +150,7 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
                 }
             })?;
         }
-        writer.end_word(vocabulary.spelling(number), word.hash)?;
+        writer.end_word(vocabulary.spelling(number))?;
     }
     writer.finish()?;
     Ok(filings.iter().map(|filing| filing.place).collect())

@@ -159,12 +159,12 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
     }
 
     /// Names the word of the postings pushed since the last call. A word with none is left out.
-    pub fn end_word(&mut self, word: &[u8], hash: WordHash) -> io::Result<()> {
+    pub fn end_word(&mut self, word: &[u8]) -> io::Result<()> {
         if self.list.is_empty() {
             return Ok(());
         }
         self.order.push(U40::new(self.entries.len()));
-        self.hashes.push(hash);
+        self.hashes.push(WordHash::of(word));
         push_varint(&mut self.entries, word.len());
         self.entries.extend_from_slice(word);
         self.list.finish(self.positions_at, &mut self.entries);

@@ -19,10 +19,22 @@ const WANTED_ZONES: u32 = 16;
 /// Rows for each entry of the small table.
 const RUN: usize = 256;
 
+/// A run's first length, and in the low 9 bits how many rows have it, if the others are one word longer.
+/// Otherwise 0.
+#[derive(Clone, Copy)]
+struct Run(u32);
+
+impl Run {
+    fn new(lengths: &[U32]) -> Self {
+        let (first, last) = (lengths[0].get(), lengths[lengths.len() - 1].get());
+        let shorter = lengths.partition_point(|length| length.get() == first) as u32;
+        Self(if last - first <= 1 && first < 1 << 23 { first << 9 | shorter } else { 0 })
+    }
+}
+
 pub(crate) struct Lengths {
     stored: Bytes,
-    /// For each run of rows, their common length, or 0 if they differ.
-    runs: Vec<u32>,
+    runs: Vec<Run>,
     /// The least length in each zone.
     shortest: Vec<u32>,
     zone_shift: u32,
@@ -37,10 +49,7 @@ impl Lengths {
         let zone_rows = (all.len() as u32 / WANTED_ZONES).clamp(MIN_ZONE_ROWS, MAX_ZONE_ROWS as u32);
         let zone_shift = zone_rows.ilog2();
         Self {
-            runs: all
-                .chunks(RUN)
-                .map(|run| if run[0] == run[run.len() - 1] { run[0].get() } else { 0 })
-                .collect(),
+            runs: all.chunks(RUN).map(Run::new).collect(),
             shortest: all.chunks(1 << zone_shift).map(|zone| zone[0].get()).collect(),
             zone_shift,
             total,
@@ -74,10 +83,23 @@ impl Lengths {
 
     #[inline(always)]
     pub fn of(&self, row: u32) -> u32 {
-        match self.runs[row as usize / RUN] {
-            0 => u32::from_le_bytes(self.stored.as_chunks().0[row as usize]),
-            common => common,
+        match self.guess(row) {
+            (length, true) => length,
+            _ => self.read(row),
         }
+    }
+
+    /// The length from the small table, and whether it is right.
+    #[inline(always)]
+    pub fn guess(&self, row: u32) -> (u32, bool) {
+        let Run(run) = self.runs[row as usize / RUN];
+        ((run >> 9) + u32::from(row % RUN as u32 >= run & 0x1ff), run != 0)
+    }
+
+    /// The length from the stored array, which is seldom in the cache.
+    #[inline(always)]
+    pub fn read(&self, row: u32) -> u32 {
+        u32::from_le_bytes(self.stored.as_chunks().0[row as usize])
     }
 
     #[inline(always)]

@@ -12,7 +12,7 @@ use std::{
 use tidemark_segment::{Origin, SectionWriter};
 
 use super::{
-    Column, FIELDS, KeywordSegment, LENGTHS, Lengths, TEXTS, WordHash,
+    Column, FIELDS, KeywordSegment, LENGTHS, Lengths, TEXTS,
     dictionary::{DictionaryWriter, Entry, sort_prefix},
 };
 
@@ -90,7 +90,7 @@ fn merge_words<'a>(
                 _ => out.extend_from_slice(positions),
             })?;
         }
-        writer.end_word(word, WordHash::of(word))?;
+        writer.end_word(word)?;
     }
     writer.finish()
 }

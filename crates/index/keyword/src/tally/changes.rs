@@ -1,27 +1,10 @@
 //! Works out what one commit does to the statistics.
 
 use hashbrown::HashTable;
-use tidemark_text::for_each_word;
+use tidemark_text::Words;
 
 use super::Totals;
-use crate::KeywordSegment;
-
-/// Stands for a word: 96 bits of its hash. Among 100 million words, the odds that any two share one are 1e-13.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct WordKey([u32; 3]);
-
-impl WordKey {
-    #[inline]
-    pub fn of(word: &[u8]) -> Self {
-        let hash = xxhash_rust::xxh3::xxh3_128(word);
-        Self([hash as u32, (hash >> 32) as u32, (hash >> 64) as u32])
-    }
-
-    #[inline]
-    pub fn table_hash(self) -> u64 {
-        u64::from(self.0[0]) | u64::from(self.0[1]) << 32
-    }
-}
+use crate::{KeywordSegment, word_key::WordKey};
 
 struct Change {
     key: WordKey,
@@ -56,32 +39,33 @@ impl Changes {
         self.length += i64::from(sign) * rows.iter().map(|&row| i64::from(segment.length(row))).sum::<i64>();
         if rows.len() == segment.rows() as usize {
             for (word, list) in segment.words() {
-                self.change_of(word).documents += sign * list.count() as i32;
+                self.change_of(WordKey::of(word)).documents += sign * list.count() as i32;
             }
             return;
         }
         for &row in rows {
             self.rows_read += 1;
             let number = self.rows_read;
-            for_each_word(&segment.text(row), |word| {
-                let change = self.change_of(word.as_bytes());
+            let text = segment.text(row);
+            let mut words = Words::new(&text);
+            while let Some(word) = words.next_word() {
+                let change = self.change_of(WordKey::of_read(&word));
                 change.documents += sign * i32::from(change.last_row != number);
                 change.last_row = number;
-            });
+            }
         }
     }
 
-    #[inline]
-    fn change_of(&mut self, word: &[u8]) -> &mut Change {
-        let key = WordKey::of(word);
+    #[inline(always)]
+    fn change_of(&mut self, key: WordKey) -> &mut Change {
         let entry =
             self.words.entry(key.table_hash(), |change| change.key == key, |change| change.key.table_hash());
         entry.or_insert(Change { key, documents: 0, last_row: 0 }).into_mut()
     }
 
-    /// Each word whose number of documents changes, and by how many.
+    /// Each word, and by how much its number of documents changes.
     pub fn words(&self) -> impl Iterator<Item = (WordKey, i32)> {
-        self.words.iter().filter(|change| change.documents != 0).map(|change| (change.key, change.documents))
+        self.words.iter().map(|change| (change.key, change.documents))
     }
 
     pub fn totals_after(&self, before: Totals) -> Totals {

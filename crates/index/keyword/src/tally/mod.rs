@@ -6,6 +6,7 @@
 //! taken does not depend on how many commits are readable or for how long.
 
 mod changes;
+mod counts;
 mod recent;
 mod recount;
 
@@ -14,12 +15,12 @@ use tidemark_core::Commit;
 use tidemark_segment::Stopped;
 use tidemark_text::{Query, Statistics};
 
-use changes::{Changes, WordKey};
+use changes::Changes;
 use recent::Recent;
 pub(crate) use recount::VisibleRows;
 use recount::{Recounts, Shown};
 
-use crate::{KeywordSegment, Stop};
+use crate::{KeywordSegment, Stop, word_key::WordKey};
 
 /// Words changed under one taking of the lock, so that a large commit holds up no search for long.
 const WORDS_PER_LOCK: usize = 1024;
@@ -44,18 +45,33 @@ impl Tally {
         segments: &[&KeywordSegment],
         visible: impl Fn(usize, u32) -> bool,
     ) -> Self {
+        let tally = Self { recent: RwLock::default(), recounts: Recounts::default() };
         let mut totals = Totals::default();
-        let mut recent = Recent::default();
         for (place, segment) in segments.iter().enumerate() {
             let shown = Shown::new(segment, |row| visible(place, row));
             totals.documents += shown.totals.documents;
             totals.length += shown.totals.length;
-            for (word, list) in segment.words() {
-                recent.add_initial(WordKey::of(word), list.count_in(&shown.rows));
-            }
+            tally.change(
+                segment.words().map(|(word, list)| (WordKey::of(word), list.count_in(&shown.rows) as i32)),
+            );
+            // Nothing before this commit can be read, so the log need not keep how it was counted.
+            tally.recent.write().forget_log();
         }
-        recent.end_commit(commit, totals);
-        Self { recent: RwLock::new(recent), recounts: Recounts::default() }
+        tally.recent.write().end_commit(commit, totals);
+        tally
+    }
+
+    fn change(&self, words: impl Iterator<Item = (WordKey, i32)>) {
+        let mut words = words.filter(|&(_, change)| change != 0).peekable();
+        let mut some = Vec::with_capacity(WORDS_PER_LOCK);
+        while words.peek().is_some() {
+            some.clear();
+            some.extend(words.by_ref().take(WORDS_PER_LOCK));
+            // Searches go on while the table is copied, and nobody else writes.
+            let grown = self.recent.read().grown_counts(some.len());
+            let _outgrown = grown.map(|grown| std::mem::replace(&mut self.recent.write().counts, grown));
+            self.recent.write().change(&some);
+        }
     }
 
     /// Notes the rows that began and ceased to be held at `commit`, before any search can name it.
@@ -67,10 +83,7 @@ impl Tally {
         died: &[(&KeywordSegment, &[u32])],
     ) {
         let changes = Changes::of(born, died);
-        let words: Vec<_> = changes.words().collect();
-        for words in words.chunks(WORDS_PER_LOCK) {
-            self.recent.write().change(words);
-        }
+        self.change(changes.words());
         let mut recent = self.recent.write();
         let totals = changes.totals_after(recent.newest_totals());
         recent.end_commit(commit, totals);

@@ -7,22 +7,18 @@
 
 use std::collections::VecDeque;
 
-use hashbrown::HashTable;
 use tidemark_core::Commit;
 
-use super::{Totals, changes::WordKey};
+use super::{Totals, counts::Counts};
+use crate::word_key::WordKey;
 
 /// 16 MiB: about 7 s of a partition that takes 3,750 writes/s of 100-word filings.
 const MAX_LOG_ENTRIES: usize = 1 << 21;
 /// A minute and more of commits, which also bounds a walk.
 const MAX_COMMITS: usize = 4096;
 
-struct Word {
-    key: WordKey,
-    documents: u32,
-    /// 0 if it has never had one.
-    newest_entry: u64,
-}
+/// How many words ahead a change prefetches: about as many cache misses as a core can have open.
+const LOOKAHEAD: usize = 12;
 
 struct Undo {
     documents_before: u32,
@@ -40,7 +36,7 @@ struct Applied {
 
 #[derive(Default)]
 pub(super) struct Recent {
-    words: HashTable<Word>,
+    pub counts: Counts,
     /// The entries after number `forgotten`.
     log: VecDeque<Undo>,
     forgotten: u64,
@@ -55,32 +51,30 @@ pub(super) struct View<'a> {
 }
 
 impl Recent {
-    fn word(&mut self, key: WordKey) -> &mut Word {
-        if self.words.len() == self.words.capacity() {
-            // Words that no readable commit has go before the table grows. Room for half as many again keeps
-            // these passes rare.
-            self.words.retain(|word| word.documents > 0 || word.newest_entry > self.forgotten);
-            self.words.reserve(self.words.len() / 2 + 1, |word| word.key.table_hash());
-        }
-        let entry = self.words.entry(key.table_hash(), |word| word.key == key, |word| word.key.table_hash());
-        entry.or_insert(Word { key, documents: 0, newest_entry: 0 }).into_mut()
+    /// New counts to put in place, if the present ones have no room for `more` words.
+    pub fn grown_counts(&self, more: usize) -> Option<Counts> {
+        self.counts.grown(more, self.forgotten)
     }
 
-    /// Counts documents of the first commit, before which nothing is read.
-    pub fn add_initial(&mut self, key: WordKey, documents: u32) {
-        self.word(key).documents += documents;
-    }
-
+    /// The counts must have room for the words.
     pub fn change(&mut self, words: &[(WordKey, i32)]) {
-        for &(key, change) in words {
+        for (index, &(key, change)) in words.iter().enumerate() {
+            if let Some(&(ahead, _)) = words.get(index + LOOKAHEAD) {
+                self.counts.prefetch(ahead);
+            }
             let entry = self.forgotten + self.log.len() as u64 + 1;
-            let word = self.word(key);
+            let word = self.counts.entry(key);
             let previous = u32::try_from(entry - word.newest_entry).unwrap_or(u32::MAX);
             let undo = Undo { documents_before: word.documents, previous };
             word.documents = word.documents.saturating_add_signed(change);
             word.newest_entry = entry;
             self.log.push_back(undo);
         }
+    }
+
+    /// For use before the first commit ends.
+    pub fn forget_log(&mut self) {
+        self.forgotten += std::mem::take(&mut self.log).len() as u64;
     }
 
     pub fn newest_totals(&self) -> Totals {
@@ -114,8 +108,8 @@ impl View<'_> {
     }
 
     pub fn frequency(&self, key: WordKey) -> u32 {
-        let Recent { words, log, forgotten, .. } = self.recent;
-        let Some(word) = words.find(key.table_hash(), |word| word.key == key) else { return 0 };
+        let Recent { counts, log, forgotten, .. } = self.recent;
+        let word = counts.get(key);
         let (mut documents, mut entry) = (word.documents, word.newest_entry);
         while entry > self.applied.last_entry {
             let undo = &log[(entry - forgotten - 1) as usize];

@@ -12,8 +12,8 @@ use tidemark_core::Commit;
 use tidemark_segment::Stopped;
 use tidemark_text::Term;
 
-use super::{Totals, changes::WordKey};
-use crate::{KeywordSegment, Stop, binding::rows_with};
+use super::Totals;
+use crate::{KeywordSegment, Stop, binding::rows_with, word_key::WordKey};
 
 /// Each costs a bit a row, so a byte a row in all.
 const REMEMBERED_ROW_SETS: usize = 8;

@@ -74,8 +74,8 @@ pub struct Query {
 }
 
 impl Query {
-    /// More terms than this cost several times what an ordinary search does.
-    const HEAVY_TERMS: usize = 48;
+    /// More terms than this cost ten times what an ordinary search does. A phrase costs no more than one.
+    const HEAVY_TERMS: usize = 32;
 
     /// A text without any word gives a query that matches nothing.
     pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
@@ -103,9 +103,7 @@ impl Query {
 
     /// Whether it may take long enough to hold up ordinary searches that queue behind it.
     pub fn is_heavy(&self) -> bool {
-        self.terms.len() > Self::HEAVY_TERMS
-            || self.terms.iter().any(|term| term.root)
-            || self.condition.as_ref().is_some_and(Condition::needs_positions)
+        self.terms.len() > Self::HEAVY_TERMS || self.terms.iter().any(|term| term.root)
     }
 
     /// Whether a document with this text matches.

@@ -74,6 +74,13 @@ impl Boundary {
         if word.is_empty() || gap == ", " {
             return Self::None;
         }
+        // A footnote mark is a word, which may stand between a sentence's stop and the space after it.
+        let before_mark = text[..previous.start].strip_suffix('[').filter(|_| gap.starts_with(']'));
+        if before_mark.is_some_and(|before| before.trim_end_matches(['"', '”', ')']).ends_with('.'))
+            && following.starts_with(char::is_uppercase)
+        {
+            return if has_blank_line(gap) { Self::Paragraph } else { Self::Sentence };
+        }
         let stop = gap.rfind(['.', '?', '!']).map(|at| &gap[at..]);
         let spaced = |stop: &&str| stop.contains(char::is_whitespace) && !stop.contains([',', ';', ':']);
         let lower_case = |text: &str| text.starts_with(char::is_lowercase);

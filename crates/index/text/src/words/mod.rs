@@ -14,6 +14,8 @@ pub use boundary::{Boundary, Unit};
 pub struct Word<'a> {
     /// Folded, and never empty.
     pub text: &'a str,
+    /// The first 16 bytes of `text`, little-endian and padded with zeros: a key that costs nothing to make.
+    pub head: u128,
     /// Byte offsets, end exclusive.
     pub start: usize,
     pub end: usize,
@@ -26,16 +28,26 @@ pub struct Words<'a> {
     at: usize,
     /// The byte range of the word last read; empty before the first.
     last: (usize, usize),
+    head: u128,
     folded: String,
 }
 
-fn is_folded_ascii(byte: u8) -> bool {
-    byte.is_ascii_lowercase() | byte.is_ascii_digit()
+/// How many of these bytes, from the lowest, are lower-case ASCII letters or digits. It tests all at once.
+#[inline]
+fn folded_ascii_run(bytes: u128) -> usize {
+    const EACH: u64 = u64::MAX / 255;
+    let others = |bytes: u64| {
+        // Adding to seven bits carries into the eighth just if they are at least `least`.
+        let at_least = |least: u8| (bytes & (0x7f * EACH)) + u64::from(0x80 - least) * EACH;
+        let wanted = (at_least(b'a') & !at_least(b'z' + 1)) | (at_least(b'0') & !at_least(b'9' + 1));
+        u128::from((!wanted | bytes) & (0x80 * EACH))
+    };
+    (others(bytes as u64) | others((bytes >> 64) as u64) << 64).trailing_zeros() as usize / 8
 }
 
 impl<'a> Words<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, at: 0, last: (0, 0), folded: String::new() }
+        Self { text, at: 0, last: (0, 0), head: 0, folded: String::new() }
     }
 
     #[inline]
@@ -59,19 +71,20 @@ impl<'a> Words<'a> {
     #[inline]
     fn current(&self, plain: bool) -> Word<'_> {
         let (start, end) = self.last;
-        Word { text: if plain { &self.text[start..end] } else { &self.folded }, start, end }
+        Word { text: if plain { &self.text[start..end] } else { &self.folded }, head: self.head, start, end }
     }
 
     /// Moves to the next word. Returns whether it is written as it folds; if not, it is in `self.folded`.
     #[inline]
     fn advance(&mut self) -> Option<bool> {
-        let bytes = self.text.as_bytes();
-        // Most words are lower-case ASCII between two spaces.
-        if bytes.get(self.at) == Some(&b' ') {
-            let start = self.at + 1;
-            let end = start + bytes[start..].iter().take_while(|&&byte| is_folded_ascii(byte)).count();
-            if end > start && matches!(bytes.get(end), None | Some(b' ' | b',' | b'\n')) {
-                (self.last, self.at) = ((start, end), end);
+        // Most words are short lower-case ASCII between two spaces.
+        if let Some([b' ', ahead @ ..]) = self.text.as_bytes()[self.at..].first_chunk::<17>() {
+            let bytes = u128::from_le_bytes(*ahead);
+            let length = folded_ascii_run(bytes);
+            if length > 0 && matches!(ahead.get(length), Some(b' ' | b',' | b'\n')) {
+                self.head = bytes & ((1 << (8 * length)) - 1);
+                self.last = (self.at + 1, self.at + 1 + length);
+                self.at = self.last.1;
                 return Some(true);
             }
         }
@@ -91,6 +104,7 @@ impl<'a> Words<'a> {
             self.join_initials();
         }
         self.last = (start, self.at);
+        self.head = self.folded.bytes().take(16).rev().fold(0, |head, byte| head << 8 | u128::from(byte));
         self.skip_possessive();
         Some(())
     }

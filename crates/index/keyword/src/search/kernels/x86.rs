@@ -1,0 +1,166 @@
+//! The kernels for AVX2 and AVX-512.
+
+use std::{arch::x86_64::*, ops::Range};
+
+use tidemark_segment::Stopped;
+
+use super::{Kernels, Table};
+use crate::{
+    encoding::prefetch,
+    postings::{BLOCK, Bitmap},
+    search::{Run, plan::Plan, sweep::Sums},
+};
+
+pub fn has_avx2() -> bool {
+    is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("bmi1")
+        && is_x86_feature_detected!("bmi2")
+        && is_x86_feature_detected!("popcnt")
+}
+
+pub fn has_avx512() -> bool {
+    has_avx2()
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512vl")
+        && is_x86_feature_detected!("avx512vbmi2")
+        && is_x86_feature_detected!("avx512vpopcntdq")
+}
+
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+pub fn run_avx2(run: &mut Run<'_>, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
+    run.all(Avx2, plans)
+}
+
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,avx512bw,avx512vl,avx512vbmi2,avx512vpopcntdq")]
+pub fn run_avx512(run: &mut Run<'_>, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
+    run.all(Avx512, plans)
+}
+
+/// Exists only inside [`run_avx2`] and [`run_avx512`], so its features are present.
+#[derive(Clone, Copy)]
+struct Avx2;
+
+/// Exists only inside [`run_avx512`], so its features are present.
+#[derive(Clone, Copy)]
+struct Avx512;
+
+/// The words of a window, each with the 64 tfs from its first posting on, and the sums of its rows.
+#[inline(always)]
+fn dense_words<'a>(
+    sums: &'a mut Sums,
+    bitmap: &Bitmap<'a>,
+    tfs: &'a [u8],
+    window: Range<usize>,
+) -> impl Iterator<Item = (u64, &'a [u8; 64], &'a mut [u8; 64])> {
+    let (mut posting, words) = (bitmap.rank(window.start as u32 * 64), bitmap.words);
+    let last = tfs.len().checked_sub(64).expect("a bitmap follows the tfs");
+    (window.end..).zip(words[window].iter().zip(&mut sums.0)).map(move |(ahead, (word, sums))| {
+        // Other lists come between this window and the next, so the processor would not fetch ahead itself.
+        prefetch(words, ahead);
+        prefetch(tfs, posting + 1024);
+        // SAFETY: 64 bytes from `last` or any earlier place are within `tfs`.
+        let own = unsafe { &*tfs.as_ptr().add(posting.min(last)).cast() };
+        posting += word.get().count_ones() as usize;
+        (word.get(), own, sums)
+    })
+}
+
+/// For 8 bits, the shuffle that moves packed bytes to the places of the set bits and zeroes the others.
+static SPREAD: [u64; 256] = {
+    let mut shuffles = [0; 256];
+    let mut step = 0;
+    while step < 256 * 8 {
+        let (bits, place) = (step / 8, step % 8);
+        let source =
+            if bits >> place & 1 == 1 { (bits as u32 & ((1 << place) - 1)).count_ones() } else { 0x80 };
+        shuffles[bits] |= (source as u64) << (8 * place);
+        step += 1;
+    }
+    shuffles
+};
+
+impl Kernels for Avx2 {
+    #[inline(always)]
+    fn add_dense(self, sums: &mut Sums, bitmap: &Bitmap<'_>, tfs: &[u8], words: Range<usize>, table: &Table) {
+        // SAFETY: the features are present. The bits before a group of 16 number at most 48, so its 16 tfs are
+        // within the 64; the other loads and the store cover exactly an array.
+        unsafe {
+            let table = _mm_loadu_si128(table.as_ptr().cast());
+            for (word, tfs, sums) in dense_words(sums, bitmap, tfs, words) {
+                for (group, sums) in sums.as_chunks_mut::<16>().0.iter_mut().enumerate() {
+                    let before = (word & ((1 << (16 * group)) - 1)).count_ones() as usize;
+                    let [low, high] = ((word >> (16 * group)) as u16).to_le_bytes();
+                    let shifted = SPREAD[usize::from(high)] + u64::from(low.count_ones()) * (u64::MAX / 255);
+                    let spread = _mm_set_epi64x(shifted as i64, SPREAD[usize::from(low)] as i64);
+                    let capped =
+                        _mm_min_epu8(_mm_loadu_si128(tfs.as_ptr().add(before).cast()), _mm_set1_epi8(15));
+                    let by_row = _mm_shuffle_epi8(_mm_shuffle_epi8(table, capped), spread);
+                    let after = _mm_adds_epu8(_mm_loadu_si128(sums.as_ptr().cast()), by_row);
+                    _mm_storeu_si128(sums.as_mut_ptr().cast(), after);
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn at_least(self, sums: &[u8; 64], mark: u8) -> u64 {
+        let mut bits = 0;
+        for (half, sums) in sums.as_chunks::<32>().0.iter().enumerate() {
+            // SAFETY: the features are present, and the load covers exactly an array.
+            let found = unsafe {
+                let sums = _mm256_loadu_si256(sums.as_ptr().cast());
+                _mm256_movemask_epi8(_mm256_cmpeq_epi8(
+                    _mm256_max_epu8(sums, _mm256_set1_epi8(mark as i8)),
+                    sums,
+                ))
+            };
+            bits |= u64::from(found as u32) << (32 * half);
+        }
+        bits
+    }
+
+    #[inline(always)]
+    fn find(self, rows: &[u32; BLOCK], pivots: &[u32; 8], row: u32) -> (usize, bool) {
+        // SAFETY: the features are present, and the loads cover exactly the pivots and one group of 16 rows.
+        unsafe {
+            let wanted = _mm256_set1_epi32(row as i32);
+            let pivots = _mm256_loadu_si256(pivots.as_ptr().cast());
+            let reached = _mm256_cmpeq_epi32(_mm256_max_epu32(pivots, wanted), pivots);
+            let group = _mm256_movemask_ps(_mm256_castsi256_ps(reached)).trailing_zeros() as usize % 8;
+            let halves: *const __m256i = rows[16 * group..].as_ptr().cast();
+            let low = _mm256_castsi256_ps(_mm256_cmpeq_epi32(_mm256_loadu_si256(halves), wanted));
+            let high = _mm256_castsi256_ps(_mm256_cmpeq_epi32(_mm256_loadu_si256(halves.add(1)), wanted));
+            let equal = _mm256_movemask_ps(low) | _mm256_movemask_ps(high) << 8;
+            (16 * group + equal.trailing_zeros() as usize, equal != 0)
+        }
+    }
+}
+
+impl Kernels for Avx512 {
+    #[inline(always)]
+    fn add_dense(self, sums: &mut Sums, bitmap: &Bitmap<'_>, tfs: &[u8], words: Range<usize>, table: &Table) {
+        // SAFETY: the features are present, and each load or store covers exactly an array.
+        unsafe {
+            let table = _mm512_broadcast_i32x4(_mm_loadu_si128(table.as_ptr().cast()));
+            for (word, tfs, sums) in dense_words(sums, bitmap, tfs, words) {
+                let capped = _mm512_min_epu8(_mm512_loadu_si512(tfs.as_ptr().cast()), _mm512_set1_epi8(15));
+                let by_row = _mm512_maskz_expand_epi8(word, _mm512_shuffle_epi8(table, capped));
+                let after = _mm512_adds_epu8(_mm512_loadu_si512(sums.as_ptr().cast()), by_row);
+                _mm512_storeu_si512(sums.as_mut_ptr().cast(), after);
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn at_least(self, sums: &[u8; 64], mark: u8) -> u64 {
+        // SAFETY: the features are present, and the load covers exactly an array.
+        unsafe {
+            _mm512_cmpge_epu8_mask(_mm512_loadu_si512(sums.as_ptr().cast()), _mm512_set1_epi8(mark as i8))
+        }
+    }
+
+    #[inline(always)]
+    fn find(self, rows: &[u32; BLOCK], pivots: &[u32; 8], row: u32) -> (usize, bool) {
+        Avx2.find(rows, pivots, row)
+    }
+}

@@ -1,0 +1,50 @@
+//! The passage that a snippet shows, and what it marks.
+
+use tidemark_text::{Query, Syntax, snippet};
+
+/// The snippet, with its highlights in brackets.
+fn marked(query: &str, text: &str) -> String {
+    let found = snippet(&Query::parse(query, Syntax::Legal).unwrap(), text);
+    let mut characters: Vec<char> = found.text.chars().collect();
+    for &[start, end] in found.highlights.iter().rev() {
+        characters.insert(end as usize, ']');
+        characters.insert(start as usize, '[');
+    }
+    characters.into_iter().collect()
+}
+
+#[test]
+fn highlights_count_code_points_and_keep_the_text_as_written() {
+    let text = "“Peña’s 𝔄 <b>claim</b> under 42 U. S. C. § 1983.”";
+    assert_eq!(marked("pena \"42 usc 1983\"", text), "“[Peña]’s 𝔄 <b>claim</b> under [42 U. S. C. § 1983].”");
+}
+
+#[test]
+fn only_the_places_that_meet_the_query_are_marked() {
+    let text = "A design, a ladder and its defective design.";
+    assert_eq!(marked("design /1 defect!", text), "A design, a ladder and its [defective] [design].");
+    assert_eq!(marked("ladder NOT \"its design\"", text), "A design, a [ladder] and its defective design.");
+}
+
+#[test]
+fn the_passage_with_the_most_of_the_query_is_chosen() {
+    let filler = "The court said the same of the rest. ".repeat(40);
+    let text = format!("Immunity came first. {filler}He had qualified immunity. {filler}");
+    let found = marked("the qualified immunity", &text);
+    assert!(found.contains("He had [qualified] [immunity]."), "{found}");
+    assert!(found.split(' ').count() <= 48);
+}
+
+#[test]
+fn a_text_without_a_match_shows_its_beginning() {
+    assert!(
+        marked("absent", &format!("It begins {}", "and goes on ".repeat(99))).starts_with("It begins and")
+    );
+    assert_eq!(marked("absent", " § "), "");
+}
+
+#[test]
+fn a_vast_gap_or_word_neither_swells_the_snippet_nor_hides_the_match() {
+    let found = marked("lien", &format!("start {} lien {}", "_".repeat(100_000), "é".repeat(100_000)));
+    assert!(found.contains("[lien]") && found.len() < 3000);
+}

@@ -1,0 +1,95 @@
+//! Words, their offsets, and where sentences and paragraphs end.
+
+use proptest::prelude::*;
+use tidemark_text::{Boundary, Query, Syntax, Words, snippet, words};
+
+#[test]
+fn words_fold_and_split_as_the_manual_says() {
+    for (text, expected) in [
+        ("Peña, PEN\u{303}A; Œuvre Straße İstanbul", "pena pena oeuvre strasse istanbul"),
+        ("ratiﬁed con\u{ad}tract ＡＢＣ", "ratified contract abc"),
+        ("the landlord’s, tenant's and Inc.'S owners' don't", "the landlord tenant and inc owners don t"),
+        ("Court\u{92}s view\u{97}and\u{c}more", "court view and more"),
+        ("42 U. S. C. §§1983, 28 U.S.C 1331, the U.S.'s", "42 usc 1983 28 usc 1331 the us"),
+        ("U. S. v. J. Smith, u.s. v. nixon, Philips N.V.", "us v j smith us v nixon philips nv"),
+        ("113 S. Ct. 1505; 312 F.3d 1052; 9 N. E. 2d 1", "113 s ct 1505 312 f 3d 1052 9 ne 2d 1"),
+        ("Exhibit A. A witness\n\nPart B.\n\nC. Facts", "exhibit a a witness part b c facts"),
+        ("law¹ Acme™ snake_case *692 1:20-cv-00417", "law acme snake case 692 1 20 cv 00417"),
+        ("ΟΔΟΣ οδός суд न्याय", "οδοσ οδοσ суд न्याय"),
+    ] {
+        assert_eq!(words(text).join(" "), expected);
+    }
+}
+
+/// The words, with `|` where a sentence ends and `¶` where a paragraph does.
+fn outline(text: &str) -> String {
+    let (mut words, mut outline) = (Words::new(text), String::new());
+    while let Some((word, boundary)) = words.next_with_boundary() {
+        let mark = match boundary {
+            Boundary::None => " ",
+            Boundary::Sentence => " | ",
+            Boundary::Paragraph => " ¶ ",
+        };
+        outline.extend([mark, word.text]);
+    }
+    outline.trim().to_owned()
+}
+
+#[test]
+fn citations_do_not_end_sentences_and_double_spacing_does_not_end_paragraphs() {
+    for (text, expected) in [
+        ("We affirm. Why? \"So ordered.\" Next", "we affirm | why | so ordered | next"),
+        ("Mr. Roe v. Acme Corp., 410 U. S. 113. See id. At", "mr roe v acme corp 410 us 113 | see id at"),
+        ("Fed. R. Civ. P. 12 costs 1.5 dollars", "fed r civ p 12 costs 1 5 dollars"),
+        ("the statute.[1] She left", "the statute 1 | she left"),
+        ("it ends. another starts", "it ends | another starts"),
+        ("heading\n\nbody\nmore", "heading ¶ body more"),
+        (
+            "The defendant's plea agreement spells out the\n\nGovernment's view of it.\n\nThen",
+            "the defendant plea agreement spells out the government view of it ¶ then",
+        ),
+    ] {
+        assert_eq!(outline(text), expected);
+    }
+}
+
+/// Text made of the pieces that the rules turn on.
+fn awkward_text() -> impl Strategy<Value = String> {
+    let piece = r#" | |[a-z0-9]{1,20}|[A-Zsv]|[.,'’§"()!*/+`{:@]|\n|\. | (AND|OR|NOT|/s|\+2) |[\u{ad}\u{301}éﬁß]|\PC"#;
+    prop::collection::vec(piece, 0..80).prop_map(|pieces| pieces.concat())
+}
+
+proptest! {
+    #[test]
+    fn each_word_is_what_its_own_stretch_of_text_folds_to(text in awkward_text()) {
+        let (mut reader, mut end) = (Words::new(&text), 0);
+        while let Some((word, _)) = reader.next_with_boundary() {
+            prop_assert!(end <= word.start);
+            end = word.end;
+            prop_assert_eq!(words(&format!("{}.", &text[word.start..end])), [word.text]);
+            let head = word.text.bytes().chain([0; 16]).take(16);
+            prop_assert!(word.head.to_le_bytes().into_iter().eq(head));
+        }
+    }
+
+    #[test]
+    fn a_tab_for_each_space_changes_no_word(text in awkward_text()) {
+        // Tabs keep the reader off its fast path.
+        prop_assert_eq!(words(&text), words(&text.replace(' ', "\t")));
+    }
+
+    #[test]
+    fn any_query_parses_or_names_a_place_and_any_snippet_is_sound(query in awkward_text(), text in awkward_text()) {
+        let parsed = Query::parse(&query, Syntax::Legal).unwrap_or_else(|error| {
+            assert!(query.chars().skip(error.character - 1).collect::<String>().starts_with(&error.excerpt));
+            Query::parse(&query, Syntax::Plain).unwrap()
+        });
+        for text in [&text, &query] {
+            let found = snippet(&parsed, text);
+            prop_assert!(text.contains(&found.text));
+            prop_assert!(!parsed.matches(text) || !found.highlights.is_empty());
+            prop_assert!(found.highlights.as_flattened().is_sorted());
+            prop_assert!(found.highlights.iter().all(|&[_, end]| end as usize <= found.text.chars().count()));
+        }
+    }
+}
