@@ -89,12 +89,21 @@ impl<F: IndexFormat> IndexStore<F> {
             self.disk.map(&path)
         };
         let written = write().map_err(StoreError::io(&path));
+        // Otherwise damage to an input would be copied under a fresh checksum, and never be noticed.
+        let written = written.and_then(|bytes| self.verify_files(merge.inputs).map(|()| bytes));
         let merged =
             written.and_then(|bytes| merge.open(bytes, Some(number)).map_err(StoreError::damaged(&path)));
         if merged.is_err() && self.disk.remove(&path).is_err() {
             self.saved.lock().paths.insert(path);
         }
         merged
+    }
+
+    fn verify_files(&self, segments: &[Arc<Segment<F>>]) -> Result<(), StoreError> {
+        segments.iter().filter_map(|segment| segment.file).try_for_each(|number| {
+            let path = files::segment_path(F::INDEX, number);
+            files::verify(&path, &*self.disk.open(&path).map_err(StoreError::reading(&path))?)
+        })
     }
 
     fn write_codebooks(&self, filings: &Filings, saved: &mut Saved) -> Result<(), StoreError> {

@@ -46,8 +46,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let held_bytes = segments.iter().map(|segment| segment.waste(&retention).held_bytes).sum();
         self.held_bytes.store(held_bytes, Ordering::Relaxed);
 
-        // Half is left for the other indexes and the checkpoints.
-        let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes / 2;
+        let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes;
         let cap_bytes = self.config.file_cap_bytes(store_bytes);
         let Some(run) =
             policy::on_disk(&weights, F::GROWTH, cap_bytes, free_bytes, self.config.max_garbage_percent)

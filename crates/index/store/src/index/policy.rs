@@ -44,7 +44,7 @@ pub fn in_memory(weights: &[Weight], growth: u64, cap_bytes: u64) -> Option<Rang
     longest_run(weights, cap_bytes, |output, largest| output >= growth * largest)
 }
 
-/// `free_bytes` is what a merge may write; `cap_bytes` is the size that files should not grow past.
+/// `cap_bytes` is the size that files should not grow past.
 pub fn on_disk(
     weights: &[Weight],
     growth: u64,
@@ -55,7 +55,8 @@ pub fn on_disk(
     // A file that ends up near the cap is not merged again, so less growth will do for that last step.
     let grows =
         |output, largest| output >= growth * largest || (output > cap_bytes / 2 && 2 * output >= 3 * largest);
-    let limit = cap_bytes.min(free_bytes);
+    // Room is left for checkpoints and the other indexes; but little of it by a merge that frees space.
+    let (limit, free_bytes) = (cap_bytes.min(free_bytes / 2), free_bytes / 8 * 7);
     let by_size = longest_run(weights, limit, grows);
     let by_garbage =
         most_wasteful(weights, free_bytes, max_garbage_percent).map(|place| widen(weights, place, limit));

@@ -127,6 +127,19 @@ fn damage_to_any_file_is_reported_by_name() {
 }
 
 #[test]
+fn a_merge_does_not_hide_damage_under_a_new_checksum() {
+    let (history, disk) = with_backlog();
+    let store = open(&disk);
+    history.feed(&store);
+    store.checkpoint(Index::Token).unwrap();
+    let (before, damaged) = (files(&disk), "store/token/0000000001.segment");
+    disk.flip_bit(damaged, 999).unwrap();
+    let merged = store.maintain(Index::Token, Tier::Disk);
+    assert!(matches!(merged, Err(StoreError::Damaged { file, .. }) if file == damaged));
+    assert_eq!(files(&disk), before);
+}
+
+#[test]
 fn newer_or_foreign_files_are_refused_and_left_alone() {
     let (_, disk) = with_backlog();
     let before = files(&disk);

@@ -130,6 +130,30 @@ fn disk_use_levels_off_under_steady_rewriting() {
 }
 
 #[test]
+fn a_disk_that_a_hold_has_nearly_filled_empties_when_the_hold_ends() {
+    let (mut history, disk) = (History::new(), MemoryDisk::new(1));
+    let store =
+        Store::open(Arc::new(disk.clone()), StoreConfig { min_file_cap_bytes: 1, ..eager_config() }).unwrap();
+    for step in 0..45 {
+        if step == 30 {
+            history.hold(history.newest());
+        }
+        let (revision, documents) = if step < 30 { (1, 30) } else { (2, 15) };
+        history.commit_to_all((step % documents..6000).step_by(30).map(|document| put(document, revision)));
+        history.expire();
+        history.feed(&store);
+        compact(&store);
+    }
+    assert_eq!(rows(&store), [9000; 3]);
+    disk.set_capacity(disk.used_bytes() * 11 / 10);
+    history.held = Default::default();
+    history.commit_to_all([]);
+    history.feed(&store);
+    compact(&store);
+    assert_eq!(rows(&store), [6000; 3]);
+}
+
+#[test]
 fn repeated_deletes_leave_one_tombstone_for_each_document() {
     let (mut history, _, store) = loaded(50);
     for revision in 1..=40 {
