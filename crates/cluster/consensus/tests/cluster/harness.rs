@@ -1,8 +1,9 @@
 //! Real voters on simulated machines, and the checks that every test makes of them.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Once},
     time::Duration,
 };
 
@@ -85,16 +86,35 @@ pub async fn pause(millis: u64) {
     sleep(Duration::from_millis(millis)).await;
 }
 
+thread_local! {
+    static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// tokio hides a task's panic, and a replica restarts its Raft. In a release build it would end the process.
+fn watch_for_panics() {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            HAS_PANICKED.set(true);
+            report(panic);
+        }));
+    });
+    HAS_PANICKED.set(false);
+}
+
 impl Drop for Cluster {
     fn drop(&mut self) {
         let names: String = self.nodes.lock().keys().collect();
         self.kill(&names);
+        assert!(std::thread::panicking() || !HAS_PANICKED.get(), "a task panicked");
     }
 }
 
 impl Cluster {
     /// Starts nodes, one for each letter, but creates no group.
     pub async fn uninitialised(seed: u64, names: &str) -> Arc<Self> {
+        watch_for_panics();
         let testbed = Testbed::new(seed);
         testbed.network.set_delay(Duration::from_millis(1));
         let operator = Rpc::new(testbed.env("operator:1"));

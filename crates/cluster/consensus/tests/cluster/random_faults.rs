@@ -150,6 +150,7 @@ async fn run(seed: u64) -> (Commit, Vec<String>) {
     cluster.change_voters(cluster.leader().unwrap(), voters).await.unwrap();
     cluster.settle(voters).await;
     assert!(load.try_join_next().is_none(), "a check under load failed");
+    load.shutdown().await;
     (cluster.acknowledged(), std::mem::take(&mut chaos.story))
 }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tidemark_consensus::{StateMachine, create, force_recovery};
+use tidemark_consensus::{StateMachine, Status, create, force_recovery};
 use tidemark_env::Disk;
 
-use crate::harness::{CLUSTER, Cluster, Ledger, addresses, after, pause};
+use crate::harness::{CLUSTER, Cluster, Ledger, address, addresses, after, pause};
 
 #[derive(Clone, Copy, Debug)]
 enum Loss {
@@ -161,4 +161,33 @@ async fn a_lone_voter_with_a_damaged_log_keeps_the_files_and_refuses_even_after_
     assert!(!cluster.writes_within(5_000).await);
     assert!(cluster.pass(500).await.is_none());
     assert!(!cluster.disk('a').list("raft/keyword.aside").unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_forgot_an_election_does_not_follow_the_deposed_leader() {
+    let cluster = Cluster::new(1, "abc").await;
+    let [deposed, second, third] = cluster.by_role("abc");
+    let cut_off = |other: &str| {
+        cluster.testbed.network.cut(&address(first(&deposed)), &address(first(other)));
+        cluster.testbed.network.cut(&address(first(other)), &address(first(&deposed)));
+    };
+    cluster.isolate(&deposed);
+    assert!(!cluster.try_write(0, after(100)).await);
+    cluster.write(3).await;
+    let leader = cluster.leader().unwrap().to_string();
+    let forgetful = if leader == second { third } else { second };
+
+    cluster.wipe(&forgetful);
+    cluster.testbed.network.heal();
+    cut_off(&leader);
+    cluster.start(&forgetful).await;
+    let mut status = cluster.node(first(&forgetful)).group.status();
+    let has_rejoined =
+        |status: &Status| status.waiting.as_ref().is_some_and(|why| why.starts_with("catching up"));
+    status.wait_for(has_rejoined).await.unwrap();
+    cluster.isolate(&leader);
+    assert!(!cluster.writes_within(5_000).await);
+
+    cluster.testbed.network.heal();
+    cluster.settle("abc").await;
 }
