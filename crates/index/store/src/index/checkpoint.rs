@@ -61,7 +61,9 @@ impl<F: IndexFormat> IndexStore<F> {
             &snapshot.segments[snapshot.segments.partition_point(|segment| segment.file.is_some())..];
         if !unsaved.is_empty() {
             let mut merge = Merge::new(unsaved, &snapshot.retention);
-            let merged = self.write_file(&mut merge)?;
+            // After a failure they go back to the merges in memory, or a full disk would pile them up.
+            let thaw = |_: &StoreError| *self.frozen.lock() = Commit(unsaved[0].span().first.0 - 1);
+            let merged = self.write_file(&mut merge).inspect_err(thaw)?;
             self.replace(&merge, merged);
         }
 

@@ -106,6 +106,19 @@ fn a_full_disk_costs_nothing_but_time() {
 }
 
 #[test]
+fn segments_stay_few_however_long_the_disk_is_full() {
+    let (mut history, disk, store) = loaded(300);
+    disk.set_capacity(0);
+    for document in 0..300 {
+        history.commit(Index::Dense, [Op::Delete(document, 1)]);
+        history.feed(&store);
+        while store.maintain(Index::Dense, Tier::Memory).unwrap() {}
+        assert!(store.checkpoint(Index::Dense).is_err());
+    }
+    assert!(store.layout(Index::Dense).segments < 12, "{:?}", store.layout(Index::Dense));
+}
+
+#[test]
 fn damage_to_any_file_is_reported_by_name() {
     let (history, disk) = with_backlog();
     let store = open(&disk);
