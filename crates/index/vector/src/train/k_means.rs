@@ -3,9 +3,12 @@
 use rand::{Rng, rngs::StdRng};
 
 use super::{Sample, Stop};
-use crate::{cells::Centroids, quantize::narrowed};
+use crate::{cells::Centroids, kernel::BLOCK_CELLS, quantize::narrowed};
 
 const ROUNDS: usize = 6;
+const SEEDING_STAGES: usize = 16;
+/// Each seed is the worst served of this many random rows.
+const SEED_CHOICES: usize = 8;
 /// A cell with fewer rows than this is started again elsewhere, while there are rounds left to settle it.
 const LEAST_ROWS: u32 = 3;
 const SETTLING_ROUNDS: usize = 2;
@@ -20,8 +23,7 @@ pub(super) fn centroids(
     stop: Stop<'_>,
 ) -> Option<Vec<u8>> {
     let width = sample.width();
-    let mut rows: Vec<u8> =
-        (0..cells).flat_map(|_| sample.row(random.random_range(0..sample.len()))).copied().collect();
+    let mut rows = seeds(sample, cells, random, stop)?;
     for rounds_left in (0..ROUNDS).rev() {
         let centroids = Centroids::new(&rows, width);
         sample.assign(&centroids, stop)?;
@@ -41,6 +43,30 @@ pub(super) fn centroids(
         }
     }
     Some(rows)
+}
+
+/// Picks rows to start from, in stages that each favour rows far from the seeds so far. Picked at random, they
+/// would crowd into large clusters and leave small ones scattered over other clusters' cells.
+fn seeds(sample: &Sample, cells: usize, random: &mut StdRng, stop: Stop<'_>) -> Option<Vec<u8>> {
+    let width = sample.width();
+    let stage_cells = cells.div_ceil(SEEDING_STAGES).next_multiple_of(BLOCK_CELLS);
+    let mut seeds = Vec::new();
+    while seeds.len() < cells * width {
+        let count = stage_cells.min(cells - seeds.len() / width);
+        let mut choices = Sample::new(sample.dims);
+        choices.extend(sample, (0..count * SEED_CHOICES).map(|_| random.random_range(0..sample.len())));
+        let mut fits = vec![0.0; choices.len()];
+        if !seeds.is_empty() {
+            let centroids = Centroids::new(&seeds, width);
+            choices.assign(&centroids, stop)?;
+            fits = choices.fits(&centroids);
+        }
+        for first in (0..choices.len()).step_by(SEED_CHOICES) {
+            let worst = (first..first + SEED_CHOICES).min_by(|&a, &b| fits[a].total_cmp(&fits[b]))?;
+            seeds.extend_from_slice(choices.row(worst));
+        }
+    }
+    Some(seeds)
 }
 
 /// The root mean square length of each cell's rows. Scores are dot products, so long rows' cells rank higher.

@@ -27,7 +27,7 @@ const AUDIT_BYTES: usize = 48 << 20;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
 /// A step of a move files about this many bytes of rows again, which takes some tens of milliseconds.
-const MOVE_BYTES: usize = 640 << 10;
+const MOVE_BYTES: usize = 256 << 10;
 /// An audit widens the reach when any kind of query falls below this.
 const ALARM_RECALL: f32 = 0.962;
 /// An audit narrows the reach when that would save this share of the scanning.

@@ -4,7 +4,7 @@
 //! deep list in the sample stands for a filtered search, or for many candidates. Each kind must reach the
 //! target at each depth on its own, so that easy queries cannot hide hard ones.
 
-use rand::{Rng, rngs::StdRng};
+use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
 
 use super::{Sample, Stop};
 use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
@@ -15,6 +15,8 @@ const DEPTHS: [usize; 6] = [4, 12, 48, 200, 800, 3200];
 const QUERIES_OF_A_KIND: usize = 200;
 /// A band of levels is fitted only if it has this many outcomes.
 const LEAST_OUTCOMES: usize = 50;
+/// A cell is crowded if it has this many times the mean number of rows.
+const CROWDED: f64 = 3.0;
 /// Rows scored against every query before moving on, so that they are read from memory once.
 const BLOCK_BYTES: usize = 128 << 10;
 
@@ -26,13 +28,16 @@ enum Kind {
     Noisy,
     /// Between two documents.
     Blend,
-    /// The difference of two documents, which resembles none.
-    Foreign,
+    /// Like one document and unlike another.
+    Difference,
+    /// Like no document.
+    Random,
     /// Near one of the newest documents.
     Fresh,
 }
 
-const KINDS: [Kind; 5] = [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Foreign, Kind::Fresh];
+const KINDS: [Kind; 6] =
+    [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Difference, Kind::Random, Kind::Fresh];
 
 /// Where one query's true best rows, to one depth, were filed.
 struct Outcome {
@@ -71,10 +76,11 @@ impl Trial {
         let depths: Vec<usize> = DEPTHS.into_iter().filter(|depth| depth * 4 <= sample.len()).collect();
         let Some(&deepest) = depths.last() else { return Some(Self { classes: Vec::new() }) };
 
+        let sources = sources(sample, codebook.cells());
         let mut classes = Vec::new();
         for kind in KINDS {
             let queries: Vec<Query> =
-                (0..QUERIES_OF_A_KIND).map(|_| Query::new(kind, sample, fresh, random)).collect();
+                (0..QUERIES_OF_A_KIND).map(|_| Query::new(kind, sample, fresh, &sources, random)).collect();
             let mut outcomes: Vec<Vec<Outcome>> = depths.iter().map(|_| Vec::new()).collect();
             for (query, best) in queries.iter().zip(best_rows(&queries, sample, deepest, stop)?) {
                 let (ruler, levels) = codebook.levels(&query.vector);
@@ -169,6 +175,16 @@ fn shares_below(levels: impl ExactSizeIterator<Item = u8>) -> [f32; LEVELS] {
     })
 }
 
+/// Draws rows evenly, but from a crowded cell no more often than from a merely large one. Near-duplicates
+/// are easy to find, and as most of the queries they would hide the misses of the rest.
+fn sources(sample: &Sample, cells: usize) -> WeightedIndex<f64> {
+    let mut sizes = vec![0.0; cells];
+    sample.cells.iter().for_each(|&cell| sizes[usize::from(cell)] += 1.0);
+    let large = CROWDED * sample.len() as f64 / cells as f64;
+    let weights = sample.cells.iter().map(|&cell| (large / sizes[usize::from(cell)]).min(1.0));
+    WeightedIndex::new(weights).expect("the sample has rows")
+}
+
 struct Query {
     vector: Vectors,
     /// The rows that it was made from, which would be too easy to find. One may be sampled twice.
@@ -176,17 +192,25 @@ struct Query {
 }
 
 impl Query {
-    fn new(kind: Kind, sample: &Sample, fresh: usize, random: &mut StdRng) -> Self {
+    fn new(
+        kind: Kind,
+        sample: &Sample,
+        fresh: usize,
+        sources: &WeightedIndex<f64>,
+        random: &mut StdRng,
+    ) -> Self {
         let first = match kind {
             Kind::Fresh if fresh > 0 => random.random_range(sample.len() - fresh..sample.len()),
-            _ => random.random_range(0..sample.len()),
+            Kind::Document => random.random_range(0..sample.len()),
+            _ => random.sample(sources),
         };
-        let second = random.random_range(0..sample.len());
+        let second = random.sample(sources);
         let (second_weight, noise) = match kind {
             Kind::Document => (0.0, 0.0),
             Kind::Noisy => (0.0, 1.0),
             Kind::Blend => (1.0, 0.0),
-            Kind::Foreign => (-1.0, 0.0),
+            Kind::Difference => (-1.0, 0.0),
+            Kind::Random => (0.0, 1e3),
             Kind::Fresh => (0.0, 0.4),
         };
         // Uniform values up to this size make a vector of length `noise`.
