@@ -24,15 +24,17 @@ use crate::{
     shards::{Rotation, Route, Shards, Survey},
 };
 
-/// The least time between two waves. A search waits half of it on average, and saves most of its cost in
-/// system calls.
-const PACE: Duration = Duration::from_millis(8);
+/// The time between two waves under load. A search waits half of it on average, and saves most of its cost
+/// in system calls.
+const PACE: Duration = Duration::from_millis(12);
+/// Few requests have little to share, so after a small wave the next waits only this long for each.
+const PACE_PER_REQUEST: Duration = Duration::from_millis(2);
 /// With no requests, waves still start this often. It bounds by how much staleness is overstated.
 const IDLE_PACE: Duration = Duration::from_millis(40);
-/// With [`PACE`], it also bounds the barriers in flight.
+/// With the pace, it also bounds the barriers in flight.
 const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A larger wave is spread over several choices of replicas, so that it does not queue on one.
-const REQUESTS_PER_ROUTE: usize = 16;
+const REQUESTS_PER_ROUTE: usize = 24;
 
 pub struct Waves {
     env: Env,
@@ -81,7 +83,7 @@ struct Memory {
 
 impl Seat {
     pub fn route(&self) -> &Route {
-        &self.wave.routes[self.place / REQUESTS_PER_ROUTE % self.wave.routes.len()]
+        &self.wave.routes[self.place % self.wave.routes.len()]
     }
 }
 
@@ -136,9 +138,7 @@ impl Waves {
                 .collect();
             self.started.send_replace(Arc::new(Wave { number, survey, routes }));
 
-            if requests > 0 {
-                sleep_until(started + PACE).await;
-            }
+            sleep_until(started + PACE.min(PACE_PER_REQUEST * requests as u32)).await;
             let _ = timeout_at(started + IDLE_PACE, self.boarded.notified()).await;
         }
     }
