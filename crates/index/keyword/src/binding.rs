@@ -3,6 +3,8 @@
 //! Set operations on the lists give the rows that may match. Positions are read only for the rows that a
 //! search then asks about, which are those that could enter its top k.
 
+use std::ops::RangeInclusive;
+
 use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
 use tidemark_text::{Condition, Pattern, Places, Query, Term, TermId, Unit};
@@ -12,8 +14,11 @@ use crate::{
     postings::{Decoded, Postings},
 };
 
-/// With more words behind a root than this, reading a row's text is quicker than probing all their lists.
-const MAX_PROBED_LISTS: usize = 256;
+/// Probing this many lists for a row takes about as long as reading one word of its text.
+const PROBES_PER_WORD: u64 = 3;
+/// The words that a query's roots may stand for before rows' texts are read instead of their lists. The limit
+/// follows the segment's mean length within this range, whose end keeps the probes' memory to 3 MB.
+const PROBED_LISTS: RangeInclusive<u64> = 256..=4096;
 
 /// One query's test of one segment's rows.
 pub struct Binding<'a> {
@@ -192,13 +197,16 @@ struct RowPlaces<'a> {
 }
 
 impl<'a> RowPlaces<'a> {
-    /// `None` if a root stands for too many words.
+    /// `None` if the roots stand for too many words.
     fn new(segment: &'a KeywordSegment, query: &Query) -> Option<Self> {
-        let probe = |term| Probe::new(segment.lists(term).take(MAX_PROBED_LISTS + 1));
-        let terms = query
-            .terms()
-            .iter()
-            .map(|term| Some(probe(term)).filter(|probe| probe.lists.len() <= MAX_PROBED_LISTS));
+        let mean_length = segment.lengths.total() / u64::from(segment.rows().max(1));
+        let allowed = (PROBES_PER_WORD * mean_length).clamp(*PROBED_LISTS.start(), *PROBED_LISTS.end());
+        let mut spare = allowed as usize + query.terms().len();
+        let terms = query.terms().iter().map(|term| {
+            let probe = Probe::new(segment.lists(term).take(spare + 1));
+            spare = spare.checked_sub(probe.lists.len())?;
+            Some(probe)
+        });
         let starts = Unit::ALL.map(|unit| Probe::new(segment.unit_starts(unit).into_iter()));
         Some(Self { row: 0, terms: terms.collect::<Option<_>>()?, starts })
     }

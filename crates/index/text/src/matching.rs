@@ -60,6 +60,16 @@ impl Pattern {
     }
 }
 
+/// Skips repeats, which would each add a list of places for nothing.
+pub(crate) fn distinct<T: PartialEq>(items: &[T]) -> impl Iterator<Item = &T> {
+    items.iter().enumerate().filter(|(at, item)| !items[..*at].contains(item)).map(|(_, item)| item)
+}
+
+/// Drops leading items. A phrase passes each list once, so it takes time linear in the positions.
+fn skip_while<T>(items: &mut &[T], skipped: impl Fn(&T) -> bool) {
+    *items = &items[items.iter().take_while(|item| skipped(item)).count()..];
+}
+
 fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
     let mut spans: Vec<Span> =
         places.positions(terms[0]).iter().map(|&first| Span { first, last: first }).collect();
@@ -67,10 +77,11 @@ fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
         if spans.is_empty() {
             break;
         }
-        let positions = places.positions(term);
+        let mut positions = places.positions(term);
         spans.retain_mut(|span| {
             span.last += 1;
-            positions.binary_search(&span.last).is_ok()
+            skip_while(&mut positions, |&position| position < span.last);
+            positions.first() == Some(&span.last)
         });
     }
     spans

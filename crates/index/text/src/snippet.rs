@@ -2,7 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Condition, Pattern, Places, Query, TermId, Unit, matching::Span, scan::Scan};
+use crate::{
+    Condition, Pattern, Places, Query, TermId, Unit,
+    matching::{Span, distinct},
+    scan::Scan,
+};
 
 /// The words of a snippet: two or three lines of a result list.
 const WORDS: u32 = 48;
@@ -84,7 +88,7 @@ fn find_matches(query: &Query, scan: &mut Scan) -> (Vec<Match>, Vec<u32>) {
     let plain: Vec<Pattern> = plain.map(|term| Pattern::Phrase(vec![term])).collect();
 
     let (mut matches, mut weights) = (Vec::new(), Vec::new());
-    for (part, pattern) in patterns.into_iter().chain(&plain).enumerate() {
+    for (part, pattern) in distinct(&patterns).copied().chain(&plain).enumerate() {
         let spans = pattern.spans(scan);
         // With no corpus at hand, long words and those that this text uses little count as the telling ones.
         let mut letters = 0;

@@ -103,6 +103,7 @@ fn limits_admit_their_own_size_and_refuse_more() {
     for (within, beyond) in [
         ("word ".repeat(1024), "word ".repeat(1025)),
         (roots(32), roots(33)),
+        ("a /s ".repeat(32) + "a", "a /s ".repeat(33) + "a"),
         (nested(32), nested(33)),
         (nested(1), nested(1_000_000)),
         (nested(1), "a(".repeat(1_000_000)),

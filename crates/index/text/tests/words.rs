@@ -48,6 +48,7 @@ fn citations_do_not_end_sentences_and_double_spacing_does_not_end_paragraphs() {
             "The defendant's plea agreement spells out the\n\nGovernment's view of it.\n\nThen",
             "the defendant plea agreement spells out the government view of it ¶ then",
         ),
+        (&format!("{}\n\nnext", "long ".repeat(30)), &format!("{}¶ next", "long ".repeat(30))),
     ] {
         assert_eq!(outline(text), expected);
     }
@@ -73,9 +74,9 @@ proptest! {
     }
 
     #[test]
-    fn a_tab_for_each_space_changes_no_word(text in awkward_text()) {
-        // Tabs keep the reader off its fast path.
-        prop_assert_eq!(words(&text), words(&text.replace(' ', "\t")));
+    fn any_kind_of_space_gives_the_same_words(text in awkward_text()) {
+        // A space that is not ASCII keeps the reader off its fast path.
+        prop_assert_eq!(words(&text), words(&text.replace(' ', "\u{a0}")));
     }
 
     #[test]

@@ -27,7 +27,10 @@ pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded};
 pub(crate) use writer::ListWriter;
 
-use crate::encoding::{Reader, U40};
+use crate::{
+    encoding::{Reader, U40},
+    segment::Lengths,
+};
 
 /// The stored tf of a posting whose real one is among the large tfs.
 const LARGE_TF: u8 = u8::MAX;
@@ -35,7 +38,7 @@ const LARGE_TF: u8 = u8::MAX;
 const MARK_SPACING: usize = 64;
 
 /// The bytes of each position in a row of this length.
-pub(crate) fn position_width(length: u32) -> usize {
+fn position_width(length: u32) -> usize {
     match length {
         0..=0x100 => 1,
         0x101..=0x1_0000 => 2,
@@ -61,8 +64,8 @@ pub(crate) struct Postings<'a> {
     pub small_tfs: &'a [u8],
     large_tfs: &'a [[U32; 2]],
     marks: &'a [U40],
-    /// Runs on past the list's own.
-    positions: &'a [u8],
+    section: &'a [u8],
+    positions_at: usize,
     one_byte_positions: usize,
     two_byte_positions: usize,
 }
@@ -70,13 +73,13 @@ pub(crate) struct Postings<'a> {
 impl<'a> Postings<'a> {
     /// Reads the list that `record` starts with. Its positions are in `section`.
     #[inline]
-    pub fn read(record: &'a [u8], section: &'a [u8], lengths: &crate::segment::Lengths) -> Self {
+    pub fn read(record: &'a [u8], section: &'a [u8], lengths: &Lengths) -> Self {
         let mut reader = Reader(record);
         let head = reader.varint();
         let (count, dense) = (head >> 1, head & 1 == 1);
         let impact = reader.byte();
         let large = reader.varint();
-        let positions = &section[reader.varint()..];
+        let positions_at = reader.varint();
         let (one_byte_positions, two_byte_positions) = (reader.varint(), reader.varint());
         let zone_impacts = reader.array(if count > BLOCK { lengths.zones() } else { 0 });
         let marks = reader.array((count - 1) / MARK_SPACING);
@@ -95,7 +98,8 @@ impl<'a> Postings<'a> {
             small_tfs,
             large_tfs,
             marks,
-            positions,
+            section,
+            positions_at,
             one_byte_positions,
             two_byte_positions,
         }
@@ -164,14 +168,11 @@ impl<'a> Postings<'a> {
         count
     }
 
-    /// The stored form of `tf` positions, after `before` others.
+    /// Where in its section the position is that comes after `before` others of the list.
     #[inline]
-    pub fn stored_positions(&self, before: usize, tf: u32) -> &'a [u8] {
-        let offset = |count: usize| {
-            let wide = count.saturating_sub(self.one_byte_positions);
-            count + wide + 2 * wide.saturating_sub(self.two_byte_positions)
-        };
-        &self.positions[offset(before)..offset(before + tf as usize)]
+    pub fn position_offset(&self, before: usize) -> usize {
+        let wide = before.saturating_sub(self.one_byte_positions);
+        self.positions_at + before + wide + 2 * wide.saturating_sub(self.two_byte_positions)
     }
 
     #[inline]
@@ -185,7 +186,7 @@ impl<'a> Postings<'a> {
             before += since_mark.map(|earlier| self.tf(earlier) as usize).sum::<usize>();
         }
         let tf = self.tf(posting);
-        let stored = self.stored_positions(before, tf);
+        let stored = &self.section[self.position_offset(before)..self.position_offset(before + tf as usize)];
         match stored.len() {
             bytes if bytes == tf as usize => out.extend(stored.iter().map(|&position| u32::from(position))),
             bytes if bytes == 2 * tf as usize => {

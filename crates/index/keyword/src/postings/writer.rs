@@ -36,9 +36,9 @@ impl<'a> ListWriter<'a> {
         self.rows.is_empty()
     }
 
-    /// Rows must ascend.
-    #[inline]
-    pub fn push(&mut self, row: u32, tf: u32) {
+    /// Rows must ascend. Returns the bytes that each of this row's positions takes.
+    #[inline(always)]
+    pub fn push(&mut self, row: u32, tf: u32) -> usize {
         let (posting, length) = (self.rows.len(), self.lengths.of(row));
         if posting % MARK_SPACING == 0 && posting > 0 {
             self.marks.push(U40::new(self.positions.iter().sum()));
@@ -49,7 +49,9 @@ impl<'a> ListWriter<'a> {
         self.rows.push(row);
         self.small_tfs.push(tf.min(LARGE_TF.into()) as u8);
         self.impacts.push(self.lengths.damping().impact(tf, length));
-        self.positions[position_width(length) / 2] += tf as usize;
+        let width = position_width(length);
+        self.positions[width / 2] += tf as usize;
+        width
     }
 
     /// Appends the record of a list that is not empty, and starts a new list.

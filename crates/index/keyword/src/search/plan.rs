@@ -145,7 +145,9 @@ fn merge_root(segment: &KeywordSegment, root: &Term, stop: Stop<'_>) -> Result<O
         });
     }
     let mut writer = ListWriter::new(&segment.lengths);
-    rows.ones().zip(tfs).for_each(|(row, tf)| writer.push(row as u32, tf));
+    for (row, tf) in rows.ones().zip(tfs) {
+        writer.push(row as u32, tf);
+    }
     Ok((count > 0).then(|| {
         let mut record = Vec::new();
         writer.finish(0, &mut record);

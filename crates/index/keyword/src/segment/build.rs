@@ -12,7 +12,7 @@ use super::{
     dictionary::{DictionaryWriter, sort_prefix},
     unit_word,
 };
-use crate::{content, postings::position_width, word_key::WordKey};
+use crate::{content, word_key::WordKey};
 
 /// Numbers words in the order in which they are first seen.
 struct Vocabulary {
@@ -141,9 +141,7 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     for number in vocabulary.sorted() {
         let (word, end) = (&vocabulary.words[number as usize], ends[number as usize]);
         for in_row in by_word[end - word.occurrences as usize..end].chunk_by(|a, b| a.owner == b.owner) {
-            let row = in_row[0].owner;
-            let width = position_width(lengths.of(row));
-            writer.push(row, in_row.len() as u32, |positions| {
+            writer.push(in_row[0].owner, in_row.len() as u32, |width, positions| {
                 for occurrence in in_row {
                     positions.extend_from_slice(&occurrence.position.to_le_bytes());
                     positions.truncate(positions.len() - 4 + width);

@@ -150,11 +150,10 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
         Ok(Self { out, list, written, positions, entries, positions_at, order, placed, hashes })
     }
 
-    /// Adds a posting to the current word. `positions` appends its stored positions.
-    #[inline]
-    pub fn push(&mut self, row: u32, tf: u32, positions: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
-        self.list.push(row, tf);
-        positions(&mut self.positions);
+    /// Adds a posting to the current word. `positions` appends its positions, in the width that it is given.
+    #[inline(always)]
+    pub fn push(&mut self, row: u32, tf: u32, positions: impl FnOnce(usize, &mut Vec<u8>)) -> io::Result<()> {
+        positions(self.list.push(row, tf), &mut self.positions);
         if self.positions.len() >= STRETCH_BYTES { self.write_positions() } else { Ok(()) }
     }
 

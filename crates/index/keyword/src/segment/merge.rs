@@ -15,21 +15,25 @@ use super::{
     Column, FIELDS, KeywordSegment, LENGTHS, Lengths, TEXTS,
     dictionary::{DictionaryWriter, Entry, sort_prefix},
 };
+use crate::encoding::U40;
 
 /// The new row of an old one that is left behind.
 const DROPPED: u32 = u32::MAX;
 
 /// A posting on its way to the new list.
-struct Moved<'a> {
+struct Moved {
     row: u32,
     tf: u32,
-    positions: &'a [u8],
+    /// The place of its input, and where its positions are in that.
+    input: u16,
+    positions_at: U40,
 }
 
 pub(super) fn merge(
     inputs: &[(&KeywordSegment, &[u32])],
     out: &mut SectionWriter<'_>,
 ) -> io::Result<Vec<Origin>> {
+    assert!(inputs.len() <= 1 << 16, "an input's place fits 16 bits");
     let source = |origin: &Origin| inputs[origin.segment as usize].0;
     let mut origins: Vec<Origin> = (0..)
         .zip(inputs)
@@ -63,6 +67,7 @@ fn merge_words<'a>(
         .enumerate()
         .filter_map(|(input, entries)| Some(head(entries.peek()?, input)))
         .collect();
+    let sections: Vec<_> = inputs.iter().map(|(segment, _)| segment.dictionary.section()).collect();
     let mut moved = Vec::new();
     while let Some(&Reverse((prefix, word, _))) = heads.peek() {
         while let Some(mut least) = heads.peek_mut().filter(|least| least.0.0 == prefix && least.0.1 == word)
@@ -73,7 +78,12 @@ fn merge_words<'a>(
             list.for_each(|posting, old_row| {
                 let (row, tf) = (new_rows[old_row as usize], list.tf(posting));
                 if row != DROPPED {
-                    moved.push(Moved { row, tf, positions: list.stored_positions(before, tf) });
+                    moved.push(Moved {
+                        row,
+                        tf,
+                        input: input as u16,
+                        positions_at: U40::new(list.position_offset(before)),
+                    });
                 }
                 before += tf as usize;
             });
@@ -84,13 +94,23 @@ fn merge_words<'a>(
         }
         // The standard stable sort finds the sorted runs and merges them.
         moved.sort_by_key(|posting| posting.row);
-        for Moved { row, tf, positions } in moved.drain(..) {
-            writer.push(row, tf, |out| match *positions {
-                [only] => out.push(only),
-                _ => out.extend_from_slice(positions),
-            })?;
+        for Moved { row, tf, input, positions_at } in moved.drain(..) {
+            let positions = &sections[usize::from(input)][positions_at.get()..];
+            writer.push(row, tf, |width, out| append(out, positions, width * tf as usize))?;
         }
         writer.end_word(word)?;
     }
     writer.finish()
+}
+
+/// Appends the first `length` bytes. Nearly always they are few, and a copy of a fixed size is far quicker.
+#[inline(always)]
+fn append(out: &mut Vec<u8>, bytes: &[u8], length: usize) {
+    match bytes.first_chunk::<16>() {
+        Some(chunk) if length <= chunk.len() => {
+            out.extend_from_slice(chunk);
+            out.truncate(out.len() - chunk.len() + length);
+        }
+        _ => out.extend_from_slice(&bytes[..length]),
+    }
 }

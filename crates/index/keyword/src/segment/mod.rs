@@ -16,7 +16,7 @@ use column::{Column, Names};
 pub(crate) use dictionary::{Dictionary, Entry, WordHash};
 pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS};
 
-use crate::{content, postings::Postings, tally::VisibleRows};
+use crate::{content, encoding::prefetch, postings::Postings, tally::VisibleRows};
 
 const LENGTHS: &str = "k.length";
 const FIELDS: Names = ["k.fields", "k.f.ends"];
@@ -54,6 +54,11 @@ impl KeywordSegment {
 
     pub fn text(&self, row: u32) -> String {
         content::decompress(self.texts.get(row)).expect("the text was read when the row was built")
+    }
+
+    pub(crate) fn prefetch_text(&self, row: u32) {
+        let frame = self.texts.get(row);
+        (0..frame.len().min(1024)).step_by(64).for_each(|at| prefetch(frame, at));
     }
 
     #[inline]

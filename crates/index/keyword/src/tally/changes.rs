@@ -6,72 +6,52 @@ use tidemark_text::Words;
 use super::Totals;
 use crate::{KeywordSegment, word_key::WordKey};
 
-struct Change {
+/// Some rows of each of some segments.
+pub(super) type RowGroups<'a> = [(&'a KeywordSegment, &'a [u32])];
+
+pub(super) fn totals(groups: &RowGroups<'_>) -> Totals {
+    let lengths =
+        groups.iter().flat_map(|(segment, rows)| rows.iter().map(|&row| u64::from(segment.length(row))));
+    Totals { documents: groups.iter().map(|(_, rows)| rows.len() as u64).sum(), length: lengths.sum() }
+}
+
+/// The rows' words, each with a number of rows that have it. A word may come more than once.
+///
+/// A whole segment's dictionary tells this. Other rows are read again, which spares the index a list of words
+/// for each row.
+pub(super) fn words(groups: &RowGroups<'_>) -> impl Iterator<Item = (WordKey, i32)> {
+    let whole = |(segment, rows): &&(&KeywordSegment, &[u32])| rows.len() == segment.rows() as usize;
+    let listed = groups.iter().filter(whole).flat_map(|(segment, _)| segment.words());
+    let others = groups.iter().filter(|group| !whole(group));
+    let others: Vec<_> =
+        others.flat_map(|&(segment, rows)| rows.iter().map(move |&row| (segment, row))).collect();
+    let read = read_words(&others).into_iter().map(|seen| (seen.key, seen.rows));
+    listed.map(|(word, list)| (WordKey::of(word), list.count() as i32)).chain(read)
+}
+
+struct Seen {
     key: WordKey,
-    documents: i32,
-    /// The row that last counted, by its number in this commit, so that it counts a repeated word once.
+    rows: i32,
+    /// The row that last counted, numbered from 1, so that it counts a repeated word once.
     last_row: u32,
 }
 
-#[derive(Default)]
-pub(super) struct Changes {
-    words: HashTable<Change>,
-    rows_read: u32,
-    documents: i64,
-    length: i64,
-}
-
-impl Changes {
-    pub fn of(born: &[(&KeywordSegment, &[u32])], died: &[(&KeywordSegment, &[u32])]) -> Self {
-        let rows: usize = born.iter().chain(died).map(|(_, rows)| rows.len()).sum();
-        let mut changes =
-            Self { words: HashTable::with_capacity((rows * 48).min(1 << 16)), ..Self::default() };
-        for (groups, sign) in [(born, 1), (died, -1)] {
-            for &(segment, rows) in groups {
-                changes.count(segment, rows, sign);
-            }
+fn read_words(rows: &[(&KeywordSegment, u32)]) -> HashTable<Seen> {
+    let mut table = HashTable::with_capacity((rows.len() * 64).min(1 << 16));
+    for (number, &(segment, row)) in (1..).zip(rows) {
+        if let Some(&(segment, next)) = rows.get(number as usize) {
+            segment.prefetch_text(next);
         }
-        changes
-    }
-
-    fn count(&mut self, segment: &KeywordSegment, rows: &[u32], sign: i32) {
-        self.documents += i64::from(sign) * rows.len() as i64;
-        self.length += i64::from(sign) * rows.iter().map(|&row| i64::from(segment.length(row))).sum::<i64>();
-        if rows.len() == segment.rows() as usize {
-            for (word, list) in segment.words() {
-                self.change_of(WordKey::of(word)).documents += sign * list.count() as i32;
-            }
-            return;
-        }
-        for &row in rows {
-            self.rows_read += 1;
-            let number = self.rows_read;
-            let text = segment.text(row);
-            let mut words = Words::new(&text);
-            while let Some(word) = words.next_word() {
-                let change = self.change_of(WordKey::of_read(&word));
-                change.documents += sign * i32::from(change.last_row != number);
-                change.last_row = number;
-            }
+        let text = segment.text(row);
+        let mut words = Words::new(&text);
+        while let Some(word) = words.next_word() {
+            let key = WordKey::of_read(&word);
+            let entry =
+                table.entry(key.table_hash(), |seen: &Seen| seen.key == key, |seen| seen.key.table_hash());
+            let seen = entry.or_insert(Seen { key, rows: 0, last_row: 0 }).into_mut();
+            seen.rows += i32::from(seen.last_row != number);
+            seen.last_row = number;
         }
     }
-
-    #[inline(always)]
-    fn change_of(&mut self, key: WordKey) -> &mut Change {
-        let entry =
-            self.words.entry(key.table_hash(), |change| change.key == key, |change| change.key.table_hash());
-        entry.or_insert(Change { key, documents: 0, last_row: 0 }).into_mut()
-    }
-
-    /// Each word, and by how much its number of documents changes.
-    pub fn words(&self) -> impl Iterator<Item = (WordKey, i32)> {
-        self.words.iter().map(|change| (change.key, change.documents))
-    }
-
-    pub fn totals_after(&self, before: Totals) -> Totals {
-        Totals {
-            documents: before.documents.strict_add_signed(self.documents),
-            length: before.length.strict_add_signed(self.length),
-        }
-    }
+    table
 }

@@ -15,7 +15,6 @@ use tidemark_core::Commit;
 use tidemark_segment::Stopped;
 use tidemark_text::{Query, Statistics};
 
-use changes::Changes;
 use recent::Recent;
 pub(crate) use recount::VisibleRows;
 use recount::{Recounts, Shown};
@@ -82,10 +81,15 @@ impl Tally {
         born: &[(&KeywordSegment, &[u32])],
         died: &[(&KeywordSegment, &[u32])],
     ) {
-        let changes = Changes::of(born, died);
-        self.change(changes.words());
+        self.change(changes::words(born));
+        self.change(changes::words(died).map(|(word, rows)| (word, -rows)));
+        let (gained, lost) = (changes::totals(born), changes::totals(died));
         let mut recent = self.recent.write();
-        let totals = changes.totals_after(recent.newest_totals());
+        let before = recent.newest_totals();
+        let totals = Totals {
+            documents: (before.documents + gained.documents).strict_sub(lost.documents),
+            length: (before.length + gained.length).strict_sub(lost.length),
+        };
         recent.end_commit(commit, totals);
     }
 

@@ -89,35 +89,43 @@ impl Recounts {
 impl<V: Fn(usize, u32) -> bool> Recount<'_, V> {
     pub fn totals(&self) -> Result<Totals, Stopped> {
         Ok(Totals {
-            documents: self.sum(Question::Documents, |_, shown| Ok(shown.totals.documents))?,
-            length: self.sum(Question::Length, |_, shown| Ok(shown.totals.length))?,
+            documents: self.sum(Question::Documents, |place| Ok(self.shown(place).totals.documents))?,
+            length: self.sum(Question::Length, |place| Ok(self.shown(place).totals.length))?,
         })
     }
 
     pub fn frequency(&self, term: &Term, stop: Stop<'_>) -> Result<u64, Stopped> {
         let question = Question::Frequency { word: WordKey::of(term.text.as_bytes()), root: term.root };
-        self.sum(question, |segment, shown| {
+        self.sum(question, |place| {
             stop()?;
-            Ok(match term.root {
-                true => rows_with(segment, term, stop)?.intersection_count(&shown.rows) as u64,
-                false => segment.lists(term).map(|list| u64::from(list.count_in(&shown.rows))).sum(),
-            })
+            let segment = self.segments[place];
+            if !term.root {
+                return Ok(segment
+                    .lists(term)
+                    .map(|list| u64::from(list.count_in(&self.shown(place).rows)))
+                    .sum());
+            }
+            // A root is mostly asked about at a new commit, whose row set no other search will need.
+            let rows = rows_with(segment, term, stop)?;
+            Ok(rows.ones().filter(|&row| (self.visible)(place, row as u32)).count() as u64)
         })
     }
 
+    fn shown(&self, place: usize) -> Arc<Shown> {
+        let segment = self.segments[place];
+        segment.visible_rows.at(self.commit, || Shown::new(segment, |row| (self.visible)(place, row)))
+    }
+
+    /// Adds up the shares of the segments, each named by its place.
     fn sum(
         &self,
         question: Question,
-        mut share: impl FnMut(&KeywordSegment, &Shown) -> Result<u64, Stopped>,
+        share: impl FnMut(usize) -> Result<u64, Stopped>,
     ) -> Result<u64, Stopped> {
         if let Some(&answer) = self.answers.0.lock().get(&(self.commit, question)) {
             return Ok(answer);
         }
-        let mut answer = 0;
-        for (place, segment) in self.segments.iter().enumerate() {
-            let compute = || Shown::new(segment, |row| (self.visible)(place, row));
-            answer += share(segment, &segment.visible_rows.at(self.commit, compute))?;
-        }
+        let answer = (0..self.segments.len()).map(share).sum::<Result<_, _>>()?;
         let mut answers = self.answers.0.lock();
         if answers.len() >= REMEMBERED_ANSWERS {
             answers.clear();

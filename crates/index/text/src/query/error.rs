@@ -6,6 +6,8 @@ use tidemark_core::limits::MAX_QUERY_WORDS;
 pub(super) const MAX_DEPTH: usize = 32;
 /// Each root is a merge of many posting lists, in every segment.
 pub(super) const MAX_ROOTS: usize = 32;
+/// Each connector may keep a list of places as long as the filing.
+pub(super) const MAX_CONNECTORS: usize = 32;
 /// One letter would stand for a tenth of the index.
 pub(super) const MIN_ROOT_CHARACTERS: usize = 2;
 
@@ -35,6 +37,8 @@ pub enum Problem {
     ShortRoot,
     #[error("a query may have at most {MAX_ROOTS} different roots")]
     TooManyRoots,
+    #[error("a query may have at most {MAX_CONNECTORS} connectors")]
+    TooManyConnectors,
     #[error("parentheses may nest at most {MAX_DEPTH} deep")]
     TooDeep,
     #[error("a query may have at most {MAX_QUERY_WORDS} words")]
@@ -62,7 +66,10 @@ impl QueryError {
 
     /// Whether the query is past a limit, rather than malformed.
     pub fn is_too_large(&self) -> bool {
-        matches!(self.problem, Problem::TooManyWords | Problem::TooManyRoots | Problem::TooDeep)
+        matches!(
+            self.problem,
+            Problem::TooManyWords | Problem::TooManyRoots | Problem::TooManyConnectors | Problem::TooDeep
+        )
     }
 
     fn place(&self) -> String {

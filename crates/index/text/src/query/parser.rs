@@ -12,10 +12,10 @@ use std::{iter::Peekable, vec};
 
 use super::{
     Condition, Pattern, Problem, Query, QueryError,
-    error::MAX_DEPTH,
+    error::{MAX_CONNECTORS, MAX_DEPTH},
     lexer::{Terms, Token, tokenize},
 };
-use crate::Words;
+use crate::{Words, matching::distinct};
 
 pub(super) fn parse_plain(text: &str) -> Result<Query, QueryError> {
     let mut terms = Terms::default();
@@ -31,6 +31,10 @@ pub(super) fn parse_legal(text: &str) -> Result<Query, QueryError> {
     let (tokens, terms) = tokenize(text)?;
     if tokens.is_empty() {
         return Ok(Query::default());
+    }
+    let mut connectors = tokens.iter().filter(|(_, token)| matches!(token, Token::Connector(_)));
+    if let Some(&(at, _)) = connectors.nth(MAX_CONNECTORS) {
+        return Err(QueryError::new(text, at, Problem::TooManyConnectors));
     }
     let binds = tokens.iter().any(|(_, token)| !matches!(token, Token::Bare(_) | Token::Open | Token::Close));
     let mut parser = Parser { text, tokens: tokens.into_iter().peekable(), terms, depth: 0, negations: 0 };
@@ -75,12 +79,10 @@ impl Part {
     }
 }
 
-fn into_pattern(condition: Condition) -> Option<Pattern> {
+fn to_pattern(condition: &Condition) -> Option<Pattern> {
     match condition {
-        Condition::Has(pattern) => Some(pattern),
-        Condition::Any(parts) => {
-            parts.into_iter().map(into_pattern).collect::<Option<_>>().map(Pattern::Either)
-        }
+        Condition::Has(pattern) => Some(pattern.clone()),
+        Condition::Any(parts) => distinct(parts).map(to_pattern).collect::<Option<_>>().map(Pattern::Either),
         Condition::All(_) | Condition::Not(_) => None,
     }
 }
@@ -152,7 +154,7 @@ impl Parser<'_> {
             return Ok(sides.remove(0).1);
         }
         let patterns = sides.into_iter().map(|(at, side)| {
-            into_pattern(side.condition)
+            to_pattern(&side.condition)
                 .filter(|_| side.whole)
                 .ok_or_else(|| self.error(at, Problem::NotPlaceable))
         });

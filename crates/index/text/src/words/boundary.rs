@@ -28,23 +28,24 @@ pub enum Boundary {
 
 /// Abbreviations that have a vowel and are often followed by a capital, in sorted order.
 const ABBREVIATIONS: &[&str] = &[
-    "admin", "al", "ala", "am", "amend", "ann", "app", "apr", "ariz", "ark", "art", "assn", "atty", "aug",
-    "ave", "bankr", "bros", "bus", "cal", "capt", "cas", "cert", "cir", "civ", "co", "col", "colo", "com",
-    "comm", "comp", "cong", "conn", "const", "corp", "cos", "crim", "dec", "def", "del", "dept", "dist",
-    "div", "doc", "ed", "educ", "elec", "eng", "esq", "evid", "ex", "exec", "feb", "fed", "fig", "fla", "ga",
-    "gen", "gov", "hon", "ibid", "id", "ill", "inc", "ind", "ins", "jan", "jur", "kan", "la", "mass",
-    "messrs", "mich", "minn", "misc", "miss", "mo", "mont", "mut", "nat", "neb", "nev", "no", "nos", "nov",
-    "oct", "okla", "op", "ore", "pa", "pac", "para", "pet", "proc", "prof", "pub", "rec", "reg", "rel",
-    "rep", "res", "resp", "rev", "sec", "sen", "sept", "serv", "sess", "so", "stat", "sup", "super", "supp",
-    "tel", "tenn", "tex", "tit", "univ", "util", "va", "viz", "vol", "wall", "wash", "wheat", "wis", "wyo",
+    "admin", "al", "ala", "am", "amend", "ann", "app", "appx", "apr", "ariz", "ark", "art", "assn", "atty",
+    "aug", "ave", "bankr", "bros", "bus", "cal", "calif", "capt", "cas", "cert", "cir", "civ", "co", "col",
+    "colo", "com", "comm", "comp", "cong", "conn", "const", "corp", "cos", "crim", "dec", "def", "del",
+    "dept", "dist", "div", "doc", "ed", "educ", "elec", "eng", "esq", "evid", "ex", "exec", "feb", "fed",
+    "fig", "fla", "ga", "gen", "gov", "hon", "ibid", "id", "ill", "inc", "ind", "ins", "jan", "jur", "kan",
+    "la", "mass", "messrs", "mich", "minn", "misc", "miss", "mo", "mont", "mut", "nat", "neb", "nev", "no",
+    "nos", "nov", "oct", "okla", "op", "ore", "pa", "pac", "para", "pet", "proc", "prof", "pub", "rec",
+    "reg", "rel", "rep", "res", "resp", "rev", "sec", "sen", "sept", "serv", "sess", "so", "stat", "sup",
+    "super", "supp", "tel", "tenn", "tex", "tit", "univ", "util", "va", "viz", "vol", "wall", "wash",
+    "wheat", "wis", "wyo",
 ];
 
 /// The abbreviations that are also written in lower case; the others are then ordinary words.
 const LOWER_CASE_ABBREVIATIONS: &[&str] =
     &["al", "art", "cert", "ed", "ibid", "id", "op", "para", "rel", "sec", "supp", "tit", "viz", "vol"];
 
-/// A line of this many bytes probably ended at the margin, not by its author's choice.
-const FULL_LINE: usize = 40;
+/// A line with this many bytes may have ended at the margin. A longer one is a whole paragraph.
+const FULL_LINE: Range<usize> = 40..120;
 
 pub(super) fn has_blank_line(gap: &str) -> bool {
     let line_ends = gap.matches('\n').count().max(gap.matches('\r').count());
@@ -90,9 +91,9 @@ impl Boundary {
         });
         if has_blank_line(gap) {
             // Double-spaced filings have a blank line after every line.
-            let line = text.as_bytes()[..previous.end].iter().rev().take(FULL_LINE);
-            let full_line = line.take_while(|&&byte| byte != b'\n').count() == FULL_LINE;
-            let runs_on = lower_case(following) || (stop.is_none() && lower_case(word) && !gap.contains(':'));
+            let line = text.as_bytes()[..previous.end].iter().rev().take(FULL_LINE.end);
+            let full_line = FULL_LINE.contains(&line.take_while(|&&byte| byte != b'\n').count());
+            let runs_on = lower_case(following) || (stop.is_none() && !gap.contains(':'));
             if ends_sentence || !(full_line && runs_on) {
                 return Self::Paragraph;
             }

@@ -7,6 +7,8 @@
 mod boundary;
 mod fold;
 
+use std::ops::RangeInclusive;
+
 pub use boundary::{Boundary, Unit};
 
 /// One word, with where it stood in the text.
@@ -32,17 +34,16 @@ pub struct Words<'a> {
     folded: String,
 }
 
-/// How many of these bytes, from the lowest, are lower-case ASCII letters or digits. It tests all at once.
+/// For each of 16 bytes that is ASCII and within `range`, its top bit. It tests all at once.
 #[inline]
-fn folded_ascii_run(bytes: u128) -> usize {
+fn bytes_within(bytes: u128, range: RangeInclusive<u8>) -> u128 {
     const EACH: u64 = u64::MAX / 255;
-    let others = |bytes: u64| {
+    let half = |bytes: u64| {
         // Adding to seven bits carries into the eighth just if they are at least `least`.
         let at_least = |least: u8| (bytes & (0x7f * EACH)) + u64::from(0x80 - least) * EACH;
-        let wanted = (at_least(b'a') & !at_least(b'z' + 1)) | (at_least(b'0') & !at_least(b'9' + 1));
-        u128::from((!wanted | bytes) & (0x80 * EACH))
+        u128::from(at_least(*range.start()) & !at_least(range.end() + 1) & !bytes & (0x80 * EACH))
     };
-    (others(bytes as u64) | others((bytes >> 64) as u64) << 64).trailing_zeros() as usize / 8
+    half(bytes as u64) | half((bytes >> 64) as u64) << 64
 }
 
 impl<'a> Words<'a> {
@@ -77,18 +78,38 @@ impl<'a> Words<'a> {
     /// Moves to the next word. Returns whether it is written as it folds; if not, it is in `self.folded`.
     #[inline]
     fn advance(&mut self) -> Option<bool> {
-        // Most words are short lower-case ASCII between two spaces.
-        if let Some([b' ', ahead @ ..]) = self.text.as_bytes()[self.at..].first_chunk::<17>() {
-            let bytes = u128::from_le_bytes(*ahead);
-            let length = folded_ascii_run(bytes);
-            if length > 0 && matches!(ahead.get(length), Some(b' ' | b',' | b'\n')) {
-                self.head = bytes & ((1 << (8 * length)) - 1);
-                self.last = (self.at + 1, self.at + 1 + length);
-                self.at = self.last.1;
-                return Some(true);
-            }
+        self.advance_ascii().or_else(|| self.advance_folding().map(|()| false))
+    }
+
+    /// Reads a short ASCII word that no special rule can touch, as nearly all are. Otherwise returns `None`.
+    #[inline]
+    fn advance_ascii(&mut self) -> Option<bool> {
+        const EACH: u128 = u128::MAX / 255;
+        let rest = &self.text.as_bytes()[self.at..];
+        let gap = rest.iter().position(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())?;
+        let ahead: &[u8; 18] = rest[gap..].first_chunk()?;
+        let written = u128::from_le_bytes(*ahead.first_chunk()?);
+        let lower = written | (0x20 * EACH);
+        let belonging = bytes_within(lower, b'a'..=b'z') | bytes_within(written, b'0'..=b'9');
+        let length = (!belonging & (0x80 * EACH)).trailing_zeros() as usize / 8;
+        let ends_plainly = |byte: u8| byte.is_ascii() && byte != b'\'';
+        let simple = match ahead[length] {
+            b'.' => length > 1 && ends_plainly(ahead[length + 1]),
+            next => ends_plainly(next),
+        };
+        if !simple || !(1..16).contains(&length) {
+            return None;
         }
-        self.advance_folding().map(|()| false)
+        let mask = (1 << (8 * length)) - 1;
+        self.head = lower & mask;
+        self.last = (self.at + gap, self.at + gap + length);
+        self.at = self.last.1;
+        let plain = self.head == written & mask;
+        if !plain {
+            self.text[self.last.0..self.last.1].clone_into(&mut self.folded);
+            self.folded.make_ascii_lowercase();
+        }
+        Some(plain)
     }
 
     fn advance_folding(&mut self) -> Option<()> {
