@@ -42,6 +42,8 @@ enum Command {
     Hold(client::hold::Args),
     /// Measure a cluster under the stand-in workload, and check its answers
     Bench(tidemark_bench::Args),
+    /// Drive a cluster with writers and sessions, and check every answer against the promises
+    Check(client::check::Args),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -60,6 +62,7 @@ async fn main() -> ExitCode {
         Command::Admin(command) => cluster::admin::run(command).await,
         Command::Status(args) => client::status::run(args).await,
         Command::Hold(args) => client::hold::run(args).await,
+        Command::Check(args) => client::check::run(args).await,
         Command::Bench(args) => tidemark_bench::run(args).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -1,0 +1,115 @@
+//! A writer: it sends what is due in its backlog until the cluster acknowledges it.
+
+use tidemark_api::{ErrorCode, Op, Session, Wait, WriteRequest, WriteResponse};
+use tidemark_core::{Index, Revision, Timestamp};
+use tokio::time::{Instant, sleep};
+
+use super::{RETRY_PAUSE, Run, receipts::Receipt, source::Delivery};
+use crate::{
+    Failure, Gateway,
+    history::{Batch, Change, Doc, Entry},
+    random::Random,
+};
+
+/// Above all that the source makes, so that a spoiled batch would show if it were saved.
+const POISON: Revision = Revision(1 << 40);
+
+impl<G: Gateway> Run<'_, G> {
+    pub(super) fn writer_name(&self, number: usize) -> String {
+        format!("{}-{number}", self.options.corpus.name)
+    }
+
+    /// One index goes without, so that its staleness rests on `missing_since`. Beside other users all do,
+    /// because a watermark holds back everyone's source time.
+    pub(super) fn has_watermarks(&self, index: Index) -> bool {
+        self.options.alone && self.options.corpus.seed % 3 != index as u64
+    }
+
+    pub(super) async fn writer(&self, index: Index, number: usize) {
+        let mut random = self.fork_random();
+        let backlog = &self.backlogs[index][number];
+        let (mut receipt, mut throttled) = (None, false);
+        while !(self.stopped() && backlog.borrow().is_empty() || self.out_of_patience()) {
+            self.pause(&mut random).await;
+            let is_due = |delivery: &mut Delivery| self.stopped() || delivery.due <= Instant::now();
+            let due: Vec<_> = backlog.borrow_mut().extract_if(.., is_due).collect();
+            let mut changes: Vec<_> = due.iter().flat_map(|delivery| &delivery.changes).copied().collect();
+            let (deletes_alone, spoiled) = (throttled, !throttled && random.percent(2));
+            if deletes_alone {
+                changes.retain(Change::is_delete);
+            } else if spoiled {
+                changes.push(Change::Put(random.pick(&self.filings.borrow()), POISON, 0));
+            }
+            let watermark = self.watermark(index, number).filter(|_| !deletes_alone);
+            let batch = Batch { index, changes, watermark, spoiled };
+            match self.send(batch, &mut receipt, &mut random).await {
+                Ok(_) if !deletes_alone => continue,
+                Ok(_) => throttled = false,
+                Err(failure) => {
+                    throttled =
+                        matches!(failure.code(), Some(ErrorCode::IndexLagging | ErrorCode::Overloaded));
+                    if failure.may_be_saved() {
+                        sleep(RETRY_PAUSE).await;
+                    }
+                }
+            }
+            backlog.borrow_mut().extend(due);
+        }
+    }
+
+    /// Just before the oldest change that stays in the backlog.
+    fn watermark(&self, index: Index, number: usize) -> Option<(usize, Timestamp)> {
+        let backlog = self.backlogs[index][number].borrow();
+        let oldest = backlog.iter().map(|delivery| delivery.made).fold(self.cluster_time.get(), Ord::min)?;
+        self.has_watermarks(index).then_some((number, Timestamp(oldest.0 - 1)))
+    }
+
+    /// Sends a batch once, with a receipt, and sometimes reads it back at its commit.
+    async fn send(
+        &self,
+        mut batch: Batch,
+        receipt: &mut Option<Receipt>,
+        random: &mut Random,
+    ) -> Result<WriteResponse, Failure> {
+        let (index, corpus) = (batch.index, &self.options.corpus);
+        let spares = self.seal_spare_receipts(&mut batch);
+        let stamped = self.add_receipt(&mut batch, receipt);
+        let mut ops: Vec<_> = batch.changes.iter().map(|&change| corpus.op(index, change)).collect();
+        if batch.spoiled {
+            ops.insert(random.below(ops.len() + 1), Op::delete(corpus.id(Doc(0)), Revision(0)));
+        }
+        let session = Session(self.newest.get());
+        let request = WriteRequest {
+            ops,
+            writer: batch.watermark.map(|(number, _)| self.writer_name(number)),
+            complete_through: batch.watermark.map(|(_, time)| time),
+            wait: random.percent(5).then_some(Wait::Searchable),
+            session: Some(session),
+        };
+        let docs: Vec<_> = batch.changes.iter().rev().take(8).map(|change| change.doc()).collect();
+        let name = self.now();
+        self.record(Entry::Sending(name, batch));
+        let call = self.call(index as usize, async |gateway| gateway.write(index, request).await).await;
+        let outcome = call.outcome.clone();
+        self.record(Entry::Wrote { batch: name, index, session, call });
+        match &outcome {
+            Ok(saved) => {
+                let mut newest = self.newest.get();
+                newest[index] = newest[index].max(saved.commit);
+                self.newest.set(newest);
+                self.cluster_time.set(self.cluster_time.get().max(Some(saved.commit_time)));
+                self.keep_spare_receipts(index, spares);
+                if random.percent(5) {
+                    let read = self.ask_for(index, &docs, Some(saved.commit), Session::default(), None).await;
+                    self.record(Entry::Read(read));
+                }
+            }
+            Err(failure) if failure.may_be_saved() => {
+                *receipt = None;
+                self.receipts[index].borrow_mut().follow(name, stamped, session.0[index]);
+            }
+            Err(_) => {}
+        }
+        outcome
+    }
+}

@@ -1,0 +1,238 @@
+//! Judges a history, entry by entry.
+//!
+//! Writes go into the [`model`]. An answer waits until every batch that could be in its commits is
+//! accounted for, and is then compared with the model at those commits. Old commits are forgotten, so
+//! memory grows only by a few numbers for each document.
+
+mod answers;
+mod batches;
+mod commits;
+mod hits;
+mod model;
+mod ranking;
+mod stages;
+
+use std::{
+    collections::{HashSet, VecDeque},
+    time::Duration,
+};
+
+use tidemark_api::{ErrorCode, Session, WriteResponse};
+use tidemark_core::{Commit, Commits, Index, PerIndex, Timestamp};
+
+use self::{
+    batches::OpenBatches,
+    commits::CommitLog,
+    model::{Landing, Model},
+};
+use crate::{
+    Promise, Report,
+    history::{Call, Doc, Entry, Header, Moment},
+    report::Tally,
+};
+
+/// Commits are at least 20 ms apart, so this is over three minutes: longer than the driver holds a view.
+const REMEMBERED_COMMITS: u64 = 10_000;
+const FORGET_EVERY_ENTRIES: u64 = 10_000;
+/// An answer is recorded at most one more call after it came.
+const RECORDING_DELAY: Duration = Duration::from_secs(60);
+/// Past this, the oldest waiting answer goes unjudged. It is minutes of load.
+const MAX_WAITING: usize = 20_000;
+
+/// A broken promise, and the evidence.
+type Verdict = Result<(), (Promise, String)>;
+
+macro_rules! require {
+    ($holds:expr, $promise:ident, $($evidence:tt)+) => {
+        let holds: bool = $holds;
+        if !holds {
+            return Err(($crate::Promise::$promise, format!($($evidence)+)));
+        }
+    };
+}
+use require;
+
+struct Waiting {
+    entry: Entry,
+    gateway: usize,
+    sent: Moment,
+    received: Moment,
+    /// The commits that the model must know. Zero for an index that plays no part.
+    at: Commits,
+}
+
+pub struct Oracle {
+    header: Header,
+    model: Model,
+    open: PerIndex<OpenBatches>,
+    commits: PerIndex<CommitLog>,
+    waiting: VecDeque<Waiting>,
+    horizon: Commits,
+    /// Pairs of documents that have tied, in the order in which they came.
+    ties: HashSet<(Doc, Doc)>,
+    entries: u64,
+    tally: Tally,
+}
+
+impl Oracle {
+    pub fn new(header: Header) -> Self {
+        Self {
+            tally: Tally::new(&header),
+            header,
+            model: Model::default(),
+            open: PerIndex::default(),
+            commits: PerIndex::default(),
+            waiting: VecDeque::new(),
+            horizon: Commits::default(),
+            ties: HashSet::new(),
+            entries: 0,
+        }
+    }
+
+    pub fn feed(&mut self, entry: Entry) {
+        self.tally.count(&entry);
+        match entry {
+            Entry::Sending(name, batch) => {
+                self.model.sending(name, &batch);
+                self.open[batch.index].sending(name, batch);
+            }
+            Entry::Wrote { batch, index, session, call } => {
+                let verdict = self.wrote(batch, index, session, &call);
+                self.tally.note(verdict, Some(call.gateway), call.sent);
+            }
+            Entry::Landed { batch, index, earliest, latest } => {
+                self.open[index].blind_in(earliest..latest);
+                let verdict = self.landed(index, Landing { batch, earliest, latest, acknowledged: None });
+                self.tally.note(verdict, None, batch);
+            }
+            Entry::Swept { index, asked, through } => self.open[index].swept(asked, through),
+            Entry::Stopped(_) | Entry::Finished(_) => {}
+            answer => self.admit(answer),
+        }
+        self.judge_waiting(MAX_WAITING);
+        self.entries += 1;
+        if self.entries.is_multiple_of(FORGET_EVERY_ENTRIES) {
+            self.forget();
+        }
+    }
+
+    pub fn finish(mut self) -> Report {
+        self.judge_waiting(0);
+        self.tally.finish()
+    }
+
+    fn wrote(&mut self, name: Moment, index: Index, session: Session, call: &Call<WriteResponse>) -> Verdict {
+        let saved = match &call.outcome {
+            Ok(saved) => saved,
+            Err(failure) if failure.may_be_saved() => {
+                self.open[index].in_doubt(name, call.received);
+                return Ok(());
+            }
+            Err(failure) => {
+                let Some(batch) = self.open[index].close(name) else { return Ok(()) };
+                self.model.refused(name, &batch);
+                let invalid = failure.code() == Some(ErrorCode::InvalidRequest);
+                require!(batch.spoiled || !invalid, Saved, "a valid {index} batch was rejected: {failure}");
+                let throttled = failure.code() == Some(ErrorCode::IndexLagging);
+                let has_puts = batch.changes.iter().any(|change| !change.is_delete());
+                require!(has_puts || !throttled, Sealed, "{index} deletes were throttled: {failure}");
+                return Ok(());
+            }
+        };
+        let commit = saved.commit;
+        let acknowledged = Some((call.received, saved.commit_time));
+        self.commits[index].saved(commit, name);
+        self.landed(index, Landing { batch: name, earliest: commit, latest: commit, acknowledged })?;
+        self.saw(index, commit, saved.commit_time, call.received)?;
+        stages::session_returned(session, only(index, commit), saved.session)
+    }
+
+    fn landed(&mut self, index: Index, landing: Landing) -> Verdict {
+        let Some(batch) = self.open[index].close(landing.batch) else { return Ok(()) };
+        self.model.landed(&self.header.corpus, &batch, landing);
+        let commit = landing.latest;
+        require!(!batch.spoiled, Saved, "a batch with an invalid op was saved in {index} commit {commit}");
+        require!(
+            self.commits[index].existed_by(commit).is_none_or(|existed| existed > landing.batch),
+            Saved,
+            "a batch landed in {index} commit {commit}, which existed before the batch was sent"
+        );
+        Ok(())
+    }
+
+    fn saw(&mut self, index: Index, commit: Commit, time: Timestamp, received: Moment) -> Verdict {
+        self.commits[index]
+            .saw(commit, time, received)
+            .map_err(|clash| (Promise::Saved, format!("{index} {clash}")))
+    }
+
+    /// Checks what needs no model, and queues the answer for the rest.
+    fn admit(&mut self, entry: Entry) {
+        fn span<T>(call: &Call<T>) -> (usize, Moment, Moment) {
+            (call.gateway, call.sent, call.received)
+        }
+        let (at, (gateway, sent, received)) = match &entry {
+            Entry::Search(search) => (self.search_envelope(search), span(&search.call)),
+            Entry::Read(read) => (self.read_envelope(read), span(&read.call)),
+            Entry::Document(document) => (self.document_envelope(document), span(&document.call)),
+            Entry::Missing(_, call) => (Ok(call.outcome.is_ok().then(Commits::default)), span(call)),
+            _ => return,
+        };
+        match at {
+            Ok(at) => self.waiting.extend(at.map(|at| Waiting { entry, gateway, sent, received, at })),
+            Err(broken) => self.tally.note(Err(broken), Some(gateway), sent),
+        }
+    }
+
+    /// Judges the answers that are ready, and gives up on the oldest until at most `keep` wait.
+    fn judge_waiting(&mut self, keep: usize) {
+        while let Some(&Waiting { at, received, .. }) = self.waiting.front() {
+            let mut pinned = at.iter().filter(|(_, commit)| **commit > Commit::ZERO);
+            let settled = at.iter().all(|(index, &commit)| self.open[index].settled(commit, received));
+            if !settled && self.waiting.len() <= keep {
+                return;
+            }
+            let known = settled
+                && pinned.all(|(index, &at)| at >= self.horizon[index] && !self.open[index].is_blind_at(at));
+            let Waiting { entry, gateway, sent, .. } = self.waiting.pop_front().expect("there is a front");
+            match known.then(|| self.judge(&entry)).flatten() {
+                Some(verdict) => {
+                    self.tally.judged(&entry);
+                    self.tally.note(verdict, Some(gateway), sent);
+                }
+                None => self.tally.report.unjudged += 1,
+            }
+        }
+    }
+
+    /// None if the order of two batches in one commit, which no client can know, decides the answer.
+    fn judge(&mut self, entry: &Entry) -> Option<Verdict> {
+        Some(match entry {
+            Entry::Search(search) => return self.judge_search(search, search.call.outcome.as_ref().ok()?),
+            Entry::Read(read) => self.judge_read(read, read.call.outcome.as_ref().ok()?),
+            Entry::Document(document) => self.judge_document(document),
+            Entry::Missing(index, call) => self.judge_missing(*index, call),
+            _ => Ok(()),
+        })
+    }
+
+    fn forget(&mut self) {
+        self.horizon = self.commits.map(|log| Commit(log.newest().0.saturating_sub(REMEMBERED_COMMITS)));
+        // A repeated search is also judged as of its original, which came after its commits.
+        let existed = Index::ALL.map(|index| self.commits[index].existed_by(self.horizon[index]));
+        let oldest =
+            existed.into_iter().flatten().chain(self.waiting.front().map(|waiting| waiting.sent)).min();
+        let before = Moment(oldest.unwrap_or_default().0.saturating_sub(RECORDING_DELAY.as_nanos() as u64));
+        self.model.forget(self.horizon, before);
+        for index in Index::ALL {
+            self.commits[index].forget(self.horizon[index]);
+            self.open[index].forget(self.horizon[index]);
+        }
+        let current: HashSet<_> = self.model.current().map(|(doc, _)| doc).collect();
+        self.ties.retain(|(first, second)| current.contains(first) && current.contains(second));
+    }
+}
+
+fn only(index: Index, commit: Commit) -> Commits {
+    Commits::from_fn(|other| if other == index { commit } else { Commit::ZERO })
+}

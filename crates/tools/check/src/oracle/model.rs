@@ -1,0 +1,270 @@
+//! What each index holds at each commit, and what is sealed when, worked out from the writes alone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp};
+
+use crate::{
+    corpus::Content,
+    history::{Batch, Change, Corpus, Doc, Moment},
+};
+
+/// Where and when a batch was saved.
+#[derive(Clone, Copy, Debug)]
+pub struct Landing {
+    pub batch: Moment,
+    pub earliest: Commit,
+    pub latest: Commit,
+    /// When the acknowledgement came, and its commit time.
+    pub acknowledged: Option<(Moment, Timestamp)>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Put {
+    pub revision: Revision,
+    variant: u8,
+    pub content: Arc<Content>,
+    pub landing: Landing,
+    /// Another put of this revision, with other content, may have come after it in the same commit.
+    pub disputed: bool,
+}
+
+/// One document in one index.
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    pub held: Option<Put>,
+    pub deleted: Option<Revision>,
+}
+
+impl State {
+    fn after(mut self, step: &Step) -> Self {
+        match &step.put {
+            None => self.deleted = self.deleted.max(Some(step.revision)),
+            Some(put) => match &self.held {
+                Some(held) if held.revision > put.revision => {}
+                Some(held) if held.revision == put.revision => {
+                    let rivals = held.landing.batch != put.landing.batch && held.variant != put.variant;
+                    let disputed = put.landing.earliest <= held.landing.latest && (rivals || held.disputed);
+                    self.held = Some(Put { disputed, ..put.clone() });
+                }
+                _ => self.held = Some(put.clone()),
+            },
+        }
+        self.held.take_if(|held| Some(held.revision) <= self.deleted);
+        self
+    }
+}
+
+struct Step {
+    commit: Commit,
+    revision: Revision,
+    /// None for a delete.
+    put: Option<Put>,
+}
+
+/// The states of one document in one index, in commit order.
+#[derive(Default)]
+struct Timeline {
+    base: State,
+    steps: Vec<(Step, State)>,
+}
+
+impl Timeline {
+    fn steps_through(&self, commit: Commit) -> usize {
+        self.steps.partition_point(|(step, _)| step.commit <= commit)
+    }
+
+    fn before(&self, place: usize) -> &State {
+        place.checked_sub(1).map_or(&self.base, |last| &self.steps[last].1)
+    }
+
+    fn insert(&mut self, step: Step) {
+        let first = self.steps_through(step.commit);
+        self.steps.insert(first, (step, State::default()));
+        for place in first..self.steps.len() {
+            self.steps[place].1 = self.before(place).clone().after(&self.steps[place].0);
+        }
+    }
+
+    fn forget_through(&mut self, commit: Commit) {
+        let count = self.steps_through(commit);
+        self.base = self.before(count).clone();
+        self.steps.drain(..count);
+        self.steps.shrink_to(2 * self.steps.len());
+    }
+}
+
+/// The span of a request, and the commits whose deletes its answer claims to respect.
+#[derive(Clone, Copy, Debug)]
+pub struct Window {
+    pub sent: Moment,
+    pub received: Moment,
+    pub deletes_through: Commits,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sealed {
+    No,
+    /// A delete was in flight, so it may or may not apply.
+    Maybe,
+    Yes,
+}
+
+#[derive(Default)]
+pub struct Record {
+    timelines: PerIndex<Timeline>,
+    /// Every delete that was sent and not refused, by revision and batch.
+    deletes: BTreeMap<(Revision, Moment), (Index, Option<Landing>)>,
+    /// When each revision was first sent in a put.
+    puts: BTreeMap<Revision, Moment>,
+    first_sent: Option<Moment>,
+}
+
+impl Record {
+    pub fn at(&self, index: Index, commit: Commit) -> &State {
+        let timeline = &self.timelines[index];
+        timeline.before(timeline.steps_through(commit))
+    }
+
+    /// The puts that make it eligible, unless one is sealed.
+    pub fn held_by_all(&self, at: Commits) -> Option<PerIndex<&Put>> {
+        PerIndex::try_from_fn(|index| self.at(index, at[index]).held.as_ref().ok_or(())).ok()
+    }
+
+    pub fn sealed(&self, revision: Revision, window: &Window) -> Sealed {
+        let mut verdict = Sealed::No;
+        for (&(_, batch), (index, landing)) in self.deletes.range((revision, Moment(0))..) {
+            let binds = |landing: Landing| {
+                landing.latest <= window.deletes_through[*index]
+                    || landing.acknowledged.is_some_and(|(moment, _)| moment < window.sent)
+            };
+            if landing.is_some_and(binds) {
+                return Sealed::Yes;
+            } else if batch < window.received {
+                verdict = Sealed::Maybe;
+            }
+        }
+        verdict
+    }
+
+    pub fn any_sealed(&self, puts: &PerIndex<&Put>, window: &Window) -> Sealed {
+        self.sealed(puts.values().map(|put| put.revision).min().expect("there are three"), window)
+    }
+
+    /// Whether some index may have a revision that an answer is free to show or count.
+    pub fn may_be_counted(&self, window: &Window) -> bool {
+        let newest = self.puts.iter().rfind(|(_, sent)| **sent < window.received);
+        newest.is_some_and(|(&revision, _)| self.sealed(revision, window) != Sealed::Yes)
+    }
+
+    pub fn first_sent(&self) -> Option<Moment> {
+        self.first_sent
+    }
+
+    fn forget(&mut self, horizon: Commits, before: Moment) {
+        Index::ALL.into_iter().for_each(|index| self.timelines[index].forget_through(horizon[index]));
+        // One old acknowledged delete stands for all those below it, and one old put likewise.
+        let is_old = |landing: Landing| landing.acknowledged.is_some_and(|(moment, _)| moment < before);
+        if let Some((&key, _)) = self.deletes.iter().rfind(|(_, (_, landing))| landing.is_some_and(is_old)) {
+            self.deletes = self.deletes.split_off(&key);
+        }
+        if let Some((&revision, _)) = self.puts.iter().rfind(|(_, sent)| **sent < before) {
+            self.puts = self.puts.split_off(&revision);
+        }
+    }
+
+    fn is_gone(&self) -> bool {
+        self.timelines.values().all(|timeline| timeline.steps.is_empty() && timeline.base.held.is_none())
+    }
+}
+
+#[derive(Default)]
+pub struct Model {
+    records: BTreeMap<Doc, Record>,
+    /// The documents that some index holds at some commit that is remembered.
+    current: BTreeSet<Doc>,
+    /// For each writer, its watermark from each commit on.
+    watermarks: PerIndex<BTreeMap<usize, BTreeMap<Commit, Timestamp>>>,
+    /// Stands for a document that no batch has named.
+    blank: Record,
+}
+
+impl Model {
+    pub fn record(&self, doc: Doc) -> &Record {
+        self.records.get(&doc).unwrap_or(&self.blank)
+    }
+
+    pub fn current(&self) -> impl Iterator<Item = (Doc, &Record)> {
+        self.current.iter().map(|doc| (*doc, &self.records[doc]))
+    }
+
+    pub fn sending(&mut self, name: Moment, batch: &Batch) {
+        for &change in batch.changes.iter().filter(|_| !batch.spoiled) {
+            let record = self.records.entry(change.doc()).or_default();
+            record.first_sent.get_or_insert(name);
+            match change {
+                Change::Put(_, revision, _) => _ = record.puts.entry(revision).or_insert(name),
+                Change::Delete(_, revision) => {
+                    _ = record.deletes.insert((revision, name), (batch.index, None))
+                }
+            }
+        }
+    }
+
+    pub fn refused(&mut self, name: Moment, batch: &Batch) {
+        for &change in &batch.changes {
+            if let Change::Delete(doc, revision) = change {
+                self.records.entry(doc).or_default().deletes.remove(&(revision, name));
+            }
+        }
+    }
+
+    pub fn landed(&mut self, corpus: &Corpus, batch: &Batch, landing: Landing) {
+        for &change in &batch.changes {
+            let record = self.records.entry(change.doc()).or_default();
+            let (revision, put) = match change {
+                Change::Put(doc, revision, variant) => {
+                    self.current.insert(doc);
+                    let content = Arc::new(corpus.content(doc, revision, variant));
+                    (revision, Some(Put { revision, variant, content, landing, disputed: false }))
+                }
+                Change::Delete(_, revision) => {
+                    record.deletes.insert((revision, landing.batch), (batch.index, Some(landing)));
+                    (revision, None)
+                }
+            };
+            record.timelines[batch.index].insert(Step { commit: landing.latest, revision, put });
+        }
+        if let Some((writer, time)) = batch.watermark {
+            let marks = self.watermarks[batch.index].entry(writer).or_default();
+            let time =
+                marks.range(..=landing.latest).next_back().map_or(time, |(_, &earlier)| time.max(earlier));
+            marks.insert(landing.latest, time);
+            marks.range_mut(landing.latest..).for_each(|(_, later)| *later = time.max(*later));
+        }
+    }
+
+    /// The least watermark among the run's own writers.
+    pub fn source_time(&self, index: Index, commit: Commit) -> Option<Timestamp> {
+        self.watermarks[index].values().filter_map(|marks| Some(*marks.range(..=commit).next_back()?.1)).min()
+    }
+
+    /// Gives up answering for commits before `horizon`, and for requests sent before `before`.
+    pub fn forget(&mut self, horizon: Commits, before: Moment) {
+        self.records.values_mut().for_each(|record| record.forget(horizon, before));
+        self.current.retain(|doc| !self.records[doc].is_gone());
+        for index in Index::ALL {
+            self.watermarks[index].values_mut().for_each(|marks| keep_from(marks, horizon[index]));
+        }
+    }
+}
+
+/// Drops the entries that no look-up at `horizon` or later needs.
+pub fn keep_from<T>(by_commit: &mut BTreeMap<Commit, T>, horizon: Commit) {
+    if let Some((&last, _)) = by_commit.range(..=horizon).next_back() {
+        *by_commit = by_commit.split_off(&last);
+    }
+}
