@@ -104,6 +104,12 @@ impl<'a> Blocks<'a> {
         Self { count, last_rows, ends, impacts, packed: reader.0 }
     }
 
+    pub(super) fn prefetch(&self) {
+        prefetch(self.last_rows, 0);
+        prefetch(self.ends, 0);
+        (0..(self.count / 32 + 1).min(4)).for_each(|line| prefetch(self.packed, 64 * line));
+    }
+
     pub fn blocks(&self) -> usize {
         self.last_rows.len() + 1
     }

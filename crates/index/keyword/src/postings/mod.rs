@@ -28,7 +28,7 @@ pub(crate) use blocks::{BLOCK, Blocks, Decoded};
 pub(crate) use writer::ListWriter;
 
 use crate::{
-    encoding::{Reader, U40},
+    encoding::{Reader, U40, prefetch},
     segment::Lengths,
 };
 
@@ -102,6 +102,15 @@ impl<'a> Postings<'a> {
             positions_at,
             one_byte_positions,
             two_byte_positions,
+        }
+    }
+
+    /// Starts loading the places where a search enters the list.
+    pub fn prefetch(&self) {
+        prefetch(self.zone_impacts, 64);
+        if let Rows::Sparse(blocks) = &self.rows {
+            prefetch(self.small_tfs, 0);
+            blocks.prefetch();
         }
     }
 

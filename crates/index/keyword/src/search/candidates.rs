@@ -147,6 +147,10 @@ impl Run<'_> {
                 return Ok(());
             }
             self.spend(8 * self.candidates.count)?;
+            if let Some(Rows::Dense(next)) = plan.lists.get(index + 1).map(|list| &list.postings.rows) {
+                let rows = &self.candidates.rows[..self.candidates.count];
+                rows.iter().for_each(|&row| prefetch(next.words, row as usize / 64));
+            }
             self.candidates.probe(kernels, &plan.lists[index], &mut self.decoded[index]);
             self.candidates.prune(plan.rest(index + 1), plan.lengths, cut);
         }

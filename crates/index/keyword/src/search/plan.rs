@@ -194,6 +194,7 @@ pub(super) fn plan<'a>(
                 postings,
             }));
         }
+        lists.iter().for_each(|list| list.postings.prefetch());
         if lists.is_empty() {
             continue;
         }
