@@ -142,28 +142,11 @@ impl Kernels for Avx512 {
         // SAFETY: the features are present, and each load or store covers exactly an array.
         unsafe {
             let table = _mm512_broadcast_i32x4(_mm_loadu_si128(table.as_ptr().cast()));
-            let first = bitmap.rank(words.start as u32 * 64);
-            let own = &bitmap.words[words.clone()];
-            let count: usize = own.iter().map(|word| word.get().count_ones() as usize).sum();
-            let mut scores = std::mem::MaybeUninit::<[[u8; 64]; 258]>::uninit();
-            let scores = scores.as_mut_ptr().cast::<u8>();
-            for at in (0..count).step_by(64) {
-                prefetch(tfs, first + count + at);
-                let capped = _mm512_min_epu8(
-                    _mm512_loadu_si512(tfs[first + at..][..64].as_ptr().cast()),
-                    _mm512_set1_epi8(15),
-                );
-                _mm512_storeu_si512(scores.add(at).cast(), _mm512_shuffle_epi8(table, capped));
-            }
-            let mut at = 0;
-            for (ahead, (word, sums)) in (words.end..).zip(own.iter().zip(&mut sums.0)) {
-                prefetch(bitmap.words, ahead);
-                let by_row = _mm512_maskz_expandloadu_epi8(word.get(), scores.add(at).cast());
-                at += word.get().count_ones() as usize;
-                _mm512_storeu_si512(
-                    sums.as_mut_ptr().cast(),
-                    _mm512_adds_epu8(_mm512_loadu_si512(sums.as_ptr().cast()), by_row),
-                );
+            for (word, tfs, sums) in dense_words(sums, bitmap, tfs, words) {
+                let capped = _mm512_min_epu8(_mm512_loadu_si512(tfs.as_ptr().cast()), _mm512_set1_epi8(15));
+                let by_row = _mm512_maskz_expand_epi8(word, _mm512_shuffle_epi8(table, capped));
+                let after = _mm512_adds_epu8(_mm512_loadu_si512(sums.as_ptr().cast()), by_row);
+                _mm512_storeu_si512(sums.as_mut_ptr().cast(), after);
             }
         }
     }
