@@ -198,7 +198,7 @@ impl Store {
         self.dense.snapshot().filings.codebooks.get(&generation).map(|codebook| codebook.bytes().clone())
     }
 
-    /// Makes one merge if one is due, and says whether it did.
+    /// Makes one merge if one is due. Returns whether to call again at once, rather than after a pause.
     pub fn maintain(&self, index: Index, tier: Tier) -> Result<bool, StoreError> {
         if (index, tier) == (Index::Dense, Tier::Disk) {
             self.refresh_projections();

@@ -10,6 +10,10 @@ use crate::{
     segment::{Merge, Segment},
 };
 
+/// Replaced files take up room until the searches that hold them end, and the next call lets go of them.
+/// After a merge this large, that should happen before another begins.
+const PAUSE_AFTER_BYTES: u64 = 64 << 20;
+
 impl<F: IndexFormat> IndexStore<F> {
     /// Makes one merge in memory, if one is due.
     pub fn merge_in_memory(&self) -> bool {
@@ -29,7 +33,7 @@ impl<F: IndexFormat> IndexStore<F> {
         true
     }
 
-    /// Makes one merge of checkpointed files, if one is due.
+    /// Makes one merge of checkpointed files, if one is due. Returns whether another may follow at once.
     pub fn merge_on_disk(&self, store_bytes: u64) -> Result<bool, StoreError> {
         let mut replaced = self.replaced.lock();
         replaced.retain(|segment| Arc::strong_count(segment) > 1);
@@ -60,8 +64,9 @@ impl<F: IndexFormat> IndexStore<F> {
         let merged = self.write_file(&mut merge)?;
         let mut saved = self.saved.lock();
         self.replace(&merge, merged);
+        let is_small = inputs.iter().map(|input| input.bytes).sum::<u64>() < PAUSE_AFTER_BYTES;
         replaced.extend(inputs);
-        self.save(&mut saved).map(|()| true)
+        self.save(&mut saved).map(|()| is_small)
     }
 
     /// Publishes a merge's result in place of its inputs.
