@@ -1,0 +1,65 @@
+# Filtered dense search
+
+**Problem.** A fifth of the stand-in's searches filter on a court or on dates, which pass from under 0.1% to over a third
+of the documents and have nothing to do with the query. Recall must still be 0.95. Fields live in the keyword index, in
+another row order and at another commit, so a dense row cannot simply be asked whether it passes.
+
+All figures are for one partition of eight, with 2.5 million rows, on one thread of an AMD EPYC virtual machine. Other work
+kept all its cores busy, and times moved by up to two times between runs: trust the ratios.
+
+## Which cells
+
+The best 100 of 1% of the documents are among the best 10,000 of all, and lie in many more cells. The rule in
+[codebook-training.md](codebook-training.md) handles that with no count of matches. At 2% it scans about a tenth of the cells.
+
+## How to find their matching rows
+
+The `recall` example at 853aacb; µs a search, the median of three alternating runs. Its model finds each matching row by
+a look-up, as the store first did.
+
+| Passing | Recall | Whole cells, testing good rows | List matches, score those in the cells | List matches, score all |
+| --- | --- | --- | --- | --- |
+| 50% | 0.981 | 1,134 | 5,937 | 39,009 |
+| 17% | 0.987 | 3,043 | 8,241 | 20,907 |
+| 5% | 0.985 | 4,445 | 5,074 | 9,255 |
+| 2% | 0.977 | 7,067 | 2,932 | 5,433 |
+| 0.5% | 0.981 | 13,520 | 1,126 | 1,237 |
+| 0.1% | 0.992 | 36,553 | 820 | 551 |
+| 0.01% | 1.000 | 86,207 | 259 | 226 |
+
+The design had been to score all the matches of a narrow filter and probe for a wide one. Scoring all is a little faster
+below 0.1%, but gives another answer, so the choice would need an exact count of live matches. The first two give the same
+answer, so an estimate may choose between them.
+
+The trouble is the middle, where most of the workload's filters are. Both ways cost five to ten times an unfiltered search.
+Yet at 2% only about 5,000 rows need scoring: nearly all the time went on the cache misses of listing 50,000.
+
+## A copy of the fields in dense order
+
+| Idea | Verdict |
+| --- | --- |
+| Cache each filter's bitmap | Date ranges seldom repeat. Not built |
+| Keep a link from each keyword row to its dense row | Still a miss for each match, and 8 bytes a row. Not built |
+| Send fields with dense puts | The writers are independent; the dense one does not know them |
+| Copy the field columns into dense row order, in the background | Built (f3a4b67): about 3 bytes a row |
+
+The copy is a superset, so being out of date can only cost time, provided that every row whose fields may have changed
+is included. Each of the four conditions that ensure this was removed in turn, and `copied_fields_never_hide_a_match`
+failed each time.
+
+The store's `partition` benchmark at 853aacb, under 3,750 writes/s, with the workload's filters; three alternating runs of
+20 s, in thread CPU. Each run starts with no copies, and that time counts.
+
+| | Filtered, mean µs | Filtered, p99 ms | Unfiltered, mean µs |
+| --- | --- | --- | --- |
+| Look-ups or whole cells | 6,965; 7,094; 5,588 | 22; 23; 16 | 541; 544; 406 |
+| With copies | 1,732; 1,915; 1,756 | 9.5; 8.7; 10.1 | 486; 571; 489 |
+
+## Wrong guesses
+
+- The compiler was trusted to vectorise the pass over a column (feba93f). It took 0.8 ms for a court and 1.0 ms for a date
+  range. Written out in AVX2 it takes 0.18 and 0.23 ms. A test of one row compiles in a microsecond.
+- Copies were first kept up from the start, which brought a bulk load's dense compaction to 13 µs a document. They now
+  wait for the first filtered search, and it is 3 µs.
+
+**Left to try.** The pass covers the whole column, though only a tenth of it lies in the scanned cells.
