@@ -42,9 +42,13 @@ pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
         };
         tracing::debug!(%directive, "sending a codebook directive");
         let submission = Submission { directives: vec![directive.encode()], ..Submission::default() };
-        match shard.log.submit(Index::Dense, submission, Instant::now() + SUBMIT_PATIENCE).await {
-            // Waiting for its own replica paces the move at a rate that shards can follow.
-            Ok(stamp) => replica.until(|state| state.applied.dense >= stamp.commit).await,
+        let sent = Instant::now();
+        match shard.log.submit(Index::Dense, submission, sent + SUBMIT_PATIENCE).await {
+            // Resting as long as its own replica took leaves at least half of each shard's time for writes.
+            Ok(stamp) => {
+                replica.until(|state| state.applied.dense >= stamp.commit).await;
+                sleep(sent.elapsed()).await;
+            }
             Err(error) => {
                 tracing::warn!(%error, "a codebook directive was not saved; trying again");
                 sleep(PAUSE).await;

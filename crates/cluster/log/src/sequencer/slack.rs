@@ -13,8 +13,8 @@ use super::state::Trim;
 /// Longer than a restart, or than the last pass of a copy.
 const SLACK: Duration = Duration::from_secs(30);
 
-/// Nearly a minute of an index's writes at full rate. A bulk load would otherwise keep far more.
-const MAX_SLACK_BYTES: u64 = 1 << 30;
+/// Five minutes of the token index at full rate, which is time enough to copy a large partition.
+const MAX_SLACK_BYTES: u64 = 4 << 30;
 
 #[derive(Default)]
 pub struct Slack {

@@ -1,13 +1,13 @@
 //! Replaces a store that is damaged or older than the log.
 //!
-//! The old files go only once there is a source: a peer, or a log that still starts at commit 1. A large copy
-//! takes longer than the log is kept, so it runs in passes. Each fetches only the files that the peer has
-//! written since the last, and the copy ends with a pass short enough for the log to cover.
+//! The old files go only once there is a source: a peer, or a log that still starts at commit 1. The log waits
+//! for a copy while it has room, but a large one can outlast that, so it runs in passes. Each fetches only the
+//! files that the peer has written since the last, until the log covers a whole pass.
 
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use tidemark_core::{Commit, Index, SlotRange};
+use tidemark_core::{Commits, Index, SlotRange};
 use tidemark_env::{Disk, Lane};
 use tidemark_rpc::CallError;
 use tidemark_store::{Store, StoreError};
@@ -52,7 +52,7 @@ pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) {
                 .call(&copy.peer, &ReturnFiles { loan: copy.loan }, Instant::now() + CALL_PATIENCE / 10)
                 .await;
             Some(outcome)
-        } else if log_is_whole(shard).await {
+        } else if trimmed(shard).await == Some(Commits::default()) {
             Some(on_disk(shard, Store::wipe).await.map_err(CopyError::from))
         } else {
             *shard.replica.write() = Err("the shard is waiting for a peer to copy its partition from".into());
@@ -67,14 +67,13 @@ pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) {
     }
 }
 
-async fn log_is_whole(shard: &Shard) -> bool {
+/// How far each index's log has been trimmed, if its leader answers.
+async fn trimmed(shard: &Shard) -> Option<Commits> {
+    let mut trimmed = Commits::default();
     for index in Index::ALL {
-        let status = shard.log.status(index, Instant::now() + CALL_PATIENCE / 10).await;
-        if !status.is_ok_and(|status| status.trimmed == Commit::ZERO) {
-            return false;
-        }
+        trimmed[index] = shard.log.status(index, Instant::now() + CALL_PATIENCE / 10).await.ok()?.trimmed;
     }
-    true
+    Some(trimmed)
 }
 
 async fn on_disk<T: Send + 'static>(shard: &Shard, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {
@@ -93,7 +92,7 @@ impl PeerCopy<'_> {
         let Self { shard, peer, loan } = self;
         let mut have: Vec<LentFile> = Vec::new();
         for pass in 0..MAX_PASSES {
-            let started = Instant::now();
+            let (trimmed_before, started) = (trimmed(shard).await, Instant::now());
             let files =
                 shard.rpc.call(peer, &LendFiles { loan: *loan, slots }, started + CALL_PATIENCE).await?;
             if pass == 0 {
@@ -108,7 +107,8 @@ impl PeerCopy<'_> {
                 self.copy_file(file).await?;
             }
             have = files;
-            if started.elapsed() < SHORT_PASS {
+            let log_waited = trimmed_before.is_some() && trimmed(shard).await == trimmed_before;
+            if log_waited || started.elapsed() < SHORT_PASS {
                 break;
             }
         }
