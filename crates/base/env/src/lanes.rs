@@ -231,8 +231,10 @@ impl Pool {
     }
 }
 
+/// Lowers the calling thread's priority.
+///
 /// Only Linux gives each thread its own nice value; elsewhere this would slow the whole process.
-fn lower_priority(steps: i32) {
+pub fn lower_priority(steps: i32) {
     if cfg!(target_os = "linux")
         && let Err(error) = rustix::process::nice(steps)
     {

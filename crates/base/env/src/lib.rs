@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 pub use clock::{Clock, SystemClock, VirtualClock};
 pub use disk::{Disk, File, MemoryDisk, RealDisk, Space, state_file};
 use lanes::Lanes;
-pub use lanes::{Lane, LaneLoad};
+pub use lanes::{Lane, LaneLoad, lower_priority};
 pub use network::{Listener, MemoryNetwork, Network, Stream, TcpNetwork};
 pub use testbed::Testbed;
 pub use usage::ProcessUsage;

@@ -56,6 +56,11 @@ impl Gateway {
         &self.0.metrics
     }
 
+    /// Refuses if a search would be shed now, which saves parsing it.
+    pub(crate) fn check_search_room(&self) -> Result<(), ApiError> {
+        self.0.cluster.get().map_or(Ok(()), |cluster| cluster.check_search_room())
+    }
+
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
         self.cluster()?.search(request).await
     }

@@ -3,6 +3,9 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
+use axum::body::{Body, to_bytes};
+use hyper::{Request, client::conn::http2};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::Value;
 use tidemark_core::Index;
 use tidemark_env::Testbed;
@@ -155,7 +158,7 @@ async fn without_keys_only_loopback_is_listened_on() {
 }
 
 #[tokio::test]
-async fn https_is_served() {
+async fn https_is_served_with_either_version_of_http() {
     let (certificate, key) = self_signed(&["localhost"]).unwrap();
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, format!("{certificate}{key}")).unwrap();
@@ -165,9 +168,36 @@ async fn https_is_served() {
     roots.add(CertificateDer::from_pem_slice(certificate.as_bytes()).unwrap()).unwrap();
     let config =
         ClientConfig::builder_with_provider(default_provider().into()).with_safe_default_protocol_versions();
-    let connector =
-        TlsConnector::from(Arc::new(config.unwrap().with_root_certificates(roots).with_no_client_auth()));
-    let stream =
-        connector.connect("localhost".try_into().unwrap(), TcpStream::connect(address).await.unwrap());
-    assert_eq!(exchange(stream.await.unwrap(), "GET /", "", b"").await.0, 200);
+    let config = config.unwrap().with_root_certificates(roots).with_no_client_auth();
+    let connect = async |protocol: &str| {
+        let mut config = config.clone();
+        config.alpn_protocols = vec![protocol.into()];
+        let socket = TcpStream::connect(address).await.unwrap();
+        TlsConnector::from(Arc::new(config)).connect("localhost".try_into().unwrap(), socket).await.unwrap()
+    };
+    let _stalled = TcpStream::connect(address).await.unwrap();
+    assert_eq!(exchange(connect("http/1.1").await, "GET /", "", b"").await.0, 200);
+    check_http2(connect("h2").await).await;
+}
+
+#[tokio::test]
+async fn http2_is_served_without_tls_too() {
+    check_http2(TcpStream::connect(serve(None, None).await).await.unwrap()).await;
+}
+
+/// Many requests at once, with bodies larger than any window or buffer.
+async fn check_http2(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+    let (sender, connection) = http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await.unwrap();
+    tokio::spawn(connection);
+    let send = async |method: &str, address: &str, body: Vec<u8>| {
+        let request = Request::builder().method(method).uri(address).body(Body::from(body)).unwrap();
+        let (head, body) = sender.clone().send_request(request).await.unwrap().into_parts();
+        let body = to_bytes(Body::new(body), usize::MAX).await.unwrap();
+        assert!(serde_json::from_slice::<Value>(&body).unwrap().is_object());
+        head.status.as_u16()
+    };
+    let schemas = (0..200).map(|_| send("GET", "https://localhost/openapi.json", Vec::new()));
+    assert_eq!(futures::future::join_all(schemas).await, [200; 200]);
+    assert_eq!(send("POST", "https://localhost/v1/indexes/dense/write", vec![b' '; 20 << 20]).await, 503);
+    assert_eq!(send("GET", "https://example.test/v1/status", Vec::new()).await, 403);
 }

@@ -8,7 +8,7 @@
 use std::{net::IpAddr, sync::Arc};
 
 use arc_swap::ArcSwap;
-use axum::http::{HeaderMap, header, uri::Authority};
+use axum::http::{HeaderMap, Uri, header, uri::Authority};
 use tidemark_api::{ApiError, ErrorCode};
 
 use crate::keys::{Key, Keys, Role};
@@ -27,17 +27,18 @@ impl Access {
     }
 
     /// Refuses a request that may not reach any route, even a public one.
-    pub(super) fn check_source(&self, headers: &HeaderMap, is_console: bool) -> Result<(), ApiError> {
+    pub(super) fn check_source(&self, headers: &HeaderMap, uri: &Uri) -> Result<(), ApiError> {
         if matches!(self, Self::Keys(_)) {
             return Ok(());
         }
         let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or_default());
-        let host = text("host");
+        // HTTP/2 puts the host in the address.
+        let host = uri.authority().map(Authority::as_str).or_else(|| text("host"));
         let cause = if host.is_some_and(|host| !names_loopback(host)) {
             "without API keys, the gateway answers only to the host names localhost, 127.0.0.1 and [::1]"
         } else if text("origin").is_some_and(|origin| origin.split_once("://").is_none_or(|(_, from)| Some(from) != host))
             // A link from elsewhere may open the console, which is the same for everyone.
-            || (!is_console && text("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none"))
+            || (uri.path() != "/" && text("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none"))
         {
             "a web page from another origin may not use this gateway"
         } else {
@@ -79,7 +80,7 @@ mod tests {
 
     fn allowed(headers: &[(&'static str, &str)]) -> bool {
         let headers = headers.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
-        Access::Loopback.check_source(&headers.collect(), false).is_ok()
+        Access::Loopback.check_source(&headers.collect(), &Uri::from_static("/v1/status")).is_ok()
     }
 
     #[test]

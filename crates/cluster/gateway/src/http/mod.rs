@@ -2,6 +2,7 @@
 
 mod access;
 mod body;
+mod connection;
 mod routes;
 mod server;
 
@@ -23,10 +24,16 @@ pub use access::Access;
 use body::Budget;
 pub use server::{Config, Server, ServerError, Tls};
 
-use crate::{Gateway, error::not_found};
+use crate::{
+    Gateway,
+    error::{not_found, overloaded},
+};
 
 /// Each may gather up to 128 MiB before it can be counted against a budget.
 const MAX_BULK_READS: usize = 16;
+
+/// Two for every connection. HTTP/2 would otherwise allow a thousand.
+const MAX_REQUESTS: usize = 32_768;
 
 /// What the handlers share.
 struct Service {
@@ -37,6 +44,7 @@ struct Service {
     other_bodies: Budget,
     answers: Budget,
     bulk_reads: Semaphore,
+    requests: Semaphore,
 }
 
 /// All the routes, for [`Server`] or for a test to call without a socket.
@@ -48,6 +56,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         other_bodies: Budget::default(),
         answers: Budget::default(),
         bulk_reads: Semaphore::new(MAX_BULK_READS),
+        requests: Semaphore::new(MAX_REQUESTS),
     });
     let unknown = async || Refused(not_found("there is no such route; /openapi.json lists them"));
     routes::all()
@@ -86,8 +95,10 @@ async fn around(State(service): State<Arc<Service>>, request: Request, next: Nex
     let started = Instant::now();
     let matched = request.extensions().get::<MatchedPath>().cloned();
     let route = matched.as_ref().map_or("unknown", MatchedPath::as_str);
-    let mut response = match service.access.check_source(request.headers(), route == "/") {
-        Ok(()) => next.run(request).await,
+    let admitted = (service.access.check_source(request.headers(), request.uri()))
+        .and_then(|()| service.requests.try_acquire().map_err(|_| overloaded("too many requests are open")));
+    let mut response = match admitted {
+        Ok(_permit) => next.run(request).await,
         Err(error) => Refused(error).into_response(),
     };
     if response.status().is_client_error() && response.extensions().get::<ErrorCode>().is_none() {

@@ -139,11 +139,14 @@ impl Service {
         request: Request,
     ) -> Result<(Arc<Key>, T), ApiError> {
         let (key, body) = self.body(request, Role::Search).await?;
-        let query = match body.len() {
-            ..=INLINE_BYTES => parse_request(&body)?,
-            _ => self.gateway.env().run(Lane::Heavy, move || parse_request(&body)).await?,
-        };
-        Ok((key, query))
+        Ok((key, self.parse(body).await?))
+    }
+
+    async fn parse<T: DeserializeOwned + Send + 'static>(&self, body: Bytes) -> Result<T, ApiError> {
+        match body.len() {
+            ..=INLINE_BYTES => parse_request(&body),
+            _ => self.gateway.env().run(Lane::Heavy, move || parse_request(&body)).await,
+        }
     }
 
     fn answer(&self, json: Vec<u8>) -> Answer {
@@ -183,7 +186,9 @@ async fn metrics(State(service): Shared, request: Request) -> Answer {
     responses((status = 200, description = "One page of hits", body = api::SearchResponse))
 )]
 async fn search(State(service): Shared, request: Request) -> Answer {
-    let (_, search) = service.query(request).await?;
+    let (_, body) = service.body(request, Role::Search).await?;
+    service.gateway.check_search_room()?;
+    let search = service.parse(body).await?;
     service.answer(to_json(&service.gateway.search(search).await?))
 }
 

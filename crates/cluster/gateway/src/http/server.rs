@@ -1,4 +1,4 @@
-//! The socket, TLS, and the bounds on connections.
+//! The listening socket, and the settings that it needs.
 
 use std::{
     io,
@@ -9,24 +9,20 @@ use std::{
 };
 
 use arc_swap::ArcSwap;
-use axum::Router;
-use hyper::server::conn::http1;
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    service::TowerToHyperService,
-};
+use futures::future::OptionFuture;
 use tidemark_rpc::tls::{TlsError, https_acceptor};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket},
     sync::Semaphore,
     time::{sleep, timeout},
 };
-use tokio_io_timeout::TimeoutWriter;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::{Access, router};
+use super::{
+    Access,
+    connection::{self, Handshakes, STOP_GRACE},
+    router,
+};
 use crate::{
     Gateway,
     keys::{KeyFileError, Keys},
@@ -35,17 +31,8 @@ use crate::{
 /// Room for every analyst on one gateway. Further connections wait in the kernel's queue.
 const MAX_CONNECTIONS: u32 = 16_384;
 const BACKLOG: u32 = 4096;
-/// Also the most that a request's headers may take.
-const BUFFER_BYTES: usize = 128 << 10;
-/// Also how long a connection may be idle. It is above the usual clients' own limits, so that they close first.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client that takes nothing of its answer for this long is cut off.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
 /// Accepting fails while the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-/// How long requests in flight get to finish when the gateway stops.
-const STOP_GRACE: Duration = Duration::from_secs(3);
 const KEY_RELOAD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
@@ -77,6 +64,8 @@ pub enum ServerError {
     Read { path: PathBuf, source: io::Error },
     #[error("cannot serve HTTPS: {0}")]
     Tls(#[from] TlsError),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
 }
 
 /// A bound socket. Binding comes first, so that a mistake in the settings is reported at once.
@@ -84,7 +73,7 @@ pub struct Server {
     listener: TcpListener,
     access: Access,
     key_file: Option<PathBuf>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Handshakes>,
 }
 
 impl Server {
@@ -97,7 +86,7 @@ impl Server {
             None if address.ip().is_loopback() => Access::Loopback,
             None => return Err(ServerError::NeedsKeys(address)),
         };
-        let tls = config.tls.as_ref().map(acceptor).transpose()?;
+        let tls = config.tls.as_ref().map(handshakes).transpose()?;
         if tls.is_none() && !address.ip().is_loopback() {
             tracing::warn!(%address, "without TLS, keys and filings cross the network in the clear");
         }
@@ -126,10 +115,11 @@ impl Server {
     async fn accept(&self, gateway: &Gateway, connections: &Arc<Semaphore>, stopping: &CancellationToken) {
         let router = router(gateway.clone(), self.access.clone());
         while let Ok(permit) = connections.clone().acquire_owned().await {
+            let handshake = OptionFuture::from(self.tls.as_ref().map(Handshakes::turn)).await;
             match self.listener.accept().await {
                 Ok((socket, _)) => {
                     let connection =
-                        connect(socket, self.tls.clone(), router.clone(), stopping.child_token());
+                        connection::serve(socket, handshake, router.clone(), stopping.child_token());
                     tokio::spawn(async move {
                         connection.await;
                         drop(permit);
@@ -177,38 +167,10 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-fn acceptor(tls: &Tls) -> Result<TlsAcceptor, ServerError> {
+fn handshakes(tls: &Tls) -> Result<Handshakes, ServerError> {
     let read = |path: &PathBuf| {
         std::fs::read(path).map_err(|source| ServerError::Read { path: path.clone(), source })
     };
-    Ok(https_acceptor(&read(&tls.certificate)?, &read(&tls.key)?)?)
-}
-
-async fn connect(socket: TcpStream, tls: Option<TlsAcceptor>, router: Router, stopping: CancellationToken) {
-    let _ = socket.set_nodelay(true);
-    let mut socket = TimeoutWriter::new(socket);
-    socket.set_timeout(Some(WRITE_TIMEOUT));
-    let socket = Box::pin(socket);
-    match tls {
-        None => converse(socket, router, stopping).await,
-        Some(tls) => {
-            if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIMEOUT, tls.accept(socket)).await {
-                Box::pin(converse(stream, router, stopping)).await;
-            }
-        }
-    }
-}
-
-/// Hyper drops a handler's future when its client hangs up, which stops the work.
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, stopping: CancellationToken) {
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEADER_TIMEOUT)
-        .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    let mut connection = std::pin::pin!(connection);
-    if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
-        connection.as_mut().graceful_shutdown();
-        let _ = timeout(STOP_GRACE, connection).await;
-    }
+    Handshakes::start(&https_acceptor(&read(&tls.certificate)?, &read(&tls.key)?)?)
+        .map_err(ServerError::Thread)
 }

@@ -21,7 +21,7 @@ const HIGHEST_TARGET: Duration = Duration::from_secs(1);
 const FUTILE_CUTS: u32 = 5;
 const WINDOW: Duration = Duration::from_millis(100);
 /// Enough to keep the shards busy, and for a modest number of clients never to be refused.
-const MIN_RUNNING: u32 = 64;
+const MIN_RUNNING: u32 = 128;
 /// Enough to ride out a 200 ms stall at the highest rate that one gateway carries.
 const MAX_RUNNING: u32 = 1536;
 
@@ -73,11 +73,15 @@ impl Admission {
 
     pub fn admit(&self, now: Instant) -> Option<Permit<'_>> {
         let mut state = self.state.lock();
-        state.window.refused |= state.running >= state.limit;
-        (state.running < state.limit).then(|| {
+        state.has_room().then(|| {
             state.running += 1;
             Permit { admission: self, started: now }
         })
+    }
+
+    /// For refusing a search before any work has gone into it.
+    pub fn has_room(&self) -> bool {
+        self.state.lock().has_room()
     }
 
     pub fn limit(&self) -> u32 {
@@ -86,6 +90,11 @@ impl Admission {
 }
 
 impl State {
+    fn has_room(&mut self) -> bool {
+        self.window.refused |= self.running >= self.limit;
+        self.running < self.limit
+    }
+
     fn close_window(&mut self, now: Instant) {
         let length = now - std::mem::replace(&mut self.window_start, now);
         let Window { finished, total_latency, refused } = std::mem::take(&mut self.window);

@@ -40,7 +40,15 @@ const INLINE_TEXT_BYTES: usize = 16 << 10;
 /// A page that mass sealing has emptied asks for ever more keys at once, up to this many.
 const MAX_FETCH_KEYS: usize = 1000;
 
+fn shed() -> ApiError {
+    overloaded("there are more searches than can be answered in time")
+}
+
 impl Cluster {
+    pub fn check_search_room(&self) -> Result<(), ApiError> {
+        if self.admission.has_room() { Ok(()) } else { Err(shed()) }
+    }
+
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
         let plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, id) = (self.settings.clone(), self.id);
@@ -61,8 +69,7 @@ impl Cluster {
             return search.run().await;
         }
         let permit = self.admission.admit(Instant::now());
-        let permit =
-            permit.ok_or_else(|| overloaded("there are more searches than can be answered in time"))?;
+        let permit = permit.ok_or_else(shed)?;
         let response = search.run().await?;
         permit.finish(Instant::now());
         Ok(response)

@@ -34,11 +34,13 @@ use crate::metrics::Metrics;
 /// A replica that takes longer over a poll is down. An idle one answers within a commit gap, 250 ms.
 const POLL_TIMEOUT: Duration = Duration::from_millis(600);
 /// The pause between two polls of a replica, which is about the gap between commits under load.
-const POLL_GAP: Duration = Duration::from_millis(15);
+const POLL_GAP: Duration = Duration::from_millis(20);
 /// With very many partitions the pause grows, to keep a gateway under 4,000 polls a second.
 const POLL_GAP_PER_REPLICA: Duration = Duration::from_micros(250);
 /// Answers to searches say how far a replica is, so while they flow, polls are needed only this often.
 const BUSY_POLL_GAP: Duration = Duration::from_millis(250);
+/// A replica that has been taking searches is polled once it has gone this long without one.
+const ANSWER_GAP: Duration = Duration::from_millis(45);
 const DOWN_POLL_GAP: Duration = Duration::from_millis(100);
 
 /// The followed replicas of each partition.
@@ -107,6 +109,7 @@ impl Shards {
     }
 
     async fn poll(self: Arc<Self>, replica: Arc<Replica>) {
+        let mut answers = 0;
         loop {
             let before = replica.standing(Instant::now());
             let request = GetProgress { beyond: before.is_ready().then_some(before.applied) };
@@ -114,13 +117,17 @@ impl Shards {
                 self.rpc.call(&replica.address, &request, Instant::now() + POLL_TIMEOUT).await,
             );
 
-            let polled = Instant::now();
-            let gap = POLL_GAP.max(POLL_GAP_PER_REPLICA * self.followers.lock().len() as u32);
-            let mut last = replica.standing(polled);
+            let (polled, mut last) = (Instant::now(), replica.standing(Instant::now()));
+            let gap = match (last.is_ready(), last.answers > std::mem::replace(&mut answers, last.answers)) {
+                (false, _) => DOWN_POLL_GAP,
+                (true, true) => ANSWER_GAP,
+                (true, false) => POLL_GAP,
+            };
+            let gap = gap.max(POLL_GAP_PER_REPLICA * self.followers.lock().len() as u32);
             loop {
-                sleep(if last.is_ready() { gap } else { gap.max(DOWN_POLL_GAP) }).await;
-                let answers = std::mem::replace(&mut last, replica.standing(Instant::now())).answers;
-                if last.answers == answers || polled.elapsed() >= BUSY_POLL_GAP {
+                sleep(gap).await;
+                let before = std::mem::replace(&mut last, replica.standing(Instant::now()));
+                if last.answers == before.answers || polled.elapsed() >= BUSY_POLL_GAP {
                     break;
                 }
             }

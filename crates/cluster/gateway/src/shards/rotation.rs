@@ -9,7 +9,7 @@ use std::{ops::Range, time::Duration};
 use tidemark_core::Commits;
 use tokio::time::Instant;
 
-const MARK_EVERY: Duration = Duration::from_millis(50);
+const MARK_EVERY: Duration = Duration::from_millis(75);
 
 /// Enough that a partition can lose two of them and still have one to hedge to.
 pub const MIN_FOLLOWED: usize = 4;

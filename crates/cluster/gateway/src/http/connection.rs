@@ -1,0 +1,167 @@
+//! One client's connection: TLS, then HTTP/1.1 or HTTP/2.
+//!
+//! Under overload, HTTP/1.1 clients open ever more connections, and a TLS handshake costs as much as a
+//! search. Handshakes therefore run on one thread of low priority, where a storm of them delays only new
+//! connections, never open ones or the gateway's calls to the cluster.
+
+use std::{io, pin::pin, sync::Arc, thread, time::Duration};
+
+use axum::Router;
+use hyper::server::conn::{http1, http2};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::graceful::GracefulConnection,
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream},
+    net::TcpStream,
+    runtime::{self, Handle},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time::{sleep, timeout},
+};
+use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+/// How long requests in flight get to finish when the gateway stops.
+pub const STOP_GRACE: Duration = Duration::from_secs(3);
+/// Also how long an HTTP/1.1 connection may be idle. The usual clients' own limits are lower, so they close
+/// first.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// Also the most that a request's headers may take.
+const BUFFER_BYTES: usize = 128 << 10;
+/// A client that takes nothing of its answer for this long is cut off.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// About what the thread finishes within the timeout while the cores are busy. More wait in the kernel.
+const MAX_HANDSHAKES: usize = 1024;
+/// Leaves handshakes about a quarter of a core while the others want it all.
+const HANDSHAKE_NICE: i32 = 5;
+
+/// Enough for one connection to carry a busy gateway's searches at 200 ms each.
+const MAX_STREAMS: u32 = 1024;
+/// Lets one upload run at 100 MB/s over a round trip of 10 ms.
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
+const PING_EVERY: Duration = Duration::from_secs(60);
+/// After a write to an HTTP/2 connection, further answers gather for this long, or up to this size.
+const GATHER_TIME: Duration = Duration::from_millis(1);
+const GATHER_BYTES: usize = 64 << 10;
+
+/// The thread that makes TLS handshakes. It ends when this is dropped.
+pub struct Handshakes {
+    acceptor: TlsAcceptor,
+    thread: Handle,
+    turns: Arc<Semaphore>,
+    _running: oneshot::Sender<()>,
+}
+
+/// Leave to make one handshake.
+pub struct Handshake {
+    acceptor: TlsAcceptor,
+    thread: Handle,
+    turn: OwnedSemaphorePermit,
+}
+
+impl Handshakes {
+    pub fn start(acceptor: &TlsAcceptor) -> io::Result<Self> {
+        let mut config = (**acceptor.config()).clone();
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        let runtime = runtime::Builder::new_current_thread().enable_time().build()?;
+        let (thread, (running, dropped)) = (runtime.handle().clone(), oneshot::channel());
+        thread::Builder::new().name("handshakes".into()).spawn(move || {
+            tidemark_env::lower_priority(HANDSHAKE_NICE);
+            let _ = runtime.block_on(dropped);
+        })?;
+        let turns = Arc::new(Semaphore::new(MAX_HANDSHAKES));
+        Ok(Self { acceptor: Arc::new(config).into(), thread, turns, _running: running })
+    }
+
+    pub async fn turn(&self) -> Handshake {
+        let turn = self.turns.clone().acquire_owned().await.expect("the semaphore is never closed");
+        Handshake { acceptor: self.acceptor.clone(), thread: self.thread.clone(), turn }
+    }
+}
+
+pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, stopping: CancellationToken) {
+    let _ = socket.set_nodelay(true);
+    let with_timeout = |socket| {
+        let mut socket = TimeoutWriter::new(socket);
+        socket.set_timeout(Some(WRITE_TIMEOUT));
+        Box::pin(socket)
+    };
+    if let Some(Handshake { acceptor, thread, turn }) = tls {
+        let socket = with_timeout(socket);
+        let handshake =
+            thread.spawn(async move { timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await });
+        let Ok(Ok(Ok(stream))) = handshake.await else { return };
+        drop(turn);
+        let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+        converse(Box::new(stream), is_http2, router, stopping).await;
+    } else {
+        // Without TLS, an HTTP/2 client opens with "PRI", which is no HTTP/1.1 method.
+        let mut start = [0; 3];
+        let peeked = stopping.run_until_cancelled(timeout(HEADER_TIMEOUT, socket.peek(&mut start))).await;
+        if let Some(Ok(Ok(_))) = peeked {
+            converse(with_timeout(socket), &start == b"PRI", router, stopping).await;
+        }
+    }
+}
+
+/// Hyper drops a handler's future when its client hangs up or cancels, which stops the work.
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    is_http2: bool,
+    router: Router,
+    stopping: CancellationToken,
+) {
+    let service = TowerToHyperService::new(router);
+    if !is_http2 {
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(BUFFER_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        return run(connection, &stopping).await;
+    }
+    let (reader, writer) = tokio::io::split(stream);
+    let (written, gathered) = tokio::io::duplex(GATHER_BYTES);
+    let connection = http2::Builder::new(TokioExecutor::new())
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(MAX_STREAMS)
+        // A client whose searches all time out at once cancels them all, and is not an attacker.
+        .max_pending_accept_reset_streams(MAX_STREAMS as usize)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .keep_alive_interval(PING_EVERY)
+        .serve_connection(TokioIo::new(tokio::io::join(reader, written)), service);
+    let conversation = async {
+        Box::pin(run(connection, &stopping)).await;
+        Ok(())
+    };
+    let _ = futures::future::try_join(conversation, write_gathered(gathered, writer)).await;
+}
+
+async fn run(connection: impl GracefulConnection, stopping: &CancellationToken) {
+    let mut connection = pin!(connection);
+    if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
+        connection.as_mut().graceful_shutdown();
+        let _ = timeout(STOP_GRACE, connection).await;
+    }
+}
+
+/// Hyper writes each answer by itself. This puts those of one wave into one record and one system call.
+async fn write_gathered(mut gathered: DuplexStream, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+    let mut buffer = Vec::with_capacity(GATHER_BYTES);
+    while gathered.read_buf(&mut buffer).await? > 0 {
+        writer.write_all(&buffer).await?;
+        writer.flush().await?;
+        if buffer.len() < GATHER_BYTES / 2 {
+            sleep(GATHER_TIME).await;
+        }
+        buffer.clear();
+    }
+    writer.shutdown().await
+}
