@@ -178,8 +178,11 @@ impl Findings {
     fn add_many(&mut self, kind: &str, count: u64, examples: &[String]) {
         let finding = self.0.entry(kind.into()).or_default();
         finding.count += count;
-        let room = EXAMPLES_KEPT - finding.examples.len();
-        finding.examples.extend(examples.iter().take(room).cloned());
+        for example in examples {
+            if finding.examples.len() < EXAMPLES_KEPT && !finding.examples.contains(example) {
+                finding.examples.push(example.clone());
+            }
+        }
     }
 
     pub fn total(&self) -> u64 {

@@ -50,10 +50,10 @@ impl Error {
         }
     }
 
-    /// Whether the fault may lie with this gateway alone.
+    /// Whether the fault may lie with this gateway alone. Passing a 429 on to the next would multiply an overload.
     pub(crate) fn is_local(&self) -> bool {
         match self.code() {
-            Some(code) => matches!(code, ErrorCode::Unavailable | ErrorCode::Overloaded),
+            Some(code) => code == ErrorCode::Unavailable,
             None => self.is_transient(),
         }
     }

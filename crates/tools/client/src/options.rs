@@ -18,11 +18,14 @@ pub struct ClientOptions {
     /// A PEM file with the certificates to trust, in place of the system's
     #[arg(long, value_name = "FILE", env = "TIDEMARK_CA")]
     pub ca: Option<PathBuf>,
+    /// Use HTTP/1.1 over TLS too, for a proxy that has no HTTP/2
+    #[arg(long, env = "TIDEMARK_HTTP1")]
+    pub http1: bool,
 }
 
 impl ClientOptions {
     pub fn new(urls: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self { urls: urls.into_iter().map(Into::into).collect(), key: None, ca: None }
+        Self { urls: urls.into_iter().map(Into::into).collect(), key: None, ca: None, http1: false }
     }
 
     /// The environment that gives a child process these options, with no key on its command line.
@@ -30,6 +33,7 @@ impl ClientOptions {
         let mut variables = vec![("TIDEMARK_URL", self.urls.join(",").into())];
         variables.extend(self.key.as_ref().map(|key| ("TIDEMARK_KEY", key.into())));
         variables.extend(self.ca.as_ref().map(|path| ("TIDEMARK_CA", path.into())));
+        variables.extend(self.http1.then(|| ("TIDEMARK_HTTP1", "true".into())));
         variables
     }
 }

@@ -90,3 +90,21 @@ async fn ids_are_escaped_and_the_key_is_sent() {
     assert_eq!(client.document("../a?é", None).await.unwrap_err().code(), Some(ErrorCode::NotFound));
     assert_eq!(seen.lock()[0], ("/v1/documents/%2E%2E%2Fa%3F%C3%A9".into(), "Bearer k".into(), Value::Null));
 }
+
+#[tokio::test]
+async fn an_overload_is_not_passed_on_to_the_next_gateway() {
+    let (url, seen) = gateway(&[Some(ErrorCode::Overloaded)]).await;
+    let client = Client::new(&ClientOptions::new([&url, &url])).unwrap();
+    let error = client.search(&Default::default()).await.unwrap_err();
+    assert_eq!((error.code(), seen.lock().len()), (Some(ErrorCode::Overloaded), 1));
+}
+
+#[tokio::test]
+async fn a_crowd_of_requests_is_served_through_few_openings() {
+    let (url, seen) = gateway(&[]).await;
+    let client = Client::for_url(&url).unwrap();
+    let write = |client: Client| async move { client.write(Index::Dense, &redaction()).await };
+    let crowd: tokio::task::JoinSet<_> = (0..300).map(|_| write(client.clone())).collect();
+    assert!(crowd.join_all().await.iter().all(Result::is_ok));
+    assert_eq!(seen.lock().len(), 300);
+}

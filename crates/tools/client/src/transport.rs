@@ -1,4 +1,4 @@
-//! Connections, TLS, and failover between gateways.
+//! Requests, and failover between gateways.
 
 use std::{
     sync::{
@@ -11,24 +11,18 @@ use std::{
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Uri, header, header::HeaderValue};
-use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::{
-    client::legacy::{self, connect::HttpConnector},
-    rt::{TokioExecutor, TokioTimer},
-};
 use parking_lot::Mutex;
-use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_api::ErrorBody;
 use tokio::time::Instant;
 
-use crate::{ClientOptions, Error};
+use crate::{
+    ClientOptions, Error,
+    connections::{Connections, tls_config},
+};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for the largest batch on a slow link.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(70);
-/// Shorter than a gateway's own limit, so that a request seldom meets a closing connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a gateway that gave no answer goes to the back of the line.
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
@@ -58,11 +52,11 @@ impl Request {
 
 struct Gateway {
     url: String,
+    connections: Connections,
     avoid_until: Mutex<Option<Instant>>,
 }
 
 struct Shared {
-    http: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     gateways: Vec<Gateway>,
     turn: AtomicUsize,
     authorization: Option<HeaderValue>,
@@ -82,27 +76,15 @@ impl Client {
     }
 
     pub fn new(options: &ClientOptions) -> Result<Self, Error> {
-        let gateways: Vec<Gateway> = options.urls.iter().map(|url| gateway(url)).collect::<Result<_, _>>()?;
+        let tls = tls_config(options, options.urls.iter().any(|url| url.trim().starts_with("https:")))?;
+        let gateways = options.urls.iter().map(|url| gateway(url, &tls, options.http1));
+        let gateways: Vec<Gateway> = gateways.collect::<Result<_, _>>()?;
         if gateways.is_empty() {
             return Err(Error::Options("name at least one gateway".into()));
         }
-        let mut tcp = HttpConnector::new();
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        tcp.enforce_http(false);
-        let tls = tls_config(options, gateways.iter().any(|gateway| gateway.url.starts_with("https:")))?;
-        let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(tls)
-            .https_or_http()
-            .enable_http1()
-            .wrap_connector(tcp);
-        let http = legacy::Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build(connector);
         let authorization = options.key.as_deref().map(bearer).transpose()?;
         let turn = AtomicUsize::new(rand::random_range(0..gateways.len()));
-        Ok(Self { shared: Arc::new(Shared { http, gateways, turn, authorization }), timeout: None })
+        Ok(Self { shared: Arc::new(Shared { gateways, turn, authorization }), timeout: None })
     }
 
     /// The same client, waiting no longer than `timeout` for any one gateway.
@@ -189,10 +171,11 @@ impl Client {
         }
         let message = (head.body(Full::new(request.body.clone())))
             .map_err(|error| Error::Options(format!("cannot form the request: {error}")))?;
-        let response = self.shared.http.request(message).await.map_err(|error| match error.is_connect() {
-            true => Error::Unreachable { url: url(), cause: root_cause(&error) },
-            false => Error::NoAnswer { url: url(), cause: root_cause(&error) },
-        })?;
+        let response =
+            gateway.connections.request(message).await.map_err(|error| match error.is_connect() {
+                true => Error::Unreachable { url: url(), cause: root_cause(&error) },
+                false => Error::NoAnswer { url: url(), cause: root_cause(&error) },
+            })?;
         let (head, body) = response.into_parts();
         let body =
             body.collect().await.map_err(|error| Error::NoAnswer { url: url(), cause: root_cause(&error) });
@@ -228,11 +211,12 @@ fn root_cause(mut error: &dyn std::error::Error) -> String {
     error.to_string()
 }
 
-fn gateway(url: &str) -> Result<Gateway, Error> {
+fn gateway(url: &str, tls: &rustls::ClientConfig, http1: bool) -> Result<Gateway, Error> {
     let url = url.trim().trim_end_matches('/');
     match url.parse::<Uri>() {
         Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) => {
-            Ok(Gateway { url: url.into(), avoid_until: Mutex::default() })
+            let connections = Connections::new(tls.clone(), url.starts_with("https:") && !http1);
+            Ok(Gateway { url: url.into(), connections, avoid_until: Mutex::default() })
         }
         _ => Err(Error::Options(format!("{url:?} is not a gateway's URL, such as http://127.0.0.1:7400"))),
     }
@@ -243,29 +227,4 @@ fn bearer(key: &str) -> Result<HeaderValue, Error> {
         .map_err(|_| Error::Options("the API key has a character that no key has".into()))?;
     value.set_sensitive(true);
     Ok(value)
-}
-
-fn tls_config(options: &ClientOptions, needed: bool) -> Result<rustls::ClientConfig, Error> {
-    let builder =
-        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-            .with_safe_default_protocol_versions()
-            .expect("the default provider supports the default versions");
-    let mut roots = rustls::RootCertStore::empty();
-    let builder = match &options.ca {
-        Some(path) => {
-            let certificates =
-                CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-            let problem = |cause| Error::Options(format!("cannot read certificates from {path:?}: {cause}"));
-            roots.add_parsable_certificates(certificates.map_err(|error| problem(error.to_string()))?);
-            if roots.is_empty() {
-                return Err(problem("it holds none in PEM form".into()));
-            }
-            builder.with_root_certificates(roots)
-        }
-        None if needed => builder.with_native_roots().map_err(|error| {
-            Error::Options(format!("cannot load the system's certificates ({error}); name some with --ca"))
-        })?,
-        None => builder.with_root_certificates(roots),
-    };
-    Ok(builder.with_no_client_auth())
 }

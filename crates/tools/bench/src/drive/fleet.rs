@@ -8,11 +8,14 @@ use std::{process::Stdio, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tidemark_api::{Op, WriteRequest};
+use tidemark_api::{Op, Session, WriteRequest};
 use tidemark_client::{Client, ClientOptions};
 use tidemark_core::{Commit, Index};
 use tidemark_workload::{BURST_FACTOR, Block, EVENTS_PER_BLOCK};
-use tokio::{io::AsyncWriteExt, task::JoinHandle};
+use tokio::{
+    io::AsyncWriteExt,
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+};
 
 use super::{
     Driver, PATIENCE,
@@ -27,8 +30,6 @@ use crate::{
 
 /// A writer that is behind sends at up to this many times the source's rate.
 const CATCH_UP_FACTOR: f64 = 5.0;
-/// Bounds the probes that wait while an index lags.
-const MAX_PROBES: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 pub struct Orders {
@@ -83,9 +84,32 @@ struct Writer {
 
 impl Writer {
     async fn run(self) -> Result<Vec<Batch>> {
+        let (acknowledged, to_probe) = unbounded_channel();
+        let (mut batches, times) = tokio::try_join!(self.write(acknowledged), self.probe(to_probe))?;
+        batches.iter_mut().zip(times).for_each(|(batch, time)| batch.searchable = Some(time));
+        // A failure here costs nothing: the next run removes what is left.
+        remove_writer(&self.driver.client, self.index, self.number).await.ok();
+        Ok(batches)
+    }
+
+    /// When each acknowledged commit was first seen by a search. One search at a time adds no load to a slow
+    /// cluster, and its answer stands for every commit that it has reached.
+    async fn probe(&self, mut acknowledged: UnboundedReceiver<Session>) -> Result<Vec<Seconds>> {
+        let (mut times, mut reached, mut reached_at) = (Vec::new(), Commit::ZERO, 0.0);
+        while let Some(session) = acknowledged.recv().await {
+            if session.0[self.index] > reached {
+                reached = wait_until_searchable(&self.driver.client, session).await?[self.index];
+                reached_at = self.driver.clock.now();
+            }
+            times.push(reached_at);
+        }
+        Ok(times)
+    }
+
+    async fn write(&self, to_probe: UnboundedSender<Session>) -> Result<Vec<Batch>> {
         let Driver { client, plan, clock, .. } = &*self.driver;
         let give_up = plan.measured().end + PATIENCE.as_secs_f64();
-        let (mut batches, mut probes) = (Vec::<Batch>::new(), Vec::new());
+        let mut batches = Vec::<Batch>::new();
         let mut next = Block(plan.first_block + self.number);
         let mut last_sent = 0.0;
         while plan.blocks().contains(&next.0) {
@@ -118,27 +142,11 @@ impl Writer {
                 throttled: delivered.throttled,
                 searchable: None,
             });
-            let waiting = probes
-                .iter()
-                .rev()
-                .take(MAX_PROBES)
-                .take_while(|(_, probe): &&(_, JoinHandle<_>)| !probe.is_finished());
-            if self.number == 0 && waiting.count() < MAX_PROBES {
-                let driver = self.driver.clone();
-                let probe = tokio::spawn(async move {
-                    wait_until_searchable(&driver.client, delivered.response.session)
-                        .await
-                        .map(|()| driver.clock.now())
-                });
-                probes.push((batches.len() - 1, probe));
+            if self.number == 0 {
+                to_probe.send(delivered.response.session)?;
             }
             next = after;
         }
-        for (place, probe) in probes {
-            batches[place].searchable = Some(probe.await??);
-        }
-        // A failure here costs nothing: the next run removes what is left.
-        remove_writer(client, self.index, self.number).await.ok();
         Ok(batches)
     }
 

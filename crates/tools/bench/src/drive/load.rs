@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_api::{ErrorCode, Op, ReadRequest, Session, Status};
 use tidemark_client::Client;
-use tidemark_core::Index;
+use tidemark_core::{Commits, Index};
 use tidemark_workload::{BURST_FACTOR, Block, Corpus, CorpusShape, EVENTS_PER_BLOCK, Version, document_id};
 
 use super::PATIENCE;
@@ -158,14 +158,17 @@ async fn write_all(
     Ok(count)
 }
 
-pub(super) async fn wait_until_searchable(client: &Client, session: Session) -> Result<()> {
+/// Returns the commits at which a search was answered.
+pub(super) async fn wait_until_searchable(client: &Client, session: Session) -> Result<Commits> {
     let (probe, deadline) = (searchable_probe(session), Instant::now() + PATIENCE);
     loop {
         match client.search(&probe).await {
             Err(error) if error.is_transient() && Instant::now() < deadline => {
                 tokio::time::sleep(PROBE_PAUSE).await
             }
-            outcome => return outcome.map(drop).context("saved writes did not become searchable"),
+            outcome => {
+                return outcome.map(|found| found.at()).context("saved writes did not become searchable");
+            }
         }
     }
 }

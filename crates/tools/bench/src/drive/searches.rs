@@ -21,8 +21,11 @@ use crate::{
 
 const SESSIONS: u32 = 9000;
 const SHARE_WITH_LIMIT: f64 = 0.3;
-/// Each takes a connection. A search that finds no place is a miss.
-const MAX_IN_FLIGHT: u32 = 9000;
+/// The searches in flight are at most this long's arrivals. One that finds no place is a miss.
+const IN_FLIGHT_SECONDS: Seconds = 0.5;
+const MIN_PLACES: u32 = 256;
+/// A generator that is further behind counts misses instead of sending, so that it still ends on time.
+const MAX_LATENESS: Seconds = 1.0;
 /// Over all parts.
 const OBSERVATIONS_PER_SECOND: f64 = 100.0;
 /// A fresh document is this old: long enough to be searchable.
@@ -35,11 +38,13 @@ pub(super) struct Analysts {
 }
 
 pub(super) async fn run(driver: Arc<Driver>) -> Result<Searches> {
+    let top_rate = driver.plan.traffic.searches.iter().max().map_or(0, |rate| rate / driver.part.count);
+    let place_count = ((f64::from(top_rate) * IN_FLIGHT_SECONDS) as u32).max(MIN_PLACES);
     let windows = driver.plan.windows().map(|_| Window::default()).collect();
     let sessions = (0..SESSIONS.div_ceil(driver.part.count)).map(|_| Mutex::default()).collect();
     let analysts =
         Arc::new(Analysts { driver, seen: Mutex::new(Searches { windows, ..Default::default() }), sessions });
-    let places = Arc::new(Semaphore::new(MAX_IN_FLIGHT as usize));
+    let places = Arc::new(Semaphore::new(place_count as usize));
 
     // Tokio's timer ticks in milliseconds, which would bunch the arrivals and add to their latency.
     let (finished, arrivals) = tokio::sync::oneshot::channel();
@@ -50,7 +55,7 @@ pub(super) async fn run(driver: Arc<Driver>) -> Result<Searches> {
     });
     let (arrivals, (), ()) = tokio::join!(arrivals, paging::run(&analysts), analysts.sample_stages());
     arrivals.context("the search load stopped")?;
-    let _all_answered = places.acquire_many(MAX_IN_FLIGHT).await?;
+    let _all_answered = places.acquire_many(place_count).await?;
     Ok(std::mem::take(&mut *analysts.seen.lock()))
 }
 
@@ -69,7 +74,7 @@ impl Analysts {
             std::thread::sleep(clock.until(due));
             let sampled = sample_times.next_if(|&time| time <= due).is_some();
             let Ok(place) = places.clone().try_acquire_owned() else {
-                self.miss(due, "not sent", format!("{MAX_IN_FLIGHT} searches were in flight"));
+                self.miss(due, "not sent", "too many searches were waiting for answers".into());
                 continue;
             };
             let analysts = self.clone();
@@ -94,6 +99,9 @@ impl Analysts {
 
     async fn search(&self, due: Seconds, sampled: bool) {
         let Driver { plan, clock, .. } = &*self.driver;
+        if clock.now() - due > MAX_LATENESS {
+            return self.miss(due, "generator behind", "the load generator needs more CPU".into());
+        }
         let analyst = rand::random_range(0..self.sessions.len());
         let (question, mut request) = self.ask(Kind::Pipeline);
         request.session = Some(*self.sessions[analyst].lock());
