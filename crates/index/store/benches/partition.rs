@@ -1,9 +1,9 @@
 //! One partition of the stand-in with no network: loads it, then searches it under steady writes.
 //!
-//!     cargo bench -p tidemark-store --bench partition -- FOLDER [DOCUMENTS [SECONDS [LAGGING_INDEX]]]
+//!     cargo bench -p tidemark-store --bench partition -- FOLDER [DOCUMENTS [SECONDS [SEARCHERS]]]
 //!
 //! A folder that is already loaded is reopened. Times are thread CPU, and leave out making the data.
-//! A lagging index gets no writes, so the documents that it lacks pile up.
+//! Writes are in proportion to the documents: 3,750 a second to each index for 2.5 million.
 
 use std::{
     collections::BTreeMap,
@@ -39,7 +39,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SLOTS: SlotRange = SlotRange { start: 0, end: 512 };
 const LOAD_COMMIT_DOCUMENTS: u64 = 1000;
 const COMMIT_PERIOD: Duration = Duration::from_millis(40);
-const BLOCKS_PER_COMMIT: u64 = 3750 * COMMIT_PERIOD.as_millis() as u64 / 1000 / EVENTS_PER_BLOCK;
 const RETAINED_COMMITS: u64 = 60_000 / COMMIT_PERIOD.as_millis() as u64;
 const CHECKPOINT_PERIOD: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: u64 = 64 << 20;
@@ -172,11 +171,16 @@ impl Bench {
         (0..RETAINED_COMMITS).for_each(|_| self.commit(index, Vec::new(), Changes::default()));
     }
 
+    fn blocks_per_commit(&self) -> u64 {
+        let writes_per_second = self.corpus.shape().documents * 3750 / 2_500_000;
+        (writes_per_second * COMMIT_PERIOD.as_millis() as u64).div_ceil(1000 * EVENTS_PER_BLOCK)
+    }
+
     fn churn(&self, index: Index, first_block: u64, started: Instant, duration: Duration) {
         for step in 0..duration.div_duration_f32(COMMIT_PERIOD) as u32 {
             thread::sleep((started + COMMIT_PERIOD * step).saturating_duration_since(Instant::now()));
-            let blocks = (0..BLOCKS_PER_COMMIT)
-                .map(|block| Block(first_block + u64::from(step) * BLOCKS_PER_COMMIT + block));
+            let blocks = (0..self.blocks_per_commit())
+                .map(|block| Block(first_block + u64::from(step) * self.blocks_per_commit() + block));
             let (mut deletes, mut versions) = (Vec::new(), Vec::new());
             for event in blocks.flat_map(|block| block.events(self.corpus.shape(), false)) {
                 match event.kind {
@@ -258,7 +262,7 @@ fn main() {
     let Some(folder) = arguments.first() else { return println!("name a folder to run this benchmark") };
     let number = |place: usize, default| arguments.get(place).map_or(default, |text| text.parse().unwrap());
     let (documents, duration) = (number(1, 2_500_000), Duration::from_secs(number(2, 90)));
-    let lagging: Option<Index> = arguments.get(3).map(|name| name.parse().unwrap());
+    let searchers = number(3, 1);
 
     let (env, corpus) =
         (Env::real(Path::new(folder)).unwrap(), Corpus::new(CorpusShape { documents, ..Default::default() }));
@@ -275,18 +279,22 @@ fn main() {
 
     // Follows on from an earlier run in the same folder.
     let loading_commits = documents.div_ceil(LOAD_COMMIT_DOCUMENTS) + RETAINED_COMMITS;
-    let first_block = (bench.store.applied().keyword.0 - loading_commits) * BLOCKS_PER_COMMIT;
-    let (started, random) = (Instant::now(), &mut StdRng::seed_from_u64(1));
-    let write = |index| {
-        if Some(index) != lagging {
-            bench.churn(index, first_block, started, duration);
-        }
-    };
-    bench.with_upkeep(write, || {
-        thread::sleep(4 * COMMIT_PERIOD);
+    let first_block = (bench.store.applied().keyword.0 - loading_commits) * bench.blocks_per_commit();
+    let (bench, started) = (&bench, Instant::now());
+    let search = move |seed| {
+        let random = &mut StdRng::seed_from_u64(seed);
         while started.elapsed() < duration {
             bench.search(&bench.corpus.query(&QueryShape::default(), Query::draw_number(random)));
         }
-    });
-    bench.report(&format!("Searched under writes for {duration:?}"), duration.as_secs() * 3750);
+    };
+    bench.with_upkeep(
+        |index| bench.churn(index, first_block, started, duration),
+        || {
+            thread::sleep(4 * COMMIT_PERIOD);
+            thread::scope(|scope| (0..searchers).for_each(|seed| _ = scope.spawn(move || search(seed))));
+        },
+    );
+    let commits = duration.div_duration_f32(COMMIT_PERIOD) as u64;
+    let writes = commits * bench.blocks_per_commit() * EVENTS_PER_BLOCK;
+    bench.report(&format!("Searched under writes for {duration:?}"), writes);
 }

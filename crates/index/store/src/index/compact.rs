@@ -70,9 +70,9 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 
     /// Publishes a merge's result in place of its inputs.
-    pub(super) fn replace(&self, merge: &Merge<'_, F>, merged: Segment<F>) {
+    pub(super) fn replace(&self, merge: &Merge<'_, F>, mut merged: Segment<F>) {
         let _writer = self.writer.lock();
-        merge.catch_up(&merged);
+        merge.catch_up(&mut merged);
         let mut next = Snapshot::clone(&self.snapshot());
         let mut segments = next.segments.to_vec();
         let start = segments.iter().position(|segment| Arc::ptr_eq(segment, &merge.inputs[0]));

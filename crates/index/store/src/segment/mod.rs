@@ -13,6 +13,7 @@ use std::sync::{
 };
 
 pub use catalog::{Catalog, Span, StoredRow, StoredTombstone};
+use fixedbitset::FixedBitSet;
 use locator::Locator;
 use parking_lot::Mutex;
 use tidemark_core::Commit;
@@ -45,12 +46,21 @@ pub struct Waste {
 
 #[derive(Default)]
 struct Deaths {
-    /// In about the order of their deaths. Only ever appended to.
+    /// In the order of their deaths. Once the segment is published, only ever appended to.
     rows: Vec<u32>,
+    /// All the other rows.
+    alive: FixedBitSet,
     /// `waste` covers this many of `rows`, under these holds.
     counted: usize,
     held: Arc<[Commit]>,
     waste: Waste,
+}
+
+impl Deaths {
+    fn push(&mut self, row: u32) {
+        self.rows.push(row);
+        self.alive.remove(row as usize);
+    }
 }
 
 pub struct Segment<F> {
@@ -81,15 +91,15 @@ impl<F: Format> Segment<F> {
         });
         let lives: Box<[Life]> = lives.collect();
         dead.sort_unstable();
+        let mut deaths = Deaths { alive: FixedBitSet::with_capacity(lives.len()), ..Deaths::default() };
+        deaths.alive.insert_range(..);
+        dead.into_iter().for_each(|(_, row)| deaths.push(row));
         Ok(Self {
             format: F::open(sections)?,
             file,
             bytes: sections.bytes().len() as u64,
             locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
-            deaths: Mutex::new(Deaths {
-                rows: dead.iter().map(|death| death.1).collect(),
-                ..Deaths::default()
-            }),
+            deaths: Mutex::new(deaths),
             catalog,
             lives,
         })
@@ -166,8 +176,25 @@ impl<F> Segment<F> {
         self.born(row) <= commit && commit < self.died(row)
     }
 
-    pub fn visible_rows(&self, commit: Commit) -> impl Iterator<Item = u32> {
-        (0..self.rows()).filter(move |&row| self.is_visible(row, commit))
+    /// The rows that the index holds at `commit`. Unless the segment has later births, this costs only a copy
+    /// of the bits and a step for each later death.
+    pub fn visible_set(&self, commit: Commit) -> FixedBitSet {
+        let (mut visible, revived) = {
+            let deaths = self.deaths.lock();
+            let by_then = deaths.rows.partition_point(|&row| self.died(row) <= commit);
+            (deaths.alive.clone(), deaths.rows[by_then..].to_vec())
+        };
+        revived.into_iter().for_each(|row| visible.insert(row as usize));
+        if self.span().last > commit {
+            (0..self.rows())
+                .filter(|&row| self.born(row) > commit)
+                .for_each(|row| visible.remove(row as usize));
+        }
+        visible
+    }
+
+    pub fn visible_rows(&self, commit: Commit) -> impl Iterator<Item = u32> + use<F> {
+        self.visible_set(commit).into_ones().map(|row| row as u32)
     }
 
     #[inline]
@@ -189,8 +216,16 @@ impl<F> Segment<F> {
         let mut deaths = self.deaths.lock();
         if self.died(row) == Commit::NEVER {
             self.lives[row as usize].died.store(died.0, Ordering::Relaxed);
-            deaths.rows.push(row);
+            deaths.push(row);
         }
+    }
+
+    /// Ends rows whose deaths may be older than some that are noted already.
+    fn end_late(&mut self, late: &[(Commit, u32)]) {
+        let Some(earliest) = late.iter().map(|death| death.0).min() else { return };
+        let in_order = self.deaths.lock().rows.partition_point(|&row| self.died(row) <= earliest);
+        late.iter().for_each(|&(died, row)| self.end(row, died));
+        self.deaths.lock().rows[in_order..].sort_by_cached_key(|&row| self.died(row));
     }
 
     fn death_count(&self) -> usize {
