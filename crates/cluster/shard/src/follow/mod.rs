@@ -6,18 +6,20 @@
 
 mod relay;
 mod source;
+mod steps;
 
 use std::{sync::Arc, time::Duration};
 
 pub(crate) use relay::Relay;
 use source::Source;
+use steps::{Steps, Waiting};
 use tidemark_core::Index;
 use tidemark_env::Lane;
 use tidemark_store::Tier;
 use tidemark_wire::record::{Changes, Record};
 use tokio::{
     sync::{Semaphore, mpsc},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -32,12 +34,6 @@ use crate::{
 const BACKLOG_WEIGHT: usize = 6_000_000;
 const RECORD_WEIGHT: usize = 16;
 
-/// The most of this partition's bytes that are fetched and applied in one step, if more than one commit waits.
-const STEP_BYTES: u64 = 4 << 20;
-const STEP_COMMITS: usize = 2048;
-
-/// A sealed record, and when it may be applied.
-type Waiting = (Arc<Record>, Instant);
 type Step = Vec<(Record, Changes)>;
 
 pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> Ended {
@@ -48,7 +44,7 @@ pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> En
     tokio::select! {
         biased;
         ended = follower.seal(sealed) => ended,
-        ended = follower.fetch(to_fetch, fetched) => ended,
+        ended = follower.fetch(Steps::new(to_fetch, shard.map().settings.partitions), fetched) => ended,
         ended = follower.apply(to_apply) => ended,
     }
 }
@@ -89,31 +85,12 @@ impl Follower<'_> {
         }
     }
 
-    async fn fetch(
-        &self,
-        mut waiting: mpsc::UnboundedReceiver<Waiting>,
-        fetched: mpsc::Sender<Step>,
-    ) -> Ended {
-        let step_bytes = STEP_BYTES * u64::from(self.shard.map().settings.partitions);
-        let mut next = None;
+    async fn fetch(&self, mut steps: Steps, fetched: mpsc::Sender<Step>) -> Ended {
         loop {
             // Waiting for room first lets commits gather into one step while the last is being applied.
             let room = fetched.reserve().await.expect("the steps end together");
-            if next.is_none() {
-                next = waiting.recv().await;
-            }
-            if let Some((_, due)) = next.as_ref().filter(|(_, due)| *due > Instant::now()) {
-                sleep_until(*due).await;
-            }
-            let (mut records, mut bytes) = (Vec::new(), 0);
-            while let Some((record, _)) = next.take_if(|(_, due)| {
-                *due <= Instant::now() && bytes < step_bytes && records.len() < STEP_COMMITS
-            }) {
-                bytes += record.batches.iter().map(|batch| u64::from(batch.bytes)).sum::<u64>();
-                self.backlog.add_permits(weight(&record) as usize);
-                records.push(record);
-                next = waiting.try_recv().ok();
-            }
+            let records = steps.next().await;
+            self.backlog.add_permits(records.iter().map(|record| weight(record) as usize).sum());
             match self.source.changes(&records).await {
                 Ok(changes) => {
                     room.send(records.into_iter().map(Arc::unwrap_or_clone).zip(changes).collect())
