@@ -1,0 +1,79 @@
+# Lag and staleness
+
+**Problem.** In a burst, one index can fall 60 s behind. A search ranks only what all three views hold, so
+fresh filings then vanish, and nothing in the hits shows it. The obvious measure, the age of the pinned commit,
+misses the usual case: a writer fleet that is behind still commits several times a second, with fresh times
+and old events. OpenSearch users report both halves of this: a replica far behind that keeps serving
+(opensearch-project/OpenSearch 17032), and a lag figure that grows on an idle index (11211).
+
+**Decision.** Treat lag as two things, and measure and bound each.
+
+| Kind | Measured by | Bounded by |
+| --- | --- | --- |
+| Inside: saved, not yet applied | The pinned commit's age | Dropping a lagging replica from the rotation; throttling that index's puts at 10 s |
+| Upstream: not yet written | Writers' watermarks or, without them, the oldest document that another index has and this one lacks | The client's staleness limit |
+
+Throttling turns the first kind into the second, so neither measure would do alone. Deletes are never
+throttled, and sealing does not depend on either kind.
+
+## Evidence
+
+The token fleet stops for 60 s and then catches up, under `tidemark bench run --skew token --documents 10000
+--writes 500 --searches 100 --seconds 100`. 30% of searches set a 5 s limit. One run each, two partitions, on a
+32-core virtual machine with a load average of 55-80 from other work. The benchmark knows the true lag from its
+own writers.
+
+| | With watermarks | Without |
+| --- | --- | --- |
+| Lag inside the cluster, at most | 127 ms | 135 ms |
+| True lag, at most | 60,288 ms | 60,264 ms |
+| Answers compared; understated | 8,237; none | 8,076; none |
+| Overstated by, median / p99 / most | 39 / 194 / 401 ms | 22 / 213 / 446 ms |
+| Refusals; judged needless | 2,126; none | 1,998; none |
+| Drained in | 13 s | 12 s |
+
+The first two rows are the case for the decision: the commit's age alone would have said a fraction of a second
+where the truth was a minute. The large overstatements are probably moments when the gateway had no core, since
+a gap between barriers counts as age. Inference without watermarks did as well here, but it sees only new
+documents. A fleet that is behind on edits alone is invisible without watermarks.
+
+## Where the watermark comes from
+
+| Option | Verdict |
+| --- | --- |
+| One node publishes it for all | Not built. That node would sit on every search's path, and hear from every replica. |
+| The least of all replicas | Not built. One sick replica would freeze it. |
+| The most of any replica | Not built. Only one replica could serve each new commit, so nothing could be balanced or hedged. |
+| The least of those that have what a peer had a moment ago, worked out by each gateway | Chosen. |
+
+Two mistakes in the first version (e081519), both found before it ran under load. A property test showed the
+watermark going back although a replica could still serve it. And a replica that left the rotation while
+always one commit behind could never return, because the watermark moved on each time it caught up. It now
+holds the watermark still until it is level.
+
+With 2 x 3 shards at 250 searches/s, three shards and three log nodes were each paused for 5 s, and then one
+shard and two log nodes were killed, one at a time. An undisturbed cluster ran beside it.
+
+| | Disturbed | Undisturbed |
+| --- | --- | --- |
+| Searches; failed | 22,574; none | 22,435; none |
+| Worst p99 in a 10 s window; slowest search | 23 ms; 60 ms | 20 ms; 34 ms |
+| Write to searchable, p99, in windows with no election | 32-90 ms | 31-45 ms |
+| The same in the two windows that lost a leader | 1.2-1.4 s | |
+
+An earlier try at twice the rate, with the machine's load average near 80, had 4% of its searches shed and a p99
+over 200 ms. Two other clusters running then were slow in the same windows, so it says little either way.
+
+## Clocks
+
+| Option | Verdict |
+| --- | --- |
+| The gateway's wall clock alone | A clock a minute slow hides a minute of lag. |
+| The latest of all clocks | One fast voter would make every gateway refuse every limited search. |
+| Monotonic clocks alone | They say nothing on a gateway that has just started, and source times are wall times. |
+| The largest of: own clock, the median with the voters', and monotonic bounds from barriers | Chosen. A fast gateway overstates, but harms only itself. |
+
+These were reasoned, not timed. A property test moves one clock a minute either way, stalls the sequencer and
+starts the gateway at random times. It checks that staleness is never understated, and that with right clocks it
+is overstated by no more than the gap between barriers. One case has no bound at all: commit times ahead of every
+clock, on a gateway that has never seen a commit arrive. That gateway refuses.
