@@ -83,8 +83,14 @@ impl Probes {
         };
         let all_levels: [usize; LEVELS] = std::array::from_fn(|level| level);
         let lowest = all_levels.partition_point(|&level| count_from(level) > most) as u16;
-        let cells =
-            (0..).zip(levels.iter().copied()).filter(|&(_, level)| u16::from(level) >= lowest).collect();
+        let mut cells = Vec::new();
+        for (first, block) in (0_usize..).step_by(BLOCK_CELLS).zip(levels.as_chunks::<BLOCK_CELLS>().0) {
+            // Most blocks have none, which SIMD tells in a few steps.
+            if u16::from(block.iter().fold(0, |top, &level| level.max(top))) >= lowest {
+                let listed = (0..).zip(block).filter(|&(_, &level)| u16::from(level) >= lowest);
+                cells.extend(listed.map(|(place, &level)| ((first + place) as u16, level)));
+            }
+        }
         Self { generation, ruler, top: levels.iter().copied().max().unwrap_or(0), lowest, cells }
     }
 }

@@ -93,7 +93,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             query_scale,
             slack,
             unchecked_bytes: 0,
-            list: Vec::new(),
+            list: Vec::with_capacity(2 * LIST_ROWS),
             hopeful_rows: Vec::with_capacity(BLOCK_ROWS),
             hopeful_dots: Vec::with_capacity(BLOCK_ROWS),
             scored: Vec::with_capacity(BLOCK_ROWS),

@@ -174,7 +174,8 @@ impl<C: DenseCollector> Probing<'_, C> {
     /// For each segment, the rows of the layer's cells at these levels.
     fn ranges(&mut self, layer: usize, levels: &Range<u16>) -> Vec<Vec<Range<u32>>> {
         let (generation, cells) = (self.layers[layer].generation, self.layers[layer].cells(levels));
-        let mut found = vec![Vec::new(); self.segments.len()];
+        let count = cells.iter().map(|(_, bits)| bits.count_ones() as usize).sum();
+        let mut found: Vec<_> = self.segments.iter().map(|_| Vec::with_capacity(count)).collect();
         Kernel::best().run(
             #[inline(always)]
             || {

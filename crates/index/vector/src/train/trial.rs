@@ -10,7 +10,7 @@ use super::{Sample, Stop};
 use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
 
 /// The promise is 0.95. The margin covers sampling error and queries unlike the made-up ones.
-const TARGET_RECALL: f32 = 0.975;
+const TARGET_RECALL: f32 = 0.97;
 const DEPTHS: [usize; 6] = [4, 12, 48, 200, 800, 3200];
 const QUERIES_OF_A_KIND: usize = 200;
 /// A band of levels is fitted only if it has this many outcomes.
