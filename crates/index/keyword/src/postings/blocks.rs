@@ -166,7 +166,7 @@ impl<'a> Blocks<'a> {
     }
 
     #[inline(always)]
-    pub(super) fn for_each(&self, visit: &mut impl FnMut(usize, u32)) {
+    pub(super) fn for_each(&self, mut visit: impl FnMut(usize, u32)) {
         let mut rows = [0; BLOCK];
         for block in 0..self.blocks() {
             let count = self.unpack(block, &mut rows);

@@ -145,10 +145,10 @@ impl<'a> Postings<'a> {
 
     /// Visits each posting and its row, in order.
     #[inline(always)]
-    pub fn for_each(&self, mut visit: impl FnMut(usize, u32)) {
+    pub fn for_each(&self, visit: impl FnMut(usize, u32)) {
         match &self.rows {
             Rows::Dense(bitmap) => bitmap.for_each(0..bitmap.words.len(), visit),
-            Rows::Sparse(blocks) => blocks.for_each(&mut visit),
+            Rows::Sparse(blocks) => blocks.for_each(visit),
         }
     }
 
@@ -159,7 +159,7 @@ impl<'a> Postings<'a> {
                     *into |= word.get() as usize;
                 }
             }
-            Rows::Sparse(blocks) => blocks.for_each(&mut |_, row| set.insert(row as usize)),
+            Rows::Sparse(blocks) => blocks.for_each(|_, row| set.insert(row as usize)),
         }
     }
 
@@ -172,7 +172,7 @@ impl<'a> Postings<'a> {
                     count += (within & word.get() as usize).count_ones();
                 }
             }
-            Rows::Sparse(blocks) => blocks.for_each(&mut |_, row| count += u32::from(set[row as usize])),
+            Rows::Sparse(blocks) => blocks.for_each(|_, row| count += u32::from(set[row as usize])),
         }
         count
     }

@@ -8,9 +8,9 @@ use crate::{
     segment::Lengths,
 };
 
-/// A word in at least one row in this many gets a bitmap, which is far quicker to probe and to sweep. At the
-/// limit it takes 20 bytes a posting, against 1.3 for blocks.
-const DENSE_ONE_IN: usize = 128;
+/// A word in at least one row in this many gets a bitmap, which is far quicker to probe. For a rarer word a
+/// sweep would read more bytes than it saves: at the limit a bitmap takes 7.5 a posting, and blocks take 1.1.
+const DENSE_ONE_IN: usize = 48;
 
 pub(crate) struct ListWriter<'a> {
     lengths: &'a Lengths,
