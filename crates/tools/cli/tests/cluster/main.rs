@@ -3,8 +3,10 @@
 
 mod bad_input;
 mod bench;
+mod check;
 mod commands;
 mod failover;
+mod faults;
 mod harness;
 mod lag;
 mod promises;
