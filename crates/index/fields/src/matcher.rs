@@ -14,18 +14,25 @@ use crate::{
 
 /// Up to this many ranges of terms, a pass over the column for each beats a table look-up for each row.
 const MOST_RANGE_PASSES: usize = 12;
+/// A condition on up to this many values of a column is answered from the rows kept for each.
+const MOST_KNOWN_VALUES: usize = 8;
 
 /// Says which rows of one segment pass a filter.
 pub struct Matcher<'a> {
-    rows: usize,
+    segment: &'a FieldsSegment,
     at_most: usize,
     tests: Vec<Test<'a>>,
 }
 
 enum Test<'a> {
-    Narrow(&'a [u8], Codes),
-    Wide(&'a [[u8; 2]], Codes),
+    Column { field: usize, column: Column<'a>, codes: Codes },
     Rows(FixedBitSet),
+}
+
+#[derive(Clone, Copy)]
+enum Column<'a> {
+    Narrow(&'a [u8]),
+    Wide(&'a [[u8; 2]]),
 }
 
 /// The codes that a column must hold.
@@ -37,7 +44,7 @@ enum Codes {
 impl FieldsSegment {
     /// Takes a few dictionary searches for a column, and a step for each matching row of any other field.
     pub fn matcher(&self, filter: &Filter) -> Matcher<'_> {
-        let mut matcher = Matcher { rows: self.rows(), at_most: self.rows(), tests: Vec::new() };
+        let mut matcher = Matcher { segment: self, at_most: self.rows(), tests: Vec::new() };
         let mut listed: Option<FixedBitSet> = None;
         for (name, condition) in &filter.0 {
             let wanted = self.field(name).map(|field| (field, terms_matching(&field, condition)));
@@ -45,10 +52,11 @@ impl FieldsSegment {
                 return Matcher { at_most: 0, tests: vec![Test::Rows(FixedBitSet::new())], ..matcher };
             };
             matcher.at_most = matcher.at_most.min(terms.iter().map(|terms| field.span(terms).len()).sum());
+            let test = |column| Test::Column { field: field.place, column, codes: Codes::new(&terms) };
             match field.layout {
-                Layout::Narrow(column) => matcher.tests.push(Test::Narrow(column, Codes::new(&terms))),
+                Layout::Narrow(column) => matcher.tests.push(test(Column::Narrow(column))),
                 Layout::Wide(column) => {
-                    matcher.tests.push(Test::Wide(zerocopy::transmute_ref!(column), Codes::new(&terms)));
+                    matcher.tests.push(test(Column::Wide(zerocopy::transmute_ref!(column))))
                 }
                 Layout::Lists(lists) => {
                     let mut rows = FixedBitSet::with_capacity(self.rows());
@@ -71,8 +79,8 @@ impl Matcher<'_> {
     pub fn matches(&self, row: u32) -> bool {
         let row = row as usize;
         self.tests.iter().all(|test| match test {
-            Test::Narrow(column, codes) => codes.contains(column[row].get()),
-            Test::Wide(column, codes) => codes.contains(column[row].get()),
+            Test::Column { column: Column::Narrow(column), codes, .. } => codes.contains(column[row].get()),
+            Test::Column { column: Column::Wide(column), codes, .. } => codes.contains(column[row].get()),
             Test::Rows(rows) => rows.contains(row),
         })
     }
@@ -84,18 +92,35 @@ impl Matcher<'_> {
 
     /// All matching rows, as a set with room for every row of the segment.
     pub fn rows(&self) -> FixedBitSet {
-        let mut rows = FixedBitSet::with_capacity(self.rows);
-        if self.at_most > 0 {
-            rows.insert_range(..);
-            for test in &self.tests {
-                match test {
-                    Test::Narrow(column, codes) => codes.retain(&mut rows, column),
-                    Test::Wide(column, codes) => codes.retain(&mut rows, column),
-                    Test::Rows(listed) => rows.intersect_with(listed),
-                }
-            }
+        let rows = self.segment.rows();
+        if self.at_most == 0 {
+            return FixedBitSet::with_capacity(rows);
         }
-        rows
+        let all = self.tests.iter().map(|test| match test {
+            Test::Rows(listed) => listed.clone(),
+            Test::Column { field, column, codes } => {
+                let mut found = None;
+                for code in codes.few() {
+                    let one = Codes::Ranges(vec![CodeRange { first: code, extent: 0 }]);
+                    self.segment.known.add((*field, code), rows, &mut found, || column.sweep(&one));
+                }
+                found.unwrap_or_else(|| column.sweep(codes))
+            }
+        });
+        let both = |mut rows: FixedBitSet, others: FixedBitSet| {
+            rows.intersect_with(&others);
+            rows
+        };
+        all.reduce(both).unwrap_or_else(|| FixedBitSet::with_capacity_and_blocks(rows, std::iter::repeat(!0)))
+    }
+}
+
+impl Column<'_> {
+    fn sweep(self, codes: &Codes) -> FixedBitSet {
+        match self {
+            Self::Narrow(column) => codes.sweep(column),
+            Self::Wide(column) => codes.sweep(column),
+        }
     }
 }
 
@@ -112,13 +137,24 @@ impl Codes {
         }
     }
 
-    fn retain(&self, rows: &mut FixedBitSet, column: &[impl Code]) {
+    /// Each of the codes, unless there are too many to keep the rows of.
+    fn few(&self) -> Vec<u16> {
+        let Self::Ranges(ranges) = self else { return Vec::new() };
+        let codes = ranges.iter().flat_map(|range| range.first..=range.first + range.extent);
+        Some(codes.take(MOST_KNOWN_VALUES + 1).collect::<Vec<_>>())
+            .filter(|codes| codes.len() <= MOST_KNOWN_VALUES)
+            .unwrap_or_default()
+    }
+
+    fn sweep(&self, column: &[impl Code]) -> FixedBitSet {
+        let mut rows = FixedBitSet::with_capacity(column.len());
         match self {
-            Self::Ranges(ranges) => sweep::retain_ranges(rows, column, ranges),
+            Self::Ranges(ranges) => sweep::mark_ranges(&mut rows, column, ranges),
             Self::Set(set) => {
-                sweep::retain_where(rows.as_mut_slice(), column, |code| set.contains(code.into()))
+                sweep::mark_where(rows.as_mut_slice(), column, |code| set.contains(code.into()))
             }
         }
+        rows
     }
 
     #[inline]

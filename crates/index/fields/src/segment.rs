@@ -9,6 +9,8 @@ use zerocopy::{
     little_endian::{U16, U32, U64},
 };
 
+use crate::known::KnownRows;
+
 pub(crate) const ROWS: &str = "f.rows";
 /// One [`FieldEntry`] a field, sorted by name.
 pub(crate) const FIELDS: &str = "f.fields";
@@ -46,6 +48,7 @@ pub struct FieldsSegment {
     terms: Bytes,
     term_bytes: Bytes,
     data: Bytes,
+    pub(crate) known: KnownRows,
 }
 
 /// A column holds each row's place in the dictionary, or its largest value where the row lacks the field.
@@ -59,6 +62,7 @@ pub(crate) enum Layout<'a> {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Field<'a> {
+    pub place: usize,
     pub name: &'a [u8],
     pub layout: Layout<'a>,
     terms: &'a [TermEntry],
@@ -79,6 +83,7 @@ impl FieldsSegment {
             terms: sections.get(TERMS)?,
             term_bytes: sections.get(TERM_BYTES)?,
             data: sections.get(DATA)?,
+            known: KnownRows::default(),
         };
         let last = entries::<FieldEntry>(&segment.fields).last().copied().unwrap_or_default();
         let lengths = [segment.names.len(), entries::<TermEntry>(&segment.terms).len(), segment.data.len()];
@@ -123,6 +128,7 @@ impl FieldsSegment {
         let (data, own_terms) = (&self.data[span(|e| e.data_end)], span(|e| e.terms_end));
         let terms = entries::<TermEntry>(&self.terms);
         Field {
+            place,
             name: &self.names[span(|e| e.name_end)],
             layout: match entry.width {
                 1 => Layout::Narrow(data),

@@ -28,25 +28,25 @@ pub(crate) trait Code: Copy {
     unsafe fn in_range(codes: &[Self; 32], range: CodeRange) -> u32;
 }
 
-/// Keeps the rows whose codes pass a test.
+/// Marks the rows whose codes pass a test.
 #[inline(always)]
-pub(crate) fn retain_where<C: Code>(blocks: &mut [Block], column: &[C], passes: impl Fn(u16) -> bool) {
+pub(crate) fn mark_where<C: Code>(blocks: &mut [Block], column: &[C], passes: impl Fn(u16) -> bool) {
     for (block, codes) in blocks.iter_mut().zip(column.chunks(BLOCK_ROWS)) {
-        *block &= codes.iter().rfold(0, |bits, code| bits << 1 | Block::from(passes(code.get())));
+        *block = codes.iter().rfold(0, |bits, code| bits << 1 | Block::from(passes(code.get())));
     }
 }
 
-/// Keeps the rows whose codes lie in any of these ranges.
-pub(crate) fn retain_ranges<C: Code>(rows: &mut FixedBitSet, column: &[C], ranges: &[CodeRange]) {
+/// Marks the rows whose codes lie in any of these ranges.
+pub(crate) fn mark_ranges<C: Code>(rows: &mut FixedBitSet, column: &[C], ranges: &[CodeRange]) {
     let (blocks, done) = (rows.as_mut_slice(), 0);
     #[cfg(target_arch = "x86_64")]
     let done = match is_x86_feature_detected!("avx2") {
         // SAFETY: the processor has AVX2.
-        true => unsafe { x86::retain(blocks, column, ranges) },
+        true => unsafe { x86::mark(blocks, column, ranges) },
         false => done,
     };
     let passes = |code| ranges.iter().any(|range| range.contains(code));
-    retain_where(&mut blocks[done..], &column[done * BLOCK_ROWS..], passes);
+    mark_where(&mut blocks[done..], &column[done * BLOCK_ROWS..], passes);
 }
 
 impl Code for u8 {
@@ -88,7 +88,7 @@ mod x86 {
 
     /// Does the whole blocks, and returns their number.
     #[target_feature(enable = "avx2")]
-    pub fn retain<C: Code>(blocks: &mut [Block], column: &[C], ranges: &[CodeRange]) -> usize {
+    pub fn mark<C: Code>(blocks: &mut [Block], column: &[C], ranges: &[CodeRange]) -> usize {
         let whole = column.as_chunks::<32>().0.as_chunks::<2>().0;
         for (block, halves) in blocks.iter_mut().zip(whole) {
             tidemark_segment::prefetch(std::ptr::from_ref(halves).wrapping_add(BLOCKS_AHEAD));
@@ -98,7 +98,7 @@ mod x86 {
                 let (low, high) = unsafe { (C::in_range(&halves[0], range), C::in_range(&halves[1], range)) };
                 passed |= (high as Block) << 32 | low as Block;
             }
-            *block &= passed;
+            *block = passed;
         }
         whole.len()
     }

@@ -62,6 +62,7 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
     let matcher = segment.matcher(filter);
     assert_eq!(matcher.rows().ones().collect::<Vec<_>>(), expected, "{filter:?}");
     assert_eq!((0..rows.len()).filter(|&row| matcher.matches(row as u32)).collect::<Vec<_>>(), expected);
+    assert_eq!(segment.matcher(filter).rows(), matcher.rows(), "rows kept from the first time differ");
     assert!(matcher.at_most() >= expected.len());
 }
 
@@ -130,7 +131,7 @@ fn every_width_of_column_tells_its_last_value_from_an_absent_one() {
         let segment = built(&rows).0;
         let from = |least| Condition::Range(Bound::Included(Scalar::Integer(least)), Bound::Unbounded);
         let odd = Condition::AnyOf((distinct - 41..=distinct).step_by(2).map(Scalar::Integer).collect());
-        for condition in [from(0), from(133), odd] {
+        for condition in [from(0), from(133), from(distinct - 3), odd] {
             assert_agrees(&segment, &rows, &Filter(vec![("n".into(), condition)]));
         }
     }

@@ -34,6 +34,9 @@ const ALARM_RECALL: f32 = 0.958;
 const WORTHWHILE_SAVING: f32 = 0.25;
 /// Rows have drifted when they lie this much further from their centroids than the trained ones did.
 const DRIFT: f32 = 1.15;
+/// Measuring recall takes seconds, so it waits this long unless the newest rows lie this much further out.
+const CALM_PAUSE: Duration = Duration::from_secs(120);
+const SLIGHT_DRIFT: f32 = 1.03;
 /// The pause after an audit: from the first for a small sample to the sum for the largest.
 const AUDIT_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 /// Training for drift waits this long after the last, doubling while the drift goes on.
@@ -43,8 +46,12 @@ pub struct Trainer {
     dims: usize,
     random: StdRng,
     next_audit: Duration,
-    /// The state at the last audit. While it is unchanged there is nothing to measure.
-    audited: Option<(Filing, usize, Sample)>,
+    /// The number of documents and the newest rows at the last audit.
+    audited: Option<(usize, Sample)>,
+    /// The filing under which recall was last measured, and when.
+    measured: Option<(Filing, Duration)>,
+    /// Rows have changed since then.
+    unmeasured: bool,
     drifted: bool,
     trained_at: Option<Duration>,
     retraining_pause: Duration,
@@ -57,6 +64,8 @@ impl Trainer {
             random: StdRng::seed_from_u64(seed),
             next_audit: Duration::ZERO,
             audited: None,
+            measured: None,
+            unmeasured: true,
             drifted: false,
             trained_at: None,
             retraining_pause: RETRAINING_PAUSE.0,
@@ -94,7 +103,7 @@ impl Trainer {
             return None;
         }
         // During a load, a codebook for the present size would be outgrown as soon as it was in place.
-        let growing = self.audited.as_ref().is_none_or(|(_, before, _)| documents > before + before / 50);
+        let growing = self.audited.as_ref().is_none_or(|(before, _)| documents > before + before / 50);
         if 2 * cells >= 3 * codebook.cells() && (!growing || cells == self.cells_for(usize::MAX)) {
             return self.retrain(corpus, generation, cells, now, stop);
         }
@@ -124,7 +133,7 @@ impl Trainer {
         Some(directive)
     }
 
-    /// Measures recall on the rows as they are filed, and looks for drift.
+    /// Looks at the newest rows for drift and, if it is due, measures recall on the rows as they are filed.
     fn audit(
         &mut self,
         corpus: &dyn Corpus,
@@ -137,9 +146,19 @@ impl Trainer {
         let rows = documents.min(most_rows);
         let mut fresh = Sample::new(self.dims);
         corpus.newest(rows / FRESH_SHARE, &mut fresh);
-        let state = (*filing, documents, fresh);
-        self.next_audit = now + AUDIT_PAUSE.0;
-        if self.audited.as_ref() == Some(&state) {
+        let state = (documents, fresh.clone());
+        self.unmeasured |= self.audited.as_ref() != Some(&state);
+        (self.audited, self.next_audit) = (Some(state), now + AUDIT_PAUSE.0);
+
+        let has_drifted = |rows: &Sample, factor: f32| {
+            let distance = mean(rows.fits(codebook.centroids()).into_iter().map(|fit| 1.0 - fit));
+            distance > factor * (1.0 - codebook.fit()) + 1e-4
+        };
+        let fresh = fresh.halves().1;
+        if let Some((measured, then)) = self.measured
+            && measured == *filing
+            && !(self.unmeasured && (now >= then + CALM_PAUSE || has_drifted(&fresh, SLIGHT_DRIFT)))
+        {
             return None;
         }
         self.next_audit += AUDIT_PAUSE.1.mul_f64(rows as f64 / most_rows as f64);
@@ -149,21 +168,17 @@ impl Trainer {
         if corpus.filing().0 != *filing {
             return None;
         }
-        let (mut sample, fresh) = (sample.halves().1, &state.2.clone().halves().1);
-        let has_drifted = |rows: &Sample| {
-            let distance = mean(rows.fits(codebook.centroids()).into_iter().map(|fit| 1.0 - fit));
-            distance > DRIFT * (1.0 - codebook.fit()) + 1e-4
-        };
-        self.drifted = has_drifted(fresh) || has_drifted(&sample);
+        let mut sample = sample.halves().1;
+        self.drifted = has_drifted(&fresh, DRIFT) || has_drifted(&sample, DRIFT);
         if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
             self.retraining_pause = RETRAINING_PAUSE.0;
         }
-        sample.extend(fresh, 0..fresh.len());
+        sample.extend(&fresh, 0..fresh.len());
         let trial = Trial::run(codebook, &sample, fresh.len(), &mut self.random, stop)?;
         let (current, reach) = (filing.reach(), trial.fit());
         let too_narrow = trial.worst_recall(&current) < ALARM_RECALL;
         let too_wide = trial.cost(&reach) < (1.0 - WORTHWHILE_SAVING) * trial.cost(&current);
-        self.audited = Some(state);
+        (self.measured, self.unmeasured) = (Some((*filing, now)), false);
         (too_narrow || too_wide).then_some(Directive::Tune { generation: filing.newest(), reach })
     }
 }
