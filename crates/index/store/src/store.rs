@@ -82,7 +82,7 @@ impl Store {
         let snapshot = keyword.snapshot();
         let (commit, segments) = (snapshot.applied.commit, &snapshot.segments);
         let texts: Vec<_> = segments.iter().map(|segment| &segment.format.text).collect();
-        let tally = Tally::rebuild(commit, &texts, |place, row| segments[place].is_visible(row, commit));
+        let tally = Tally::rebuild(commit, &texts, |place| segments[place].visible_set(commit));
 
         let store = Self {
             config,

@@ -142,7 +142,11 @@ pub fn run(corpus: &Corpus, options: &Options) {
         Vec::from_iter((0..segment.rows()).map(|_| random.random_bool(0.07).into()))
     };
     let hidden: Vec<Vec<u64>> = segments.iter().map(&mut hide).collect();
-    let visible = |place: usize, row: u32| hidden[place][row as usize] == 0;
+    let visible = |place: usize| {
+        let mut rows = FixedBitSet::with_capacity(hidden[place].len());
+        rows.extend((0..rows.len()).filter(|&row| hidden[place][row] == 0));
+        rows
+    };
     let mut rebuilding = Duration::ZERO;
     let tally = timed(&mut rebuilding, || Tally::rebuild(COMMIT, &segments, visible));
     let instructions = Vec::from_iter(Instructions::available()).into_iter().rev().nth(options.step_down);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::Commit;
 use tidemark_keyword::{KeywordSegment, Tally, encode};
@@ -19,7 +20,7 @@ pub fn run(corpus: &Corpus) {
     let mut file = Vec::new();
     crate::write_documents(corpus, commits * PUTS..2 * commits * PUTS, &mut file);
     let old = open(file.into());
-    let tally = Tally::rebuild(Commit::ZERO, &[&old], |_, _| true);
+    let tally = Tally::rebuild(Commit::ZERO, &[&old], |_| FixedBitSet::from_iter(0..old.rows() as usize));
     let mut dying: Vec<u32> = (0..old.rows()).collect();
     let random = &mut StdRng::seed_from_u64(1);
     let [mut encoding, mut building, mut counting] = [Duration::ZERO; 3];

@@ -49,6 +49,24 @@ impl<'a> Bitmap<'a> {
         (self.ranks[word / 2].get() + in_even_word + in_own_word) as usize
     }
 
+    /// How many of the list's rows are among these bits.
+    pub(super) fn count_in(&self, bits: &[usize]) -> u32 {
+        #[inline(always)]
+        fn count(words: &[U64], bits: &[usize]) -> u32 {
+            words.iter().zip(bits).map(|(word, bits)| (word.get() as usize & bits).count_ones()).sum()
+        }
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            #[target_feature(enable = "avx2")]
+            fn count_with_avx2(words: &[U64], bits: &[usize]) -> u32 {
+                count(words, bits)
+            }
+            // SAFETY: the feature is present.
+            return unsafe { count_with_avx2(self.words, bits) };
+        }
+        count(self.words, bits)
+    }
+
     /// Visits each posting and its row within a range of words that is not empty.
     #[inline(always)]
     pub fn for_each(&self, words: Range<usize>, mut visit: impl FnMut(usize, u32)) {

@@ -167,11 +167,7 @@ impl<'a> Postings<'a> {
     pub fn count_in(&self, set: &FixedBitSet) -> u32 {
         let mut count = 0;
         match &self.rows {
-            Rows::Dense(bitmap) => {
-                for (within, word) in set.as_slice().iter().zip(bitmap.words) {
-                    count += (within & word.get() as usize).count_ones();
-                }
-            }
+            Rows::Dense(bitmap) => count = bitmap.count_in(set.as_slice()),
             Rows::Sparse(blocks) => blocks.for_each(|_, row| count += u32::from(set[row as usize])),
         }
         count

@@ -10,6 +10,7 @@ mod counts;
 mod recent;
 mod recount;
 
+use fixedbitset::FixedBitSet;
 use parking_lot::RwLock;
 use tidemark_core::Commit;
 use tidemark_segment::Stopped;
@@ -17,7 +18,7 @@ use tidemark_text::{Query, Statistics};
 
 use recent::Recent;
 pub(crate) use recount::VisibleRows;
-use recount::{Recounts, Shown};
+use recount::{Recounts, length_of};
 
 use crate::{KeywordSegment, Stop, word_key::WordKey};
 
@@ -38,23 +39,20 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Counts what is held at `commit`: the rows for which `visible(place of the segment, row)` is true.
+    /// Counts what is held at `commit`: the rows that `visible` gives for each segment's place.
     pub fn rebuild(
         commit: Commit,
         segments: &[&KeywordSegment],
-        visible: impl Fn(usize, u32) -> bool,
+        visible: impl Fn(usize) -> FixedBitSet,
     ) -> Self {
         let tally = Self { recent: RwLock::default(), recounts: Recounts::default() };
         let mut totals = Totals::default();
         for (place, segment) in segments.iter().enumerate() {
-            let shown = Shown::new(segment, |row| visible(place, row));
-            totals.documents += shown.totals.documents;
-            totals.length += shown.totals.length;
-            tally.change(
-                segment.words().map(|(word, list)| (WordKey::of(word), list.count_in(&shown.rows) as i32)),
-            );
-            // Nothing before this commit can be read, so the log need not keep how it was counted.
-            tally.recent.write().forget_log();
+            let rows = visible(place);
+            totals.documents += rows.count_ones(..) as u64;
+            totals.length += length_of(segment, &rows);
+            tally
+                .change(segment.words().map(|(word, list)| (WordKey::of(word), list.count_in(&rows) as i32)));
         }
         tally.recent.write().end_commit(commit, totals);
         tally
@@ -94,13 +92,13 @@ impl Tally {
     }
 
     /// This partition's share of the query's statistics at a commit that has been applied.
-    /// `visible(place of the segment, row)` tells whether a row is held at that commit.
+    /// `visible` gives, for a segment's place, its rows that are held at that commit.
     pub fn statistics(
         &self,
         query: &Query,
         at: Commit,
         segments: &[&KeywordSegment],
-        visible: impl Fn(usize, u32) -> bool,
+        visible: impl Fn(usize) -> FixedBitSet,
         stop: Stop<'_>,
     ) -> Result<Statistics, Stopped> {
         let mut frequencies: Vec<Option<u64>> =
@@ -110,7 +108,7 @@ impl Tally {
             totals = Some(view.totals());
             for (term, frequency) in query.terms().iter().zip(&mut frequencies) {
                 if frequency.is_none() && !term.root {
-                    *frequency = Some(view.frequency(WordKey::of(term.text.as_bytes())).into());
+                    *frequency = view.frequency(WordKey::of(term.text.as_bytes())).map(u64::from);
                 }
             }
         }

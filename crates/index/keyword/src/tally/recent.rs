@@ -12,8 +12,9 @@ use tidemark_core::Commit;
 use super::{Totals, counts::Counts};
 use crate::word_key::WordKey;
 
-/// 16 MiB: about 7 s of a partition that takes 3,750 writes/s of 100-word filings.
-const MAX_LOG_ENTRIES: usize = 1 << 21;
+/// The log keeps an entry for each document, which is some ten seconds of a partition that rewrites 0.15% of
+/// its documents a second, and at least this many.
+const MIN_LOG_ENTRIES: u64 = 1 << 21;
 /// A minute and more of commits, which also bounds a walk.
 const MAX_COMMITS: usize = 4096;
 
@@ -40,7 +41,7 @@ pub(super) struct Recent {
     /// The entries after number `forgotten`.
     log: VecDeque<Undo>,
     forgotten: u64,
-    /// Ascending. The first one's last entry is `forgotten`.
+    /// Ascending. Those whose last entry is before `forgotten` still give their totals.
     commits: VecDeque<Applied>,
 }
 
@@ -58,23 +59,24 @@ impl Recent {
 
     /// The counts must have room for the words.
     pub fn change(&mut self, words: &[(WordKey, i32)]) {
+        if self.log.len() + words.len() > self.log.capacity() {
+            // Doubling would waste too much of so large a buffer.
+            self.log.reserve_exact(self.log.len() / 4 + words.len());
+        }
+        let committed = self.commits.back().map_or(0, |newest| newest.last_entry);
         for (index, &(key, change)) in words.iter().enumerate() {
             if let Some(&(ahead, _)) = words.get(index + LOOKAHEAD) {
                 self.counts.prefetch(ahead);
             }
             let entry = self.forgotten + self.log.len() as u64 + 1;
             let word = self.counts.entry(key);
-            let previous = u32::try_from(entry - word.newest_entry).unwrap_or(u32::MAX);
-            let undo = Undo { documents_before: word.documents, previous };
+            if word.newest_entry <= committed {
+                let previous = u32::try_from(entry - word.newest_entry).unwrap_or(u32::MAX);
+                self.log.push_back(Undo { documents_before: word.documents, previous });
+                word.newest_entry = entry;
+            }
             word.documents = word.documents.saturating_add_signed(change);
-            word.newest_entry = entry;
-            self.log.push_back(undo);
         }
-    }
-
-    /// For use before the first commit ends.
-    pub fn forget_log(&mut self) {
-        self.forgotten += std::mem::take(&mut self.log).len() as u64;
     }
 
     pub fn newest_totals(&self) -> Totals {
@@ -85,17 +87,17 @@ impl Recent {
         assert!(self.commits.back().is_none_or(|newest| newest.commit < commit), "commits ascend");
         let last_entry = self.forgotten + self.log.len() as u64;
         self.commits.push_back(Applied { commit, totals, last_entry });
-        // The margin keeps the log's buffer from doubling when the next commit comes in.
-        let kept_entries = (MAX_LOG_ENTRIES - MAX_LOG_ENTRIES / 8) as u64;
-        while self.commits.len() > MAX_COMMITS || last_entry - self.commits[0].last_entry > kept_entries {
+        if self.commits.len() > MAX_COMMITS {
             self.commits.pop_front();
         }
-        self.log.drain(..(self.commits[0].last_entry - self.forgotten) as usize);
-        self.forgotten = self.commits[0].last_entry;
-        self.log.shrink_to(MAX_LOG_ENTRIES);
+        let kept = totals.documents.max(MIN_LOG_ENTRIES);
+        let forgotten = last_entry.saturating_sub(kept).max(self.commits[0].last_entry).max(self.forgotten);
+        self.log.drain(..(forgotten - self.forgotten) as usize);
+        self.forgotten = forgotten;
+        self.log.shrink_to(2 * kept as usize);
     }
 
-    /// `None` if the log does not reach back to it.
+    /// `None` if the commit is older than all that are known.
     pub fn at(&self, commit: Commit) -> Option<View<'_>> {
         let place = self.commits.partition_point(|applied| applied.commit <= commit).checked_sub(1)?;
         Some(View { recent: self, applied: self.commits[place] })
@@ -107,14 +109,18 @@ impl View<'_> {
         self.applied.totals
     }
 
-    pub fn frequency(&self, key: WordKey) -> u32 {
+    /// `None` if the log does not reach back to the commit.
+    pub fn frequency(&self, key: WordKey) -> Option<u32> {
         let Recent { counts, log, forgotten, .. } = self.recent;
+        if self.applied.last_entry < *forgotten {
+            return None;
+        }
         let word = counts.get(key);
         let (mut documents, mut entry) = (word.documents, word.newest_entry);
         while entry > self.applied.last_entry {
             let undo = &log[(entry - forgotten - 1) as usize];
             (documents, entry) = (undo.documents_before, entry - u64::from(undo.previous));
         }
-        documents
+        Some(documents)
     }
 }

@@ -20,33 +20,17 @@ const REMEMBERED_ROW_SETS: usize = 8;
 /// About a megabyte; enough for thousands of open cursors. On reaching it, all are forgotten.
 const REMEMBERED_ANSWERS: usize = 1 << 14;
 
-/// The rows of one segment that are held at some commit.
-pub(super) struct Shown {
-    pub rows: FixedBitSet,
-    pub totals: Totals,
+/// The words in these rows, which are nearly all of the segment's.
+pub(super) fn length_of(segment: &KeywordSegment, rows: &FixedBitSet) -> u64 {
+    segment.lengths.total() - rows.zeroes().map(|row| u64::from(segment.length(row as u32))).sum::<u64>()
 }
 
 /// A segment's row sets for the commits last asked about, the latest first.
 #[derive(Default)]
-pub(crate) struct VisibleRows(Mutex<VecDeque<(Commit, Arc<Shown>)>>);
-
-impl Shown {
-    pub fn new(segment: &KeywordSegment, visible: impl Fn(u32) -> bool) -> Self {
-        let mut rows = FixedBitSet::with_capacity(segment.rows() as usize);
-        for (first, word) in (0..).step_by(64).zip(rows.as_mut_slice()) {
-            for row in first..segment.rows().min(first + 64) {
-                *word |= usize::from(visible(row)) << (row - first);
-            }
-        }
-        let hidden_length: u64 = rows.zeroes().map(|row| u64::from(segment.length(row as u32))).sum();
-        let totals =
-            Totals { documents: rows.count_ones(..) as u64, length: segment.lengths.total() - hidden_length };
-        Self { rows, totals }
-    }
-}
+pub(crate) struct VisibleRows(Mutex<VecDeque<(Commit, Arc<FixedBitSet>)>>);
 
 impl VisibleRows {
-    fn at(&self, commit: Commit, compute: impl FnOnce() -> Shown) -> Arc<Shown> {
+    fn at(&self, commit: Commit, compute: impl FnOnce() -> FixedBitSet) -> Arc<FixedBitSet> {
         // The lock is held while computing, so that searches which arrive together do it once.
         let mut known = self.0.lock();
         let found = known.iter().position(|(at, _)| *at == commit).and_then(|place| known.remove(place));
@@ -86,46 +70,38 @@ impl Recounts {
     }
 }
 
-impl<V: Fn(usize, u32) -> bool> Recount<'_, V> {
+impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
     pub fn totals(&self) -> Result<Totals, Stopped> {
         Ok(Totals {
-            documents: self.sum(Question::Documents, |place| Ok(self.shown(place).totals.documents))?,
-            length: self.sum(Question::Length, |place| Ok(self.shown(place).totals.length))?,
+            documents: self.sum(Question::Documents, |_, shown| Ok(shown.count_ones(..) as u64))?,
+            length: self.sum(Question::Length, |segment, shown| Ok(length_of(segment, shown)))?,
         })
     }
 
     pub fn frequency(&self, term: &Term, stop: Stop<'_>) -> Result<u64, Stopped> {
         let question = Question::Frequency { word: WordKey::of(term.text.as_bytes()), root: term.root };
-        self.sum(question, |place| {
+        self.sum(question, |segment, shown| {
             stop()?;
-            let segment = self.segments[place];
-            if !term.root {
-                return Ok(segment
-                    .lists(term)
-                    .map(|list| u64::from(list.count_in(&self.shown(place).rows)))
-                    .sum());
-            }
-            // A root is mostly asked about at a new commit, whose row set no other search will need.
-            let rows = rows_with(segment, term, stop)?;
-            Ok(rows.ones().filter(|&row| (self.visible)(place, row as u32)).count() as u64)
+            Ok(match term.root {
+                true => rows_with(segment, term, stop)?.intersection_count(shown) as u64,
+                false => segment.lists(term).map(|list| u64::from(list.count_in(shown))).sum(),
+            })
         })
     }
 
-    fn shown(&self, place: usize) -> Arc<Shown> {
-        let segment = self.segments[place];
-        segment.visible_rows.at(self.commit, || Shown::new(segment, |row| (self.visible)(place, row)))
-    }
-
-    /// Adds up the shares of the segments, each named by its place.
+    /// Adds up the shares of the segments, each given with its visible rows.
     fn sum(
         &self,
         question: Question,
-        share: impl FnMut(usize) -> Result<u64, Stopped>,
+        mut share: impl FnMut(&KeywordSegment, &FixedBitSet) -> Result<u64, Stopped>,
     ) -> Result<u64, Stopped> {
         if let Some(&answer) = self.answers.0.lock().get(&(self.commit, question)) {
             return Ok(answer);
         }
-        let answer = (0..self.segments.len()).map(share).sum::<Result<_, _>>()?;
+        let mut answer = 0;
+        for (place, segment) in self.segments.iter().enumerate() {
+            answer += share(segment, &segment.visible_rows.at(self.commit, || (self.visible)(place)))?;
+        }
         let mut answers = self.answers.0.lock();
         if answers.len() >= REMEMBERED_ANSWERS {
             answers.clear();

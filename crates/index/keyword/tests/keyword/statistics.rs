@@ -1,7 +1,8 @@
 //! Statistics at old and new commits, through births, deaths, merges and restarts.
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
+use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::Commit;
 use tidemark_keyword::{KeywordSegment, Tally};
@@ -14,11 +15,16 @@ struct History {
     texts: Vec<String>,
     lives: Vec<Range<u64>>,
     parts: Vec<Part>,
+    /// How often the tally has asked for a segment's visible rows.
+    recounts: Cell<usize>,
 }
 
 impl History {
-    fn visible(&self, at: u64) -> impl Fn(usize, u32) -> bool {
-        move |place, row| self.lives[self.parts[place].documents[row as usize]].contains(&at)
+    fn visible(&self, at: u64) -> impl Fn(usize) -> FixedBitSet {
+        move |place| {
+            self.recounts.update(|recounts| recounts + 1);
+            self.parts[place].row_set(|document| self.lives[document].contains(&at))
+        }
     }
 
     fn apply(&self, tally: &Tally, commit: u64) {
@@ -43,9 +49,11 @@ impl History {
 }
 
 /// Each commit brings up to `births` documents of `words` words, which live for up to 30 commits.
-fn replay(seed: u64, commits: u64, births: usize, words: usize, restarts: f64) {
+/// Returns the number of recounts.
+fn replay(seed: u64, commits: u64, births: usize, words: usize, restarts: f64) -> usize {
     let random = &mut StdRng::seed_from_u64(seed);
-    let mut history = History { texts: Vec::new(), lives: Vec::new(), parts: Vec::new() };
+    let mut history =
+        History { texts: Vec::new(), lives: Vec::new(), parts: Vec::new(), recounts: Cell::new(0) };
     for commit in 1..=commits {
         for _ in 0..random.random_range(0..=births) {
             history.texts.push(random_text(random, u32::MAX, words) + "Peña's U. S. C. W1. So");
@@ -53,7 +61,7 @@ fn replay(seed: u64, commits: u64, births: usize, words: usize, restarts: f64) {
         }
     }
     let exact = Exact::new(&history.texts);
-    let mut tally = Tally::rebuild(Commit::ZERO, &[], |_, _| false);
+    let mut tally = Tally::rebuild(Commit::ZERO, &[], |_| FixedBitSet::new());
     for commit in 1..=commits {
         let born = Vec::from_iter((0..history.lives.len()).filter(|&n| history.lives[n].start == commit));
         history.parts.push(Part::build(&history.texts, &born));
@@ -77,6 +85,7 @@ fn replay(seed: u64, commits: u64, births: usize, words: usize, restarts: f64) {
             );
         }
     }
+    history.recounts.get()
 }
 
 #[test]
@@ -89,5 +98,10 @@ fn every_commit_has_exact_statistics_across_merges_and_restarts() {
 #[test]
 fn commits_that_have_left_the_log_are_still_exact() {
     // About 3 million changes, which is more than the log keeps.
-    replay(7, 70, 60, 1500, 0.0);
+    assert!(replay(7, 70, 60, 1500, 0.0) > 0);
+}
+
+#[test]
+fn commits_in_the_log_need_no_recount() {
+    assert_eq!(replay(8, 40, 5, 200, 0.0), 0);
 }

@@ -43,6 +43,12 @@ impl Part {
         Self { segment, documents: documents.collect() }
     }
 
+    pub fn row_set(&self, wanted: impl Fn(usize) -> bool) -> FixedBitSet {
+        let mut set = FixedBitSet::with_capacity(self.documents.len());
+        set.extend(self.rows(wanted).into_iter().map(|row| row as usize));
+        set
+    }
+
     pub fn rows(&self, wanted: impl Fn(usize) -> bool) -> Vec<u32> {
         (0..self.segment.rows()).filter(|&row| wanted(self.documents[row as usize])).collect()
     }
@@ -83,12 +89,12 @@ pub struct Searcher<'a> {
 
 impl<'a> Searcher<'a> {
     pub fn new(parts: &'a [Part], visible: &'a [bool]) -> Self {
-        let held = |place: usize, row: u32| visible[parts[place].documents[row as usize]];
+        let held = |place: usize| parts[place].row_set(|document| visible[document]);
         Self { parts, visible, tally: Tally::rebuild(Commit(1), &segments(parts), held) }
     }
 
     pub fn statistics(&self, query: &Query) -> Statistics {
-        let held = |place: usize, row: u32| self.visible[self.parts[place].documents[row as usize]];
+        let held = |place: usize| self.parts[place].row_set(|document| self.visible[document]);
         self.tally.statistics(query, Commit(1), &segments(self.parts), held, &mut || Ok(())).unwrap()
     }
 
@@ -104,13 +110,7 @@ impl<'a> Searcher<'a> {
         passes: Option<&[bool]>,
         limit: usize,
     ) -> Vec<(usize, f32)> {
-        let filter = |part: &Part| {
-            let mut rows = FixedBitSet::with_capacity(part.documents.len());
-            rows.extend(
-                part.rows(|n| passes.is_some_and(|passes| passes[n])).into_iter().map(|row| row as usize),
-            );
-            passes.map(|_| rows)
-        };
+        let filter = |part: &Part| passes.map(|passes| part.row_set(|document| passes[document]));
         let filters: Vec<_> = self.parts.iter().map(filter).collect();
         let sources = self.parts.iter().zip(&filters);
         let sources: Vec<_> =

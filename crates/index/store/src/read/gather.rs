@@ -28,7 +28,7 @@ impl Store {
             let (commit, segments) = (request.at.keyword, &reader.keyword.snapshot.segments);
             let statistics = request.query.as_ref().map(|query| {
                 let texts: Vec<_> = segments.iter().map(|segment| &segment.format.text).collect();
-                let visible = |place: usize, row| segments[place].is_visible(row, commit);
+                let visible = |place: usize| segments[place].visible_set(commit);
                 self.tally.statistics(query, commit, &texts, visible, &mut || check(stop))
             });
             Ok(Prepared {
