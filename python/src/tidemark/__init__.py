@@ -1,0 +1,33 @@
+"""Client for the Tidemark search cluster. `Client` blocks; `AsyncClient` is the same for asyncio."""
+
+from ._async import AsyncClient, AsyncWriter
+from ._errors import ApiError, TidemarkError, TooStale, Unreachable
+from ._requests import Delete, Op, Put, Query
+from ._results import Document, Held, Hit, Hold, Page, Saved, Snippet, Stage
+from ._session import Commits, Index
+from ._sync import Client, Writer
+
+__all__ = [
+    "ApiError",
+    "AsyncClient",
+    "AsyncWriter",
+    "Client",
+    "Commits",
+    "Delete",
+    "Document",
+    "Held",
+    "Hit",
+    "Hold",
+    "Index",
+    "Op",
+    "Page",
+    "Put",
+    "Query",
+    "Saved",
+    "Snippet",
+    "Stage",
+    "TidemarkError",
+    "TooStale",
+    "Unreachable",
+    "Writer",
+]

@@ -1,0 +1,162 @@
+"""Each call's logic, free of I/O so that the blocking and the async client can share it.
+
+A call is a generator. It yields a request to send or a number of seconds to wait, and is given the response,
+or the error that came instead.
+"""
+
+import os
+import random
+import ssl
+import threading
+from collections.abc import Generator, Iterable, Sequence
+from datetime import datetime, timedelta
+from typing import Any, Literal, TypeVar
+from urllib.parse import quote
+
+import httpx
+
+from ._errors import ApiError, TidemarkError, TooStale, Unreachable
+from ._requests import Op, Query, encode, encode_op, encode_write
+from ._results import Document, Held, Hold, Json, Page, Saved
+from ._session import Commits, Index
+
+T = TypeVar("T")
+Outcome = httpx.Response | httpx.TransportError | None
+Call = Generator[httpx.Request | float, Outcome, T]
+Wait = Literal["saved", "searchable"]
+
+CONNECT_SECONDS = 2.0
+# Longer than a gateway takes over anything but a search: 10 s to save, and 30 s until searchable.
+ANSWER_SECONDS = 45.0
+SEARCH_GRACE_SECONDS = 1.0
+
+
+def trust(ca: str | os.PathLike[str] | None) -> ssl.SSLContext | bool:
+    ca = ca or os.environ.get("TIDEMARK_CA")
+    return ssl.create_default_context(cafile=ca) if ca else True
+
+
+def path_part(text: str) -> str:
+    # A dot is escaped too, or an id of ".." would be taken for a step up the path.
+    return quote(text, safe="").replace(".", "%2E")
+
+
+class Calls:
+    """The gateways, the session, and one method for each route."""
+
+    def __init__(self, urls: str | Sequence[str] | None, key: str | None) -> None:
+        urls = urls or os.environ.get("TIDEMARK_URL") or "http://127.0.0.1:7400"
+        self._urls = [url.strip().rstrip("/") for url in (urls.split(",") if isinstance(urls, str) else urls)]
+        if not all(url.startswith(("http://", "https://")) for url in self._urls):
+            raise ValueError(f"a gateway's URL starts with http:// or https://, unlike in {urls!r}")
+        random.shuffle(self._urls)
+        key = key or os.environ.get("TIDEMARK_KEY")
+        self._headers = {"Content-Type": "application/json"} | (
+            {"Authorization": f"Bearer {key}"} if key else {}
+        )
+        self._lock = threading.Lock()
+        self.session = Commits()
+
+    def advance(self, session: Commits | str) -> None:
+        with self._lock:
+            self.session = self.session.merge(Commits.parse(session) if isinstance(session, str) else session)
+
+    def send(
+        self,
+        method: str,
+        path: str,
+        body: bytes = b"",
+        *,
+        seconds: float = ANSWER_SECONDS,
+        repeatable: bool = True,
+    ) -> Call[Json]:
+        """Tries each gateway once. One that fails goes to the back of the line."""
+        errors: list[TidemarkError] = []
+        for url in self._urls:
+            timeout = httpx.Timeout(seconds, connect=CONNECT_SECONDS).as_dict()
+            outcome = yield httpx.Request(
+                method, url + path, content=body, headers=self._headers, extensions={"timeout": timeout}
+            )
+            if isinstance(outcome, httpx.Response) and outcome.is_success:
+                answer: Json = outcome.json() if outcome.content else {}
+                if "session" in answer:
+                    self.advance(answer["session"])
+                return answer
+            error = _error(url, outcome)
+            if isinstance(error, ApiError) and error.code != "unavailable":
+                # A refusal says "not saved", which an earlier attempt may have made untrue.
+                if errors and path.endswith("/write") and error.transient:
+                    break
+                raise error
+            errors.append(error)
+            self._urls = sorted(self._urls, key=url.__eq__)
+            if not (repeatable or isinstance(outcome, httpx.ConnectError | httpx.ConnectTimeout)):
+                break
+        raise errors[-1]
+
+    def search(self, text: str | None, query: Query) -> Call[Page]:
+        # Naming old commits is a choice to look back, which the session would forbid.
+        session = None if query.get("at") or query.get("cursor") else str(self.session)
+        seconds = (query.get("timeout_ms") or 2000) / 1000 + SEARCH_GRACE_SECONDS
+        body = encode({"text": text, "session": session, **query})
+        return Page.from_json((yield from self.send("POST", "/v1/search", body, seconds=seconds)))
+
+    def write(self, index: Index, ops: Iterable[Op], wait: Wait) -> Call[Saved]:
+        return self.write_encoded(index, [encode_op(op) for op in ops], wait=wait)
+
+    def write_encoded(self, index: Index, ops: list[bytes], **options: Any) -> Call[Saved]:
+        body = encode_write(ops, options)
+        return Saved.from_json((yield from self.send("POST", f"/v1/indexes/{index}/write", body)))
+
+    def read(self, index: Index, ids: Iterable[str], at: int | None) -> Call[list[Held]]:
+        body = encode({"ids": list(ids), "at": at, "session": str(self.session) if at is None else None})
+        answer = yield from self.send("POST", f"/v1/indexes/{index}/read", body)
+        return [Held.from_json(held) for held in answer["documents"]]
+
+    def document(self, id: str) -> Call[Document | None]:
+        try:
+            answer = yield from self.send("GET", f"/v1/documents/{path_part(id)}?session={self.session}")
+        except ApiError as error:
+            if error.code == "not_found":
+                return None
+            raise
+        return Document.from_json(answer)
+
+    def missing(self, index: Index, limit: int) -> Call[dict[str, datetime]]:
+        found: list[Json] = []
+        after = ""
+        while len(found) < limit:
+            page = yield from self.send("GET", f"/v1/indexes/{index}/missing{after}")
+            found += page["documents"]
+            if page["cursor"] is None:
+                break
+            after = f"?cursor={path_part(page['cursor'])}"
+        return {document["id"]: datetime.fromisoformat(document["since"]) for document in found[:limit]}
+
+    def hold(self, label: str, lasts: timedelta, at: Commits | None) -> Call[Hold]:
+        body = encode({"label": label, "ttl_seconds": int(lasts.total_seconds()), "at": at})
+        return Hold.from_json((yield from self.send("POST", "/v1/holds", body, repeatable=False)))
+
+    def holds(self) -> Call[list[Hold]]:
+        return [Hold.from_json(hold) for hold in (yield from self.send("GET", "/v1/holds"))["holds"]]
+
+    def end_hold(self, id: str) -> Call[None]:
+        yield from self.send("DELETE", f"/v1/holds/{path_part(id)}")
+
+    def remove_writer(self, index: Index, name: str) -> Call[None]:
+        yield from self.send("DELETE", f"/v1/indexes/{index}/writers/{path_part(name)}")
+
+    def status(self) -> Call[Json]:
+        return self.send("GET", "/v1/status")
+
+
+def _error(url: str, outcome: Outcome) -> TidemarkError:
+    if not isinstance(outcome, httpx.Response):
+        return Unreachable(f"no answer from {url}: {outcome!r}")
+    try:
+        error = outcome.json()["error"]
+        kind = TooStale if error["code"] == "too_stale" else ApiError
+        pause = outcome.headers.get("Retry-After")
+        return kind(outcome.status_code, error, float(pause) if pause else None)
+    except (ValueError, KeyError, TypeError):
+        return Unreachable(f"{url} answered {outcome.status_code}, but not as a Tidemark gateway does")

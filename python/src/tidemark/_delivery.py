@@ -1,0 +1,87 @@
+"""A writer's logic: batches, retries, deletes that can't wait, and a watermark that never runs ahead."""
+
+import random
+import time
+from collections import deque
+from collections.abc import Iterable, Iterator
+from datetime import datetime
+from itertools import islice
+
+from ._calls import Call, Calls
+from ._errors import ApiError, TidemarkError
+from ._requests import Delete, Op, encode_op
+from ._session import Index
+
+# Half of a gateway's limit on ops, and an eighth of that on bytes. Larger batches save little.
+BATCH_OPS = 5000
+BATCH_BYTES = 8 << 20
+FIRST_PAUSE_SECONDS = 0.05
+LONGEST_PAUSE_SECONDS = 2.0
+
+
+class Delivery:
+    def __init__(self, calls: Calls, index: Index, name: str | None, patience: float) -> None:
+        self._calls = calls
+        self._index: Index = index
+        self._name = name
+        self._patience = patience
+        # Ops leave only once saved. So after a failure, no later watermark can pass over them.
+        self._pending: deque[Op] = deque()
+
+    def discard(self) -> list[Op]:
+        dropped, self._pending = self._pending, deque()
+        return list(dropped)
+
+    def write(self, ops: Iterable[Op], complete_through: datetime | None) -> Call[None]:
+        if complete_through and not (self._name and complete_through.tzinfo):
+            raise ValueError("complete_through needs a time zone, and a writer with a name")
+        self._pending.extend(ops)
+        done = not (self._pending or complete_through)
+        while not done:
+            done = yield from self._persist(complete_through)
+
+    def _persist(self, complete_through: datetime | None) -> Call[bool]:
+        """Saves the next batch, and says whether it was the last."""
+        give_up, pause = time.monotonic() + self._patience, FIRST_PAUSE_SECONDS
+        while True:
+            try:
+                return (yield from self._send_next(complete_through))
+            except TidemarkError as error:
+                if not error.transient or time.monotonic() >= give_up:
+                    raise
+                asked = error.retry_after if isinstance(error, ApiError) else None
+                yield max(asked or 0.0, pause) * random.uniform(1.0, 1.5)
+                pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+
+    def _send_next(self, complete_through: datetime | None) -> Call[bool]:
+        batch = _batch(iter(self._pending))
+        last = len(batch) == len(self._pending)
+        watermark = (
+            {"writer": self._name, "complete_through": complete_through} if last and complete_through else {}
+        )
+        try:
+            yield from self._calls.write_encoded(self._index, batch, **watermark)
+        except ApiError as error:
+            if error.status == 429:
+                yield from self._send_deletes()
+            raise
+        for _ in batch:
+            self._pending.popleft()
+        return last
+
+    def _send_deletes(self) -> Call[None]:
+        """Deletes alone are never throttled, and their order among the puts makes no difference."""
+        deletes = (op for op in self._pending if isinstance(op, Delete))
+        while batch := _batch(deletes):
+            yield from self._calls.write_encoded(self._index, batch)
+        self._pending = deque(op for op in self._pending if not isinstance(op, Delete))
+
+
+def _batch(ops: Iterator[Op]) -> list[bytes]:
+    batch, size = [], 0
+    for op in islice(ops, BATCH_OPS):
+        batch.append(encode_op(op))
+        size += len(batch[-1])
+        if size >= BATCH_BYTES:
+            break
+    return batch

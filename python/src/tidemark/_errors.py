@@ -1,0 +1,40 @@
+"""What can go wrong with a call."""
+
+from typing import Any
+
+from ._results import Stage, stages_from
+from ._session import Index
+
+
+class TidemarkError(Exception):
+    """The base of this package's errors."""
+
+    transient = True
+    """Whether the same call may succeed later."""
+
+
+class Unreachable(TidemarkError):
+    """No gateway answered. A write may have been saved all the same; sending it again is safe."""
+
+
+class ApiError(TidemarkError):
+    """The cluster refused. After a `status` under 500, nothing was saved."""
+
+    def __init__(self, status: int, error: dict[str, Any], retry_after: float | None = None) -> None:
+        super().__init__(status, error, retry_after)
+        self.status = status
+        self.code: str = error["code"]
+        self.message: str = error["message"]
+        self.retry_after = retry_after
+        self.transient = status == 429 or status >= 500
+
+    def __str__(self) -> str:
+        return f"{self.message} ({self.code})"
+
+
+class TooStale(ApiError):
+    """The answer would have been staler than `max_staleness_ms`."""
+
+    @property
+    def stages(self) -> dict[Index, Stage]:
+        return stages_from(self.args[1]["stages"])

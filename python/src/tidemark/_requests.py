@@ -1,0 +1,109 @@
+"""What callers send, and its JSON form."""
+
+import base64
+import json
+from collections.abc import Mapping
+from dataclasses import KW_ONLY, dataclass
+from datetime import date, datetime
+from typing import Any, Literal, TypedDict
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from ._session import Commits
+
+
+@dataclass(frozen=True, slots=True)
+class Put:
+    """One revision of a document, with the content that its index takes."""
+
+    id: str
+    revision: int
+    _: KW_ONLY
+    text: str | None = None
+    fields: Mapping[str, Any] | None = None
+    vector: ArrayLike | None = None
+    tokens: ArrayLike | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Delete:
+    """Seals a document's revisions up to and including this one, in all three indexes and for good."""
+
+    id: str
+    revision: int
+
+
+Op = Put | Delete
+
+
+class Query(TypedDict, total=False):
+    """The options of a search."""
+
+    vector: ArrayLike
+    tokens: ArrayLike
+    filter: Mapping[str, Any]
+    limit: int
+    candidates: int
+    max_staleness_ms: int
+    timeout_ms: int
+    at: Commits
+    cursor: str
+    syntax: Literal["legal", "plain"]
+    same_revision: bool
+    exact: bool
+    snippets: bool
+
+
+def encode(body: Mapping[str, Any]) -> bytes:
+    """JSON, less the keys that are `None`, with vectors as base64."""
+    present = {key: value for key, value in body.items() if value is not None}
+    if "vector" in present:
+        present["vector"] = _base64(_floats("vector", present["vector"], dimensions=1))
+    if "tokens" in present:
+        rows = _floats("tokens", present["tokens"], dimensions=2)
+        # Row by row, so that the gateway can refuse rows of the wrong length.
+        present["tokens"] = [_base64(row) for row in rows]
+    if isinstance(present.get("at"), Commits):
+        present["at"] = present["at"]._asdict()
+    return _ENCODER.encode(present).encode()
+
+
+def encode_op(op: Op) -> bytes:
+    if isinstance(op, Delete):
+        return encode({"op": "delete", "id": op.id, "revision": op.revision})
+    content = {"text": op.text, "fields": op.fields, "vector": op.vector, "tokens": op.tokens}
+    try:
+        return encode({"op": "put", "id": op.id, "revision": op.revision, **content})
+    except (TypeError, ValueError) as error:
+        error.add_note(f"in the put of {op.id!r}")
+        raise
+
+
+def encode_write(ops: list[bytes], options: Mapping[str, Any]) -> bytes:
+    """A batch of ops that are already encoded."""
+    return encode({**options, "ops": []}).removesuffix(b"]}") + b",".join(ops) + b"]}"
+
+
+def _floats(name: str, values: ArrayLike, dimensions: int) -> np.ndarray[Any, Any]:
+    array = np.asarray(values, dtype="<f4")
+    if array.ndim != dimensions:
+        raise ValueError(f"{name} must be a {dimensions}-dimensional array, not one of shape {array.shape}")
+    return array
+
+
+def _base64(array: np.ndarray[Any, Any]) -> str:
+    return base64.b64encode(array.tobytes()).decode()
+
+
+def _plain(value: object) -> object:
+    if isinstance(value, np.generic | np.ndarray):
+        return value.tolist()
+    if isinstance(value, date | datetime):
+        return value.isoformat()
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"a {type(value).__name__} cannot be sent")
+
+
+_ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_plain)

@@ -1,0 +1,155 @@
+"""The API's answers. `docs/api.md` says what each field means."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._session import Commits, Index
+
+Json = dict[str, Any]
+
+
+def _time(text: str | None) -> datetime | None:
+    return None if text is None else datetime.fromisoformat(text)
+
+
+@dataclass(frozen=True, slots=True)
+class Stage:
+    commit: int
+    commit_time: datetime
+    source_time: datetime | None
+    missing_since: datetime | None
+    staleness_ms: int
+    deletes_through: int
+    left_out: int
+
+
+def stages_from(stages: dict[Index, Json]) -> dict[Index, Stage]:
+    return {
+        index: Stage(
+            stage["commit"],
+            datetime.fromisoformat(stage["commit_time"]),
+            _time(stage["source_time"]),
+            _time(stage["missing_since"]),
+            stage["staleness_ms"],
+            stage["deletes_through"],
+            stage["left_out"],
+        )
+        for index, stage in stages.items()
+    }
+
+
+@dataclass(frozen=True, slots=True)
+class Snippet:
+    text: str
+    highlights: list[tuple[int, int]]
+    """Each is a slice of `text`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Hit:
+    id: str
+    score: float
+    scores: dict[Index, float | None]
+    revisions: dict[Index, int]
+    fields: Json
+    snippet: Snippet | None
+
+    @classmethod
+    def from_json(cls, hit: Json) -> "Hit":
+        found = hit.get("snippet")
+        snippet = (
+            Snippet(found["text"], [(start, end) for start, end in found["highlights"]]) if found else None
+        )
+        return cls(hit["id"], hit["score"], hit["scores"], hit["revisions"], hit["fields"], snippet)
+
+
+@dataclass(frozen=True, slots=True)
+class Page:
+    hits: list[Hit]
+    stages: dict[Index, Stage]
+    oldest_commit_time: datetime
+    staleness_ms: int
+    cursor: str | None
+
+    @property
+    def at(self) -> Commits:
+        """The pinned commits. Pass them to `search` to repeat it, or to `hold` to keep them."""
+        return Commits(**{index: stage.commit for index, stage in self.stages.items()})
+
+    @classmethod
+    def from_json(cls, page: Json) -> "Page":
+        hits = [Hit.from_json(hit) for hit in page["hits"]]
+        oldest = datetime.fromisoformat(page["oldest_commit_time"])
+        return cls(hits, stages_from(page["stages"]), oldest, page["staleness_ms"], page["cursor"])
+
+
+@dataclass(frozen=True, slots=True)
+class Document:
+    id: str
+    text: str
+    fields: Json
+    revisions: dict[Index, int]
+    stages: dict[Index, Stage]
+
+    @classmethod
+    def from_json(cls, found: Json) -> "Document":
+        return cls(
+            found["id"], found["text"], found["fields"], found["revisions"], stages_from(found["stages"])
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Held:
+    """A document as one index has it. A sealed revision has no content."""
+
+    id: str
+    revision: int | None
+    deleted_revision: int | None
+    text: str | None
+    fields: Json | None
+    vector: NDArray[np.float32] | None
+    tokens: NDArray[np.float32] | None
+
+    @classmethod
+    def from_json(cls, held: Json) -> "Held":
+        vector, tokens = (
+            np.array(held[key], np.float32) if key in held else None for key in ("vector", "tokens")
+        )
+        return cls(
+            held["id"],
+            held["revision"],
+            held["deleted_revision"],
+            held.get("text"),
+            held.get("fields"),
+            vector,
+            tokens,
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class Saved:
+    commit: int
+    commit_time: datetime
+    superseded: list[str] | None
+
+    @classmethod
+    def from_json(cls, saved: Json) -> "Saved":
+        return cls(saved["commit"], datetime.fromisoformat(saved["commit_time"]), saved.get("superseded"))
+
+
+@dataclass(frozen=True, slots=True)
+class Hold:
+    id: str
+    label: str
+    at: Commits
+    expires: datetime
+    bytes: int | None
+
+    @classmethod
+    def from_json(cls, hold: Json) -> "Hold":
+        expires = datetime.fromisoformat(hold["expires"])
+        return cls(hold["id"], hold["label"], Commits(**hold["at"]), expires, hold.get("bytes"))

@@ -1,0 +1,82 @@
+"""The writer against a gateway that follows a script."""
+
+import json
+import threading
+from datetime import UTC, datetime
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from tidemark import ApiError, Client, Delete, Put
+
+NOON = datetime(2027, 1, 5, 12, tzinfo=UTC)
+CODES = {400: "invalid_request", 429: "index_lagging", 503: "unavailable"}
+
+
+class Gateway(BaseHTTPRequestHandler):
+    def do_POST(self):
+        batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        status = self.server.script.pop(0) if self.server.script else 200
+        self.server.seen.append((status, [op["id"] for op in batch["ops"]], "complete_through" in batch))
+        saved = {"commit": 1, "commit_time": NOON.isoformat(), "session": "1.0.0"}
+        self.send_response(status)
+        self.end_headers()
+        self.wfile.write(
+            json.dumps(saved if status == 200 else {"error": {"code": CODES[status], "message": ""}}).encode()
+        )
+
+
+@pytest.fixture
+def gateway():
+    with (
+        HTTPServer(("127.0.0.1", 0), Gateway) as server,
+        Client(f"http://127.0.0.1:{server.server_port}") as client,
+    ):
+        server.script, server.seen, server.client = [], [], client
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.shutdown()
+
+
+def put(id, text=""):
+    return Put(id, 1, text=text)
+
+
+def test_only_the_last_batch_carries_the_watermark(gateway):
+    ops = [put("big", "a" * (8 << 20)), *(put(str(number)) for number in range(6000))]
+    gateway.client.writer("keyword", "w").write(ops, complete_through=NOON)
+    assert [(len(ids), marked) for _, ids, marked in gateway.seen] == [
+        (1, False),
+        (5000, False),
+        (1000, True),
+    ]
+
+
+def test_throttled_deletes_go_alone_and_without_the_watermark(gateway):
+    gateway.script = [429, 200, 429, 503]
+    gateway.client.writer("keyword", "w").write(
+        [put("a"), Delete("sealed", 1), put("b")], complete_through=NOON
+    )
+    assert gateway.seen == [
+        (429, ["a", "sealed", "b"], True),
+        (200, ["sealed"], False),
+        (429, ["a", "b"], True),
+        (503, ["a", "b"], True),
+        (200, ["a", "b"], True),
+    ]
+
+
+def test_a_later_watermark_never_passes_ops_that_failed(gateway):
+    writer = gateway.client.writer("keyword", "w", patience=0)
+    gateway.script = [503, 400]
+    for ops in [put("a")], [put("b")]:
+        with pytest.raises(ApiError):
+            writer.write(ops, complete_through=NOON)
+    assert gateway.seen[-1] == (400, ["a", "b"], True)
+    writer.write(writer.discard()[:1], complete_through=NOON)
+    assert gateway.seen[-1] == (200, ["a"], True)
+
+
+def test_a_watermark_needs_a_zone_and_a_name(gateway):
+    for name, time in [("w", NOON.replace(tzinfo=None)), (None, NOON)]:
+        with pytest.raises(ValueError, match="time zone"):
+            gateway.client.writer("keyword", name).write(complete_through=time)
