@@ -29,7 +29,7 @@ const FRESH_SHARE: usize = 12;
 /// A step of a move files about this many bytes of rows again, which takes some tens of milliseconds.
 const MOVE_BYTES: usize = 256 << 10;
 /// An audit widens the reach when any kind of query falls below this.
-const ALARM_RECALL: f32 = 0.958;
+const ALARM_RECALL: f32 = 0.954;
 /// An audit narrows the reach when that would save this share of the scanning.
 const WORTHWHILE_SAVING: f32 = 0.25;
 /// Rows have drifted when they lie this much further from their centroids than the trained ones did.

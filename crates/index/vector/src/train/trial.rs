@@ -10,7 +10,9 @@ use super::{Sample, Stop};
 use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
 
 /// The promise is 0.95. The margin covers sampling error and queries unlike the made-up ones.
-const TARGET_RECALL: f32 = 0.97;
+const TARGET_RECALL: f32 = 0.965;
+/// The least recall in any one band of levels. Holding the hardest queries to the target costs a third more.
+const BAND_RECALL: f32 = 0.955;
 const DEPTHS: [usize; 6] = [4, 12, 48, 200, 800, 3200];
 const QUERIES_OF_A_KIND: usize = 200;
 /// A band of levels is fitted only if it has this many outcomes.
@@ -134,7 +136,7 @@ impl Trial {
         self.classes.iter().map(|class| (TARGET_RECALL - recall(class.iter(), reach)).max(0.0)).sum()
     }
 
-    /// Meets the target in each band over all classes together, so that easy regions cannot hide hard ones.
+    /// Keeps up recall in each band over all classes together, so that easy regions cannot hide hard ones.
     fn fit_pooled(&self) -> Reach {
         let mut reach = Reach::EVERYTHING;
         for band in 0..Reach::BANDS {
@@ -144,7 +146,7 @@ impl Trial {
                 reach.0[band.saturating_sub(1)]
             } else {
                 // Allow for half a query's worth of misses that so few outcomes did not happen to show.
-                let allowed = (1.0 - TARGET_RECALL) * outcomes.len() as f32 - 0.5;
+                let allowed = (1.0 - BAND_RECALL) * outcomes.len() as f32 - 0.5;
                 let meets = |&level: &u8| {
                     outcomes.iter().map(|o| o.missed[usize::from(level)]).sum::<f32>() <= allowed
                 };
