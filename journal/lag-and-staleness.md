@@ -75,5 +75,8 @@ over 200 ms. Two other clusters running then were slow in the same windows, so i
 
 These were reasoned, not timed. A property test moves one clock a minute either way, stalls the sequencer and
 starts the gateway at random times. It checks that staleness is never understated, and that with right clocks it
-is overstated by no more than the gap between barriers. One case has no bound at all: commit times ahead of every
+is overstated by no more than the gap between barriers. The simulator then found a case with two
+wrong clocks: after a 40 s outage, a restarted gateway and one voter, both a minute slow, reported an old commit
+as 9.6 s stale when it was 48.8 s. The sequencers' monotonic time leaves out outages, so the gap between two
+commits is now also measured by their times. One case has no bound at all: commit times ahead of every
 clock, on a gateway that has never seen a commit arrive. That gateway refuses.

@@ -46,3 +46,8 @@ The first run on real machines, with HTTPS and HTTP/1.1 only, collapsed past cap
 open more connections, whose handshakes and new buffers took the cores, until barriers and heartbeats missed their
 deadlines. Shedding could not help, as the cost came before any request. So the gateway now speaks HTTP/2, which
 needs no new connection for a new request, and makes handshakes on one thread of low priority.
+
+After the change, a gateway with one worker thread was offered 1,000, 9,000 and again 1,000 searches/s over TLS,
+for 10 s each. It went on answering about 1,050 a second over HTTP/2 and 790 over HTTP/1.1, missed no barrier, and
+recovered within the next window. The searches that it took were not fast, though: the slowest took 1.4 s. That is
+one run each, at a load average of 170, and has yet to be repeated on real machines.

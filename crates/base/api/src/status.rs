@@ -62,6 +62,9 @@ pub struct NodeStatus {
     /// The node is handing its work to others.
     #[serde(default)]
     pub draining: bool,
+    /// A log node that has a vote.
+    #[serde(default)]
+    pub voter: bool,
 }
 
 /// What this gateway and each shard and log node that answers have used since they started.

@@ -218,5 +218,6 @@ fn node_status(member: &Member, survey: &Survey) -> NodeStatus {
         zone: member.zone.clone(),
         disk_bytes: standing.and_then(|standing| Some(standing.progress.as_ref()?.disk_bytes)),
         draining: member.draining,
+        voter: member.voter,
     }
 }

@@ -8,7 +8,7 @@
 //! - The time, by this machine's monotonic clock, since the start of the last barrier that showed the commit
 //!   not to exist yet. It trusts no wall clock, and overstates by at most the gap between two barriers.
 //! - For a commit older than those barriers: the age of the newest commit, plus the time between the two
-//!   by the sequencers' monotonic clocks.
+//!   by the sequencers' monotonic clocks or by their commit times, which alone count an outage.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -120,7 +120,11 @@ impl History {
                     None if newest.time.millis_since(wall) > CLOCK_TOLERANCE_MS => return None,
                     None => wall.millis_since(newest.time).max(since(timeline.newest_seen?)),
                 };
-                newest_age + newest.elapsed_ms.saturating_sub(stamp.elapsed_ms)
+                newest_age
+                    + newest
+                        .elapsed_ms
+                        .saturating_sub(stamp.elapsed_ms)
+                        .max(newest.time.millis_since(stamp.time))
             }
         };
         Some(by_monotonic.max(wall.millis_since(stamp.time)))

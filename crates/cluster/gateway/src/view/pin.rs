@@ -27,9 +27,9 @@ use crate::{
 /// Bounds the memory of requests that are waiting, whatever for.
 pub const MAX_OPEN_REQUESTS: usize = 8192;
 
-/// Shards have usually applied a commit or two more than this gateway has heard of, so a request for those
-/// goes ahead. One for later commits waits here, where waiting costs the shards nothing.
-const COMMITS_AHEAD: u64 = 3;
+/// Shards have often applied one step of a few commits more than this gateway has heard of, so a request for
+/// those goes ahead. One for later commits waits here, where waiting costs the shards nothing.
+const COMMITS_AHEAD: u64 = 6;
 
 /// The pauses between attempts double between these two.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);

@@ -33,10 +33,10 @@ fn describe(status: &Status) -> String {
     let nodes = status.nodes.iter().map(|node| {
         [
             node.address.clone(),
-            node.role.to_string(),
+            format!("{}{}", node.role, if node.voter { ", voter" } else { "" }),
             or_dash(node.partition),
             or_dash(node.zone.as_ref()),
-            node.state.to_string(),
+            format!("{}{}", node.state, if node.draining { ", draining" } else { "" }),
         ]
     });
     format!(

@@ -131,3 +131,14 @@ fn a_log_that_lost_or_changed_a_commit_is_noticed() {
     // A slow barrier that began earlier may show less.
     assert_eq!(world.observe(&mut history, 4900, world.stamp(19)), Ok(()));
 }
+
+#[test]
+fn an_outage_counts_though_the_gateway_and_a_voter_are_slow() {
+    let world = World { gateway_skew: -60_000, voter_skew: -60_000, ..healthy() };
+    // The sequencers' monotonic time stood still for 40 s, some time after commit 4.
+    let later = |commit| CommitStamp { elapsed_ms: commit * COMMIT_GAP_MS - 40_000, ..world.stamp(commit) };
+    let mut history = History::default();
+    world.observe(&mut history, 49_950, later(199)).unwrap();
+    world.observe(&mut history, 50_000, later(200)).unwrap();
+    assert_eq!(history.age_ms(Index::Dense, &world.stamp(4), world.now(50_000)), Some(49_050));
+}
