@@ -7,7 +7,7 @@ Every BM25 score depends on it, through N and df.
 
 | Option | Why not |
 | --- | --- |
-| Allow both outcomes for each such batch | A failed leader leaves nine in doubt at once, and a minute of faults about a hundred. The states multiply, and a torn batch looks like two allowed outcomes. |
+| Allow both outcomes for each such batch | A failed leader leaves nine in doubt at once, and a minute of faults about 200. The states multiply, and a torn batch looks like two allowed outcomes. |
 | Read the batch's own documents back | Other writers deliver the same revisions, and later ones hide them. |
 | A receipt document in each batch | Chosen. A binary search with `at` gives the exact commit. |
 

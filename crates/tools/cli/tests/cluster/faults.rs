@@ -68,6 +68,25 @@ async fn long_ordeal() {
     ordeal.run(setting("TIDEMARK_PASSES", 3)).await;
 }
 
+/// Every log node is struck, so every leader is.
+#[tokio::test]
+#[ignore = "measures time, so it needs a quiet machine"]
+async fn losing_one_node_fails_no_search_and_writes_resume_within_two_seconds() {
+    let mut ordeal = Ordeal::start(1, SETTINGS, Duration::ZERO).await;
+    let check = ordeal.start_check(&["--max-gap=2s"]).await;
+    for node in 0..ordeal.cluster.local.nodes.len() - ordeal.cluster.gateways.len() {
+        for fault in [Fault::Pause, Fault::Crash] {
+            ordeal.inflict(node, fault).await;
+            sleep(Duration::from_secs(4)).await;
+            ordeal.bring_back(node);
+            ordeal.recover().await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+    let report = ordeal.finish_check(check).await;
+    assert!(ordeal.cluster.gateways.iter().all(|gateway| report.contains(&format!("{}: 0 of", gateway.url))));
+}
+
 struct Ordeal {
     cluster: Cluster,
     seed: u64,
@@ -100,17 +119,35 @@ impl Ordeal {
         self.bench = Some(self.command(&run).stdout(Stdio::null()).spawn().unwrap());
     }
 
-    /// In each pass every role suffers every fault once, then comes a storm, and then every process is killed.
-    async fn run(mut self, passes: u64) {
+    async fn start_check(&mut self, options: &[&str]) -> Child {
         let (seed, retention) =
             (self.seed.to_string(), format!("{}ms", self.cluster.local.layout.settings.retention_ms));
         let arguments =
             ["check", "--duration=1h", "--history=history", "--seed", &seed, "--retention", &retention];
-        let check = self.command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
+        let check = self.command(&arguments).args(options).stdout(Stdio::piped()).spawn().unwrap();
         eventually("the check starts", async || self.scratch.path().join("history").exists().then_some(()))
             .await;
         self.began = Instant::now();
         sleep(Duration::from_secs(1)).await;
+        check
+    }
+
+    /// Returns the report.
+    async fn finish_check(&self, check: Child) -> String {
+        sleep(Duration::from_secs(2)).await;
+        for child in self.bench.iter().chain([&check]) {
+            kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+        }
+        let output = check.wait_with_output().await.unwrap();
+        let report = String::from_utf8(output.stdout).unwrap();
+        println!("{report}");
+        assert!(output.status.success(), "the check failed");
+        report
+    }
+
+    /// In each pass every role suffers every fault once, then comes a storm, and then every process is killed.
+    async fn run(mut self, passes: u64) {
+        let check = self.start_check(&[]).await;
         (0..self.cluster.local.nodes.len()).for_each(|node| self.keep_copy(node));
         for _ in 0..passes {
             let decks = [(); 4].map(|()| {
@@ -126,13 +163,7 @@ impl Ordeal {
             self.storm().await;
             self.kill_everything().await;
         }
-        sleep(Duration::from_secs(2)).await;
-        for child in self.bench.iter().chain([&check]) {
-            kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
-        }
-        let output = check.wait_with_output().await.unwrap();
-        println!("{}", String::from_utf8_lossy(&output.stdout));
-        assert!(output.status.success(), "the check failed");
+        self.finish_check(check).await;
     }
 
     /// A log node, usually a leader, a replica of each partition, and a gateway.
