@@ -60,7 +60,9 @@ impl<G: Gateway> Run<'_, G> {
         }
         while !self.stopped() {
             sleep(self.options.pace / 4).await;
-            if self.backlogs.values().flatten().any(|backlog| backlog.borrow().len() >= MAX_BACKLOG) {
+            let backed_up =
+                self.backlogs.values().flatten().any(|backlog| backlog.borrow().len() >= MAX_BACKLOG);
+            if backed_up || self.stopped() {
                 continue;
             }
             if self.options.alone && random.below(400) == 0 {
