@@ -14,9 +14,9 @@ use crate::{
 };
 
 /// Finding one keyword row's dense row takes about as long as scanning this many rows.
-const LOOK_UP_COST: usize = 8;
-/// A pass over a column covers about this many rows in the time that one is scanned.
-const COLUMN_SPEED: usize = 64;
+const LOOK_UP_COST: usize = 12;
+/// A bitmap is made from a copy at about this many rows in the time that one is scanned.
+const BITMAP_SPEED: usize = 400;
 
 pub fn search(
     store: &Store,
@@ -49,8 +49,8 @@ pub fn search(
             let own = segment.rows() as usize;
             (rows + own, named + projected.as_ref().map_or(own, Projected::at_most))
         });
-    // Rows that the copies name in vain have to be scanned.
-    let cost = rows / COLUMN_SPEED + named.saturating_sub(matches);
+    // Rows that the copies name in vain have to be scanned, if they lie in the chosen cells.
+    let cost = rows / BITMAP_SPEED + named.saturating_sub(matches) / 2;
     let listing = if cost < matches * LOOK_UP_COST {
         Listing { cost, projected: Some(projected), look_up_after: projections.keyword_through }
     } else {
