@@ -22,8 +22,11 @@ use tidemark_segment::prefetch;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ordinal(pub u32);
 
-const CHUNK_ENTRIES: usize = 1 << 12;
-const SHELF_CHUNKS: usize = 1 << 10;
+/// 8 MiB. Smaller chunks would lie among short-lived buffers, and keep their huge pages from being freed.
+const CHUNK_ENTRIES: usize = 1 << 16;
+/// The first entries have a chunk of their own, so that a small store stays small.
+const FIRST_ENTRIES: usize = 1 << 11;
+const SHELF_CHUNKS: usize = 1 << 8;
 const SHELVES: usize = (1 << 32) / CHUNK_ENTRIES / SHELF_CHUNKS;
 
 /// Enough that growing one part of the key map holds its lock for a fraction of a millisecond.
@@ -45,6 +48,7 @@ fn filled<T: Default>(length: usize) -> Box<[T]> {
 type KeyMap = RwLock<HashTable<(u32, Ordinal)>>;
 
 pub struct Table {
+    first: Box<[Entry]>,
     shelves: Box<[Lazy<Lazy<Entry>>]>,
     length: AtomicU32,
     keys: Box<[KeyMap]>,
@@ -52,16 +56,24 @@ pub struct Table {
 
 impl Default for Table {
     fn default() -> Self {
-        Self { shelves: filled(SHELVES), length: AtomicU32::new(0), keys: filled(KEY_MAPS) }
+        Self {
+            first: filled(FIRST_ENTRIES),
+            shelves: filled(SHELVES),
+            length: AtomicU32::new(0),
+            keys: filled(KEY_MAPS),
+        }
     }
 }
 
 impl Table {
     #[inline]
     fn entry(&self, ordinal: Ordinal) -> &Entry {
-        let chunk = ordinal.0 as usize / CHUNK_ENTRIES;
+        let Some(place) = (ordinal.0 as usize).checked_sub(FIRST_ENTRIES) else {
+            return &self.first[ordinal.0 as usize];
+        };
+        let chunk = place / CHUNK_ENTRIES;
         let shelf = self.shelves[chunk / SHELF_CHUNKS].get_or_init(|| filled(SHELF_CHUNKS));
-        &shelf[chunk % SHELF_CHUNKS].get_or_init(|| filled(CHUNK_ENTRIES))[ordinal.0 as usize % CHUNK_ENTRIES]
+        &shelf[chunk % SHELF_CHUNKS].get_or_init(|| filled(CHUNK_ENTRIES))[place % CHUNK_ENTRIES]
     }
 
     /// No key may be looked up while the guard is held.
