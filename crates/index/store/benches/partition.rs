@@ -38,7 +38,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// One partition of eight; every generated document is given a key in it.
 const SLOTS: SlotRange = SlotRange { start: 0, end: 512 };
 const LOAD_COMMIT_DOCUMENTS: u64 = 1000;
-const COMMIT_PERIOD: Duration = Duration::from_millis(40);
+const COMMIT_PERIOD: Duration = Duration::from_millis(80);
 const RETAINED_COMMITS: u64 = 60_000 / COMMIT_PERIOD.as_millis() as u64;
 const CHECKPOINT_PERIOD: Duration = Duration::from_secs(5);
 const CHECKPOINT_BYTES: u64 = 64 << 20;
