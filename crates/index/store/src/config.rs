@@ -36,7 +36,7 @@ impl StoreConfig {
             shape: Shape { slots, dense_dims, token_dims },
             max_memory_merge_bytes: 8 << 20,
             min_file_cap_bytes: 16 << 20,
-            max_garbage_percent: 10,
+            max_garbage_percent: 15,
             min_projected_rows: 4096,
         }
     }

@@ -56,7 +56,8 @@ impl Format for KeywordFormat {
 
 impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
-    const GROWTH: u64 = 3;
+    /// Merging is dear, and a few more segments slow a search by less than can be measured.
+    const GROWTH: u64 = 7;
 
     fn read(&self, row: u32) -> Content {
         Content::Keyword { text: self.text.text(row), fields: self.text.fields(row).into() }
@@ -70,7 +71,7 @@ impl IndexFormat for KeywordFormat {
 impl IndexFormat for DenseSegment {
     const INDEX: Index = Index::Dense;
     /// Rows are small, and each segment adds to the cost of every probe.
-    const GROWTH: u64 = 2;
+    const GROWTH: u64 = 3;
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vector(row))
@@ -84,7 +85,7 @@ impl IndexFormat for DenseSegment {
 impl IndexFormat for TokenSegment {
     const INDEX: Index = Index::Token;
     /// Rows are only looked up, which takes no longer with more segments.
-    const GROWTH: u64 = 6;
+    const GROWTH: u64 = 8;
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vectors(row))

@@ -52,9 +52,12 @@ pub fn on_disk(
     free_bytes: u64,
     max_garbage_percent: u64,
 ) -> Option<Range<usize>> {
-    // A file that ends up near the cap is not merged again, so less growth will do for that last step.
-    let grows =
-        |output, largest| output >= growth * largest || (output > cap_bytes / 2 && 2 * output >= 3 * largest);
+    // A file that ends up near the cap is not merged again, so a third of the growth, or 1.5, will do for that step.
+    let last_growth_in_sixths = (2 * growth).max(9);
+    let grows = |output, largest| {
+        output >= growth * largest
+            || (output > cap_bytes / 2 && 6 * output >= last_growth_in_sixths * largest)
+    };
     // Room is left for checkpoints and the other indexes; but little of it by a merge that frees space.
     let (limit, free_bytes) = (cap_bytes.min(free_bytes / 2), free_bytes / 8 * 7);
     let by_size = longest_run(weights, limit, grows);

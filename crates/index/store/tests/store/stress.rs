@@ -172,7 +172,7 @@ fn a_delete_made_while_a_compaction_runs_is_not_lost() {
         let disk = Arc::new(InterruptingDisk(MemoryDisk::new(1), Mutex::new(None)));
         let store = Arc::new(Store::open(disk.clone(), eager_config()).unwrap());
         let mut history = History::new();
-        for document in 0..8 {
+        for document in 0..12 {
             history.commit_to_all([put(document, 1)]);
             history.feed(&store);
             store.checkpoint(index).unwrap();
@@ -190,11 +190,11 @@ fn a_delete_made_while_a_compaction_runs_is_not_lost() {
         let check = |store: &Store| {
             assert!(!finds(store, history.view(), 0) && finds(store, history.view(), 1));
             assert_eq!(read(store, history.view(), index, [0])[0].revision, None);
-            assert_eq!(store.progress().documents, PerIndex::from_fn(|other| 8 - u64::from(other == index)));
+            assert_eq!(store.progress().documents, PerIndex::from_fn(|other| 12 - u64::from(other == index)));
         };
         check(&store);
         compact(&store);
-        assert_eq!(store.layout(index).rows, 7);
+        assert_eq!(store.layout(index).rows, 11);
         disk.0.crash();
         check(&open(&disk.0));
     }
