@@ -52,7 +52,8 @@ impl Decoded {
     /// How many of the block's rows come before `row`.
     #[inline(always)]
     pub fn rank(&self, row: u32) -> usize {
-        self.rows.partition_point(|&other| other < row)
+        // Comparing them all takes a few SIMD instructions, and no step waits for another.
+        self.rows.iter().map(|&other| u32::from(other < row)).sum::<u32>() as usize
     }
 
     /// The last of every 16 rows.

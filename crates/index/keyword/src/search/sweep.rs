@@ -12,7 +12,7 @@ use tidemark_segment::Stopped;
 use super::{
     Run,
     candidates::BATCH,
-    kernels::{Kernels, Table},
+    kernels::{Dense, Kernels, LINE, Table},
     plan::{List, Plan},
 };
 use crate::{
@@ -23,19 +23,21 @@ use crate::{
 };
 
 /// Near the top of a byte, for precision; sums saturate at 255.
-const MARK: u8 = 250;
+pub(super) const MARK: u8 = 250;
 /// The lightest lists are left to the probes while together they bound less than this share of the threshold.
 /// They are the longest, and tell least about which rows are good.
 const UNSWEPT_SHARE: f32 = 0.25;
 /// If a filter allows no more than one row in this many, probing for them all is quicker than a sweep.
 const PROBED_ONE_IN: u32 = 512;
 
+const LINE_ROWS: u32 = 64 * LINE as u32;
+
 /// How many rows to sweep at once. The mark is set before each window, so while the threshold is low or rising
 /// fast, a large one would make candidates of far too many rows.
 pub(super) struct Window(u32);
 
 impl Window {
-    pub const FIRST: Self = Self(512);
+    pub const FIRST: Self = Self(LINE_ROWS);
     /// Windows grow while they yield fewer candidates than this, and shrink at four times as many.
     const CANDIDATES: u32 = 32;
 
@@ -49,13 +51,17 @@ impl Window {
 }
 
 /// A byte for each row of a window. All are 0 between windows.
-#[repr(align(64))]
-pub(super) struct Sums(pub [[u8; 64]; MAX_ZONE_ROWS / 64]);
+#[repr(C, align(64))]
+pub(super) struct Sums {
+    pub rows: [[u8; 64]; MAX_ZONE_ROWS / 64],
+    /// Whether a sparse list has been added in this window.
+    pub touched: bool,
+}
 
 impl Sums {
     #[inline(always)]
     pub fn add(&mut self, row_in_window: u32, tf: u8, table: &Table) {
-        let sum = &mut self.0.as_flattened_mut()[row_in_window as usize % MAX_ZONE_ROWS];
+        let sum = &mut self.rows.as_flattened_mut()[row_in_window as usize % MAX_ZONE_ROWS];
         *sum = sum.saturating_add(table[usize::from(tf.min(15))]);
     }
 
@@ -69,22 +75,20 @@ impl Sums {
         decoded: &mut Decoded,
     ) {
         blocks.seek(rows.start, decoded);
-        let mut posting = decoded.first_posting() + decoded.rank(rows.start);
+        let mut start = decoded.rank(rows.start);
         loop {
-            let in_block = &decoded.rows[posting - decoded.first_posting()..];
-            for (&row, &tf) in in_block.iter().zip(&tfs[posting..]) {
-                // The padding of the last block is in no zone.
-                if row >= rows.end {
-                    return;
-                }
+            // The padding of the last block is in no window.
+            let (first, end) = (decoded.first_posting(), decoded.rank(rows.end));
+            self.touched |= start < end;
+            for (&row, &tf) in decoded.rows[start..end].iter().zip(&tfs[first + start..]) {
                 self.add(row - rows.start, tf, table);
             }
-            let next = decoded.first_posting() / BLOCK + 1;
-            if next == blocks.blocks() {
+            let next = first / BLOCK + 1;
+            if end < BLOCK || next == blocks.blocks() {
                 return;
             }
             blocks.decode(next, decoded);
-            posting = next * BLOCK;
+            start = 0;
         }
     }
 }
@@ -109,7 +113,8 @@ impl Run<'_> {
             return Ok(());
         }
         self.enter(plan);
-        let mut sums = Sums([[0; 64]; _]);
+        let mut sums = Sums { rows: [[0; 64]; _], touched: false };
+        let mut dense = Vec::with_capacity(plan.lists.len());
         let mut swept = vec![Decoded::default(); plan.lists.len()];
         let mut chosen = [0; MAX_ZONE_ROWS / 64];
         let mut next_row = 0;
@@ -120,7 +125,10 @@ impl Run<'_> {
                 next_row = zone_end;
                 continue;
             }
-            let rows = next_row..zone_end.min(next_row + self.window.0);
+            let length = self.window.0.min(zone_end - next_row);
+            // The end of a segment is a window of its own, so that the others are whole lines.
+            let odd = if length > LINE_ROWS { length % LINE_ROWS } else { 0 };
+            let rows = next_row..next_row + length - odd;
             next_row = rows.end;
             let words = rows.start as usize / 64..(rows.end as usize).div_ceil(64);
             let allowed = plan.allowed().map(|allowed| &allowed.as_slice()[words.clone()]);
@@ -129,11 +137,8 @@ impl Run<'_> {
             if allowed_rows.is_some_and(|allowed| allowed <= rows.len() as u32 / PROBED_ONE_IN) {
                 chosen.fill(u64::MAX);
             } else {
-                let lists = self.add_up(kernels, plan, &rows, &mut sums, &mut swept);
-                for (sums, chosen) in sums.0.iter_mut().zip(chosen.iter_mut()) {
-                    *chosen = kernels.at_least(sums, MARK);
-                    *sums = [0; 64];
-                }
+                let lists = self.add_up(plan, &rows, &mut sums, &mut swept, &mut dense);
+                kernels.choose(&mut sums, &dense, words.start, chosen);
                 self.spend(lists * words.len())?;
             }
             for (chosen, &allowed) in chosen.iter_mut().zip(allowed.unwrap_or(&[])) {
@@ -148,16 +153,19 @@ impl Run<'_> {
         self.finish_batch(kernels, plan, plan.done)
     }
 
-    /// Adds the postings in some rows of one zone to their sums. Returns the number of lists that it read.
+    /// Adds the sparse lists' postings in some rows of one zone to their sums, and readies the dense lists.
+    /// Returns the number of lists that take part.
     #[inline(always)]
-    fn add_up(
+    fn add_up<'a>(
         &self,
-        kernels: impl Kernels,
-        plan: &Plan<'_>,
+        plan: &Plan<'a>,
         rows: &Range<u32>,
         sums: &mut Sums,
         swept: &mut [Decoded],
+        dense: &mut Vec<Dense<'a>>,
     ) -> usize {
+        dense.clear();
+        sums.touched = false;
         let (cut, zone) = (self.cut(), plan.lengths.zone_of(rows.start));
         let unswept = |first: usize| plan.rest(first)[zone];
         let mut end = plan.lists.len();
@@ -174,10 +182,7 @@ impl Run<'_> {
             }
             let table = table(list, bound, least_damping, scale);
             match &list.postings.rows {
-                Rows::Dense(bitmap) => {
-                    let words = rows.start as usize / 64..(rows.end as usize).div_ceil(64);
-                    kernels.add_dense(sums, bitmap, tfs, words, &table);
-                }
+                Rows::Dense(bitmap) => dense.push(Dense { bitmap: *bitmap, tfs, table }),
                 Rows::Sparse(blocks) => sums.add_sparse(blocks, tfs, rows, &table, decoded),
             }
         }

@@ -10,13 +10,41 @@ use std::ops::Range;
 
 use tidemark_segment::Stopped;
 
-use super::{Run, plan::Plan, sweep::Sums};
+use super::{
+    Run,
+    plan::Plan,
+    sweep::{MARK, Sums},
+};
 use crate::postings::{BLOCK, Bitmap};
 
 /// What a posting adds to its row's sum, by its tf; the last entry is for 15 and above.
 pub(super) type Table = [u8; 16];
 
+/// The words that AVX-512 takes through all the lists at once, with their sums in registers. It is much slower
+/// on a window that is not a whole number of these.
+pub(super) const LINE: usize = 8;
+
+/// A dense list's part in the sweep of one window.
+pub(super) struct Dense<'a> {
+    pub bitmap: Bitmap<'a>,
+    pub tfs: &'a [u8],
+    pub table: Table,
+}
+
 pub(super) trait Kernels: Copy {
+    /// Adds the lists to the sums of the window that starts at word `first`, sets a bit in `chosen` for each
+    /// row that reaches [`MARK`], and clears the sums.
+    #[inline(always)]
+    fn choose(self, sums: &mut Sums, lists: &[Dense<'_>], first: usize, chosen: &mut [u64]) {
+        for list in lists {
+            self.add_dense(sums, &list.bitmap, list.tfs, first..first + chosen.len(), &list.table);
+        }
+        for (sums, chosen) in sums.rows.iter_mut().zip(chosen) {
+            *chosen = self.at_least(sums, MARK);
+            *sums = [0; 64];
+        }
+    }
+
     /// Adds the postings in a window, which is this range of the bitmap's words.
     #[inline(always)]
     fn add_dense(self, sums: &mut Sums, bitmap: &Bitmap<'_>, tfs: &[u8], words: Range<usize>, table: &Table) {

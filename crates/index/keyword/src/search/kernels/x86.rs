@@ -4,11 +4,15 @@ use std::{arch::x86_64::*, ops::Range};
 
 use tidemark_segment::Stopped;
 
-use super::{Kernels, Table};
+use super::{Dense, Kernels, LINE, Table};
 use crate::{
     encoding::prefetch,
     postings::{BLOCK, Bitmap},
-    search::{Run, plan::Plan, sweep::Sums},
+    search::{
+        Run,
+        plan::Plan,
+        sweep::{MARK, Sums},
+    },
 };
 
 pub fn has_avx2() -> bool {
@@ -54,7 +58,7 @@ fn dense_words<'a>(
 ) -> impl Iterator<Item = (u64, &'a [u8; 64], &'a mut [u8; 64])> {
     let (mut posting, words) = (bitmap.rank(window.start as u32 * 64), bitmap.words);
     let last = tfs.len().checked_sub(64).expect("a bitmap follows the tfs");
-    (window.end..).zip(words[window].iter().zip(&mut sums.0)).map(move |(ahead, (word, sums))| {
+    (window.end..).zip(words[window].iter().zip(&mut sums.rows)).map(move |(ahead, (word, sums))| {
         // Other lists come between this window and the next, so the processor would not fetch ahead itself.
         prefetch(words, ahead);
         prefetch(tfs, posting + 1024);
@@ -138,29 +142,78 @@ impl Kernels for Avx2 {
 
 impl Kernels for Avx512 {
     #[inline(always)]
-    fn add_dense(self, sums: &mut Sums, bitmap: &Bitmap<'_>, tfs: &[u8], words: Range<usize>, table: &Table) {
-        // SAFETY: the features are present, and each load or store covers exactly an array.
-        unsafe {
-            let table = _mm512_broadcast_i32x4(_mm_loadu_si128(table.as_ptr().cast()));
-            for (word, tfs, sums) in dense_words(sums, bitmap, tfs, words) {
-                let capped = _mm512_min_epu8(_mm512_loadu_si512(tfs.as_ptr().cast()), _mm512_set1_epi8(15));
-                let by_row = _mm512_maskz_expand_epi8(word, _mm512_shuffle_epi8(table, capped));
-                let after = _mm512_adds_epu8(_mm512_loadu_si512(sums.as_ptr().cast()), by_row);
-                _mm512_storeu_si512(sums.as_mut_ptr().cast(), after);
-            }
+    fn choose(self, sums: &mut Sums, lists: &[Dense<'_>], first: usize, chosen: &mut [u64]) {
+        if !chosen.len().is_multiple_of(LINE) {
+            return Avx2.choose(sums, lists, first, chosen);
         }
-    }
-
-    #[inline(always)]
-    fn at_least(self, sums: &[u8; 64], mark: u8) -> u64 {
-        // SAFETY: the features are present, and the load covers exactly an array.
-        unsafe {
-            _mm512_cmpge_epu8_mask(_mm512_loadu_si512(sums.as_ptr().cast()), _mm512_set1_epi8(mark as i8))
+        let lines = sums.rows.as_chunks_mut::<LINE>().0.iter_mut().zip(chosen.as_chunks_mut::<LINE>().0);
+        for (first, (stored, chosen)) in (first..).step_by(LINE).zip(lines) {
+            // SAFETY: the features are present, and each load covers exactly an array.
+            unsafe {
+                let mut line = [_mm512_setzero_si512(); LINE];
+                if sums.touched {
+                    for (sum, stored) in line.iter_mut().zip(stored) {
+                        *sum = _mm512_loadu_si512(stored.as_ptr().cast());
+                        *stored = [0; 64];
+                    }
+                }
+                for list in lists {
+                    self.add_line(&mut line, list, first);
+                }
+                *chosen = [0; LINE];
+                if self.any_at_least(&line, MARK) {
+                    for (chosen, sums) in chosen.iter_mut().zip(line) {
+                        *chosen = _mm512_cmpge_epu8_mask(sums, _mm512_set1_epi8(MARK as i8));
+                    }
+                }
+            }
         }
     }
 
     #[inline(always)]
     fn find(self, rows: &[u32; BLOCK], pivots: &[u32; 8], row: u32) -> (usize, bool) {
         Avx2.find(rows, pivots, row)
+    }
+}
+
+impl Avx512 {
+    #[inline(always)]
+    fn any_at_least(self, line: &[__m512i; LINE], least: u8) -> bool {
+        // SAFETY: the features are present.
+        unsafe {
+            let mut most = line[0];
+            for &sums in &line[1..] {
+                most = _mm512_max_epu8(most, sums);
+            }
+            _mm512_cmpge_epu8_mask(most, _mm512_set1_epi8(least as i8)) != 0
+        }
+    }
+
+    /// Adds a list's postings in the words from `first` on.
+    #[inline(always)]
+    fn add_line(self, line: &mut [__m512i; LINE], list: &Dense<'_>, first: usize) {
+        let Bitmap { words, ranks } = list.bitmap;
+        let own = words[first..].first_chunk::<LINE>().expect("the line is whole");
+        let posting = ranks[first / 2].get() as usize;
+        let (mut starts, mut end) = ([0; LINE], posting);
+        for (start, word) in starts.iter_mut().zip(own) {
+            *start = end;
+            end += word.get().count_ones() as usize;
+        }
+        assert!(starts[LINE - 1] + 64 <= list.tfs.len(), "a bitmap follows the tfs");
+        prefetch(words, first + 16 * LINE);
+        prefetch(ranks, first / 2 + 16 * LINE);
+        prefetch(list.tfs, posting + 768);
+        // SAFETY: the features are present, `starts` ascends to what was just checked, and the table's load
+        // covers exactly an array.
+        unsafe {
+            let table = _mm512_broadcast_i32x4(_mm_loadu_si128(list.table.as_ptr().cast()));
+            for ((sums, word), start) in line.iter_mut().zip(own).zip(starts) {
+                let tfs = list.tfs.as_ptr().add(start);
+                let capped = _mm512_min_epu8(_mm512_loadu_si512(tfs.cast()), _mm512_set1_epi8(15));
+                let by_row = _mm512_maskz_expand_epi8(word.get(), _mm512_shuffle_epi8(table, capped));
+                *sums = _mm512_adds_epu8(*sums, by_row);
+            }
+        }
     }
 }
