@@ -6,6 +6,7 @@
 mod error;
 mod filter;
 mod holds;
+mod models;
 mod parse;
 mod read;
 mod search;
@@ -17,10 +18,11 @@ mod write;
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use filter::SearchFilter;
 pub use holds::{Hold, HoldList, HoldRequest};
+pub use models::MadeBy;
 pub use parse::{json_problem, parse_request, parse_write};
 pub use read::{
-    DocumentQuery, DocumentResponse, HeldDocument, MissingDocument, MissingQuery, MissingResponse,
-    ReadRequest, ReadResponse,
+    DocumentQuery, DocumentResponse, HeldDocument, ListRequest, ListResponse, ListedDocument,
+    MissingDocument, MissingQuery, MissingResponse, ReadRequest, ReadResponse,
 };
 pub use search::{Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
 pub use session::Session;

@@ -1,10 +1,10 @@
-//! Looking documents up by id, and listing those that an index lacks.
+//! Looking documents up by id, and listing those that an index lacks or a filter matches.
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, PerIndex, Revision, Timestamp};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ByIndex, Fields, Session, Stage, Stages};
+use crate::{ByIndex, Fields, SearchFilter, Session, Stage, Stages};
 
 /// `POST /v1/indexes/{index}/read`
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -92,4 +92,28 @@ pub struct MissingDocument {
     pub id: String,
     #[schema(value_type = String, format = DateTime)]
     pub since: Timestamp,
+}
+
+/// `POST /v1/indexes/keyword/list`
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListRequest {
+    pub filter: SearchFilter,
+    /// With the same filter: the next page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ListResponse {
+    pub documents: Vec<ListedDocument>,
+    /// Null after the last page.
+    pub cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ListedDocument {
+    pub id: String,
+    #[schema(value_type = u64)]
+    pub revision: Revision,
 }

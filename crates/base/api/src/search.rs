@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, PerIndex, Revision, Timestamp};
 use utoipa::ToSchema;
 
-use crate::{ByIndex, Fields, SearchFilter, Session, Tokens, Vector};
+use crate::{ByIndex, Fields, MadeBy, SearchFilter, Session, Tokens, Vector};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -28,6 +28,12 @@ pub struct SearchRequest {
     pub vector: Option<Vector>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tokens: Option<Tokens>,
+    /// What made `vector` and `tokens`. A cluster that records its models needs it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub models: Option<MadeBy>,
+    /// Keeps a cluster that has models from making `vector` and `tokens` out of `text`.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub keyword_only: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub filter: Option<SearchFilter>,
     /// Hits returned; 10 by default.

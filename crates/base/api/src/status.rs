@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, PerIndex, Timestamp};
+use tidemark_core::{Commit, Models, PerIndex, Timestamp};
 use utoipa::ToSchema;
 
-use crate::ByIndex;
+use crate::{ByIndex, models::RecordedModels};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
@@ -18,6 +18,11 @@ pub struct Status {
     pub replicas: u16,
     pub dense_dims: usize,
     pub token_dims: usize,
+    /// The models that make this cluster's vectors, if it was created with any.
+    #[schema(value_type = Option<RecordedModels>)]
+    pub models: Option<Models>,
+    /// The id that `init` gave the cluster.
+    pub cluster: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

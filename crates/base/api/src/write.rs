@@ -5,7 +5,7 @@ use serde_json::value::RawValue;
 use tidemark_core::{Commit, Revision, Timestamp, limits::MAX_BATCH_OPS};
 use utoipa::ToSchema;
 
-use crate::{Session, Tokens, Vector};
+use crate::{MadeBy, Session, Tokens, Vector};
 
 /// A document's fields, kept as the JSON that was sent. Values are strings, numbers, booleans or lists of
 /// strings.
@@ -123,6 +123,9 @@ pub struct WriteRequest {
     pub wait: Option<Wait>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
+    /// What made the puts' vectors. A cluster that records its models needs it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub models: Option<MadeBy>,
 }
 
 impl From<Vec<Op>> for WriteRequest {

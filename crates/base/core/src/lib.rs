@@ -5,10 +5,12 @@ mod document;
 mod filter;
 mod index;
 pub mod limits;
+mod models;
 mod time;
 
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
 pub use document::{DocKey, Revision, SLOTS, SlotRange};
 pub use filter::{Condition, Filter, Scalar};
 pub use index::{Index, PerIndex, UnknownIndex};
+pub use models::{Model, Models};
 pub use time::{InvalidTime, Timestamp};

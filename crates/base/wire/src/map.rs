@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commits, PerIndex};
+use tidemark_core::{Commits, Models, PerIndex};
 
 use crate::{Address, Call};
 
@@ -18,6 +18,8 @@ pub struct Settings {
     pub retention_ms: u64,
     /// How far an index's watermark may trail its saved commit before its puts are throttled.
     pub lag_bound_ms: u64,
+    /// With these, gateways encode searches, and vectors from other models are refused.
+    pub models: Option<Models>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

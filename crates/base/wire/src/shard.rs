@@ -61,6 +61,7 @@ calls! {
     404 Bulk: Missing => Vec<MissingDocument>;
     405 Bulk: HoldCosts => Vec<u64>;
     406 Bulk: GetDocument => DocumentReply;
+    410 Bulk: List => Vec<Listed>;
 }
 
 // Sent bare.
@@ -232,6 +233,22 @@ pub struct MissingDocument {
     pub since: Timestamp,
     pub key: DocKey,
     pub id: String,
+}
+
+/// Lists the unsealed documents that the keyword index holds and `filter` matches, by key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct List {
+    pub view: View,
+    pub filter: Filter,
+    pub after: Option<DocKey>,
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    pub key: DocKey,
+    pub id: String,
+    pub revision: Revision,
 }
 
 /// For each hold, the bytes of the dead rows that its commits can see.

@@ -4,8 +4,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidemark_api::{
-    ApiError, DocumentQuery, DocumentResponse, Hold, HoldList, HoldRequest, MissingQuery, MissingResponse,
-    ReadRequest, ReadResponse, SearchRequest, SearchResponse, Status, Usage, WriteRequest, WriteResponse,
+    ApiError, DocumentQuery, DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse,
+    MissingQuery, MissingResponse, ReadRequest, ReadResponse, SearchRequest, SearchResponse, Status, Usage,
+    WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tidemark_env::Env;
@@ -13,7 +14,14 @@ use tidemark_map::MapClient;
 use tidemark_rpc::Rpc;
 use tidemark_wire::map::NodeAction;
 
-use crate::{audit::Audit, cluster::Cluster, error::unavailable, metrics::Metrics, write::Batch};
+use crate::{
+    audit::Audit,
+    cluster::Cluster,
+    error::unavailable,
+    metrics::Metrics,
+    search::encode::{self, QueryEncoder},
+    write::Batch,
+};
 
 /// Answers the API. Clones are cheap and share everything. Dropping a call's future stops its work.
 #[derive(Clone)]
@@ -23,12 +31,18 @@ struct Parts {
     env: Env,
     metrics: Arc<Metrics>,
     cluster: OnceLock<Arc<Cluster>>,
+    encoder: OnceLock<Arc<dyn QueryEncoder>>,
 }
 
 impl Gateway {
     /// Starts following the cluster, until `env` stops. Calls are refused until the cluster exists.
     pub fn start(env: Env, rpc: Rpc, map: MapClient) -> Self {
-        let gateway = Self(Arc::new(Parts { env, metrics: Arc::default(), cluster: OnceLock::new() }));
+        let gateway = Self(Arc::new(Parts {
+            env,
+            metrics: Arc::default(),
+            cluster: OnceLock::new(),
+            encoder: OnceLock::new(),
+        }));
         let parts = gateway.0.clone();
         gateway.0.env.spawn(async move {
             match Cluster::join(parts.env.clone(), rpc, map, parts.metrics.clone()).await {
@@ -37,6 +51,11 @@ impl Gateway {
             }
         });
         gateway
+    }
+
+    /// Supplies the cluster's models. If it records any, the gateway is not ready until then.
+    pub fn set_encoder(&self, encoder: Arc<dyn QueryEncoder>) {
+        self.0.encoder.get_or_init(|| encoder);
     }
 
     fn cluster(&self) -> Result<&Arc<Cluster>, ApiError> {
@@ -62,7 +81,9 @@ impl Gateway {
     }
 
     pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
-        self.cluster()?.search(request).await
+        let cluster = self.cluster()?;
+        let (models, encoder) = (cluster.settings.models.as_ref(), self.0.encoder.get());
+        cluster.search(encode::complete(request, &self.0.env, models, encoder).await?).await
     }
 
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
@@ -91,6 +112,10 @@ impl Gateway {
 
     pub async fn missing(&self, index: Index, query: MissingQuery) -> Result<MissingResponse, ApiError> {
         self.cluster()?.missing(index, query).await
+    }
+
+    pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
+        self.cluster()?.list(request).await
     }
 
     pub async fn place_hold(&self, request: HoldRequest) -> Result<Hold, ApiError> {
@@ -126,7 +151,11 @@ impl Gateway {
 
     /// Succeeds if searches can be answered, and otherwise says why not.
     pub fn ready(&self) -> Result<(), ApiError> {
-        self.cluster()?.ready()
+        let cluster = self.cluster()?;
+        if cluster.settings.models.is_some() {
+            encode::loaded(self.0.encoder.get())?;
+        }
+        cluster.ready()
     }
 
     /// The metrics, in Prometheus's text format.

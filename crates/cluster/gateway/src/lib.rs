@@ -10,6 +10,7 @@ mod gateway;
 mod holds;
 pub mod http;
 pub mod keys;
+mod listing;
 mod metrics;
 mod read;
 mod search;
@@ -19,3 +20,4 @@ mod view;
 mod write;
 
 pub use gateway::Gateway;
+pub use search::encode::QueryEncoder;

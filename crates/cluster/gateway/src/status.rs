@@ -84,6 +84,8 @@ impl Cluster {
             replicas: self.settings.replicas,
             dense_dims: self.settings.dense_dims.into(),
             token_dims: self.settings.token_dims.into(),
+            models: self.settings.models.clone(),
+            cluster: format!("{:032x}", self.id),
         };
         (status, sequencers)
     }

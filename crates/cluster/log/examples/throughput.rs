@@ -78,6 +78,7 @@ async fn main() -> anyhow::Result<()> {
         token_dims: 1,
         retention_ms: 60_000,
         lag_bound_ms: 10_000,
+        models: None,
     };
     tidemark_map::init(&env, &rpc, &seeds, settings, soon()).await?;
     let shard = join(&env, &rpc, "reader:0".into(), Role::Shard).await?;

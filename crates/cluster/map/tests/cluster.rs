@@ -39,6 +39,7 @@ fn settings(partitions: u16) -> Settings {
         token_dims: 8,
         retention_ms: 60_000,
         lag_bound_ms: 10_000,
+        models: None,
     }
 }
 

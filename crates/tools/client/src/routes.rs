@@ -5,8 +5,8 @@ use std::time::Duration;
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use tidemark_api::{
-    DocumentResponse, Hold, HoldList, HoldRequest, MissingResponse, ReadRequest, ReadResponse, SearchRequest,
-    SearchResponse, Session, Status, Usage, WriteRequest, WriteResponse,
+    DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse, ReadRequest,
+    ReadResponse, SearchRequest, SearchResponse, Session, Status, Usage, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -49,6 +49,10 @@ impl Client {
     pub async fn document(&self, id: &str, session: Option<Session>) -> Result<DocumentResponse, Error> {
         let query = session.map_or(String::new(), |session| format!("?session={session}"));
         self.get(format!("/v1/documents/{}{query}", escaped(id))).await
+    }
+
+    pub async fn list(&self, list: &ListRequest) -> Result<ListResponse, Error> {
+        self.call(&Request::post("/v1/indexes/keyword/list", list)).await
     }
 
     pub async fn missing(&self, index: Index, cursor: Option<&str>) -> Result<MissingResponse, Error> {

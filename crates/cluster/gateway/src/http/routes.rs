@@ -51,6 +51,7 @@ pub fn all() -> Router<Arc<Service>> {
         .route("/v1/documents/{*id}", get(document))
         .route("/v1/indexes/{index}/write", post(write))
         .route("/v1/indexes/{index}/read", post(read))
+        .route("/v1/indexes/keyword/list", post(list))
         .route("/v1/indexes/{index}/missing", get(missing))
         .route("/v1/indexes/{index}/writers/{*name}", delete(remove_writer))
         .route("/v1/holds", get(holds).post(place_hold))
@@ -65,7 +66,7 @@ pub fn all() -> Router<Arc<Service>> {
 #[openapi(
     info(title = "Tidemark", description = "Three-stage search over pinned commits."),
     paths(
-        search, document, write, read, missing, remove_writer, holds, place_hold, release_hold, status, usage,
+        search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         forget, drain, undrain, readyz, metrics
     ),
     components(schemas(ErrorBody)),
@@ -246,6 +247,16 @@ impl Service {
             self.gateway.env().run(Lane::Heavy, move || to_json(&response)).await
         })
     }
+}
+
+/// Lists every unsealed document that the keyword index holds and a filter matches.
+#[utoipa::path(
+    post, path = "/v1/indexes/keyword/list", request_body = api::ListRequest,
+    responses((status = 200, description = "One page", body = api::ListResponse))
+)]
+async fn list(State(service): Shared, request: Request) -> Answer {
+    let (_, list) = service.query(request).await?;
+    service.answer(to_json(&service.gateway.list(list).await?))
 }
 
 /// Lists the documents that another index holds and this one has not received, oldest first.

@@ -5,6 +5,7 @@
 
 mod admission;
 mod cursor;
+pub mod encode;
 mod merge;
 mod plan;
 
@@ -23,6 +24,7 @@ pub use cursor::Cursors;
 use cursor::Place;
 use merge::{Merged, Ranked, first_depth};
 use plan::Plan;
+pub use plan::checked_filter;
 
 use crate::{
     cluster::Cluster,

@@ -1,6 +1,4 @@
 //! Checks a search, and puts its queries into the form that shards take.
-//!
-//! An encoder that makes `vector` and `tokens` from `text` belongs just before this.
 
 use std::{sync::Arc, time::Duration};
 
@@ -56,7 +54,11 @@ fn check_range(name: &str, value: u64, limit: u64) -> Result<u64, ApiError> {
     }
 }
 
-fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
+pub fn check_timeout(request: &SearchRequest) -> Result<Duration, ApiError> {
+    check_range("timeout_ms", request.timeout_ms(), MAX_TIMEOUT_MS).map(Duration::from_millis)
+}
+
+pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
     let syntax = match syntax.unwrap_or_default() {
         Syntax::Legal => tidemark_text::Syntax::Legal,
         Syntax::Plain => tidemark_text::Syntax::Plain,
@@ -73,17 +75,19 @@ fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, Api
         .map_err(|error| ApiError::invalid(format!("`{name}`: {error}")))
 }
 
-/// The number of values that the filter names.
-fn check_filter(filter: &Filter) -> Result<usize, ApiError> {
+/// The filter with its fields in order, and the number of values that it names.
+pub fn checked_filter(mut filter: Filter) -> Result<(Filter, usize), ApiError> {
     let values = filter.0.iter().map(|(_, condition)| match condition {
         Condition::AnyOf(values) => values.len().max(1),
         Condition::Range(..) => 2,
     });
     let values = values.sum();
     check_at_most("`filter`", values, MAX_FILTER_VALUES, "values")?;
-    let bytes = postcard::serialize_with_flavor(filter, postcard::ser_flavors::Size::default());
+    let bytes = postcard::serialize_with_flavor(&filter, postcard::ser_flavors::Size::default());
     check_at_most("`filter`", bytes.expect("a filter is plain data"), MAX_FILTER_BYTES, "bytes")?;
-    Ok(values)
+    // A cursor must not depend on the order in which a client writes an object's keys.
+    filter.0.sort_by(|a, b| a.0.cmp(&b.0));
+    Ok((filter, values))
 }
 
 impl Plan {
@@ -93,7 +97,7 @@ impl Plan {
         }
         let limit = check_range("limit", request.limit(), MAX_HITS as u64)? as usize;
         let candidates = check_range("candidates", request.candidates(), MAX_CANDIDATES as u64)? as u32;
-        let timeout = Duration::from_millis(check_range("timeout_ms", request.timeout_ms(), MAX_TIMEOUT_MS)?);
+        let timeout = check_timeout(&request)?;
         let SearchRequest { same_revision, exact, .. } = request;
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
@@ -102,10 +106,7 @@ impl Plan {
         let tokens = (request.tokens)
             .map(|tokens| quantize("tokens", tokens.checked(token_dims, MAX_QUERY_TOKENS)?, token_dims));
         let (vector, tokens) = (vector.transpose()?, tokens.transpose()?);
-        let mut filter = request.filter.unwrap_or_default().0;
-        let filter_values = check_filter(&filter)?;
-        // A cursor must not depend on the order in which a client writes an object's keys.
-        filter.0.sort_by(|a, b| a.0.cmp(&b.0));
+        let (filter, filter_values) = checked_filter(request.filter.unwrap_or_default().0)?;
 
         let cursors =
             Cursors::new(cluster, &(&query, &vector, &tokens, &filter, candidates, same_revision, exact));

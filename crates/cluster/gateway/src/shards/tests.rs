@@ -70,6 +70,7 @@ impl Partition {
             token_dims: 2,
             retention_ms: 1,
             lag_bound_ms: 1,
+            models: None,
         };
         let env = testbed.env("gateway:1");
         let shards = Shards::start(env.clone(), Rpc::new(env), 1, Arc::default());

@@ -86,6 +86,7 @@ impl Cluster {
             index,
             dense_dims: self.settings.dense_dims.into(),
             token_dims: self.settings.token_dims.into(),
+            models: self.settings.models.clone(),
             codebooks: self.shards.codebooks(),
         };
         let throttle = self.throttle(index);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, Op, OpKind, WriteRequest};
+use tidemark_api::{ApiError, MadeBy, Op, OpKind, WriteRequest};
 use tidemark_core::{
-    DocKey, Index,
+    DocKey, Index, Models,
     limits::{
         MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES, MAX_REVISION, MAX_TEXT_BYTES,
     },
@@ -25,6 +25,7 @@ pub struct Target {
     pub index: Index,
     pub dense_dims: usize,
     pub token_dims: usize,
+    pub models: Option<Models>,
     pub codebooks: Arc<Vec<Arc<Codebook>>>,
 }
 
@@ -39,6 +40,9 @@ impl Target {
             (Some(writer), _) if writer.is_empty() => return Err(ApiError::invalid("`writer` is empty")),
             (Some(writer), _) => check_at_most("`writer`", writer.len(), MAX_WRITER_BYTES, "bytes")?,
             (None, None) => {}
+        }
+        if request.ops.iter().any(|op| op.op == OpKind::Put) {
+            MadeBy::check(request.models.as_ref(), self.index, self.models.as_ref())?;
         }
         let mut ops = request.ops.iter().enumerate();
         ops.try_for_each(|(place, op)| self.check_op(op).map_err(|error| error.in_op(place, &op.id)))

@@ -77,6 +77,7 @@ impl Cluster {
             token_dims: 4,
             retention_ms: RETENTION.as_millis() as u64,
             lag_bound_ms: 10_000,
+            models: None,
         };
         tidemark_map::init(&env, &rpc, &seeds, settings, soon()).await.unwrap();
         let me = Identity { address: "shard:1".into(), role: Role::Shard, zone: None, spare: false };

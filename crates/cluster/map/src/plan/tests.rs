@@ -17,8 +17,15 @@ struct Cluster {
 
 impl Cluster {
     fn new(partitions: u16, replicas: u16) -> Self {
-        let settings =
-            Settings { partitions, replicas, dense_dims: 8, token_dims: 8, retention_ms: 1, lag_bound_ms: 1 };
+        let settings = Settings {
+            partitions,
+            replicas,
+            dense_dims: 8,
+            token_dims: 8,
+            retention_ms: 1,
+            lag_bound_ms: 1,
+            models: None,
+        };
         let voters = ["a-log", "b-log", "c-log"].map(Address::from).into();
         let mut cluster = Self {
             roster: Roster::new(settings, &voters),

@@ -7,7 +7,7 @@ use tidemark_rpc::Router;
 use tidemark_store::Store;
 use tidemark_wire::{
     Call, Refusal,
-    shard::{Addressed, Answer, Fetch, Gather, GetDocument, HoldCosts, Missing, Prepare, Read, View},
+    shard::{Addressed, Answer, Fetch, Gather, GetDocument, HoldCosts, List, Missing, Prepare, Read, View},
 };
 use tokio::time::Instant;
 
@@ -32,6 +32,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     route(router, shard, answer::<GetDocument>);
     route(router, shard, answer::<Read>);
     route(router, shard, answer::<Missing>);
+    route(router, shard, answer::<List>);
     route(router, shard, answer::<HoldCosts>);
 }
 
@@ -158,6 +159,16 @@ impl StoreCall for Missing {
 
     fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
         meter.time(Work::Read, || store.missing(self))
+    }
+}
+
+impl StoreCall for List {
+    fn needs(&self) -> View {
+        self.view
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Read, || store.list(self, stop))
     }
 }
 

@@ -9,6 +9,7 @@ mod conditions;
 mod dense;
 mod documents;
 mod gather;
+mod listing;
 mod missing;
 mod upkeep;
 

@@ -85,6 +85,7 @@ impl<G: Gateway> Run<'_, G> {
             complete_through: batch.watermark.map(|(_, time)| time),
             wait: random.percent(5).then_some(Wait::Searchable),
             session: Some(session),
+            models: None,
         };
         let docs: Vec<_> = batch.changes.iter().rev().take(8).map(|change| change.doc()).collect();
         let name = self.now();

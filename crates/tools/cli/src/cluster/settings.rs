@@ -14,6 +14,7 @@ pub const LOCAL: Settings = Settings {
     token_dims: 32,
     retention_ms: 60_000,
     lag_bound_ms: 10_000,
+    models: None,
 };
 
 #[derive(clap::Args)]
@@ -49,12 +50,13 @@ impl SettingsArgs {
             token_dims: self.token_dims.unwrap_or(defaults.token_dims),
             retention_ms: self.retention.unwrap_or(defaults.retention_ms),
             lag_bound_ms: self.lag_bound.unwrap_or(defaults.lag_bound_ms),
+            models: defaults.models.clone(),
         }
     }
 }
 
 pub fn describe(settings: &Settings) -> String {
-    let Settings { partitions, replicas, dense_dims, token_dims, retention_ms, lag_bound_ms } = *settings;
+    let Settings { partitions, replicas, dense_dims, token_dims, retention_ms, lag_bound_ms, .. } = *settings;
     let time = |ms| humantime::format_duration(Duration::from_millis(ms));
     format!(
         "--partitions {partitions} --replicas {replicas} --dense-dims {dense_dims} --token-dims {token_dims} \

@@ -22,6 +22,7 @@ pub const SETTINGS: Settings = Settings {
     token_dims: 4,
     retention_ms: 60_000,
     lag_bound_ms: 10_000,
+    models: None,
 };
 /// Only turns a hang into a failure. No test measures speed.
 pub const PATIENCE: Duration = Duration::from_secs(120);

@@ -4,7 +4,7 @@ use tidemark_api::{ErrorCode, parse_write};
 use super::*;
 
 fn prepare(index: Index, body: &str) -> Result<Submission, ApiError> {
-    let target = Target { index, dense_dims: 2, token_dims: 2, codebooks: Arc::default() };
+    let target = Target { index, dense_dims: 2, token_dims: 2, models: None, codebooks: Arc::default() };
     let request = parse_write(body.as_bytes())?;
     target.check(&request)?;
     target.encode(request)
