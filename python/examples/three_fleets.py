@@ -9,6 +9,7 @@ from datetime import UTC, datetime, timedelta
 from multiprocessing import Process
 
 import numpy as np
+
 from tidemark import Client, Delete, Index, Op, Put, TooStale
 
 FILINGS_A_SECOND = 200

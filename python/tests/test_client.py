@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from conftest import free_address
+
 from tidemark import ApiError, AsyncClient, Client, Delete, Put, TooStale, Unreachable
 
 

@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
+
 from tidemark import ApiError, Client, Delete, Put
 
 NOON = datetime(2027, 1, 5, 12, tzinfo=UTC)

@@ -3,6 +3,7 @@
 mod access;
 mod body;
 mod connection;
+mod console;
 mod routes;
 mod server;
 

@@ -25,7 +25,7 @@ use utoipa::{
     },
 };
 
-use super::{Refused, Service, body::discard};
+use super::{Refused, Service, body::discard, console};
 use crate::{
     error::not_found,
     keys::{Key, Role},
@@ -43,7 +43,7 @@ type Answer = Result<Response, Refused>;
 
 pub fn all() -> Router<Arc<Service>> {
     Router::new()
-        .route("/", get(home))
+        .merge(console::routes())
         .route("/readyz", get(readyz))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(async || json_text(SCHEMA.clone())))
@@ -159,11 +159,6 @@ impl Service {
         self.gateway.administer(address, action).instrument(caller(&key)).await?;
         done(&json!({ "address": address }))
     }
-}
-
-/// The place of the web console.
-async fn home() -> Answer {
-    done(&json!({ "name": "tidemark", "version": env!("CARGO_PKG_VERSION"), "schema": "/openapi.json" }))
 }
 
 /// Succeeds once searches can be answered.
