@@ -108,7 +108,7 @@ pub struct Searches {
     pub short_lists: u64,
     /// Answers in which some stage reported documents left out.
     pub with_left_out: u64,
-    /// The most keyword commits that were being paged at once.
+    /// The most commits, of all three indexes, that were being paged at once.
     pub peak_paged_commits: usize,
     pub samples: Vec<Sample>,
     pub observations: Vec<Observation>,

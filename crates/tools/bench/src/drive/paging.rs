@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidemark_api::SearchResponse;
-use tidemark_core::Commit;
+use tidemark_core::{Commit, Index};
 
 use super::{
     Driver,
@@ -23,8 +23,8 @@ const MAX_PAGES: usize = 2 * CANDIDATES / 10 + 1;
 /// A listing is twenty times the size of an answer, so fewer are kept.
 const CHECKS_PER_LISTING: usize = 4;
 
-/// How many readers are at each keyword commit.
-type Readers = Mutex<HashMap<Commit, usize>>;
+/// How many readers are at each commit.
+type Readers = Mutex<HashMap<(Index, Commit), usize>>;
 
 pub(super) async fn run(analysts: &Analysts) {
     let Driver { plan, part, clock, .. } = &*analysts.driver;
@@ -67,7 +67,7 @@ async fn read(analysts: &Analysts, readers: &Readers, sampled: bool) {
         }
         if pages.is_empty() {
             let mut readers = readers.lock();
-            *readers.entry(page.at().keyword).or_default() += 1;
+            page.at().iter().for_each(|(index, &commit)| *readers.entry((index, commit)).or_default() += 1);
             seen.peak_paged_commits = seen.peak_paged_commits.max(readers.len());
         }
         request.cursor = page.cursor.clone();
@@ -78,8 +78,8 @@ async fn read(analysts: &Analysts, readers: &Readers, sampled: bool) {
         due += PAUSE;
     }
     let Some(at) = pages.first().map(SearchResponse::at) else { return };
-    readers.lock().retain(|&commit, count| {
-        *count -= usize::from(commit == at.keyword);
+    readers.lock().retain(|&(index, commit), count| {
+        *count -= usize::from(commit == at[index]);
         *count > 0
     });
     let mut seen = analysts.seen.lock();

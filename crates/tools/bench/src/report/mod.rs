@@ -98,12 +98,14 @@ impl Report {
         let mut misses = Findings::default();
         parts().for_each(|part| misses.merge(&part.misses));
         let overall = Period::new(run, plan.measured());
+        let pages = merged(|part| &part.pages);
+        let page_rate = (pages.count - pages.misses) as f64 / (plan.measured().end - plan.measured().start);
         let mut report = Self {
             version: REPORT_VERSION,
             plan: plan.clone(),
             steps: (0..plan.traffic.searches.len()).map(|step| Period::new(run, plan.step(step))).collect(),
             windows: plan.windows().map(|window| Period::new(run, window)).collect(),
-            pages: merged(|part| &part.pages),
+            pages,
             peak_paged_commits: parts().map(|part| part.peak_paged_commits).max().unwrap_or(0),
             generator_lateness: merged(|part| &part.lateness),
             misses,
@@ -111,7 +113,7 @@ impl Report {
             answers_with_left_out: parts().map(|part| part.with_left_out).sum(),
             writes: PerIndex::from_fn(|index| Writes::new(run, index)),
             disturbance: Disturbance::new(run),
-            costs: Costs::new(run, overall.answered_rate),
+            costs: Costs::new(run, overall.answered_rate + page_rate),
             overall,
             verification: verify(run),
             conditions: Vec::new(),
