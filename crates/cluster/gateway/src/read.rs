@@ -78,6 +78,7 @@ impl Cluster {
                 not_found("no document with this id is available; one shows once all three indexes hold it")
             })?;
             let stages = pin.stages(&evidence, &[])?;
+            self.waves.note_answered(view.at);
             Ok(DocumentResponse {
                 id,
                 text,

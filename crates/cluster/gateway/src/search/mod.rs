@@ -59,6 +59,7 @@ impl Cluster {
             Plan::new(request, &self.settings, self.id)?
         };
         let response = self.pinned(&plan.wanted, |pin| self.admit(&plan, pin)).await?;
+        self.waves.note_answered(response.at());
         self.metrics.note_stages(&response.stages);
         Ok(response)
     }

@@ -39,7 +39,9 @@ const POLL_GAP: Duration = Duration::from_millis(20);
 const POLL_GAP_PER_REPLICA: Duration = Duration::from_micros(250);
 /// Answers to searches say how far a replica is, so while they flow, polls are needed only this often.
 const BUSY_POLL_GAP: Duration = Duration::from_millis(250);
-/// A replica that has been taking searches is polled once it has gone this long without one.
+/// A replica that gave more answers than this between two polls is busy...
+const BUSY_ANSWERS: u64 = 12;
+/// ...and is polled once it has gone this long without one.
 const ANSWER_GAP: Duration = Duration::from_millis(45);
 const DOWN_POLL_GAP: Duration = Duration::from_millis(100);
 
@@ -118,7 +120,8 @@ impl Shards {
             );
 
             let (polled, mut last) = (Instant::now(), replica.standing(Instant::now()));
-            let gap = match (last.is_ready(), last.answers > std::mem::replace(&mut answers, last.answers)) {
+            let busy = last.answers - std::mem::replace(&mut answers, last.answers) > BUSY_ANSWERS;
+            let gap = match (last.is_ready(), busy) {
                 (false, _) => DOWN_POLL_GAP,
                 (true, true) => ANSWER_GAP,
                 (true, false) => POLL_GAP,
@@ -127,7 +130,7 @@ impl Shards {
             loop {
                 sleep(gap).await;
                 let before = std::mem::replace(&mut last, replica.standing(Instant::now()));
-                if last.answers == before.answers || polled.elapsed() >= BUSY_POLL_GAP {
+                if !busy || last.answers == before.answers || polled.elapsed() >= BUSY_POLL_GAP {
                     break;
                 }
             }

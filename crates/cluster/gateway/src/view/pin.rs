@@ -147,7 +147,7 @@ impl Cluster {
             self.waves.check_history()?;
             let seat = self.waves.join().await;
             let watermark = seat.wave.survey.watermark;
-            let at = wanted.commits(watermark);
+            let at = wanted.commits(seat.commits());
             let Some((index, commit)) =
                 at.iter().find(|(index, at)| at.0 > watermark[*index].0 + COMMITS_AHEAD)
             else {

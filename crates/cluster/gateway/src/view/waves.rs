@@ -36,6 +36,11 @@ const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A larger wave is spread over several choices of replicas, so that it does not queue on one.
 const REQUESTS_PER_ROUTE: usize = 24;
 
+/// A wave with no more requests than this can afford to wait for commits past the watermark.
+const QUIET_WAVE: usize = 4;
+/// By then the watermark has reached what was answered, unless the replicas that had it are gone.
+const ANSWERED_FOR: Duration = Duration::from_millis(300);
+
 pub struct Waves {
     env: Env,
     boarding: Mutex<Boarding>,
@@ -43,6 +48,8 @@ pub struct Waves {
     started: watch::Sender<Arc<Wave>>,
     passed: watch::Sender<Option<Arc<Seen>>>,
     memory: Mutex<Memory>,
+    /// The newest commits that a search has been answered at, and when they last rose.
+    answered: Mutex<(Commits, Instant)>,
 }
 
 /// The wave that has not started yet.
@@ -53,6 +60,7 @@ struct Boarding {
 
 pub struct Wave {
     number: u64,
+    requests: usize,
     pub survey: Survey,
     routes: Vec<Route>,
 }
@@ -61,6 +69,8 @@ pub struct Wave {
 pub struct Seat {
     pub wave: Arc<Wave>,
     place: usize,
+    /// Read before the wave began, so these commits existed before its barrier.
+    answered: Commits,
 }
 
 /// What the barriers up to one wave have shown.
@@ -82,6 +92,13 @@ struct Memory {
 }
 
 impl Seat {
+    /// The commits for a request that names none. A session can take one search past the watermark. On a
+    /// quiet gateway the next request follows it there, so that a person never sees time step back.
+    pub fn commits(&self) -> Commits {
+        let watermark = self.wave.survey.watermark;
+        if self.wave.requests <= QUIET_WAVE { watermark.merge(self.answered) } else { watermark }
+    }
+
     pub fn route(&self) -> &Route {
         &self.wave.routes[self.place % self.wave.routes.len()]
     }
@@ -104,7 +121,8 @@ impl Seen {
 impl Waves {
     pub fn start(env: Env, shards: Arc<Shards>, barrier: Barrier) -> Arc<Self> {
         let mut rotation = Rotation::new(shards.partitions(), Instant::now());
-        let before_any = Wave { number: 0, survey: shards.survey(&mut rotation), routes: Vec::new() };
+        let before_any =
+            Wave { number: 0, requests: 0, survey: shards.survey(&mut rotation), routes: Vec::new() };
         let waves = Arc::new(Self {
             env,
             boarding: Mutex::new(Boarding { number: 1, requests: 0 }),
@@ -112,6 +130,7 @@ impl Waves {
             started: watch::Sender::new(Arc::new(before_any)),
             passed: watch::Sender::new(None),
             memory: Mutex::default(),
+            answered: Mutex::new((Commits::default(), Instant::now())),
         });
         waves.env.spawn(waves.clone().run(shards, rotation, barrier));
         waves
@@ -136,7 +155,7 @@ impl Waves {
             let routes = (0..requests.div_ceil(REQUESTS_PER_ROUTE).max(1))
                 .map(|_| survey.route(|| self.env.random() as u32))
                 .collect();
-            self.started.send_replace(Arc::new(Wave { number, survey, routes }));
+            self.started.send_replace(Arc::new(Wave { number, requests, survey, routes }));
 
             sleep_until(started + PACE.min(PACE_PER_REQUEST * requests as u32)).await;
             let _ = timeout_at(started + IDLE_PACE, self.boarded.notified()).await;
@@ -183,6 +202,8 @@ impl Waves {
 
     /// Waits for the next wave, which is at most [`PACE`] away.
     pub async fn join(&self) -> Seat {
+        let (answered, rose) = *self.answered.lock();
+        let answered = if rose.elapsed() < ANSWERED_FOR { answered } else { Commits::default() };
         let (number, place) = {
             let mut boarding = self.boarding.lock();
             boarding.requests += 1;
@@ -194,7 +215,14 @@ impl Waves {
         let mut started = self.started.subscribe();
         let wave =
             started.wait_for(|wave| wave.number >= number).await.expect("the sender is in `self`").clone();
-        Seat { wave, place }
+        Seat { wave, place, answered }
+    }
+
+    pub fn note_answered(&self, commits: Commits) {
+        let mut answered = self.answered.lock();
+        if !answered.0.reaches(&commits) {
+            *answered = (answered.0.merge(commits), Instant::now());
+        }
     }
 
     /// Waits for the barrier of the seat's wave, or of a later one.
