@@ -13,3 +13,4 @@ mod write;
 
 pub use matcher::Matcher;
 pub use segment::FieldsSegment;
+pub use sweep::bytes_within;

@@ -49,6 +49,13 @@ pub(crate) fn mark_ranges<C: Code>(rows: &mut FixedBitSet, column: &[C], ranges:
     mark_where(&mut blocks[done..], &column[done * BLOCK_ROWS..], passes);
 }
 
+/// The places of the bytes from `first` to `last`, both included.
+pub fn bytes_within(bytes: &[u8], first: u8, last: u8) -> FixedBitSet {
+    let mut places = FixedBitSet::with_capacity(bytes.len());
+    mark_ranges(&mut places, bytes, &[CodeRange { first: first.into(), extent: (last - first).into() }]);
+    places
+}
+
 impl Code for u8 {
     fn get(self) -> u16 {
         self.into()

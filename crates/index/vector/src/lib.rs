@@ -3,6 +3,9 @@
 //! Dot products are sums of integers, and the few float steps after them run in a fixed order, so every
 //! processor gives the same bits. `docs/internals/vector-indexes.md` describes the whole.
 
+// Bitmaps are read as 64-bit blocks.
+const _: () = assert!(usize::BITS == 64);
+
 mod cells;
 mod dense;
 mod kernel;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U32};
 
 use super::Place;
-use crate::Generation;
+use crate::{Generation, kernel::Kernel};
 
 /// The rows of one cell, which start where the previous run's end.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -93,24 +93,36 @@ impl Directory {
         Place::new(shelf.generation, self.cell_of(row))
     }
 
+    /// How many cells have rows, in all generations.
+    pub fn runs(&self) -> usize {
+        self.cells.len()
+    }
+
     pub fn rows_of(&self, generation: Generation) -> Range<u32> {
         self.shelf(generation)
             .map_or(0..0, |shelf| self.bounds[shelf.runs.start]..self.bounds[shelf.runs.end])
     }
 
-    /// Adds the rows of each of these cells to `found`, in order.
-    #[inline(always)]
-    pub fn find(&self, generation: Generation, cells: &CellSet, found: &mut Vec<Range<u32>>) {
-        let Some(shelf) = self.shelf(generation) else { return };
-        for &(word, wanted) in cells {
-            let mut present = shelf.cells.words.get(word).map_or(0, |(bits, _)| bits & wanted);
-            while present != 0 {
-                let run =
-                    shelf.runs.start + shelf.cells.count_through(word as u32 * 64 + present.trailing_zeros());
-                found.push(self.bounds[run - 1]..self.bounds[run]);
-                present &= present - 1;
-            }
-        }
+    /// The rows of each of these cells, in order.
+    pub fn find(&self, generation: Generation, cells: &CellSet) -> Vec<Range<u32>> {
+        let Some(shelf) = self.shelf(generation) else { return Vec::new() };
+        Kernel::best().run(
+            #[inline(always)]
+            || {
+                let mut found =
+                    Vec::with_capacity(cells.iter().map(|(_, bits)| bits.count_ones() as usize).sum());
+                for &(word, wanted) in cells {
+                    let mut present = shelf.cells.words.get(word).map_or(0, |(bits, _)| bits & wanted);
+                    while present != 0 {
+                        let run = shelf.runs.start
+                            + shelf.cells.count_through(word as u32 * 64 + present.trailing_zeros());
+                        found.push(self.bounds[run - 1]..self.bounds[run]);
+                        present &= present - 1;
+                    }
+                }
+                found
+            },
+        )
     }
 
     fn shelf(&self, generation: Generation) -> Option<&Shelf> {

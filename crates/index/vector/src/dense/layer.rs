@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use super::{DenseSearch, DenseSegment};
+use super::{DenseSearch, DenseSegment, scan::list_rows};
 use crate::{Codebook, Generation, Probes, Reach, cells::LEVELS, kernel::Kernel};
 
 /// A round goes down this many levels at most, so the k-th score is looked at again before it goes far.
@@ -66,7 +66,7 @@ impl<'a> Layer<'a> {
         self.scanned..LEVELS as u16
     }
 
-    /// The cells at these levels, as a [`super::directory::CellSet`].
+    /// The cells at these levels, of which there is at least one, as a [`super::directory::CellSet`].
     pub fn cells(&mut self, levels: &Range<u16>) -> Vec<(usize, u64)> {
         let mut words = Vec::<(usize, u64)>::new();
         if self.levels.is_none() && levels.start >= self.probes.lowest {
@@ -78,20 +78,10 @@ impl<'a> Layer<'a> {
                 }
             }
         } else {
-            let (all, first, count) = (self.levels(), levels.start, levels.end - levels.start);
-            Kernel::best().run(
-                #[inline(always)]
-                || {
-                    for (word, cells) in all.chunks(64).enumerate() {
-                        let wanted = |(bit, &level): (usize, &u8)| {
-                            u64::from(u16::from(level).wrapping_sub(first) < count) << bit
-                        };
-                        let bits = cells.iter().enumerate().map(wanted).fold(0, |bits, bit| bits | bit);
-                        if bits != 0 {
-                            words.push((word, bits));
-                        }
-                    }
-                },
+            let set =
+                tidemark_fields::bytes_within(self.levels(), levels.start as u8, (levels.end - 1) as u8);
+            words.extend(
+                set.as_slice().iter().map(|&bits| bits as u64).enumerate().filter(|&(_, bits)| bits != 0),
             );
         }
         words
@@ -101,21 +91,22 @@ impl<'a> Layer<'a> {
     pub fn list(&mut self, segment: &DenseSegment, matching: &FixedBitSet) -> Listed {
         let (own, levels) = (segment.directory.rows_of(self.generation), self.levels());
         let mut bounds = vec![0_u32; LEVELS + 2];
-        let mut found = Vec::new();
+        let (mut found, mut found_levels) = (Vec::new(), Vec::new());
         Kernel::best().run(
             #[inline(always)]
             || {
-                for row in matching.ones().map(|row| row as u32).filter(|row| own.contains(row)) {
-                    let level = levels[usize::from(segment.directory.cell_of(row))];
-                    bounds[usize::from(level) + 2] += 1;
-                    found.push((row, level));
+                list_rows(own, Some(matching), &mut found);
+                found_levels.resize(found.len(), 0);
+                for (level, &row) in found_levels.iter_mut().zip(&found) {
+                    *level = levels[usize::from(segment.directory.cell_of(row))];
                 }
             },
         );
+        found_levels.iter().for_each(|&level| bounds[usize::from(level) + 2] += 1);
         // A counting sort, in which each level's next free place ends up as the start of the level above.
         (2..bounds.len()).for_each(|place| bounds[place] += bounds[place - 1]);
         let mut rows = vec![0; found.len()];
-        for (row, level) in found {
+        for (row, level) in found.into_iter().zip(found_levels) {
             let next = &mut bounds[usize::from(level) + 1];
             rows[*next as usize] = row;
             *next += 1;

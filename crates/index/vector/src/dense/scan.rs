@@ -109,17 +109,28 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         mask: Option<&FixedBitSet>,
     ) -> Result<(), Stopped> {
         let mut list = std::mem::take(&mut self.list);
-        for range in ranges {
-            for start in range.clone().step_by(LIST_ROWS) {
-                list_rows(start..range.end.min(start + LIST_ROWS as u32), mask, &mut list);
-                if list.len() >= LIST_ROWS {
-                    self.rows(place, segment, &list)?;
-                    list.clear();
-                }
+        let mut ranges = ranges.iter().cloned();
+        let mut range = 0..0;
+        loop {
+            self.kernel.run(
+                #[inline(always)]
+                || {
+                    while list.len() < LIST_ROWS {
+                        if range.is_empty() {
+                            let Some(next) = ranges.next() else { break };
+                            range = next;
+                        }
+                        let end = range.end.min(range.start + LIST_ROWS as u32);
+                        list_rows(std::mem::replace(&mut range.start, end)..end, mask, &mut list);
+                    }
+                },
+            );
+            if list.is_empty() {
+                break;
             }
+            self.rows(place, segment, &list)?;
+            list.clear();
         }
-        self.rows(place, segment, &list)?;
-        list.clear();
         self.list = list;
         Ok(())
     }
@@ -209,6 +220,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 }
 
 /// Adds the rows of a range that are in `mask`, or all of them.
+#[inline(always)]
 pub(super) fn list_rows(range: Range<u32>, mask: Option<&FixedBitSet>, list: &mut Vec<u32>) {
     let Some(mask) = mask else { return list.extend(range) };
     let mut first = range.start;
@@ -216,10 +228,20 @@ pub(super) fn list_rows(range: Range<u32>, mask: Option<&FixedBitSet>, list: &mu
         let count = (Block::BITS - first % Block::BITS).min(range.end - first);
         let block = mask.as_slice().get((first / Block::BITS) as usize).copied().unwrap_or(0);
         let mut bits = (block >> (first % Block::BITS)) & (Block::MAX >> (Block::BITS - count));
-        while bits != 0 {
-            list.push(first + bits.trailing_zeros());
-            bits &= bits - 1;
+        // Taking four rows at a time, and dropping those that weren't there, spares most wrong branches.
+        let length = list.len() + bits.count_ones() as usize;
+        loop {
+            let mut four = [0; 4];
+            for row in &mut four {
+                *row = first.wrapping_add(bits.trailing_zeros());
+                bits &= bits.wrapping_sub(1);
+            }
+            list.extend_from_slice(&four);
+            if bits == 0 {
+                break;
+            }
         }
+        list.truncate(length);
         first += count;
     }
 }

@@ -25,8 +25,6 @@ use crate::{Codebooks, Filing, Probes, Vectors, kernel::Kernel};
 const LEAST_K: usize = 8;
 /// A filtered search scans about one row in this many, so a listing that costs less is made at once.
 const USUAL_SCAN: usize = 24;
-/// If less than one row in this many matches, it is quicker to go through those than through the cells.
-const SPARSE_MATCHES: usize = 200;
 
 /// What the dense stage asks of the store, beyond collecting.
 pub trait DenseCollector: Collector {
@@ -90,7 +88,7 @@ impl DenseSearch<'_> {
                 .collect(),
             rows_before_listing: listing_cost.map(|cost| if cost * USUAL_SCAN < rows { 0 } else { cost }),
             masks: None,
-            listed: None,
+            listed: Vec::new(),
             segments,
             candidates,
         }
@@ -107,8 +105,8 @@ struct Probing<'a, C> {
     rows_before_listing: Option<usize>,
     /// The rows that may pass the filter, once they have been listed.
     masks: Option<Vec<FixedBitSet>>,
-    /// If those are few: the same in order of level, by layer and then segment.
-    listed: Option<Vec<Vec<Listed>>>,
+    /// For each segment that has few of those: the same in order of level, by layer.
+    listed: Vec<Option<Vec<Listed>>>,
 }
 
 impl<C: DenseCollector> Probing<'_, C> {
@@ -134,57 +132,36 @@ impl<C: DenseCollector> Probing<'_, C> {
     }
 
     fn scan_round(&mut self, layer: usize, levels: &Range<u16>) -> Result<(), Stopped> {
-        let mut ranges = Vec::new();
-        if self.listed.is_none() {
-            ranges = self.ranges(layer, levels);
-            let rows: usize = ranges.iter().flatten().map(ExactSizeIterator::len).sum();
+        let (generation, cells) = (self.layers[layer].generation, self.layers[layer].cells(levels));
+        for order in 0..self.segments.len() {
+            let (place, segment) = self.segments[order];
+            if let Some(Some(listed)) = self.listed.get(order) {
+                self.scan.rows(place, segment, listed[layer].rows(levels))?;
+                continue;
+            }
+            let ranges = segment.directory.find(generation, &cells);
+            let rows: usize = ranges.iter().map(ExactSizeIterator::len).sum();
             match self.rows_before_listing.take() {
                 Some(left) if left <= rows => self.list_matches(),
                 left => self.rows_before_listing = left.map(|left| left - rows),
             }
-        }
-        for (order, &(place, segment)) in self.segments.iter().enumerate() {
-            match &self.listed {
-                Some(listed) => self.scan.rows(place, segment, listed[layer][order].rows(levels))?,
-                None => self.scan.ranges(
-                    place,
-                    segment,
-                    &ranges[order],
-                    self.masks.as_ref().map(|masks| &masks[place]),
-                )?,
-            }
+            self.scan.ranges(place, segment, &ranges, self.masks.as_ref().map(|masks| &masks[place]))?;
         }
         Ok(())
     }
 
     fn list_matches(&mut self) {
         let masks = self.masks.insert(self.scan.collector.matching_rows());
-        let (matches, rows) = Kernel::best().run(
-            #[inline(always)]
-            || masks.iter().fold((0, 0), |(matches, rows), mask| (matches + count(mask), rows + mask.len())),
-        );
-        if matches * SPARSE_MATCHES < rows {
-            let list = |layer: &mut Layer<'_>| {
-                self.segments.iter().map(|&(place, segment)| layer.list(segment, &masks[place])).collect()
-            };
-            self.listed = Some(self.layers.iter_mut().map(list).collect());
-        }
-    }
-
-    /// For each segment, the rows of the layer's cells at these levels.
-    fn ranges(&mut self, layer: usize, levels: &Range<u16>) -> Vec<Vec<Range<u32>>> {
-        let (generation, cells) = (self.layers[layer].generation, self.layers[layer].cells(levels));
-        let count = cells.iter().map(|(_, bits)| bits.count_ones() as usize).sum();
-        let mut found: Vec<_> = self.segments.iter().map(|_| Vec::with_capacity(count)).collect();
-        Kernel::best().run(
-            #[inline(always)]
-            || {
-                for ((_, segment), found) in self.segments.iter().zip(&mut found) {
-                    segment.directory.find(generation, &cells, found);
-                }
-            },
-        );
-        found
+        // With fewer matches than cells, it is quicker to go through the matches.
+        let listed = self.segments.iter().map(|&(place, segment)| {
+            let is_sparse = Kernel::best().run(
+                #[inline(always)]
+                || has_fewer(&masks[place], segment.directory.runs()),
+            );
+            is_sparse
+                .then(|| self.layers.iter_mut().map(|layer| layer.list(segment, &masks[place])).collect())
+        });
+        self.listed = listed.collect();
     }
 
     /// Whether the scanned cells hold `candidates` eligible rows. Then the cluster's list cannot be short,
@@ -197,9 +174,12 @@ impl<C: DenseCollector> Probing<'_, C> {
         let (mut lacking, mut tested, mut rows) = (self.candidates, 0_usize, Vec::new());
         for layer in 0..self.layers.len() {
             let levels = self.layers[layer].scanned();
-            let found = self.ranges(layer, &levels);
-            for (&(place, _), ranges) in self.segments.iter().zip(found) {
-                for range in ranges {
+            if levels.is_empty() {
+                continue;
+            }
+            let (generation, cells) = (self.layers[layer].generation, self.layers[layer].cells(&levels));
+            for &(place, segment) in &self.segments {
+                for range in segment.directory.find(generation, &cells) {
                     rows.clear();
                     list_rows(range, self.masks.as_ref().map(|masks| &masks[place]), &mut rows);
                     for &row in &rows {
@@ -220,6 +200,13 @@ impl<C: DenseCollector> Probing<'_, C> {
 
 /// The set's own count is not inlined, and so would not use the processor's instruction.
 #[inline(always)]
-fn count(set: &FixedBitSet) -> usize {
-    set.as_slice().iter().map(|block| block.count_ones() as usize).sum()
+fn has_fewer(set: &FixedBitSet, limit: usize) -> bool {
+    let mut count = 0;
+    for blocks in set.as_slice().chunks(256) {
+        count += blocks.iter().map(|block| block.count_ones() as usize).sum::<usize>();
+        if count >= limit {
+            return false;
+        }
+    }
+    true
 }

@@ -55,7 +55,10 @@ enum Level {
 impl Kernel {
     pub fn best() -> Self {
         #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt") {
+        if is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("popcnt")
+            && is_x86_feature_detected!("bmi1")
+        {
             let vnni = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vnni");
             return Self(if vnni { Level::Vnni } else { Level::Avx2 });
         }

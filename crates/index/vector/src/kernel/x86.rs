@@ -8,7 +8,7 @@ use super::{
     BLOCK_CELLS, BLOCK_TOKENS, CACHE_LINE, CellQuads, ROW_STEP, RowBatch, TokenPairs, portable, rows_ahead,
 };
 
-#[target_feature(enable = "avx2,popcnt")]
+#[target_feature(enable = "avx2,popcnt,bmi1")]
 pub fn run<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
