@@ -145,7 +145,7 @@ impl<'a> Blocks<'a> {
         if count == BLOCK {
             BitPacker4x::new().decompress_sorted(previous, packed, rows, width);
         } else {
-            read_short_block(previous, packed, width, &mut rows[..count]);
+            read_short_block(previous, packed, width, count, |index, row| rows[index] = row);
         }
         count
     }
@@ -168,6 +168,10 @@ impl<'a> Blocks<'a> {
 
     #[inline(always)]
     pub(super) fn for_each(&self, mut visit: impl FnMut(usize, u32)) {
+        if self.count < BLOCK {
+            // Most lists are a few rows, for which even clearing a buffer would be most of the work.
+            return read_short_block(0, &self.packed[1..], self.packed[0], self.count, visit);
+        }
         let mut rows = [0; BLOCK];
         for block in 0..self.blocks() {
             let count = self.unpack(block, &mut rows);
@@ -198,14 +202,20 @@ fn write_short_block(previous: u32, rows: &[u32], out: &mut Vec<u8>) {
 
 /// Reads 8 bytes at a time, which the padding after the last list allows.
 #[inline(always)]
-fn read_short_block(mut previous: u32, packed: &[u8], width: u8, rows: &mut [u32]) {
+fn read_short_block(
+    mut previous: u32,
+    packed: &[u8],
+    width: u8,
+    count: usize,
+    mut visit: impl FnMut(usize, u32),
+) {
     let (mask, width) = ((1u64 << width) - 1, usize::from(width));
-    let packed = &packed[..rows.len() * width / 8 + 8];
-    for (index, row) in rows.iter_mut().enumerate() {
+    let packed = &packed[..count * width / 8 + 8];
+    for index in 0..count {
         let bit = index * width;
-        // SAFETY: `bit` is below `rows.len() * width`, so the 8 bytes are within `packed`.
+        // SAFETY: `bit` is below `count * width`, so the 8 bytes are within `packed`.
         let window = unsafe { packed.as_ptr().add(bit / 8).cast::<u64>().read_unaligned() };
         previous += (u64::from_le(window) >> (bit % 8) & mask) as u32;
-        *row = previous;
+        visit(index, previous);
     }
 }

@@ -72,7 +72,7 @@ pub(crate) struct Postings<'a> {
 
 impl<'a> Postings<'a> {
     /// Reads the list that `record` starts with. Its positions are in `section`.
-    #[inline]
+    #[inline(always)]
     pub fn read(record: &'a [u8], section: &'a [u8], lengths: &Lengths) -> Self {
         let mut reader = Reader(record);
         let head = reader.varint();

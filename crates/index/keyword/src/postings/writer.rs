@@ -71,14 +71,22 @@ impl<'a> ListWriter<'a> {
                 self.impacts[start - within..start].iter().copied().max().unwrap_or(0)
             }));
         }
-        out.extend_from_slice(self.marks.as_bytes());
-        out.append(&mut self.small_tfs);
-        out.append(&mut self.large_tfs);
+        if count > MARK_SPACING {
+            out.extend_from_slice(self.marks.as_bytes());
+        }
+        match self.small_tfs[..] {
+            [only] => out.push(only),
+            _ => out.extend_from_slice(&self.small_tfs),
+        }
+        if !self.large_tfs.is_empty() {
+            out.append(&mut self.large_tfs);
+        }
         match dense {
             true => Bitmap::write(&self.rows, self.lengths.rows(), out),
             false => Blocks::write(&self.rows, &self.impacts, out),
         }
         self.rows.clear();
+        self.small_tfs.clear();
         self.impacts.clear();
         self.marks.clear();
         self.positions = [0; 3];

@@ -9,7 +9,7 @@ use tidemark_text::{Boundary, Unit, Words};
 
 use super::{
     Column, FIELDS, LENGTHS, Lengths, TEXTS,
-    dictionary::{DictionaryWriter, sort_prefix},
+    dictionary::{DictionaryWriter, SortKey},
     unit_word,
 };
 use crate::{content, word_key::WordKey};
@@ -55,9 +55,10 @@ impl Vocabulary {
     }
 
     /// The words' numbers, in the order of their spellings.
-    fn sorted(&self) -> Vec<u32> {
-        let numbers = 0..self.words.len() as u32;
-        let mut keyed: Vec<_> = numbers.map(|number| (sort_prefix(self.spelling(number)), number)).collect();
+    fn sorted(&mut self) -> Vec<u32> {
+        self.spellings.extend([0; 8]);
+        let key = |word: &Known| SortKey::new(&self.spellings[word.spelling.start..], word.spelling.len()).0;
+        let mut keyed: Vec<_> = self.words.iter().map(key).zip(0..).collect();
         keyed.sort_unstable_by_key(|&(prefix, _)| prefix);
         for alike in keyed.chunk_by_mut(|a, b| a.0 == b.0) {
             alike.sort_unstable_by_key(|&(_, number)| self.spelling(number));

@@ -46,10 +46,17 @@ impl WordHash {
     }
 }
 
-/// A word's first 8 bytes as a number. Comparing these first orders words as comparing them whole does.
-#[inline]
-pub(super) fn sort_prefix(word: &[u8]) -> u64 {
-    word.iter().take(8).enumerate().fold(0, |prefix, (at, &byte)| prefix | u64::from(byte) << (56 - 8 * at))
+/// Orders words as their bytes do, mostly by comparing one number: their first 8 bytes, and then any others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SortKey<'a>(pub u64, Option<&'a [u8]>);
+
+impl<'a> SortKey<'a> {
+    /// `padded` starts with the word, and goes on for at least 8 bytes.
+    #[inline]
+    pub fn new(padded: &'a [u8], length: usize) -> Self {
+        let first = u64::from_be_bytes(*padded.first_chunk().expect("the word is padded"));
+        Self(first & u64::MAX << (64 - 8 * length.min(8)), (length > 8).then(|| &padded[8..length]))
+    }
 }
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -64,6 +71,15 @@ struct Slot {
 pub(crate) struct Entry<'a> {
     pub word: &'a [u8],
     pub record: &'a [u8],
+    /// From the word to the end of the section.
+    padded: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    pub(super) fn sort_key(&self) -> SortKey<'a> {
+        SortKey::new(self.padded, self.word.len())
+    }
 }
 
 pub(crate) struct Dictionary {
@@ -89,7 +105,7 @@ impl Dictionary {
     fn entry(&self, at: U40) -> Entry<'_> {
         let mut reader = Reader(&self.lists[at.get()..]);
         let length = reader.varint();
-        Entry { word: reader.array(length), record: reader.0 }
+        Entry { padded: reader.0, word: reader.array(length), record: reader.0 }
     }
 
     /// Where the entries that may have this hash are.

@@ -13,7 +13,7 @@ use tidemark_segment::{Origin, SectionWriter};
 
 use super::{
     Column, FIELDS, KeywordSegment, LENGTHS, Lengths, TEXTS,
-    dictionary::{DictionaryWriter, Entry, sort_prefix},
+    dictionary::{DictionaryWriter, Entry},
 };
 use crate::encoding::U40;
 
@@ -61,7 +61,7 @@ fn merge_words<'a>(
 ) -> io::Result<()> {
     let mut unread: Vec<_> =
         inputs.iter().map(|(segment, _)| segment.dictionary.starting_with(b"").peekable()).collect();
-    let head = |entry: &Entry<'a>, input: usize| Reverse((sort_prefix(entry.word), entry.word, input));
+    let head = |entry: &Entry<'a>, input: usize| Reverse((entry.sort_key(), input));
     let mut heads: BinaryHeap<_> = unread
         .iter_mut()
         .enumerate()
@@ -69,10 +69,10 @@ fn merge_words<'a>(
         .collect();
     let sections: Vec<_> = inputs.iter().map(|(segment, _)| segment.dictionary.section()).collect();
     let mut moved = Vec::new();
-    while let Some(&Reverse((prefix, word, _))) = heads.peek() {
-        while let Some(mut least) = heads.peek_mut().filter(|least| least.0.0 == prefix && least.0.1 == word)
-        {
-            let input = least.0.2;
+    while let Some(&Reverse((key, first))) = heads.peek() {
+        let word = unread[first].peek().expect("a head is an unread entry").word;
+        while let Some(mut least) = heads.peek_mut().filter(|least| least.0.0 == key) {
+            let input = least.0.1;
             let list = inputs[input].0.postings(unread[input].next().expect("a head is an unread entry"));
             let (new_rows, mut before) = (&new_rows[input], 0);
             list.for_each(|posting, old_row| {
