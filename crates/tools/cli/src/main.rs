@@ -30,7 +30,7 @@ enum Command {
     Node(cluster::node::Args),
     /// Create a cluster, once its first log nodes are running
     Init(cluster::init::Args),
-    /// Make a cluster key or an API key
+    /// Make a cluster key, or make or revoke an API key
     #[command(subcommand)]
     Key(cluster::key::Command),
     /// Drain or forget a node, or recover from more loss than the copies cover

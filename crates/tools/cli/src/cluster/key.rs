@@ -22,6 +22,12 @@ pub enum Command {
         #[arg(long = "role", value_name = "ROLE", required = true, value_delimiter = ',')]
         roles: Vec<keys::Role>,
     },
+    /// Remove an API key from that file. Gateways refuse it within seconds
+    Revoke {
+        file: PathBuf,
+        #[arg(long)]
+        name: String,
+    },
 }
 
 pub fn run(command: Command) -> Result<()> {
@@ -35,5 +41,6 @@ pub fn run(command: Command) -> Result<()> {
             print(format_args!("Wrote {}. Copy it to every node, and keep it secret.", file.display()))
         }
         Command::Api { file, name, roles } => print(keys::create(&file, &name, &roles)?),
+        Command::Revoke { file, name } => Ok(keys::revoke(&file, &name)?),
     }
 }

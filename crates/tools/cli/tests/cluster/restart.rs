@@ -7,11 +7,11 @@ use crate::harness::*;
 #[tokio::test]
 async fn everything_acknowledged_survives_killing_every_process() {
     let mut cluster = Cluster::start().await;
-    for round in 0..3 {
+    for (round, index) in INDEXES.into_iter().enumerate() {
         // Better filings each round, and the best of them sealed just before the kill.
         let best = 200 - 100 * round;
         let session = cluster.load(&ranked(best..best + 100)).await;
-        cluster.write(INDEXES[round], deletes([best], 1)).await;
+        cluster.write(index, deletes([best], 1)).await;
         let last = cluster.search(json!({"session": session})).await;
         let unread = Filing { id: format!("last-{round}"), ..Filing::ranked(0) };
         let ack = cluster.write("keyword", json!([unread.put("keyword")])).await;

@@ -1,0 +1,58 @@
+# Prometheus alerts. Scrape /metrics on every gateway.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkNotServing
+        expr: tidemark_ready == 0
+        for: 30s
+        annotations:
+          summary: A gateway cannot answer searches. Its /readyz says why.
+      - alert: TidemarkNoLeader
+        expr: max by (index) (tidemark_has_leader) == 0
+        for: 30s
+        annotations:
+          summary: The {{ $labels.index }} index takes no writes. Check the log nodes.
+      - alert: TidemarkIndexLagging
+        expr: max by (index) (tidemark_lag_seconds) > 5
+        for: 1m
+        annotations:
+          summary: Shards are not keeping up with the {{ $labels.index }} index. Its puts are throttled at 10 s.
+      - alert: TidemarkThrottled
+        expr: max by (index) (tidemark_throttled) == 1
+        for: 1m
+        annotations:
+          summary: Puts into the {{ $labels.index }} index are refused, for lag or for a full disk.
+      - alert: TidemarkStaleAnswers
+        expr: histogram_quantile(0.99, sum by (index, le) (rate(tidemark_staleness_seconds_bucket[5m]))) > 5
+        for: 5m
+        annotations:
+          summary: The {{ $labels.index }} stage is stale. /v1/status shows which writer is behind.
+      - alert: TidemarkFilingsLeftOut
+        expr: >-
+          sum by (index) (rate(tidemark_left_out_total[5m]))
+          / scalar(sum(rate(tidemark_request_seconds_count{route="/v1/search"}[5m]))) > 0.5
+        for: 5m
+        annotations:
+          summary: Searches are losing filings that the {{ $labels.index }} index lacks. Its /missing lists them.
+      - alert: TidemarkRefusals
+        expr: >-
+          sum(rate(tidemark_errors_total{code=~"overloaded|unavailable|too_stale"}[5m]))
+          / sum(rate(tidemark_request_seconds_count[5m])) > 0.01
+        for: 5m
+        annotations:
+          summary: More than 1% of requests are refused.
+      - alert: TidemarkHoldsKeepMuch
+        expr: max(tidemark_held_bytes) / max(tidemark_shard_disk_bytes) > 0.4
+        for: 1h
+        annotations:
+          summary: Holds are near their budget. `tidemark hold list` shows what each costs.
+      - alert: TidemarkLogBacklog
+        expr: max by (index) (tidemark_log_backlog_bytes) > 5e9
+        for: 10m
+        annotations:
+          summary: The {{ $labels.index }} log cannot be trimmed. Some partition has under two live replicas.
+      - alert: TidemarkUnderReplicated
+        expr: max(tidemark_under_replicated_batches) > 0 or max(tidemark_under_replicated_partitions) > 0
+        for: 10m
+        annotations:
+          summary: Some data is short of a copy. Restart or replace the nodes that are down.
