@@ -172,3 +172,23 @@ fn a_search_ends_when_its_collector_says_so() {
     assert_eq!(search(&sources, &query, &statistics, &mut collector), Err(Stopped));
     assert!(collector.0 < 5000);
 }
+
+/// With one length and equal weights, every bound is as tight as it can be and the threshold is a tie.
+#[test]
+fn no_tie_is_lost_where_bounds_have_no_slack() {
+    for seed in 0..12 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let terms: Vec<String> = (0..2 + seed % 6).map(|n| format!("w{n} ")).collect();
+        let mut text =
+            || terms.iter().map(|term| if random.random_bool(0.8) { term } else { "other " }).collect();
+        let texts: Vec<String> = (0..6000).map(|_| text()).collect();
+        let (visible, query) = (vec![true; texts.len()], plain(&terms.concat()));
+        let parts = random_layout(random, &texts, &visible);
+        let searcher = Searcher::new(&parts, &visible);
+        let statistics = Statistics { frequencies: vec![4800; terms.len()], ..searcher.statistics(&query) };
+        let all = searcher.best_with(Instructions::best(), &query, &statistics, None, usize::MAX);
+        for instructions in Instructions::available() {
+            assert_eq!(searcher.best_with(instructions, &query, &statistics, None, 20), all[..20]);
+        }
+    }
+}
