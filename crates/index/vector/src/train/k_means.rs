@@ -5,7 +5,7 @@ use rand::{Rng, rngs::StdRng};
 use super::{Sample, Stop};
 use crate::{cells::Centroids, kernel::BLOCK_CELLS, quantize::narrowed};
 
-const ROUNDS: usize = 6;
+const ROUNDS: usize = 4;
 const SEEDING_STAGES: usize = 16;
 /// Each seed is the worst served of this many random rows.
 const SEED_CHOICES: usize = 8;

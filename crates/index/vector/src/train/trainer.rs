@@ -16,8 +16,11 @@ use crate::{
 
 /// A partition with fewer rows is scanned whole in about the time that probing would take.
 const LEAST_ROWS: usize = 16_384;
-/// Half of a cell's rows train it, and the other half measure recall.
-const ROWS_A_CELL: usize = 64;
+/// Half of a cell's rows train it, and the other half measure recall. Having enough cells matters far more
+/// than training each well, and the sooner a growing index has them, the fewer rows must move.
+const ROWS_A_CELL: usize = 32;
+/// A larger partition lends each cell up to this many.
+const SAMPLED_ROWS_A_CELL: usize = 64;
 /// For 64 dimensions. Beyond this, choosing cells costs more than smaller cells save.
 const MOST_CELLS: usize = 16_384;
 /// Bounds the memory of the rows that a codebook is trained and measured on.
@@ -26,8 +29,8 @@ const TRAINING_BYTES: usize = 192 << 20;
 const AUDIT_BYTES: usize = 48 << 20;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
-/// A step of a move files about this many bytes of rows again, which takes some tens of milliseconds.
-const MOVE_BYTES: usize = 256 << 10;
+/// A step of a move files about this many bytes of rows again, which takes about a tenth of a second.
+const MOVE_BYTES: usize = 512 << 10;
 /// An audit widens the reach when any kind of query falls below this.
 const ALARM_RECALL: f32 = 0.954;
 /// An audit narrows the reach when that would save this share of the scanning.
@@ -90,7 +93,7 @@ impl Trainer {
         let Some(codebook) = codebooks.get(&generation) else {
             return self.retrain(corpus, generation, cells, now, stop);
         };
-        let outgrown = cells >= 8 * codebook.cells() || cells * 8 <= codebook.cells();
+        let outgrown = cells >= 4 * codebook.cells() || cells * 8 <= codebook.cells();
         let rested = self.trained_at.is_none_or(|then| now >= then + self.retraining_pause);
         if self.drifted && rested {
             self.retraining_pause = (2 * self.retraining_pause).min(RETRAINING_PAUSE.1);
@@ -124,7 +127,7 @@ impl Trainer {
         now: Duration,
         stop: Stop<'_>,
     ) -> Option<Directive> {
-        let rows = (cells * ROWS_A_CELL).min(TRAINING_BYTES / row_width(self.dims));
+        let rows = (cells * SAMPLED_ROWS_A_CELL).min(TRAINING_BYTES / row_width(self.dims));
         let (mut spread, mut fresh) = (Sample::new(self.dims), Sample::new(self.dims));
         corpus.sample(rows, &mut spread);
         corpus.newest(rows / FRESH_SHARE, &mut fresh);
