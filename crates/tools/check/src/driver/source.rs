@@ -1,6 +1,6 @@
 //! The writers' common source. It hands each change to every index, late, out of order and sometimes twice.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use tidemark_core::{Index, PerIndex, Revision, Timestamp};
 use tokio::time::{Instant, sleep};
@@ -27,12 +27,15 @@ pub struct Delivery {
     pub due: Instant,
     /// The cluster's time when the source made them.
     pub made: Option<Timestamp>,
+    _undelivered: Rc<()>,
 }
 
 struct Filing {
     doc: Doc,
     revision: u64,
     present: bool,
+    /// Shared with each of its deliveries, until that is acknowledged.
+    undelivered: Rc<()>,
 }
 
 impl Filing {
@@ -51,12 +54,13 @@ impl Filing {
 impl<G: Gateway> Run<'_, G> {
     pub(super) async fn source(&self) {
         let mut random = self.fork_random();
-        let new_filing = || Filing { doc: self.new_doc(), revision: 0, present: false };
+        let new_filing =
+            || Filing { doc: self.new_doc(), revision: 0, present: false, undelivered: Rc::default() };
         let mut filings: Vec<_> = (0..FILINGS).map(|_| new_filing()).collect();
         self.filings.replace(filings.iter().map(|filing| filing.doc).collect());
         let mut stalled_until = PerIndex::from_fn(|_| Instant::now());
         for filing in &mut filings {
-            self.hand_out(&[filing.edit()], &stalled_until, &mut random);
+            self.hand_out(&[filing.edit()], filing, &stalled_until, &mut random);
         }
         while !self.stopped() {
             sleep(self.options.pace / 4).await;
@@ -73,8 +77,11 @@ impl<G: Gateway> Run<'_, G> {
             let may_delete = filing.doc.0 >= LASTING;
             let changes = match random.below(100) {
                 _ if !filing.present => vec![filing.edit()],
-                // Other content under the same revision: the later put wins.
-                0..5 => vec![Change::Put(filing.doc, Revision(filing.revision), 1)],
+                // Other content under the same revision: the later put wins. No client can tell which is later
+                // within one commit, so this waits until the first is saved.
+                0..5 if Rc::strong_count(&filing.undelivered) == 1 => {
+                    vec![Change::Put(filing.doc, Revision(filing.revision), 1)]
+                }
                 5..17 if may_delete => vec![filing.delete(&mut random), filing.edit()],
                 17..27 if may_delete => vec![filing.delete(&mut random)],
                 27..31 if may_delete => {
@@ -84,17 +91,28 @@ impl<G: Gateway> Run<'_, G> {
                 }
                 _ => vec![filing.edit()],
             };
-            self.hand_out(&changes, &stalled_until, &mut random);
+            self.hand_out(&changes, filing, &stalled_until, &mut random);
         }
     }
 
-    fn hand_out(&self, changes: &[Change], stalled_until: &PerIndex<Instant>, random: &mut Random) {
+    fn hand_out(
+        &self,
+        changes: &[Change],
+        filing: &Filing,
+        stalled_until: &PerIndex<Instant>,
+        random: &mut Random,
+    ) {
         for index in Index::ALL {
             for copy in 0..1 + usize::from(random.percent(15)) {
                 let late = copy > 0 || self.options.alone && random.percent(5);
                 let delay = random.up_to(if late { LONG_DELAY } else { USUAL_DELAY });
                 let due = stalled_until[index].max(Instant::now()) + delay;
-                let delivery = Delivery { changes: changes.into(), due, made: self.cluster_time.get() };
+                let delivery = Delivery {
+                    changes: changes.into(),
+                    due,
+                    made: self.cluster_time.get(),
+                    _undelivered: filing.undelivered.clone(),
+                };
                 self.backlogs[index][random.below(WRITERS_PER_INDEX)].borrow_mut().push(delivery);
             }
         }
