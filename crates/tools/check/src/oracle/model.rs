@@ -1,9 +1,6 @@
 //! What each index holds at each commit, and what is sealed when, worked out from the writes alone.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp};
 
@@ -46,7 +43,7 @@ impl State {
             Some(put) => match &self.held {
                 Some(held) if held.revision > put.revision => {}
                 Some(held) if held.revision == put.revision => {
-                    let rivals = held.landing.batch != put.landing.batch && held.variant != put.variant;
+                    let rivals = held.variant != put.variant;
                     let disputed = put.landing.earliest <= held.landing.latest && (rivals || held.disputed);
                     self.held = Some(Put { disputed, ..put.clone() });
                 }
@@ -59,7 +56,6 @@ impl State {
 }
 
 struct Step {
-    commit: Commit,
     revision: Revision,
     /// None for a delete.
     put: Option<Put>,
@@ -69,20 +65,26 @@ struct Step {
 #[derive(Default)]
 struct Timeline {
     base: State,
+    /// One for each step. They lie apart because searching them is most of the oracle's work.
+    commits: Vec<Commit>,
     steps: Vec<(Step, State)>,
 }
 
 impl Timeline {
     fn steps_through(&self, commit: Commit) -> usize {
-        self.steps.partition_point(|(step, _)| step.commit <= commit)
+        match self.commits.last() {
+            Some(&last) if last > commit => self.commits.partition_point(|&other| other <= commit),
+            _ => self.commits.len(),
+        }
     }
 
     fn before(&self, place: usize) -> &State {
         place.checked_sub(1).map_or(&self.base, |last| &self.steps[last].1)
     }
 
-    fn insert(&mut self, step: Step) {
-        let first = self.steps_through(step.commit);
+    fn insert(&mut self, commit: Commit, step: Step) {
+        let first = self.steps_through(commit);
+        self.commits.insert(first, commit);
         self.steps.insert(first, (step, State::default()));
         for place in first..self.steps.len() {
             self.steps[place].1 = self.before(place).clone().after(&self.steps[place].0);
@@ -92,6 +94,7 @@ impl Timeline {
     fn forget_through(&mut self, commit: Commit) {
         let count = self.steps_through(commit);
         self.base = self.before(count).clone();
+        self.commits.drain(..count);
         self.steps.drain(..count);
         self.steps.shrink_to(2 * self.steps.len());
     }
@@ -183,9 +186,9 @@ impl Record {
 
 #[derive(Default)]
 pub struct Model {
-    records: BTreeMap<Doc, Record>,
     /// The documents that some index holds at some commit that is remembered.
-    current: BTreeSet<Doc>,
+    current: BTreeMap<Doc, Record>,
+    others: BTreeMap<Doc, Record>,
     /// For each writer, its watermark from each commit on.
     watermarks: PerIndex<BTreeMap<usize, BTreeMap<Commit, Timestamp>>>,
     /// Stands for a document that no batch has named.
@@ -194,16 +197,20 @@ pub struct Model {
 
 impl Model {
     pub fn record(&self, doc: Doc) -> &Record {
-        self.records.get(&doc).unwrap_or(&self.blank)
+        self.current.get(&doc).or_else(|| self.others.get(&doc)).unwrap_or(&self.blank)
+    }
+
+    fn record_mut(&mut self, doc: Doc) -> &mut Record {
+        self.current.get_mut(&doc).unwrap_or_else(|| self.others.entry(doc).or_default())
     }
 
     pub fn current(&self) -> impl Iterator<Item = (Doc, &Record)> {
-        self.current.iter().map(|doc| (*doc, &self.records[doc]))
+        self.current.iter().map(|(doc, record)| (*doc, record))
     }
 
     pub fn sending(&mut self, name: Moment, batch: &Batch) {
         for &change in batch.changes.iter().filter(|_| !batch.spoiled) {
-            let record = self.records.entry(change.doc()).or_default();
+            let record = self.record_mut(change.doc());
             record.first_sent.get_or_insert(name);
             match change {
                 Change::Put(_, revision, _) => _ = record.puts.entry(revision).or_insert(name),
@@ -217,17 +224,20 @@ impl Model {
     pub fn refused(&mut self, name: Moment, batch: &Batch) {
         for &change in &batch.changes {
             if let Change::Delete(doc, revision) = change {
-                self.records.entry(doc).or_default().deletes.remove(&(revision, name));
+                self.record_mut(doc).deletes.remove(&(revision, name));
             }
         }
     }
 
     pub fn landed(&mut self, corpus: &Corpus, batch: &Batch, landing: Landing) {
-        for &change in &batch.changes {
-            let record = self.records.entry(change.doc()).or_default();
+        for (place, &change) in batch.changes.iter().enumerate() {
+            // Only a batch's last put of a revision competes with other batches' puts.
+            if batch.changes[place + 1..].iter().any(|&later| replaces(later, change)) {
+                continue;
+            }
+            let record = self.record_mut(change.doc());
             let (revision, put) = match change {
                 Change::Put(doc, revision, variant) => {
-                    self.current.insert(doc);
                     let content = Arc::new(corpus.content(doc, revision, variant));
                     (revision, Some(Put { revision, variant, content, landing, disputed: false }))
                 }
@@ -236,7 +246,10 @@ impl Model {
                     (revision, None)
                 }
             };
-            record.timelines[batch.index].insert(Step { commit: landing.latest, revision, put });
+            record.timelines[batch.index].insert(landing.latest, Step { revision, put });
+            if !change.is_delete() {
+                self.current.extend(self.others.remove_entry(&change.doc()));
+            }
         }
         if let Some((writer, time)) = batch.watermark {
             let marks = self.watermarks[batch.index].entry(writer).or_default();
@@ -254,11 +267,23 @@ impl Model {
 
     /// Gives up answering for commits before `horizon`, and for requests sent before `before`.
     pub fn forget(&mut self, horizon: Commits, before: Moment) {
-        self.records.values_mut().for_each(|record| record.forget(horizon, before));
-        self.current.retain(|doc| !self.records[doc].is_gone());
+        self.current
+            .values_mut()
+            .chain(self.others.values_mut())
+            .for_each(|record| record.forget(horizon, before));
+        self.others.extend(self.current.extract_if(.., |_, record| record.is_gone()));
         for index in Index::ALL {
             self.watermarks[index].values_mut().for_each(|marks| keep_from(marks, horizon[index]));
         }
+    }
+}
+
+fn replaces(later: Change, earlier: Change) -> bool {
+    match (later, earlier) {
+        (Change::Put(doc, revision, _), Change::Put(other, its_revision, _)) => {
+            (doc, revision) == (other, its_revision)
+        }
+        _ => false,
     }
 }
 
@@ -266,5 +291,32 @@ impl Model {
 pub fn keep_from<T>(by_commit: &mut BTreeMap<Commit, T>, horizon: Commit) {
     if let Some((&last, _)) = by_commit.range(..=horizon).next_back() {
         *by_commit = by_commit.split_off(&last);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn content_is_disputed_when_the_order_of_two_batches_in_a_commit_decides_it() {
+        let disputed = |batches: [&[u8]; 2]| {
+            let (mut model, corpus) = (Model::default(), crate::Options::new(1, 4, 4).corpus);
+            for (name, variants) in (1..).zip(batches) {
+                let changes =
+                    variants.iter().map(|&variant| Change::Put(Doc(5), Revision(1), variant)).collect();
+                let batch = Batch { index: Index::Dense, changes, watermark: None, spoiled: false };
+                let landing = Landing {
+                    batch: Moment(name),
+                    earliest: Commit(7),
+                    latest: Commit(7),
+                    acknowledged: None,
+                };
+                model.landed(&corpus, &batch, landing);
+            }
+            model.record(Doc(5)).at(Index::Dense, Commit(7)).held.as_ref().unwrap().disputed
+        };
+        assert!(disputed([&[1], &[1, 0]]));
+        assert!(!disputed([&[1], &[0, 1]]));
     }
 }
