@@ -47,7 +47,7 @@ pub enum Lane {
     Apply(Index),
     /// Merging one index's segments.
     Compact(Index),
-    /// Training and scrubbing, on what CPU is left over.
+    /// Training and scrubbing, a little behind searches.
     Background,
     /// Reading and syncing one index's files.
     Io(Index),
@@ -79,7 +79,8 @@ impl Lane {
             Self::Raft | Self::Io(_) | Self::Apply(_) => 0,
             Self::Search => 1,
             Self::Heavy | Self::Compact(_) => 6,
-            Self::Background => 15,
+            // A new codebook relieves the very searches that would starve its training.
+            Self::Background => 3,
         }
     }
 }

@@ -31,6 +31,8 @@ const AUDIT_BYTES: usize = 48 << 20;
 const FRESH_SHARE: usize = 12;
 /// A step of a move files about this many bytes of rows again, which takes about a tenth of a second.
 const MOVE_BYTES: usize = 512 << 10;
+/// The largest step, in multiples of that.
+const LONGEST_STEP: usize = 12;
 /// An audit widens the reach when any kind of query falls below this.
 const ALARM_RECALL: f32 = 0.954;
 /// An audit narrows the reach when that would save this share of the scanning.
@@ -48,6 +50,8 @@ const RETRAINING_PAUSE: (Duration, Duration) = (Duration::from_secs(20), Duratio
 pub struct Trainer {
     dims: usize,
     random: StdRng,
+    /// As of the last step.
+    documents: Option<usize>,
     next_audit: Duration,
     /// The number of documents and the newest rows at the last audit.
     audited: Option<(usize, Sample)>,
@@ -65,6 +69,7 @@ impl Trainer {
         Self {
             dims,
             random: StdRng::seed_from_u64(seed),
+            documents: None,
             next_audit: Duration::ZERO,
             audited: None,
             measured: None,
@@ -80,8 +85,12 @@ impl Trainer {
     pub fn step(&mut self, corpus: &dyn Corpus, now: Duration, stop: &dyn Fn() -> bool) -> Option<Directive> {
         let ((filing, codebooks), documents) = (corpus.filing(), corpus.documents() as usize);
         let generation = filing.newest();
+        let before = self.documents.replace(documents).unwrap_or(documents);
         if let Some(moved) = filing.moved() {
-            let shares = MOVE_BYTES / row_width(self.dims) * usize::from(Filing::SHARES) / documents.max(1);
+            // During a bulk load each step waits behind the backlog, so steps grow to outpace the load.
+            let (usual, added) = (MOVE_BYTES / row_width(self.dims), documents.saturating_sub(before));
+            let shares = (2 * added).clamp(usual, LONGEST_STEP * usual) * usize::from(Filing::SHARES)
+                / documents.max(1);
             let below = (usize::from(moved) + shares.max(1)).min(Filing::SHARES.into()) as u16;
             return Some(Directive::Move { generation, below });
         }

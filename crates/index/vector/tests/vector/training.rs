@@ -119,6 +119,20 @@ fn a_load_is_not_trained_at_every_size_and_is_caught_up_with_at_its_end() {
 }
 
 #[test]
+fn a_move_takes_longer_steps_while_a_load_goes_on() {
+    let random = &mut StdRng::seed_from_u64(7);
+    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
+    let mut step_after = |added: usize| {
+        partition.add(&noise(random, added * DIMS, 1.0), true);
+        partition.apply(&trainer.step(&partition, Duration::ZERO, &|| false).unwrap());
+        partition.filing().0.moved()
+    };
+    let [installed, calm, loading] = [40_000, 0, 20_000].map(&mut step_after);
+    assert_eq!((installed, calm), (Some(0), Some(104)));
+    assert_eq!(loading, None, "a usual step would not have ended the move");
+}
+
+#[test]
 fn training_replays_from_its_seed_and_stops_when_asked() {
     let mut partition = Partition::new(DIMS);
     partition.add(&noise(&mut StdRng::seed_from_u64(5), 17_000 * DIMS, 1.0), true);
