@@ -3,6 +3,7 @@
 mod client;
 mod cluster;
 mod demo;
+mod models;
 
 use std::{io, process::ExitCode};
 
@@ -36,6 +37,12 @@ enum Command {
     /// Drain or forget a node, or recover from more loss than the copies cover
     #[command(subcommand)]
     Admin(cluster::admin::Command),
+    /// Load filings from JSON Lines, CSV, Parquet or text files
+    Import(client::import::Args),
+    /// Search, and show each stage's commit and staleness
+    Search(client::search::Args),
+    /// Make sure that filings are never shown again
+    Seal(client::seal::Args),
     /// Show each index's commits and lag, and each node's state
     Status(client::status::Args),
     /// Keep commits readable for longer, so that a cited search can be repeated
@@ -60,6 +67,9 @@ async fn main() -> ExitCode {
         Command::Init(args) => cluster::init::run(args).await,
         Command::Key(command) => cluster::key::run(command),
         Command::Admin(command) => cluster::admin::run(command).await,
+        Command::Import(args) => client::import::run(args).await,
+        Command::Search(args) => client::search::run(args).await,
+        Command::Seal(args) => client::seal::run(args).await,
         Command::Status(args) => client::status::run(args).await,
         Command::Hold(args) => client::hold::run(args).await,
         Command::Check(args) => client::check::run(args).await,

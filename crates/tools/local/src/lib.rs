@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 pub use layout::{Layout, NodePlan, Shape};
 pub use process::Node;
 use tidemark_client::{Client, ClientOptions, api::NodeState};
-use tidemark_wire::map::Role;
+use tidemark_wire::map::{Role, Settings};
 use tokio::{process::Command, time::sleep};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -48,14 +48,7 @@ impl LocalCluster {
         let settings = &self.layout.settings;
         let mut command = Command::new(&self.program);
         command.args(["init", "--if-needed", "--join", &self.layout.seeds()]).kill_on_drop(true);
-        command.env_remove("TIDEMARK_CLUSTER_KEY").args([
-            format!("--partitions={}", settings.partitions),
-            format!("--replicas={}", settings.replicas),
-            format!("--dense-dims={}", settings.dense_dims),
-            format!("--token-dims={}", settings.token_dims),
-            format!("--retention={}ms", settings.retention_ms),
-            format!("--lag-bound={}ms", settings.lag_bound_ms),
-        ]);
+        command.env_remove("TIDEMARK_CLUSTER_KEY").args(init_options(settings));
         let output = self.while_all_run(command.output()).await?.context("cannot run init")?;
         ensure!(output.status.success(), "init failed: {}", String::from_utf8_lossy(&output.stderr).trim());
         Ok(())
@@ -112,4 +105,21 @@ impl LocalCluster {
             place = self.next_exit() => bail!("{}", self.nodes[place].last_words()),
         }
     }
+}
+
+/// The options of `tidemark init` that give these settings.
+pub fn init_options(settings: &Settings) -> Vec<String> {
+    let time = |ms: u64| if ms.is_multiple_of(1000) { format!("{}s", ms / 1000) } else { format!("{ms}ms") };
+    let mut options =
+        vec![("partitions", settings.partitions.to_string()), ("replicas", settings.replicas.to_string())];
+    match &settings.models {
+        Some(models) if models.dense == models.token => options.push(("models", models.dense.to_string())),
+        Some(models) => options.push(("models", format!("{},{}", models.dense, models.token))),
+        None => options.extend([
+            ("dense-dims", settings.dense_dims.to_string()),
+            ("token-dims", settings.token_dims.to_string()),
+        ]),
+    }
+    options.extend([("retention", time(settings.retention_ms)), ("lag-bound", time(settings.lag_bound_ms))]);
+    options.into_iter().flat_map(|(name, value)| [format!("--{name}"), value]).collect()
 }

@@ -1,6 +1,10 @@
 //! Commands that use a cluster through its HTTP API.
 
 pub mod check;
+mod filter;
 pub mod hold;
+pub mod import;
 pub mod output;
+pub mod seal;
+pub mod search;
 pub mod status;

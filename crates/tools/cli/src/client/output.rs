@@ -43,6 +43,11 @@ pub fn inert(text: &str) -> String {
     text.replace(char::is_control, " ")
 }
 
+/// Such as "1 filing" or "2 filings".
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
 pub fn or_dash(value: Option<impl Display>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }

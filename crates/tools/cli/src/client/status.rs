@@ -39,9 +39,16 @@ fn describe(status: &Status) -> String {
             format!("{}{}", node.state, if node.draining { ", draining" } else { "" }),
         ]
     });
+    let vectors = [
+        ("dense", status.dense_dims, status.models.as_ref().map(|models| &models.dense)),
+        ("token", status.token_dims, status.models.as_ref().map(|models| &models.token)),
+    ];
+    let vectors = vectors
+        .map(|(index, dims, model)| [index.into(), dims.to_string(), or_dash(model.map(|it| &it.name))]);
     format!(
-        "{}\n\n{}",
+        "{}\n\n{}\n\n{}",
         table(["index", "documents", "saved", "readable", "oldest", "lag", "source time", "leader"], indexes),
+        table(["vectors", "dimensions", "model"], vectors),
         table(["node", "role", "partition", "zone", "state"], nodes)
     )
 }

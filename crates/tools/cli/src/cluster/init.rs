@@ -26,7 +26,7 @@ pub async fn run(args: Args) -> Result<()> {
         args.settings.partitions.is_some(),
         "init needs --partitions; aim at 2-4 million documents in each"
     );
-    let settings = args.settings.over(&Settings { replicas: 3, ..settings::LOCAL });
+    let settings = args.settings.over(&Settings { replicas: 3, ..settings::LOCAL }).await?;
     let (env, rpc, deadline) = args.caller.connect()?;
     let seeds = &args.caller.link.join;
     print(format_args!("Waiting for the log nodes {}...", seeds.join(", ")))?;

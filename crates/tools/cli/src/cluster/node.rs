@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 use tracing_subscriber::EnvFilter;
 
 use super::link::{self, LinkArgs};
+use crate::models::ModelFolders;
 
 /// A log node hands over its leaderships before it stops, if that takes no longer than this.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
@@ -91,6 +92,8 @@ struct GatewayArgs {
     /// The certificate's PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    #[command(flatten)]
+    models: ModelFolders,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -123,8 +126,13 @@ pub async fn run(args: Args) -> Result<()> {
                 () = stopping => {}
             },
             Role::Gateway => {
+                let folders = args.gateway.models.clone();
                 let server = http::Server::bind(args.gateway.config()).await?;
-                server.serve(Gateway::start(env, rpc, membership.clone()), stopping).await;
+                let gateway = Gateway::start(env, rpc, membership.clone());
+                tokio::select! {
+                    () = server.serve(gateway.clone(), stopping) => {}
+                    Err(error) = load_models(&gateway, &membership, folders) => return Err(error),
+                }
             }
         }
         Ok(())
@@ -133,6 +141,15 @@ pub async fn run(args: Args) -> Result<()> {
         outcome = serve => outcome,
         Err(error) = membership.map() => Err(error.into()),
     }
+}
+
+/// Gives a gateway the cluster's models, if it has any.
+async fn load_models(gateway: &Gateway, membership: &MapClient, folders: ModelFolders) -> Result<()> {
+    let models = membership.map().await?.borrow().settings.models.clone();
+    if let Some(models) = models {
+        gateway.set_encoder(folders.open(models).await?.queries);
+    }
+    Ok(())
 }
 
 impl Args {

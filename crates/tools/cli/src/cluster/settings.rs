@@ -1,10 +1,10 @@
 //! The options that are fixed when a cluster is created, shared by `init` and `up`.
 
-use std::time::Duration;
-
 use clap::value_parser;
 use tidemark_core::SLOTS;
 use tidemark_wire::map::Settings;
+
+use crate::models::Loaded;
 
 /// The contract's defaults, at the size of a local cluster.
 pub const LOCAL: Settings = Settings {
@@ -26,6 +26,9 @@ pub struct SettingsArgs {
     /// Copies of each partition [default: 3; for up: 2]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
     replicas: Option<u16>,
+    /// Make vectors from text: `default`, or Hugging Face names or folders. They set the dimensions
+    #[arg(long, value_name = "DENSE[,TOKEN]", value_delimiter = ',', conflicts_with_all = ["dense_dims", "token_dims"])]
+    models: Vec<String>,
     /// Dimensions of a dense vector [default: 64]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     dense_dims: Option<u16>,
@@ -41,29 +44,28 @@ pub struct SettingsArgs {
 }
 
 impl SettingsArgs {
-    /// `defaults`, with whatever was given in their place.
-    pub fn over(&self, defaults: &Settings) -> Settings {
-        Settings {
+    /// `defaults`, with whatever was given in their place. Models are downloaded and tried here.
+    pub async fn over(&self, defaults: &Settings) -> anyhow::Result<Settings> {
+        let mut defaults = defaults.clone();
+        anyhow::ensure!(self.models.len() <= 2, "--models takes one model, or a dense one and a token one");
+        if let Some((dense, token)) = self.models.first().zip(self.models.last()) {
+            let Loaded { models, dense_dims, token_dims, .. } = crate::models::choose(dense, token).await?;
+            defaults = Settings { dense_dims, token_dims, models: Some(models), ..defaults };
+        }
+        Ok(Settings {
             partitions: self.partitions.unwrap_or(defaults.partitions),
             replicas: self.replicas.unwrap_or(defaults.replicas),
             dense_dims: self.dense_dims.unwrap_or(defaults.dense_dims),
             token_dims: self.token_dims.unwrap_or(defaults.token_dims),
             retention_ms: self.retention.unwrap_or(defaults.retention_ms),
             lag_bound_ms: self.lag_bound.unwrap_or(defaults.lag_bound_ms),
-            models: defaults.models.clone(),
-        }
+            models: defaults.models,
+        })
     }
 }
 
 pub fn describe(settings: &Settings) -> String {
-    let Settings { partitions, replicas, dense_dims, token_dims, retention_ms, lag_bound_ms, .. } = *settings;
-    let time = |ms| humantime::format_duration(Duration::from_millis(ms));
-    format!(
-        "--partitions {partitions} --replicas {replicas} --dense-dims {dense_dims} --token-dims {token_dims} \
-         --retention {} --lag-bound {}",
-        time(retention_ms),
-        time(lag_bound_ms)
-    )
+    tidemark_local::init_options(settings).join(" ")
 }
 
 /// Under a second, ordinary searches would expire and ordinary writes be throttled.

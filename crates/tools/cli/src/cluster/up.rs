@@ -36,12 +36,13 @@ pub const SHAPE: Shape =
 
 pub async fn run(args: Args) -> Result<()> {
     ensure!(args.http.len() <= MAX_GATEWAYS, "--http takes at most {MAX_GATEWAYS} addresses");
-    let interrupted = super::interrupted()?;
     fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
     let lock = fs::File::open(&args.dir)?;
     lock.try_lock().ok().with_context(|| format!("another `tidemark up` is using {}", args.dir.display()))?;
 
-    let mut cluster = LocalCluster::new(&env::current_exe()?, &args.dir, layout(&args)?, &args.http);
+    let layout = layout(&args).await?;
+    let interrupted = super::interrupted()?;
+    let mut cluster = LocalCluster::new(&env::current_exe()?, &args.dir, layout, &args.http);
     let outcome = tokio::select! {
         outcome = serve(&mut cluster, &args.dir) => outcome,
         () = interrupted => Ok(()),
@@ -50,17 +51,17 @@ pub async fn run(args: Args) -> Result<()> {
     outcome
 }
 
-fn layout(args: &Args) -> Result<Layout> {
+async fn layout(args: &Args) -> Result<Layout> {
     if let Some(layout) = Layout::load(&args.dir)? {
         ensure!(
-            args.settings.over(&layout.settings) == layout.settings,
+            args.settings.over(&layout.settings).await? == layout.settings,
             "the cluster in {} was created with {}; leave those options out, or choose another --dir",
             args.dir.display(),
             settings::describe(&layout.settings)
         );
         return Ok(layout);
     }
-    let settings = args.settings.over(&settings::LOCAL);
+    let settings = args.settings.over(&settings::LOCAL).await?;
     let shards = usize::from(settings.partitions) * usize::from(settings.replicas);
     ensure!(shards <= MAX_SHARDS, "that is {shards} shard processes; `up` starts at most {MAX_SHARDS}");
     let layout = Layout::new(SHAPE, settings)?;

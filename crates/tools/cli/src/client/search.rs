@@ -1,0 +1,145 @@
+//! `tidemark search`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde_json::{Map, Value};
+use tidemark_client::{
+    Client, ClientOptions,
+    api::{Hit, SearchRequest, SearchResponse, Session, Syntax},
+};
+use tidemark_core::{Commits, Index};
+
+use super::{
+    filter::FilterArgs,
+    output::{Format, count, or_dash, table},
+};
+
+/// Of a field in a table. `--json` has them whole.
+const FIELD_CHARACTERS: usize = 100;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A question, or terms and connectors: '"probable cause" /s warrant!'
+    #[arg(required = true)]
+    text: Vec<String>,
+    #[command(flatten)]
+    filter: FilterArgs,
+    /// How many hits to show [default: 10]
+    #[arg(long, short = 'n')]
+    limit: Option<u64>,
+    /// How many filings each gathering stage puts forward [default: 100]
+    #[arg(long)]
+    candidates: Option<u64>,
+    /// Take the text as words alone, with no operators or quotes
+    #[arg(long)]
+    plain: bool,
+    /// Rank by BM25 alone, although the cluster has models
+    #[arg(long)]
+    keyword_only: bool,
+    /// Leave out filings whose revision differs between the indexes
+    #[arg(long)]
+    same_revision: bool,
+    /// Refuse an answer that is staler than this, such as 2s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    max_staleness: Option<Duration>,
+    /// Repeat a search at exactly these commits
+    #[arg(long, value_name = "K.D.T")]
+    at: Option<Commits>,
+    /// Use no commits older than these
+    #[arg(long, value_name = "K.D.T")]
+    session: Option<Commits>,
+    /// Show the next page of the same search
+    #[arg(long)]
+    cursor: Option<String>,
+    /// How long to wait for an answer
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "10s")]
+    timeout: Duration,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let milliseconds = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
+    let request = SearchRequest {
+        text: Some(args.text.join(" ")),
+        filter: Some(args.filter.filter()),
+        limit: args.limit,
+        candidates: args.candidates,
+        syntax: args.plain.then_some(Syntax::Plain),
+        keyword_only: args.keyword_only,
+        same_revision: args.same_revision,
+        max_staleness_ms: args.max_staleness.map(milliseconds),
+        at: args.at,
+        session: args.session.map(Session),
+        cursor: args.cursor,
+        timeout_ms: Some(milliseconds(args.timeout)),
+        snippets: true,
+        ..SearchRequest::default()
+    };
+    let response = Client::new(&args.client)?.search(&request).await?;
+    args.format.print(&response, |response| {
+        let hits = match &response.hits[..] {
+            [] => format!("No hits.{}", args.filter.advice()),
+            hits => table(["id", "revision", "score", "filing"], hits.iter().flat_map(hit_rows)),
+        };
+        let more = response.cursor.iter().map(|cursor| format!("\nNext page: --cursor {cursor}"));
+        format!(
+            "{hits}\n\n{}\n\n{}Repeat this search: --at {}{}",
+            stages(response),
+            left_out(response),
+            response.at(),
+            more.collect::<String>()
+        )
+    })
+}
+
+fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
+    let mut fields: Map<String, Value> = serde_json::from_str(hit.fields.json()).unwrap_or_default();
+    let shown = |value: &Value| {
+        let text = value.as_str().map_or_else(|| value.to_string(), String::from);
+        text.char_indices()
+            .nth(FIELD_CHARACTERS)
+            .map_or(text.clone(), |(end, _)| format!("{}…", &text[..end]))
+    };
+    let title = fields.remove("title").map(|title| shown(&title));
+    let others = fields.iter().map(|(name, value)| format!("{name}: {}", shown(value)));
+    let description = title.into_iter().chain(others).collect::<Vec<_>>().join(" | ");
+    let revision = match hit.revisions.values().all(|&revision| revision == hit.revisions.keyword) {
+        true => hit.revisions.keyword.to_string(),
+        false => hit.revisions.values().map(ToString::to_string).collect::<Vec<_>>().join("/"),
+    };
+    let words = hit.snippet.iter().flat_map(|snippet| snippet.text.split_whitespace());
+    [
+        [hit.id.clone(), revision, format!("{:.3}", hit.score), description],
+        [String::new(), String::new(), String::new(), words.collect::<Vec<_>>().join(" ")],
+    ]
+}
+
+fn stages(response: &SearchResponse) -> String {
+    let rows = response.stages.iter().map(|(index, stage)| {
+        let age = match stage.staleness_ms {
+            ms @ ..10_000 => format!("{ms} ms"),
+            ms => humantime::format_duration(Duration::from_secs(ms.div_ceil(1000))).to_string(),
+        };
+        let left_out = or_dash(Some(stage.left_out).filter(|&count| count > 0));
+        [index.to_string(), stage.commit.to_string(), stage.commit_time.to_string(), age, left_out]
+    });
+    table(["stage", "commit", "commit time", "staleness", "left out"], rows)
+}
+
+fn left_out(response: &SearchResponse) -> String {
+    let lacking = || response.stages.iter().filter(|(_, stage)| stage.left_out > 0);
+    let mut warnings: String = lacking()
+        .map(|(index, stage)| {
+            let filings = count(stage.left_out.into(), "filing");
+            format!("Warning: left out at least {filings} that the {index} index has not received.\n")
+        })
+        .collect();
+    if response.hits.is_empty() && lacking().any(|(index, _)| index != Index::Keyword) {
+        warnings += &format!("{}\n", super::import::NO_VECTORS_ADVICE);
+    }
+    warnings
+}

@@ -1,0 +1,73 @@
+//! What stops an import, and where in the input.
+
+use std::{fmt, path::Path, sync::Arc};
+
+use tidemark_core::Index;
+
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub file: Arc<Path>,
+    /// Such as line 7.
+    pub within: Option<(&'static str, u64)>,
+}
+
+impl Place {
+    pub fn file(path: &Path) -> Self {
+        Self { file: path.into(), within: None }
+    }
+
+    pub fn at(&self, unit: &'static str, number: u64) -> Self {
+        Self { file: self.file.clone(), within: Some((unit, number)) }
+    }
+
+    pub fn bad(&self, cause: impl fmt::Display) -> BadInput {
+        BadInput { place: self.clone(), cause: cause.to_string() }
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.file.display().fmt(f)?;
+        self.within.iter().try_for_each(|(unit, number)| write!(f, ", {unit} {number}"))
+    }
+}
+
+#[derive(Debug)]
+pub struct BadInput {
+    pub place: Place,
+    pub cause: String,
+}
+
+/// On one line, and with nothing from the input that could act on a terminal.
+impl fmt::Display for BadInput {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{}: {}", self.place, self.cause).replace(char::is_control, " "))
+    }
+}
+
+impl std::error::Error for BadInput {}
+
+/// The start of a piece of the input, for a message.
+pub fn excerpt(text: &str) -> String {
+    const MOST_BYTES: usize = 80;
+    let shown = &text[..text.floor_char_boundary(MOST_BYTES)];
+    format!("{shown:?}{}", if shown.len() < text.len() { "…" } else { "" })
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("nothing was imported, because of:{}", .0.iter().map(|bad| format!("\n  {bad}")).collect::<String>())]
+    Rejected(Vec<BadInput>),
+    #[error("nothing was imported: the input holds no filings")]
+    Empty,
+    #[error("{0}. What came before is saved")]
+    Stopped(#[from] BadInput),
+    #[error("the input changed during the import; run it again")]
+    Changed,
+    #[error(
+        "the {index} index did not save the filings from {from} on: {cause}. Run the same command again to resume"
+    )]
+    Unsaved { index: Index, from: Place, cause: Box<tidemark_client::Error> },
+    #[error(transparent)]
+    Cluster(#[from] tidemark_client::Error),
+}

@@ -1,0 +1,204 @@
+//! One row of any format, as a checked filing.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use tidemark_client::api::{Fields, Tokens, Vector};
+use tidemark_core::{
+    Index, Revision,
+    limits::{MAX_FIELDS_BYTES, MAX_ID_BYTES, MAX_REVISION, MAX_TEXT_BYTES},
+};
+use zerocopy::IntoBytes;
+
+use crate::{BadInput, Input, Place, error::excerpt, options::column_name};
+
+/// Names, as they were written, with their values.
+pub type Row = Vec<(String, Value)>;
+
+#[derive(Debug, Serialize)]
+pub struct Filing {
+    #[serde(skip)]
+    pub place: Place,
+    pub id: String,
+    pub revision: Revision,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fields: Option<Fields>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector: Option<Vector>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tokens: Option<Tokens>,
+}
+
+impl Filing {
+    pub fn new(row: Row, input: &Input, place: Place) -> Result<Self, BadInput> {
+        Self::from_row(row, input, place.clone()).map_err(|cause| place.bad(cause))
+    }
+
+    fn from_row(row: Row, input: &Input, place: Place) -> Result<Self, String> {
+        let mut columns = Map::new();
+        for (name, value) in row {
+            let name = column_name(&name);
+            if !input.is_ignored(&name) {
+                insert(&mut columns, name, value)?;
+            }
+        }
+        if let Some(op) = columns.get("op").filter(|op| *op == "delete") {
+            return Err(format!("`op` is {op}, but import only puts; use `tidemark seal`"));
+        }
+        let id_name = columns.keys().rfind(|name| input.is_id(name)).cloned();
+        let id = match id_name.and_then(|name| columns.remove(&name)) {
+            Some(Value::String(id)) if !id.trim().is_empty() => id,
+            Some(Value::Number(id)) if !id.is_f64() => id.to_string(),
+            Some(other) => {
+                return Err(format!("the id is {}; it must be text or a whole number", shown(&other)));
+            }
+            None => {
+                return Err(format!(
+                    "there is no id among {}; name its column with --id-column",
+                    names(&columns)
+                ));
+            }
+        };
+        let revision = columns.remove("revision").map_or(Ok(input.revision), |value| revision(&value))?;
+        let text = text(&mut columns, input)?;
+        let (vector, tokens) = (vectors(&mut columns, "vector")?, vectors(&mut columns, "tokens")?);
+        if text.is_none() && vector.is_none() && tokens.is_none() {
+            let found = names(&columns);
+            return Err(format!("there is no text, `vector` or `tokens` among {found}; see --text-column"));
+        }
+        let fields = text.is_some().then(|| fields(columns)).transpose()?;
+        for (name, bytes, limit) in [
+            ("id", id.len(), MAX_ID_BYTES),
+            ("text", text.as_ref().map_or(0, String::len), MAX_TEXT_BYTES),
+            ("fields", fields.as_ref().map_or(0, |fields| fields.json().len()), MAX_FIELDS_BYTES),
+        ] {
+            if bytes > limit {
+                return Err(format!("the {name} has {bytes} bytes; the limit is {limit}"));
+            }
+        }
+        Ok(Self { place, id, revision: Revision(revision), text, fields, vector, tokens })
+    }
+
+    pub fn has_content_for(&self, index: Index) -> bool {
+        match index {
+            Index::Keyword => self.text.is_some(),
+            Index::Dense => self.vector.is_some(),
+            Index::Token => self.tokens.is_some(),
+        }
+    }
+
+    fn parts(&self) -> [&[u8]; 5] {
+        [
+            self.id.as_bytes(),
+            self.text.as_deref().unwrap_or_default().as_bytes(),
+            self.fields.as_ref().map_or("", Fields::json).as_bytes(),
+            self.vector.as_ref().map_or(&[], |vector| vector.0.as_bytes()),
+            self.tokens.as_ref().map_or(&[], |tokens| tokens.values.as_bytes()),
+        ]
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.parts().iter().map(|part| part.len()).sum()
+    }
+
+    pub fn hash_into(&self, hasher: &mut blake3::Hasher) {
+        hasher.update(&self.revision.0.to_le_bytes());
+        for part in self.parts() {
+            hasher.update(&part.len().to_le_bytes()).update(part);
+        }
+    }
+}
+
+/// A null is no value.
+fn insert(columns: &mut Map<String, Value>, name: String, value: Value) -> Result<(), String> {
+    if columns.contains_key(&name) {
+        return Err(format!("{} appears twice", excerpt(&name)));
+    }
+    columns.extend((!value.is_null()).then_some((name, value)));
+    Ok(())
+}
+
+fn shown(value: &Value) -> String {
+    match value {
+        Value::String(text) => excerpt(text),
+        Value::Array(_) => "a list".into(),
+        Value::Object(_) => "an object".into(),
+        other => other.to_string(),
+    }
+}
+
+fn names(columns: &Map<String, Value>) -> String {
+    format!("[{}]", columns.keys().take(20).map(|name| excerpt(name)).collect::<Vec<_>>().join(", "))
+}
+
+/// Data frames write whole numbers as 3.0 once their column has a gap.
+fn revision(value: &Value) -> Result<u64, String> {
+    let number = value.as_f64().or_else(|| value.as_str()?.trim().parse().ok());
+    number
+        .filter(|number| number.fract() == 0.0 && (1.0..=MAX_REVISION as f64).contains(number))
+        .map(|number| number as u64)
+        .ok_or_else(|| {
+            format!("the revision is {}; it must be a whole number from 1 to 2^53-1", shown(value))
+        })
+}
+
+/// Of several text columns, all but the last are also kept as fields: a title, say.
+fn text(columns: &mut Map<String, Value>, input: &Input) -> Result<Option<String>, String> {
+    let mut whole: Option<String> = None;
+    for (place, name) in input.text_column.iter().enumerate() {
+        let is_last = place + 1 == input.text_column.len();
+        match (if is_last { columns.remove(name) } else { columns.get(name).cloned() }, &mut whole) {
+            (None, _) => {}
+            (Some(Value::String(part)), None) => whole = Some(part),
+            (Some(Value::String(part)), Some(whole)) => whole.extend(["\n\n", &part]),
+            (Some(other), _) => return Err(format!("`{name}` is {}, not text", shown(&other))),
+        }
+    }
+    Ok(whole)
+}
+
+/// A table's cell holds a list or an object as JSON in a string.
+fn unwrapped(value: Value, name: &str) -> Result<Value, String> {
+    match value {
+        Value::String(json) if json.trim_start().starts_with(['[', '{']) => {
+            serde_json::from_str(&json).map_err(|error| format!("`{name}` is not valid JSON: {error}"))
+        }
+        other => Ok(other),
+    }
+}
+
+fn vectors<T: for<'de> Deserialize<'de>>(
+    columns: &mut Map<String, Value>,
+    name: &str,
+) -> Result<Option<T>, String> {
+    let parse = |value| {
+        T::deserialize(unwrapped(value, name)?)
+            .map_err(|error| format!("`{name}`: {}", tidemark_client::api::json_problem(&error)))
+    };
+    columns.remove(name).map(parse).transpose()
+}
+
+/// The members of `fields`, and every column that is nothing else.
+fn fields(mut columns: Map<String, Value>) -> Result<Fields, String> {
+    match columns.remove("fields").map(|value| unwrapped(value, "fields")).transpose()? {
+        None => {}
+        Some(Value::Object(members)) => {
+            members.into_iter().try_for_each(|(name, value)| insert(&mut columns, name, value))?;
+        }
+        Some(other) => return Err(format!("`fields` is {}, not an object", shown(&other))),
+    }
+    columns.retain(|_, value| !value.as_object().is_some_and(Map::is_empty));
+    let is_nested = |value: &Value| match value {
+        Value::Array(elements) => !elements.iter().all(Value::is_string),
+        other => other.is_object(),
+    };
+    if let Some((name, _)) = columns.iter().find(|(_, value)| is_nested(value)) {
+        return Err(format!(
+            "the field {} must be a string, a number, a boolean or a list of strings; see --ignore",
+            excerpt(name)
+        ));
+    }
+    columns.sort_keys();
+    Ok(Fields::from_value(&columns).expect("JSON values are plain data"))
+}

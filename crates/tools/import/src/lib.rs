@@ -1,0 +1,20 @@
+//! Reads files of filings and writes them to a cluster.
+//!
+//! The input is read twice, in bounded memory. [`Input::survey`] checks all of it before anything is written;
+//! [`Import::run`] then sends it, from where an earlier run of the same input stopped.
+
+mod batch;
+mod bookmark;
+mod deliver;
+mod error;
+mod filing;
+mod options;
+mod source;
+mod survey;
+
+pub use batch::Encode;
+pub use deliver::{Import, Outcome};
+pub use error::{BadInput, Error, Place};
+pub use filing::Filing;
+pub use options::{Format, Input};
+pub use survey::Survey;

@@ -1,0 +1,90 @@
+//! How files are read.
+
+use std::{path::PathBuf, str::FromStr};
+
+use tidemark_core::limits::MAX_REVISION;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Input {
+    /// JSON Lines, CSV, Parquet or text files, gzipped or not, and folders of text files
+    #[arg(value_name = "FILE", required = true)]
+    pub files: Vec<PathBuf>,
+    /// The files' format [default: by each name's ending]
+    #[arg(long)]
+    pub format: Option<Format>,
+    /// The column or key that holds the id [default: id, or _id]
+    #[arg(long, value_name = "COLUMN", value_parser = column)]
+    pub id_column: Option<String>,
+    /// The column or key that holds the text. Several are joined as paragraphs
+    #[arg(long, value_name = "COLUMN,…", value_parser = column, value_delimiter = ',', default_value = "text")]
+    pub text_column: Vec<String>,
+    /// Columns or keys to leave out
+    #[arg(long, value_name = "COLUMN,…", value_parser = column, value_delimiter = ',')]
+    pub ignore: Vec<String>,
+    /// How to read a CSV column: text, list (parted by semicolons), or a date format such as %m/%d/%Y
+    #[arg(long = "type", value_name = "COLUMN=TYPE")]
+    pub types: Vec<ColumnType>,
+    /// The revision of filings that have none of their own
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=MAX_REVISION))]
+    pub revision: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    Jsonl,
+    Csv,
+    Parquet,
+    Text,
+}
+
+#[derive(Clone, Debug)]
+pub struct ColumnType {
+    pub column: String,
+    pub kind: CellKind,
+}
+
+#[derive(Clone, Debug)]
+pub enum CellKind {
+    Text,
+    List,
+    /// In this `strftime` format.
+    Date(String),
+}
+
+impl FromStr for ColumnType {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (name, kind) = text.split_once('=').ok_or("write it as COLUMN=TYPE, such as docket=text")?;
+        let kind = match kind {
+            "text" => CellKind::Text,
+            "list" => CellKind::List,
+            format if format.contains('%') => CellKind::Date(format.into()),
+            _ => return Err("the type is text, list, or a date format such as %m/%d/%Y"),
+        };
+        Ok(Self { column: column_name(name), kind })
+    }
+}
+
+/// Letter case and surrounding space make no difference to a column's name.
+pub fn column_name(written: &str) -> String {
+    written.trim().to_lowercase()
+}
+
+fn column(written: &str) -> Result<String, &'static str> {
+    Some(column_name(written)).filter(|name| !name.is_empty()).ok_or("a column's name is empty")
+}
+
+impl Input {
+    pub fn is_id(&self, column: &str) -> bool {
+        self.id_column.as_ref().map_or(["id", "_id"].contains(&column), |name| name == column)
+    }
+
+    pub fn is_text(&self, column: &str) -> bool {
+        self.text_column.iter().any(|name| name == column)
+    }
+
+    pub fn is_ignored(&self, column: &str) -> bool {
+        self.ignore.iter().any(|name| name == column)
+    }
+}

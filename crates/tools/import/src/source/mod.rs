@@ -1,0 +1,86 @@
+//! Reads each format into rows, one at a time.
+
+mod cell;
+mod jsonl;
+#[cfg(feature = "parquet")]
+mod parquet;
+mod table;
+mod text;
+
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, Read},
+    iter,
+    path::Path,
+};
+
+use flate2::read::MultiGzDecoder;
+use tidemark_core::limits::MAX_BATCH_BYTES;
+
+pub use self::text::other_files;
+use crate::{BadInput, Filing, Format, Input, Place, filing::Row};
+
+/// No larger row could be sent. It bounds the memory that a file with no line ends takes.
+const MAX_ROW_BYTES: u64 = MAX_BATCH_BYTES as u64;
+const NOT_UTF8: &str = "it is not UTF-8 text; save the file as UTF-8";
+
+/// After an error that leaves the rest of a file unreadable, it ends.
+type Rows<'a> = Box<dyn Iterator<Item = Result<(Place, Row), BadInput>> + 'a>;
+
+impl Input {
+    /// Every filing, in the order of the files.
+    pub fn filings(&self) -> impl Iterator<Item = Result<Filing, BadInput>> {
+        let rows = self
+            .files
+            .iter()
+            .flat_map(|path| self.rows(path).unwrap_or_else(|bad| Box::new(iter::once(Err(bad)))));
+        rows.map(|row| row.and_then(|(place, row)| Filing::new(row, self, place)))
+    }
+
+    fn rows<'a>(&'a self, path: &'a Path) -> Result<Rows<'a>, BadInput> {
+        let place = Place::file(path);
+        let metadata = path.metadata().map_err(|error| place.bad(error))?;
+        if !metadata.is_dir() && !metadata.is_file() {
+            return Err(place.bad("the input is read twice, so it must be a file or a folder, not a pipe"));
+        }
+        match if metadata.is_dir() { Some(Format::Text) } else { self.format.or(format_of(path)) } {
+            Some(Format::Jsonl) => Ok(jsonl::rows(open(&place)?, place)),
+            Some(Format::Csv) => table::rows(place, self),
+            #[cfg(feature = "parquet")]
+            Some(Format::Parquet) => parquet::rows(place, self),
+            #[cfg(not(feature = "parquet"))]
+            Some(Format::Parquet) => Err(place.bad("this tidemark was built without the `parquet` feature")),
+            Some(Format::Text) => Ok(text::rows(path, self)),
+            None => {
+                Err(place.bad("its name does not end in .jsonl, .csv, .tsv, .parquet or .txt; give --format"))
+            }
+        }
+    }
+}
+
+fn lower_case_name(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().to_lowercase()
+}
+
+fn format_of(path: &Path) -> Option<Format> {
+    match lower_case_name(path).trim_end_matches(".gz").rsplit_once('.')?.1 {
+        "jsonl" | "ndjson" | "json" => Some(Format::Jsonl),
+        "csv" | "tsv" => Some(Format::Csv),
+        "parquet" => Some(Format::Parquet),
+        "txt" | "md" => Some(Format::Text),
+        _ => None,
+    }
+}
+
+fn open(place: &Place) -> Result<Box<dyn BufRead>, BadInput> {
+    let file = File::open(&place.file).map_err(|error| place.bad(error))?;
+    let is_gzip = lower_case_name(&place.file).ends_with(".gz");
+    let bytes: Box<dyn Read> = if is_gzip { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
+    Ok(Box::new(BufReader::with_capacity(256 << 10, bytes)))
+}
+
+/// UTF-16 with no byte-order mark is valid UTF-8 too, but full of NULs, which text never has.
+fn decode(bytes: &[u8]) -> Result<&str, &'static str> {
+    let text = str::from_utf8(bytes).ok().filter(|_| !bytes.contains(&0)).ok_or(NOT_UTF8)?;
+    Ok(text.trim_start_matches('\u{feff}'))
+}

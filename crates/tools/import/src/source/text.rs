@@ -1,0 +1,62 @@
+//! Text files, each one filing. Its id is its path below the folder that was named, and its title its name.
+
+use std::{io::Read, path::Path};
+
+use tidemark_core::limits::MAX_TEXT_BYTES;
+use walkdir::{DirEntry, WalkDir};
+
+use super::{Rows, decode, format_of, open};
+use crate::{BadInput, Format, Input, Place, filing::Row};
+
+/// The files that are not hidden, in one fixed order.
+fn walk(root: &Path) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
+    let is_shown =
+        |entry: &DirEntry| entry.depth() == 0 || !entry.file_name().as_encoded_bytes().starts_with(b".");
+    let entries =
+        WalkDir::new(root).follow_links(true).sort_by_file_name().into_iter().filter_entry(is_shown);
+    entries.filter(|entry| !entry.as_ref().is_ok_and(|entry| !entry.file_type().is_file()))
+}
+
+fn is_wanted(entry: &DirEntry, input: &Input) -> bool {
+    entry.depth() == 0 || input.format.or(format_of(entry.path())) == Some(Format::Text)
+}
+
+/// How many files in the input's folders are not read.
+pub fn other_files(input: &Input) -> u64 {
+    input.files.iter().flat_map(|root| walk(root)).flatten().filter(|entry| !is_wanted(entry, input)).count()
+        as u64
+}
+
+pub fn rows<'a>(root: &'a Path, input: &'a Input) -> Rows<'a> {
+    Box::new(walk(root).filter_map(move |entry| match entry {
+        Ok(entry) => is_wanted(&entry, input).then(|| row(root, &entry, input)),
+        Err(error) => Some(Err(Place::file(root).bad(error))),
+    }))
+}
+
+fn row(root: &Path, entry: &DirEntry, input: &Input) -> Result<(Place, Row), BadInput> {
+    let place = Place::file(entry.path());
+    let below = entry.path().strip_prefix(root).ok().filter(|_| entry.depth() > 0);
+    let id = below
+        .unwrap_or(Path::new(entry.file_name()))
+        .to_str()
+        .ok_or_else(|| place.bad("its name is not UTF-8"))?;
+    let id = id.strip_suffix(".gz").unwrap_or(id);
+    let title = Path::new(id).file_stem().unwrap_or_default().to_string_lossy();
+
+    let mut bytes = Vec::new();
+    open(&place)?
+        .take(MAX_TEXT_BYTES as u64 + 1)
+        .read_to_end(&mut bytes)
+        .map_err(|error| place.bad(error))?;
+    if bytes.len() > MAX_TEXT_BYTES {
+        return Err(place.bad(format_args!("the text has more than the limit of {MAX_TEXT_BYTES} bytes")));
+    }
+    let text = decode(&bytes).map_err(|cause| place.bad(cause))?.replace("\r\n", "\n");
+    let row = vec![
+        (input.id_column.clone().unwrap_or("id".into()), id.into()),
+        (input.text_column.last().cloned().unwrap_or_default(), text.into()),
+        ("title".into(), title.into()),
+    ];
+    Ok((place, row))
+}

@@ -1,0 +1,93 @@
+//! The first pass: checks every filing, so that a fault near the end is not found after hours of writing.
+
+use std::collections::HashSet;
+
+use tidemark_client::api::{MadeBy, Status};
+use tidemark_core::{DocKey, Index, PerIndex, limits::MAX_DOCUMENT_TOKENS};
+
+use crate::{BadInput, Error, Filing, Input, source};
+
+/// Enough to show a pattern, and few enough to read.
+const MAX_FAULTS: usize = 10;
+/// Repeats are only looked for among this many ids, in under 40 MB.
+const MAX_REMEMBERED_IDS: usize = 900_000;
+
+#[derive(Clone, Debug)]
+pub struct Survey {
+    pub filings: u64,
+    pub bytes: u64,
+    /// How many filings bring content for each index.
+    pub content: PerIndex<u64>,
+    /// How many have text, and lack a kind of vector.
+    pub encodable: u64,
+    /// How many texts have the id and revision of an earlier one, which they replace.
+    pub repeats: u64,
+    /// Files in folders that are not text files.
+    pub other_files: u64,
+    /// Of all the filings, in order.
+    pub hash: blake3::Hash,
+}
+
+impl Input {
+    /// With a cluster, also checks that it takes the input's vectors, which `MadeBy` says the origin of.
+    pub fn survey(&self, cluster: Option<(&Status, &MadeBy)>, progress: impl Fn()) -> Result<Survey, Error> {
+        let (mut filings, mut bytes, mut encodable, mut repeats) = (0, 0, 0, 0);
+        let (mut content, mut hasher) = (PerIndex::<u64>::default(), blake3::Hasher::new());
+        let (mut seen, mut faults) = (HashSet::new(), Vec::new());
+        for filing in self.filings() {
+            let filing = match filing.and_then(|filing| check_vectors(&filing, cluster).map(|()| filing)) {
+                Ok(filing) => filing,
+                Err(bad) => {
+                    faults.push(bad);
+                    if faults.len() == MAX_FAULTS { break } else { continue }
+                }
+            };
+            filings += 1;
+            bytes += filing.bytes() as u64;
+            filing.hash_into(&mut hasher);
+            Index::ALL
+                .into_iter()
+                .for_each(|index| content[index] += u64::from(filing.has_content_for(index)));
+            encodable += u64::from(filing.lacks_vectors());
+            if filing.text.is_some() {
+                let key = (DocKey::of(&filing.id), filing.revision);
+                let is_new =
+                    if seen.len() < MAX_REMEMBERED_IDS { seen.insert(key) } else { !seen.contains(&key) };
+                repeats += u64::from(!is_new);
+            }
+            progress();
+        }
+        if !faults.is_empty() {
+            return Err(Error::Rejected(faults));
+        } else if filings == 0 {
+            return Err(Error::Empty);
+        }
+        let other_files = source::other_files(self);
+        Ok(Survey { filings, bytes, content, encodable, repeats, other_files, hash: hasher.finalize() })
+    }
+}
+
+impl Filing {
+    pub(crate) fn lacks_vectors(&self) -> bool {
+        self.text.is_some() && (self.vector.is_none() || self.tokens.is_none())
+    }
+}
+
+fn check_vectors(filing: &Filing, cluster: Option<(&Status, &MadeBy)>) -> Result<(), BadInput> {
+    let Some((status, made_by)) = cluster else { return Ok(()) };
+    for index in [Index::Dense, Index::Token].into_iter().filter(|&index| filing.has_content_for(index)) {
+        MadeBy::check(Some(made_by), index, status.models.as_ref()).map_err(|_| {
+            let column = if index == Index::Dense { "vector" } else { "tokens" };
+            filing.place.bad(format_args!(
+                "the cluster takes `{column}` only from its own model, which `tidemark status` shows. If that made \
+                 it, name it in --{index}-model; or give --ignore {column}, to have it made from the text"
+            ))
+        })?;
+    }
+    let vector = filing.vector.iter().map(|vector| vector.checked(status.dense_dims));
+    let tokens = filing.tokens.iter().map(|tokens| tokens.checked(status.token_dims, MAX_DOCUMENT_TOKENS));
+    vector
+        .chain(tokens)
+        .try_for_each(|checked| checked.map(drop))
+        .map_err(|error| filing.place.bad(error.message))
+}
