@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import Self, Unpack
 
@@ -24,8 +24,9 @@ class AsyncClient:
         *,
         key: str | None = None,
         ca: str | os.PathLike[str] | None = None,
+        models: Mapping[Index, str] | None = None,
     ) -> None:
-        self._calls = Calls(urls, key)
+        self._calls = Calls(urls, key, models)
         self._http = httpx.AsyncClient(verify=trust(ca))
 
     @property

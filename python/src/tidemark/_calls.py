@@ -8,7 +8,7 @@ import os
 import random
 import ssl
 import threading
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Generator, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import Any, Literal, TypeVar
 from urllib.parse import quote
@@ -44,7 +44,9 @@ def path_part(text: str) -> str:
 class Calls:
     """The gateways, the session, and one method for each route."""
 
-    def __init__(self, urls: str | Sequence[str] | None, key: str | None) -> None:
+    def __init__(
+        self, urls: str | Sequence[str] | None, key: str | None, models: Mapping[Index, str] | None = None
+    ) -> None:
         urls = urls or os.environ.get("TIDEMARK_URL") or "http://127.0.0.1:7400"
         self._urls = [url.strip().rstrip("/") for url in (urls.split(",") if isinstance(urls, str) else urls)]
         if not all(url.startswith(("http://", "https://")) for url in self._urls):
@@ -54,6 +56,7 @@ class Calls:
         self._headers = {"Content-Type": "application/json"} | (
             {"Authorization": f"Bearer {key}"} if key else {}
         )
+        self._models = models
         self._lock = threading.Lock()
         self.session = Commits()
 
@@ -98,14 +101,14 @@ class Calls:
         # Naming old commits is a choice to look back, which the session would forbid.
         session = None if query.get("at") or query.get("cursor") else str(self.session)
         seconds = (query.get("timeout_ms") or 2000) / 1000 + SEARCH_GRACE_SECONDS
-        body = encode({"text": text, "session": session, **query})
+        body = encode({"text": text, "session": session, "models": self._models, **query})
         return Page.from_json((yield from self.send("POST", "/v1/search", body, seconds=seconds)))
 
     def write(self, index: Index, ops: Iterable[Op], wait: Wait) -> Call[Saved]:
         return self.write_encoded(index, [encode_op(op) for op in ops], wait=wait)
 
     def write_encoded(self, index: Index, ops: list[bytes], **options: Any) -> Call[Saved]:
-        body = encode_write(ops, options)
+        body = encode_write(ops, {"models": self._models, **options})
         return Saved.from_json((yield from self.send("POST", f"/v1/indexes/{index}/write", body)))
 
     def read(self, index: Index, ids: Iterable[str], at: int | None) -> Call[list[Held]]:

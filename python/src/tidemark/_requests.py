@@ -50,6 +50,7 @@ class Query(TypedDict, total=False):
     at: Commits
     cursor: str
     syntax: Literal["legal", "plain"]
+    keyword_only: bool
     same_revision: bool
     exact: bool
     snippets: bool

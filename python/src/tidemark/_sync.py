@@ -3,7 +3,7 @@
 import os
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import Self, Unpack
 
@@ -20,7 +20,8 @@ class Client:
     """A session with a cluster. Threads may share it.
 
     `urls` names one gateway or several, and a call that one can't answer goes to the next. The arguments
-    default to TIDEMARK_URL, TIDEMARK_KEY and TIDEMARK_CA.
+    default to TIDEMARK_URL, TIDEMARK_KEY and TIDEMARK_CA. `models` names what made the vectors that it
+    sends, for a cluster that records its models.
     """
 
     def __init__(
@@ -29,8 +30,9 @@ class Client:
         *,
         key: str | None = None,
         ca: str | os.PathLike[str] | None = None,
+        models: Mapping[Index, str] | None = None,
     ) -> None:
-        self._calls = Calls(urls, key)
+        self._calls = Calls(urls, key, models)
         self._http = httpx.Client(verify=trust(ca))
 
     @property

@@ -21,7 +21,7 @@ pub struct Input {
     /// Columns or keys to leave out
     #[arg(long, value_name = "COLUMN,…", value_parser = column, value_delimiter = ',')]
     pub ignore: Vec<String>,
-    /// How to read a CSV column: text, list (parted by semicolons), or a date format such as %m/%d/%Y
+    /// How to read a CSV column: text, number, list (parted by semicolons), or a date format such as %m/%d/%Y
     #[arg(long = "type", value_name = "COLUMN=TYPE")]
     pub types: Vec<ColumnType>,
     /// The revision of filings that have none of their own
@@ -46,6 +46,7 @@ pub struct ColumnType {
 #[derive(Clone, Debug)]
 pub enum CellKind {
     Text,
+    Number,
     List,
     /// In this `strftime` format.
     Date(String),
@@ -58,9 +59,10 @@ impl FromStr for ColumnType {
         let (name, kind) = text.split_once('=').ok_or("write it as COLUMN=TYPE, such as docket=text")?;
         let kind = match kind {
             "text" => CellKind::Text,
+            "number" => CellKind::Number,
             "list" => CellKind::List,
             format if format.contains('%') => CellKind::Date(format.into()),
-            _ => return Err("the type is text, list, or a date format such as %m/%d/%Y"),
+            _ => return Err("the type is text, number, list, or a date format such as %m/%d/%Y"),
         };
         Ok(Self { column: column_name(name), kind })
     }

@@ -22,6 +22,8 @@ pub struct Survey {
     pub encodable: u64,
     /// How many texts have the id and revision of an earlier one, which they replace.
     pub repeats: u64,
+    /// How many texts are empty.
+    pub empty: u64,
     /// Files in folders that are not text files.
     pub other_files: u64,
     /// Of all the filings, in order.
@@ -31,7 +33,7 @@ pub struct Survey {
 impl Input {
     /// With a cluster, also checks that it takes the input's vectors, which `MadeBy` says the origin of.
     pub fn survey(&self, cluster: Option<(&Status, &MadeBy)>, progress: impl Fn()) -> Result<Survey, Error> {
-        let (mut filings, mut bytes, mut encodable, mut repeats) = (0, 0, 0, 0);
+        let (mut filings, mut bytes, mut encodable, mut repeats, mut empty) = (0, 0, 0, 0, 0);
         let (mut content, mut hasher) = (PerIndex::<u64>::default(), blake3::Hasher::new());
         let (mut seen, mut faults) = (HashSet::new(), Vec::new());
         for filing in self.filings() {
@@ -49,7 +51,8 @@ impl Input {
                 .into_iter()
                 .for_each(|index| content[index] += u64::from(filing.has_content_for(index)));
             encodable += u64::from(filing.lacks_vectors());
-            if filing.text.is_some() {
+            if let Some(text) = &filing.text {
+                empty += u64::from(text.trim().is_empty());
                 let key = (DocKey::of(&filing.id), filing.revision);
                 let is_new =
                     if seen.len() < MAX_REMEMBERED_IDS { seen.insert(key) } else { !seen.contains(&key) };
@@ -63,7 +66,16 @@ impl Input {
             return Err(Error::Empty);
         }
         let other_files = source::other_files(self);
-        Ok(Survey { filings, bytes, content, encodable, repeats, other_files, hash: hasher.finalize() })
+        Ok(Survey {
+            filings,
+            bytes,
+            content,
+            encodable,
+            repeats,
+            empty,
+            other_files,
+            hash: hasher.finalize(),
+        })
     }
 }
 

@@ -93,8 +93,8 @@ pub async fn run(args: Args) -> Result<()> {
     let progress = progress_bar("{wide_bar} {percent}% {msg}, {eta} left", survey.bytes);
     progress.set_message(format!("0 of {} filings", survey.filings));
     if encode.is_none() && survey.encodable > 0 {
-        progress
-            .println("The cluster has no models, so text without vectors goes to the keyword index alone.");
+        let note = "The cluster has no models, so text without vectors goes to the keyword index alone.";
+        progress.suspend(|| eprintln!("{note}"));
     }
     let import = Import {
         client: client.clone(),
@@ -160,6 +160,7 @@ impl Report {
         let superseded = self.outcome.superseded.values().copied().max().unwrap_or_default();
         for (number, noun, what) in [
             (survey.other_files, "file", "skipped: in a folder, only .txt and .md files are read"),
+            (survey.empty, "filing", "had no text"),
             (survey.repeats, "filing", "replaced by a later one in the input with the same id and revision"),
             (superseded, "filing", "not taken: that revision is sealed, or the cluster holds a higher one"),
         ] {

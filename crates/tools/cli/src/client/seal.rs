@@ -178,7 +178,7 @@ impl Report {
         }
         if unknown > 0 {
             self.warnings.push(format!(
-                "the keyword index has never held {} of these. Check the spelling; a seal also binds a filing that \
+                "the keyword index has never held {} given here. Check the spelling; a seal also binds a filing that \
                  arrives later.",
                 count(unknown, "id")
             ));

@@ -1,6 +1,7 @@
 //! Real clusters of processes, driven over HTTP as any client would. Requests are written as plain JSON, so
 //! that these tests also pin the API's names.
 
+mod analyst;
 mod bad_input;
 mod bench;
 mod check;
@@ -9,6 +10,8 @@ mod failover;
 mod faults;
 mod harness;
 mod lag;
+#[cfg(feature = "encoder")]
+mod models;
 mod promises;
 mod restart;
 mod retention;

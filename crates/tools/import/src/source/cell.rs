@@ -11,10 +11,10 @@ use crate::{Input, error::excerpt, options::CellKind};
 const MONTHS: [&str; 12] =
     ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
 
-pub fn value(column: &str, cell: String, input: &Input) -> Result<Value, String> {
+pub fn value(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result<Value, String> {
     let text = cell.trim();
     if input.is_text(column) {
-        return Ok(cell.into());
+        return Ok(text.into());
     } else if text.is_empty() {
         return Ok(Value::Null);
     } else if input.is_id(column) || ["revision", "vector", "tokens", "fields"].contains(&column) {
@@ -25,6 +25,9 @@ pub fn value(column: &str, cell: String, input: &Input) -> Result<Value, String>
     };
     match input.types.iter().rfind(|given| given.column == column).map(|given| &given.kind) {
         Some(CellKind::Text) => Ok(text.into()),
+        Some(CellKind::Number) => {
+            number(text).map_or_else(|| unclear("which is no number; mend it"), |it| Ok(it.into()))
+        }
         Some(CellKind::List) => Ok(text.split(';').map(str::trim).filter(|item| !item.is_empty()).collect()),
         Some(CellKind::Date(format)) => match Date::strptime(format, text) {
             Ok(date) => Ok(date.to_string().into()),
@@ -34,6 +37,13 @@ pub fn value(column: &str, cell: String, input: &Input) -> Result<Value, String>
             unclear(&format!("a date that is not YYYY-MM-DD; give its form, as in --type {column}=%m/%d/%Y"))
         }
         None if is_local_number(text) => unclear("a number with a comma or spaces; write it as 1234.5"),
+        // Where cells are parted by semicolons, the comma is the decimal mark and the point parts thousands.
+        None if delimiter == b';'
+            && number(text).is_some()
+            && text.split_once('.').is_some_and(|(_, rest)| rest.len() == 3) =>
+        {
+            unclear(&format!("whose point may part thousands; if not, give --type {column}=number"))
+        }
         None if text.eq_ignore_ascii_case("true") => Ok(true.into()),
         None if text.eq_ignore_ascii_case("false") => Ok(false.into()),
         None => Ok(number(text).map_or_else(|| text.into(), Value::Number)),

@@ -22,7 +22,6 @@ use crate::{BadInput, Filing, Format, Input, Place, filing::Row};
 
 /// No larger row could be sent. It bounds the memory that a file with no line ends takes.
 const MAX_ROW_BYTES: u64 = MAX_BATCH_BYTES as u64;
-const NOT_UTF8: &str = "it is not UTF-8 text; save the file as UTF-8";
 
 /// After an error that leaves the rest of a file unreadable, it ends.
 type Rows<'a> = Box<dyn Iterator<Item = Result<(Place, Row), BadInput>> + 'a>;
@@ -79,8 +78,10 @@ fn open(place: &Place) -> Result<Box<dyn BufRead>, BadInput> {
     Ok(Box::new(BufReader::with_capacity(256 << 10, bytes)))
 }
 
-/// UTF-16 with no byte-order mark is valid UTF-8 too, but full of NULs, which text never has.
 fn decode(bytes: &[u8]) -> Result<&str, &'static str> {
-    let text = str::from_utf8(bytes).ok().filter(|_| !bytes.contains(&0)).ok_or(NOT_UTF8)?;
+    let text = str::from_utf8(bytes).map_err(|_| "it is not UTF-8 text; save the file as UTF-8")?;
+    if bytes.contains(&0) {
+        return Err("it holds a NUL byte, as UTF-16 and binary files do; save the file as UTF-8 text");
+    }
     Ok(text.trim_start_matches('\u{feff}'))
 }

@@ -25,7 +25,7 @@ pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
         if names.iter().any(|name| input.is_id(name)) {
             return Ok(Box::new(lines.map(move |line| {
                 let (place, cells) = line?;
-                let row = row(&names, cells, input).map_err(|cause| place.bad(cause))?;
+                let row = row(&names, cells, delimiter, input).map_err(|cause| place.bad(cause))?;
                 Ok((place, row))
             })));
         }
@@ -39,7 +39,7 @@ pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     Err(first_try.expect("a delimiter was tried"))
 }
 
-fn row(names: &[String], cells: Vec<String>, input: &Input) -> Result<Row, String> {
+fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Result<Row, String> {
     let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
     if cells.len() < named || cells.iter().skip(names.len()).any(|cell| !cell.trim().is_empty()) {
         let (found, wanted) = (cells.len(), names.len());
@@ -56,7 +56,7 @@ fn row(names: &[String], cells: Vec<String>, input: &Input) -> Result<Row, Strin
     }
     // A column with no name is padding, or a data frame's row numbers.
     let wanted = names.iter().zip(cells).filter(|(name, _)| !name.is_empty() && !input.is_ignored(name));
-    wanted.map(|(name, cell)| Ok((name.clone(), cell::value(name, cell, input)?))).collect()
+    wanted.map(|(name, cell)| Ok((name.clone(), cell::value(name, &cell, delimiter, input)?))).collect()
 }
 
 /// The rows that are not blank.
