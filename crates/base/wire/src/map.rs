@@ -58,7 +58,7 @@ pub struct Member {
     pub state: NodeState,
     /// The node is leaving: it still serves, but gets no new data.
     pub draining: bool,
-    /// A log node that votes in the Raft groups, or is about to.
+    /// A log node that votes in the Raft groups, or is about to. One that is being replaced still counts.
     pub voter: bool,
 }
 

@@ -58,6 +58,11 @@ impl LeaderFinder {
         outcome.map_err(|error| (target, error))
     }
 
+    /// After a call has succeeded, the node that answered it.
+    pub fn leader(&self) -> Option<Address> {
+        self.likely.clone()
+    }
+
     /// An example of the mismatch, if most of `nodes` have one: then it is this node that is set up wrong.
     pub fn rejection_among(&self, nodes: &[Address]) -> Option<(Address, LinkError)> {
         let mismatches: Vec<_> =

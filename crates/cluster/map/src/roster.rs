@@ -18,7 +18,7 @@ pub(crate) struct Roster {
     pub nodes: BTreeMap<Address, Node>,
     /// How many voters the cluster was made with.
     pub voter_count: usize,
-    /// The nodes marked as voters are not yet the voters of all four groups.
+    /// The chosen voters are not yet the voters of all four groups.
     pub voters_changing: bool,
 }
 
@@ -26,6 +26,9 @@ pub(crate) struct Roster {
 pub(crate) struct Node {
     pub member: Member,
     pub spare: bool,
+    /// A voter that is being replaced. The map shows it as one until every group has let it go, since until
+    /// then it may be needed.
+    pub outgoing: bool,
     /// The start of the node that `member.state` describes.
     pub start: u64,
 }
@@ -36,8 +39,13 @@ impl Node {
         Self {
             member: Member { address, role, zone, partition: None, state, draining: false, voter: false },
             spare,
+            outgoing: false,
             start: 0,
         }
+    }
+
+    pub fn is_chosen_voter(&self) -> bool {
+        self.member.voter && !self.outgoing
     }
 
     pub fn is_up(&self) -> bool {
@@ -66,11 +74,20 @@ impl Roster {
     }
 
     pub fn member_mut(&mut self, address: &Address) -> &mut Member {
-        &mut self.nodes.get_mut(address).expect("the address came from this roster").member
+        &mut self.node_mut(address).member
     }
 
+    pub fn node_mut(&mut self, address: &Address) -> &mut Node {
+        self.nodes.get_mut(address).expect("the address came from this roster")
+    }
+
+    /// Who votes once any change has finished.
     pub fn voters(&self) -> BTreeSet<Address> {
-        self.members().filter(|member| member.voter).map(|member| member.address.clone()).collect()
+        self.nodes
+            .values()
+            .filter(|node| node.is_chosen_voter())
+            .map(|node| node.member.address.clone())
+            .collect()
     }
 }
 

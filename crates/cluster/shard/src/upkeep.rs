@@ -5,7 +5,10 @@ use std::time::Duration;
 use tidemark_core::Index;
 use tidemark_env::{Lane, Space};
 use tidemark_store::{Store, StoreError, Tier};
-use tidemark_wire::{map::Report, shard::Room};
+use tidemark_wire::{
+    map::{Member, NodeState, Report},
+    shard::Room,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -79,12 +82,18 @@ async fn attempt<T: Send + 'static>(
 
 /// Keeps the node's report current. Ends when the map gives the node another partition.
 pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
+    let mut checkpointed = replica.store.checkpointed();
     while shard.partition() == Some(replica.partition) {
         let progress = replica.store.progress();
+        // A drain ends when two other replicas reach the trim point. This one's newer checkpoints would move
+        // that point on, and could keep ahead of them for ever.
+        if !has_successors(shard, replica.partition) {
+            checkpointed = replica.store.checkpointed();
+        }
         shard.membership.set_report(Report {
             ready: replica.is_ready(),
             partition: Some(replica.partition),
-            checkpointed: Some(replica.store.checkpointed()),
+            checkpointed: Some(checkpointed),
             documents: progress.documents,
         });
         let disk = shard.env.disk();
@@ -95,6 +104,14 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
         sleep(2 * POLL).await;
     }
     Ended::Reassigned
+}
+
+/// Whether this shard is draining, and its partition has enough ready replicas that are not.
+fn has_successors(shard: &Shard, partition: u16) -> bool {
+    let map = shard.map();
+    let stays = |member: &&Member| member.state == NodeState::Ready && !member.draining;
+    map.member(&shard.address).is_some_and(|me| me.draining)
+        && map.replicas(partition).filter(stays).count() >= map.settings.replicas.into()
 }
 
 /// The reserve is for what must go on when puts are refused: those already saved, and the merges that free

@@ -28,7 +28,8 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
     // Until a heartbeat has been answered there may be no cluster, and nothing to ask for.
     let _ = shared.leader_version.subscribe().wait_for(Option::is_some).await;
     loop {
-        let voters = shared.log_nodes();
+        let mut voters = shared.log_nodes();
+        voters.extend(shared.leader.lock().clone().filter(|leader| !voters.contains(leader)));
         let source = &voters[choice % voters.len()];
         let known = base.as_ref().map_or(0, |map| map.version);
         let request = WatchMap { known, wait_ms: POLL_WAIT_MS };

@@ -25,6 +25,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
         match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
             Ok(reply) => {
                 quiet_since = Instant::now();
+                *shared.leader.lock() = finder.leader();
                 shared.leader_version.send_replace(Some(reply.version));
                 shared.trim_point.send_replace(reply.trim_point);
                 let _ = timeout(HEARTBEAT_INTERVAL, shared.report_now.notified()).await;

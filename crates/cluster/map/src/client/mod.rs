@@ -59,6 +59,8 @@ struct Shared {
     trim_point: watch::Sender<TrimPoint>,
     /// The version of the leader's map at the last heartbeat, if that was answered.
     leader_version: watch::Sender<Option<u64>>,
+    /// Who answered it. It may be a voter that this node has not heard of yet.
+    leader: Mutex<Option<Address>>,
 }
 
 impl MapClient {
@@ -83,6 +85,7 @@ impl MapClient {
             report_now: Notify::new(),
             trim_point: watch::Sender::default(),
             leader_version: watch::Sender::new(None),
+            leader: Mutex::default(),
             env: env.clone(),
             rpc,
             me,
@@ -136,6 +139,13 @@ impl MapClient {
     /// The cluster's voters as last known, or the seeds before that.
     pub fn log_nodes(&self) -> Vec<Address> {
         self.0.log_nodes()
+    }
+
+    /// Any one of the voters, if this node has joined and is not among them.
+    pub(crate) fn another_voter(&self) -> Option<Address> {
+        let mut voters = self.log_nodes();
+        (self.0.has_joined() && !voters.contains(&self.0.me.address))
+            .then(|| voters.swap_remove(self.0.env.random() as usize % voters.len()))
     }
 
     /// See [`crate::administer`].

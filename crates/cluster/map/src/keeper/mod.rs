@@ -56,6 +56,10 @@ impl Keeper {
     }
 
     fn not_leader(&self) -> Refusal {
+        // A node that missed a change of voters, or whose seeds are out of date, may know only this one.
+        if let Some(voter) = self.client.another_voter() {
+            return Refusal::NotLeader { leader: Some(voter) };
+        }
         let status = self.group.status().borrow().clone();
         match (status.leader, status.waiting) {
             (None, Some(reason)) => Refusal::NotReady(reason),

@@ -55,9 +55,9 @@ fn admit(roster: &mut Roster, Heartbeat { identity, start, .. }: &Heartbeat) {
     let node = roster.nodes.entry(identity.address.clone()).or_insert_with(|| Node::new(identity.clone()));
     if node.member.role != identity.role {
         // The vote stays on the books, as one that needs replacing.
-        let voter = node.member.voter;
+        let vote = (node.member.voter, node.outgoing);
         *node = Node::new(identity.clone());
-        node.member.voter = voter;
+        (node.member.voter, node.outgoing) = vote;
     }
     node.member.zone.clone_from(&identity.zone);
     node.spare = identity.spare;

@@ -1,10 +1,12 @@
 //! Which shard holds which partition.
 //!
-//! A partition is only ever taken from a shard when enough other replicas are *settled*: ready, with a
-//! checkpoint from which the log can still be followed. A dead replica keeps its place in case it returns.
+//! A partition is only ever taken from a shard when enough other replicas are ready, and for each index two of
+//! them are *settled*: they have a checkpoint from which the log can be followed, however far it is trimmed. No
+//! more can be asked, since the trim point is the second newest checkpoint. A dead replica keeps its place in case it returns.
 
 use std::cmp::Reverse;
 
+use tidemark_core::{Index, PerIndex};
 use tidemark_wire::{
     Address,
     map::{Member, NodeState, Role},
@@ -18,7 +20,8 @@ struct Replica {
     address: Address,
     zone: Option<String>,
     is_up: bool,
-    is_settled: bool,
+    is_ready: bool,
+    is_settled: PerIndex<bool>,
 }
 
 #[derive(Clone, Default)]
@@ -36,8 +39,18 @@ impl Partition {
         self.staying.iter().filter(|replica| zone.is_some() && replica.zone == *zone).count()
     }
 
-    fn count(&self, test: fn(&Replica) -> bool) -> usize {
+    fn count(&self, test: impl Fn(&Replica) -> bool) -> usize {
         self.staying.iter().filter(|replica| test(replica)).count()
+    }
+
+    /// Whether it has all the copies that it should, not counting `leaver`.
+    fn is_covered(&self, wanted: usize, leaver: Option<&Replica>) -> bool {
+        let others =
+            |test: &dyn Fn(&Replica) -> bool| self.count(test) - usize::from(leaver.is_some_and(test));
+        others(&|replica| replica.is_ready) >= wanted
+            && Index::ALL.into_iter().all(|index| {
+                others(&|replica| replica.is_settled[index]) >= wanted.min(trim::CHECKPOINTS_NEEDED)
+            })
     }
 }
 
@@ -56,8 +69,13 @@ pub(super) fn place(roster: &mut Roster, seen: &Observations) {
     for node in layout.roster.nodes.values() {
         let Member { address, role, zone, partition, draining, .. } = &node.member;
         if *role == Role::Shard && partition.is_none() && !draining && seen.report(address).is_some() {
-            let replica =
-                Replica { address: address.clone(), zone: zone.clone(), is_up: true, is_settled: false };
+            let replica = Replica {
+                address: address.clone(),
+                zone: zone.clone(),
+                is_up: true,
+                is_ready: false,
+                is_settled: PerIndex::default(),
+            };
             if node.spare { &mut spares } else { &mut newcomers }.push(replica);
         }
     }
@@ -93,8 +111,11 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
             address: member.address.clone(),
             zone: member.zone.clone(),
             is_up: member.state != NodeState::Down,
-            is_settled: is_ready
-                && checkpoint.is_some_and(|commits| commits.reaches(&points[number].checkpointed)),
+            is_ready,
+            is_settled: PerIndex::from_fn(|index| {
+                is_ready
+                    && checkpoint.is_some_and(|commits| commits[index] >= points[number].checkpointed[index])
+            }),
         });
     }
     partitions
@@ -103,13 +124,16 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
 impl Layout<'_> {
     fn assign(&mut self, partition: usize, replica: Replica) {
         self.roster.member_mut(&replica.address).partition = Some(partition as u16);
-        self.partitions[partition].staying.push(Replica { is_settled: false, ..replica });
+        self.partitions[partition].staying.push(Replica {
+            is_ready: false,
+            is_settled: PerIndex::default(),
+            ..replica
+        });
     }
 
     fn release_drained(&mut self) {
-        let is_covered = |partition: &mut u16| {
-            self.partitions[usize::from(*partition)].count(|replica| replica.is_settled) >= self.wanted
-        };
+        let is_covered =
+            |partition: &mut u16| self.partitions[usize::from(*partition)].is_covered(self.wanted, None);
         for node in self.roster.nodes.values_mut().filter(|node| node.member.draining) {
             node.member.partition.take_if(is_covered);
         }
@@ -137,19 +161,18 @@ impl Layout<'_> {
         short.min_by_key(|(_, partition)| partition.staying.len()).map(|(number, _)| number)
     }
 
-    /// Takes a replica from a partition that has enough settled ones without it.
+    /// Takes a replica from a partition that is covered without it.
     fn take_surplus_for(&mut self, short: usize) -> Option<Replica> {
         let mut candidates = Vec::new();
         for (number, donor) in self.partitions.iter().enumerate() {
-            let settled = donor.count(|replica| replica.is_settled);
             for (place, replica) in donor.staying.iter().enumerate() {
-                if replica.is_up && settled - usize::from(replica.is_settled) >= self.wanted {
+                if replica.is_up && donor.is_covered(self.wanted, Some(replica)) {
                     let crowding = self.partitions[short].in_zone(&replica.zone);
                     let rank = (
                         crowding,
                         Reverse(donor.staying.len()),
                         Reverse(donor.in_zone(&replica.zone)),
-                        replica.is_settled,
+                        replica.is_settled.values().any(|settled| *settled),
                     );
                     candidates.push((rank, number, place));
                 }

@@ -93,6 +93,10 @@ impl Cluster {
             .join(" ")
     }
 
+    fn chosen_voters(&self) -> String {
+        Vec::from_iter(self.roster.voters()).join(" ")
+    }
+
     fn layout(&self) -> Vec<String> {
         (0..self.roster.settings.partitions)
             .map(|number| self.names(|member| member.partition == Some(number)))
@@ -262,6 +266,32 @@ fn a_draining_shard_keeps_its_partition_until_its_successor_can_follow_the_log()
 }
 
 #[test]
+fn a_drain_ends_although_replicas_checkpoint_at_different_times() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.start(Role::Shard, "a1 b1 c1 c-spare");
+    cluster.checkpoint("c1", "5.5.5");
+    cluster.checkpoint("a1", "7.7.7");
+    cluster.checkpoint("b1", "8.8.8");
+    cluster.administer("c1", NodeAction::Drain).unwrap();
+    assert_eq!(cluster.layout(), ["a1 b1 c-spare c1"]);
+    cluster.checkpoint("c-spare", "9.9.9");
+    assert_eq!(cluster.layout(), ["a1 b1 c-spare"]);
+}
+
+#[test]
+fn a_draining_voter_shows_as_one_until_the_groups_have_let_it_go() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.start(Role::Log, "c-new");
+    cluster.administer("c-log", NodeAction::Drain).unwrap();
+    cluster.wait(5);
+    assert_eq!(cluster.chosen_voters(), "a-log b-log c-new");
+    assert_eq!(cluster.names(|member| member.voter), "a-log b-log c-log c-new");
+    cluster.finish_voter_change();
+    cluster.wait(0);
+    assert_eq!(cluster.names(|member| member.voter), "a-log b-log c-new");
+}
+
+#[test]
 fn a_dead_voter_is_replaced_and_so_is_a_newcomer_that_dies_on_the_way() {
     let mut cluster = Cluster::new(1, 1);
     cluster.start(Role::Log, "a-new c-new");
@@ -269,11 +299,12 @@ fn a_dead_voter_is_replaced_and_so_is_a_newcomer_that_dies_on_the_way() {
     cluster.wait(29);
     assert!(cluster.administer("c-log", NodeAction::Forget).unwrap_err().contains("is a voter"));
     cluster.wait(1);
-    assert_eq!(cluster.names(|member| member.voter), "a-log b-log c-new");
+    assert_eq!(cluster.chosen_voters(), "a-log b-log c-new");
     cluster.stop("c-new");
     cluster.wait(30);
-    assert_eq!(cluster.names(|member| member.voter), "a-log a-new b-log");
+    assert_eq!(cluster.chosen_voters(), "a-log a-new b-log");
     cluster.finish_voter_change();
+    cluster.wait(0);
     cluster.administer("c-log", NodeAction::Forget).unwrap();
     assert!(!cluster.roster.nodes.contains_key("c-log") && !cluster.roster.voters_changing);
 }
@@ -285,10 +316,10 @@ fn voters_change_one_at_a_time() {
     for name in ["a-log", "b-log"] {
         cluster.administer(name, NodeAction::Drain).unwrap();
     }
-    assert_eq!(cluster.names(|member| member.voter), "a-new b-log c-log");
+    assert_eq!(cluster.chosen_voters(), "a-new b-log c-log");
     cluster.finish_voter_change();
     cluster.wait(0);
-    assert_eq!(cluster.names(|member| member.voter), "a-new b-new c-log");
+    assert_eq!(cluster.chosen_voters(), "a-new b-new c-log");
 }
 
 #[test]
@@ -298,9 +329,9 @@ fn after_a_forced_recovery_the_voters_grow_back_to_an_odd_number() {
     cluster.wait(4);
     cluster.voters = ["a-log".into()].into();
     cluster.wait(1);
-    assert_eq!(cluster.names(|member| member.voter), "a-log");
+    assert_eq!(cluster.chosen_voters(), "a-log");
     cluster.start(Role::Log, "c-new");
-    assert_eq!(cluster.names(|member| member.voter), "a-log b-log c-new");
+    assert_eq!(cluster.chosen_voters(), "a-log b-log c-new");
 }
 
 #[test]

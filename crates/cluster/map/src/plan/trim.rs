@@ -7,7 +7,7 @@ use super::Observations;
 use crate::roster::Roster;
 
 /// A batch may go only when one lost disk would still leave its rows on another.
-const CHECKPOINTS_NEEDED: usize = 2;
+pub(super) const CHECKPOINTS_NEEDED: usize = 2;
 
 pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
     let points = partition_points(roster, seen);

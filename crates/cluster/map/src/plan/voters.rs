@@ -16,26 +16,30 @@ use crate::roster::Roster;
 /// Replaces one voter, or makes up for those that a forced recovery dropped. `actual` are the map group's voters.
 pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet<Address>) {
     if !roster.voters_changing {
-        // They differ only if an operator has forced a recovery.
+        // They differ only if a change has just finished, or an operator has forced a recovery.
         for (address, node) in &mut roster.nodes {
-            node.member.voter = actual.contains(address);
+            (node.member.voter, node.outgoing) = (actual.contains(address), false);
         }
     }
+    let chosen = roster.voters();
+    let votes = |member: &Member| chosen.contains(&member.address);
     let is_unfit =
         |member: &Member| member.role != Role::Log || member.draining || seen.is_dead(&member.address);
     // During a change, only the newcomer can be swapped again: the change would wait for it for ever.
     let may_leave = |member: &Member| !roster.voters_changing || !actual.contains(&member.address);
-    let unfit = roster.members().filter(|member| member.voter && is_unfit(member) && may_leave(member));
+    let unfit = roster.members().filter(|member| votes(member) && is_unfit(member) && may_leave(member));
     let leaving =
         unfit.max_by_key(|member| seen.silence(&member.address)).map(|member| member.address.clone());
 
-    let staying: Vec<&Member> =
-        roster.members().filter(|member| member.voter && Some(&member.address) != leaving.as_ref()).collect();
+    let staying: Vec<&Member> = roster
+        .members()
+        .filter(|member| votes(member) && Some(&member.address) != leaving.as_ref())
+        .collect();
     if leaving.is_none() && (staying.len() >= roster.voter_count || roster.voters_changing) {
         return;
     }
     let is_spare =
-        |member: &&Member| !member.voter && !is_unfit(member) && seen.report(&member.address).is_some();
+        |member: &&Member| !votes(member) && !is_unfit(member) && seen.report(&member.address).is_some();
     let mut spares: Vec<&Member> = roster.members().filter(is_spare).collect();
     spares.sort_by_key(|spare| staying.iter().filter(|voter| voter.zone == spare.zone).count());
     // Growing to an even number would add a node that can fail, and no failure that can be survived.
@@ -43,10 +47,11 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     let Some(joining) = spares.get(..wanted) else { return };
 
     for address in joining.iter().map(|spare| spare.address.clone()).collect::<Vec<_>>() {
-        roster.member_mut(&address).voter = true;
+        let node = roster.node_mut(&address);
+        (node.member.voter, node.outgoing) = (true, false);
     }
     if let Some(leaving) = leaving {
-        roster.member_mut(&leaving).voter = false;
+        roster.node_mut(&leaving).outgoing = true;
     }
     roster.voters_changing = true;
 }
