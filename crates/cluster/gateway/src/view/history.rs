@@ -8,7 +8,8 @@
 //! - The time, by this machine's monotonic clock, since the start of the last barrier that showed the commit
 //!   not to exist yet. It trusts no wall clock, and overstates by at most the gap between two barriers.
 //! - For a commit older than those barriers: the age of the newest commit, plus the time between the two
-//!   by the sequencers' monotonic clocks or by their commit times, which alone count an outage.
+//!   by the sequencers' monotonic clocks or by their commit times, which alone count an outage. Or, if that
+//!   is more, the fastest clock that the latest barrier read, less the commit's time.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -50,6 +51,8 @@ pub struct History {
     timelines: PerIndex<Timeline>,
     /// The median wall clock at the start of the latest barrier.
     median_clock: Option<Now>,
+    /// How far the fastest of that barrier's clocks was ahead of the median.
+    fastest_ahead_ms: u64,
 }
 
 #[derive(Default)]
@@ -91,7 +94,9 @@ impl History {
             let own = Timestamp(now.wall.0 - (now.monotonic - sighting.started).as_millis() as i64);
             let mut clocks = [sighting.clocks, &[own]].concat();
             clocks.sort_unstable();
-            self.median_clock = Some(Now { monotonic: sighting.started, wall: clocks[clocks.len() / 2] });
+            let median = clocks[clocks.len() / 2];
+            self.median_clock = Some(Now { monotonic: sighting.started, wall: median });
+            self.fastest_ahead_ms = clocks[clocks.len() - 1].millis_since(median);
         }
         Ok(())
     }
@@ -120,11 +125,13 @@ impl History {
                     None if newest.time.millis_since(wall) > CLOCK_TOLERANCE_MS => return None,
                     None => wall.millis_since(newest.time).max(since(timeline.newest_seen?)),
                 };
-                newest_age
-                    + newest
-                        .elapsed_ms
-                        .saturating_sub(stamp.elapsed_ms)
-                        .max(newest.time.millis_since(stamp.time))
+                let gap = newest
+                    .elapsed_ms
+                    .saturating_sub(stamp.elapsed_ms)
+                    .max(newest.time.millis_since(stamp.time));
+                // Only wall clocks can have measured an outage, and the one right clock may be the fastest.
+                let fastest = self.median_wall(now).plus_millis(self.fastest_ahead_ms);
+                (newest_age + gap).max(fastest.millis_since(stamp.time))
             }
         };
         Some(by_monotonic.max(wall.millis_since(stamp.time)))

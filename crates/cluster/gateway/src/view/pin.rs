@@ -11,8 +11,9 @@ use std::{
 use futures::future::try_join_all;
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, Commits, DocKey, PerIndex, SlotRange};
+use tidemark_rpc::CallError;
 use tidemark_wire::{
-    Call,
+    Call, Refusal,
     shard::{Addressed, View},
 };
 use tokio::time::{Instant, sleep};
@@ -224,14 +225,14 @@ impl Pin<'_> {
         };
         let first = self.seat.route()[usize::from(partition)].as_ref();
         let reply = self.cluster.shards.call(partition, first, &request, pace, self.wanted.deadline).await;
-        reply.map_err(|error| match from_shard(partition, error) {
+        reply.map_err(|error| match error {
             // Only commits that the client named can be too old for good.
-            error if error.code == ErrorCode::ViewExpired && self.wanted.at == PerIndex::default() => {
+            CallError::Refused(Refusal::Expired { index, .. }) if self.wanted.at[index].is_none() => {
                 Failure::Retry(unavailable(format!(
                     "partition {partition} has moved on from the pinned commits"
                 )))
             }
-            error => error.into(),
+            error => from_shard(partition, error).into(),
         })
     }
 

@@ -94,7 +94,9 @@ proptest! {
         let reported = history.staleness_ms(Index::Dense, &world.stamp(commit), None, world.now(time)).unwrap();
         let truth = time - commit * COMMIT_GAP_MS + source_lag;
         prop_assert!(reported >= truth, "{reported} < {truth}");
-        let clocks_overstate = gateway_skew > 0 || (lone_voter && voter_skew != 0);
+        let before_the_gateway = commit <= world.newest(gateway_starts);
+        let clocks_overstate =
+            gateway_skew > 0 || (lone_voter && voter_skew != 0) || (voter_skew > 0 && before_the_gateway);
         prop_assert!(clocks_overstate || reported <= truth + BARRIER_GAP_MS, "{reported} for {truth}");
     }
 }
@@ -130,6 +132,13 @@ fn a_log_that_lost_or_changed_a_commit_is_noticed() {
     assert_eq!(world.observe(&mut history, 5100, CommitStamp { hash: 1, ..world.stamp(20) }), diverged);
     // A slow barrier that began earlier may show less.
     assert_eq!(world.observe(&mut history, 4900, world.stamp(19)), Ok(()));
+}
+
+#[test]
+fn a_commit_from_before_the_gateway_is_as_old_as_the_one_right_clock_says() {
+    let world =
+        World { gateway_skew: -60_000, voter_skew: -800, stalls_at: 1000, gateway_starts: 9000, ..healthy() };
+    assert_eq!(world.history_until(9000).age_ms(Index::Dense, &world.stamp(4), world.now(9000)), Some(8000));
 }
 
 #[test]
