@@ -8,6 +8,7 @@ mod clock;
 pub mod disk;
 mod lanes;
 pub mod network;
+mod speed;
 mod testbed;
 mod usage;
 
@@ -24,6 +25,7 @@ pub use disk::{Disk, File, MemoryDisk, RealDisk, Space, state_file};
 use lanes::Lanes;
 pub use lanes::{Lane, LaneLoad, lower_priority};
 pub use network::{Listener, MemoryNetwork, Network, Stream, TcpNetwork};
+pub use speed::Speed;
 pub use testbed::Testbed;
 pub use usage::ProcessUsage;
 
@@ -38,6 +40,8 @@ struct Parts {
     random: Mutex<StdRng>,
     /// Without lanes, jobs run inline.
     lanes: Option<Lanes>,
+    /// Only in a simulation.
+    speed: Option<Arc<Speed>>,
     stopped: CancellationToken,
 }
 
@@ -56,6 +60,7 @@ impl Env {
             network: Arc::new(TcpNetwork),
             random: Mutex::new(StdRng::from_os_rng()),
             lanes: Some(Lanes::new(cores.max(1))),
+            speed: None,
             stopped: CancellationToken::new(),
         }))
     }
@@ -67,8 +72,26 @@ impl Env {
         network: Arc<dyn Network>,
         seed: u64,
     ) -> Self {
+        Self::with_speed(clock, disk, network, seed, None)
+    }
+
+    fn with_speed(
+        clock: Arc<dyn Clock>,
+        disk: Arc<dyn Disk>,
+        network: Arc<dyn Network>,
+        seed: u64,
+        speed: Option<Arc<Speed>>,
+    ) -> Self {
         let random = Mutex::new(StdRng::seed_from_u64(seed));
-        Self(Arc::new(Parts { clock, disk, network, random, lanes: None, stopped: CancellationToken::new() }))
+        Self(Arc::new(Parts {
+            clock,
+            disk,
+            network,
+            random,
+            lanes: None,
+            speed,
+            stopped: CancellationToken::new(),
+        }))
     }
 
     /// The wall clock. It may be wrong, and may jump either way.
@@ -100,12 +123,32 @@ impl Env {
     pub async fn run<T: Send + 'static>(&self, lane: Lane, job: impl FnOnce() -> T + Send + 'static) -> T {
         match &self.0.lanes {
             Some(lanes) => lanes.run(lane, job).await,
-            None => {
-                // Other tasks get a turn, as they would while a thread ran the job.
-                tokio::task::yield_now().await;
-                job()
-            }
+            None => Box::pin(self.pausable(self.run_inline(lane, job))).await,
         }
+    }
+
+    /// The job takes effect at one random moment of its time, so its caller can be dropped before or after.
+    async fn run_inline<T>(&self, lane: Lane, job: impl FnOnce() -> T) -> T {
+        let longest = self.0.speed.as_ref().map_or(Duration::ZERO, |speed| speed.longest_job(lane));
+        let half_the_time = async || {
+            let millis = longest.as_millis() as u64 / 2;
+            if millis > 0
+                && let drawn @ 1.. = self.random() % (millis + 1)
+            {
+                tokio::time::sleep(Duration::from_millis(drawn)).await;
+            }
+        };
+        // Other tasks get a turn, as they would while a thread ran the job.
+        tokio::task::yield_now().await;
+        half_the_time().await;
+        let outcome = job();
+        half_the_time().await;
+        outcome
+    }
+
+    /// Makes a task that is not started with [`Env::spawn`] stand still while a simulation pauses this process.
+    pub fn pausable<F: Future>(&self, task: F) -> impl Future<Output = F::Output> + use<F> {
+        Speed::govern(self.0.speed.clone(), task)
     }
 
     /// How busy a lane is, for shedding load and for metrics.
@@ -126,7 +169,7 @@ impl Env {
     /// Spawns a task that ends at [`Env::stop`], if not before. A node's long-lived tasks start here, so
     /// that a test can stop one node among several on the same runtime.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
-        let stopped = self.0.stopped.clone();
+        let (stopped, task) = (self.0.stopped.clone(), self.pausable(task));
         tokio::spawn(async move {
             tokio::select! {
                 biased;

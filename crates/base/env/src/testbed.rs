@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tokio::time::Instant;
 
-use crate::{Env, MemoryDisk, MemoryNetwork, VirtualClock};
+use crate::{Env, MemoryDisk, MemoryNetwork, Speed, VirtualClock};
 
 /// Machines on one [`MemoryNetwork`], named by address. Each keeps its disk and clock across restarts.
 pub struct Testbed {
@@ -33,10 +33,22 @@ impl Testbed {
         self.with_machine(address, |Machine { disk, clock, running }| {
             let start = || {
                 let seed = self.random.lock().next_u64();
-                Env::simulated(clock.clone(), Arc::new(disk.clone()), self.network.node(address), seed)
+                let speed = Some(Arc::new(Speed::new(tracing::debug_span!("node", address))));
+                Env::with_speed(
+                    clock.clone(),
+                    Arc::new(disk.clone()),
+                    self.network.node(address),
+                    seed,
+                    speed,
+                )
             };
             running.get_or_insert_with(start).clone()
         })
+    }
+
+    /// Pauses or slows the process at `address`. The next one starts at full speed.
+    pub fn speed(&self, address: &str) -> Arc<Speed> {
+        self.env(address).0.speed.clone().expect("a testbed's processes have a speed")
     }
 
     pub fn disk(&self, address: &str) -> MemoryDisk {
@@ -51,6 +63,8 @@ impl Testbed {
     pub fn kill(&self, address: &str) {
         if let Some(env) = self.with_machine(address, |machine| machine.running.take()) {
             env.stop();
+            // A library's own tasks may linger, and must not touch the disk again.
+            env.0.speed.iter().for_each(|speed| speed.pause());
         }
         self.network.kill(address);
     }

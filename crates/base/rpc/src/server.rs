@@ -124,7 +124,7 @@ impl Session {
             }
             session.running.lock().remove(&request.call);
         };
-        tokio::spawn(Abortable::new(answer, registration));
+        tokio::spawn(Abortable::new(self.node.env.pausable(answer), registration));
     }
 
     fn reply(&self, call: u64, frame: Vec<u8>) {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_consensus::{Group, GroupId, Voter};
+use tidemark_consensus::{Group, GroupId, Retention, Voter};
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::Env;
 use tidemark_map::{Keeper, MapClient};
@@ -51,7 +51,19 @@ struct Opened {
 impl LogNode {
     /// Opens the node's data and adds its routes. It does not wait for the cluster to exist.
     pub async fn start(env: Env, rpc: Rpc, router: &Router, map: MapClient) -> Result<Self, StartError> {
-        let voter = Voter::new(env.clone(), rpc.clone(), map.identity().address.clone());
+        Self::with_retention(env, rpc, router, map, Retention::default()).await
+    }
+
+    /// As [`LogNode::start`]. A simulation keeps little of Raft's log, to reach snapshots within seconds.
+    pub async fn with_retention(
+        env: Env,
+        rpc: Rpc,
+        router: &Router,
+        map: MapClient,
+        retention: Retention,
+    ) -> Result<Self, StartError> {
+        let voter =
+            Voter::with_retention(env.clone(), rpc.clone(), map.identity().address.clone(), retention);
         Keeper::start(&env, router, voter.clone(), map.clone()).await?;
         let open = async |index| {
             let group = voter.host(GroupId::Sequencer(index), State::default()).await?;

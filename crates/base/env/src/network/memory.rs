@@ -46,6 +46,14 @@ struct Conditions {
     cuts: BTreeSet<(String, String)>,
     isolated: BTreeSet<String>,
     delay: Duration,
+    /// Added to what these nodes send.
+    extra_delays: BTreeMap<String, Duration>,
+}
+
+impl Conditions {
+    fn delay_from(&self, sender: &str) -> Duration {
+        self.delay + self.extra_delays.get(sender).copied().unwrap_or_default()
+    }
 }
 
 impl MemoryNetwork {
@@ -72,7 +80,22 @@ impl MemoryNetwork {
         self.conditions.send_modify(|conditions| conditions.isolated.extend([address.into()]));
     }
 
-    /// Ends every cut and isolation.
+    /// Ends one cut.
+    pub fn mend(&self, from: &str, to: &str) {
+        self.conditions.send_modify(|conditions| conditions.cuts.retain(|cut| cut.0 != from || cut.1 != to));
+    }
+
+    /// Ends one node's isolation.
+    pub fn reconnect(&self, address: &str) {
+        self.conditions.send_modify(|conditions| conditions.isolated.retain(|node| node != address));
+    }
+
+    /// What this node sends takes this much longer.
+    pub fn set_extra_delay(&self, address: &str, delay: Duration) {
+        self.conditions.send_modify(|conditions| conditions.extra_delays.extend([(address.into(), delay)]));
+    }
+
+    /// Ends every cut, isolation and extra delay.
     pub fn heal(&self) {
         self.conditions.send_modify(|conditions| {
             *conditions = Conditions { delay: conditions.delay, ..Conditions::default() }
@@ -107,7 +130,7 @@ impl MemoryNetwork {
         let send = async move {
             let mut buffer = BytesMut::with_capacity(4096);
             while source.read_buf(&mut buffer).await.is_ok_and(|read| read > 0) {
-                let arrival = Instant::now() + self.conditions.borrow().delay;
+                let arrival = Instant::now() + self.conditions.borrow().delay_from(from);
                 if packets.send((arrival, Bytes::copy_from_slice(&buffer))).await.is_err() {
                     break;
                 }

@@ -1,0 +1,81 @@
+//! How fast a simulated process runs, if at all.
+
+use std::{
+    future::poll_fn,
+    pin::pin,
+    sync::Arc,
+    task::{Poll, Waker},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tracing::Span;
+
+use crate::Lane;
+
+/// A process starts unpaused, with jobs that take no time.
+pub struct Speed {
+    /// Names the process in the log, which many share.
+    span: Span,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    paused: bool,
+    held_back: Vec<Waker>,
+    cpu_time: Duration,
+    disk_time: Duration,
+}
+
+impl Speed {
+    pub(crate) fn new(span: Span) -> Self {
+        Self { span, state: Mutex::default() }
+    }
+
+    /// Freezes the process's tasks and jobs, as SIGSTOP does. Its connections stay open, and time goes on.
+    pub fn pause(&self) {
+        self.state.lock().paused = true;
+    }
+
+    pub fn resume(&self) {
+        let mut state = self.state.lock();
+        state.paused = false;
+        state.held_back.drain(..).for_each(Waker::wake);
+    }
+
+    /// Each job that computes takes a random time, up to this.
+    pub fn set_cpu_time(&self, longest: Duration) {
+        self.state.lock().cpu_time = longest;
+    }
+
+    /// Each job that waits for the disk takes a random time, up to this.
+    pub fn set_disk_time(&self, longest: Duration) {
+        self.state.lock().disk_time = longest;
+    }
+
+    pub(crate) fn longest_job(&self, lane: Lane) -> Duration {
+        let state = self.state.lock();
+        if matches!(lane, Lane::Io(_) | Lane::Raft | Lane::Compact(_)) {
+            state.disk_time
+        } else {
+            state.cpu_time
+        }
+    }
+
+    /// Runs `task`, except while the process is paused.
+    pub(crate) async fn govern<T>(speed: Option<Arc<Self>>, task: impl Future<Output = T>) -> T {
+        let mut task = pin!(task);
+        poll_fn(|context| {
+            let Some(speed) = &speed else { return task.as_mut().poll(context) };
+            let mut state = speed.state.lock();
+            if state.paused {
+                state.held_back.push(context.waker().clone());
+                return Poll::Pending;
+            }
+            drop(state);
+            speed.span.in_scope(|| task.as_mut().poll(context))
+        })
+        .await
+    }
+}
