@@ -1,0 +1,277 @@
+//! The machines of a simulated cluster, each running one real node.
+
+use std::{
+    collections::BTreeMap,
+    future::pending,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow, ensure};
+use parking_lot::Mutex;
+use tidemark_api::SearchRequest;
+use tidemark_env::{Env, Testbed};
+use tidemark_gateway::Gateway;
+use tidemark_log::LogNode;
+use tidemark_map::{Identity, MapClient, NodeAction};
+use tidemark_rpc::{Router, Rpc, Traffic};
+use tidemark_shard::ShardConfig;
+use tidemark_wire::{
+    Address,
+    map::{ClusterMap, NodeState, Role, WatchMap},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, Shape, trace};
+
+/// The machine that an operator's commands come from. No fault touches it.
+const OPERATOR: &str = "operator:1";
+/// A node that exits is started again after this long, as a service manager would.
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+const START_PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    pub bed: Testbed,
+    pub shape: Shape,
+    pub operator: Rpc,
+    seeds: Mutex<Vec<Address>>,
+    machines: Mutex<BTreeMap<Address, Machine>>,
+}
+
+struct Machine {
+    identity: Identity,
+    process: Option<Process>,
+    starts: u64,
+    /// Switched off for good.
+    retired: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Process {
+    pub env: Env,
+    pub gateway: Arc<OnceLock<Gateway>>,
+    rpc: Rpc,
+    log: Arc<OnceLock<LogNode>>,
+}
+
+impl Cluster {
+    /// Starts the nodes, creates the cluster and waits until it serves.
+    pub async fn start(seed: u64, shape: Shape) -> Result<Arc<Self>> {
+        let bed = Testbed::new(seed);
+        bed.network.set_delay(shape.network_delay);
+        let seeds: Vec<_> = (0..shape.voters).map(|number| address(Role::Log, number)).collect();
+        let operator = Rpc::new(bed.env(OPERATOR));
+        let cluster = Arc::new(Self {
+            bed,
+            shape,
+            operator,
+            seeds: Mutex::new(seeds.clone()),
+            machines: Mutex::default(),
+        });
+        let shape = &cluster.shape;
+        for (role, count, spare) in [
+            (Role::Log, shape.voters + shape.spare_logs, false),
+            (Role::Shard, usize::from(shape.partitions * shape.replicas), false),
+            (Role::Shard, shape.spare_shards, true),
+            (Role::Gateway, shape.gateways, false),
+        ] {
+            (0..count).for_each(|_| drop(cluster.add(role, spare)));
+        }
+        let (env, deadline) = (cluster.bed.env(OPERATOR), Instant::now() + START_PATIENCE);
+        tidemark_map::init(&env, &cluster.operator, &seeds, shape.settings(), deadline).await?;
+        cluster.until_healthy(START_PATIENCE).await?;
+        Ok(cluster)
+    }
+
+    /// Starts a node on a new machine.
+    pub fn add(self: &Arc<Self>, role: Role, spare: bool) -> Address {
+        let mut machines = self.machines.lock();
+        let number = machines.values().filter(|machine| machine.identity.role == role).count();
+        let (address, zone) = (address(role, number), number.checked_rem(self.shape.zones));
+        let identity =
+            Identity { address: address.clone(), role, zone: zone.map(|zone| format!("zone{zone}")), spare };
+        machines.insert(address.clone(), Machine { identity, process: None, starts: 0, retired: false });
+        drop(machines);
+        self.boot(&address);
+        address
+    }
+
+    /// Starts the machine's node, unless it is running.
+    pub fn boot(self: &Arc<Self>, address: &Address) {
+        let mut machines = self.machines.lock();
+        let machine = machines.get_mut(address).expect("the machine exists");
+        if machine.process.is_some() || machine.retired {
+            return;
+        }
+        let env = self.bed.env(address);
+        self.restore_speed(address);
+        let process = Process {
+            rpc: Rpc::new(env.clone()),
+            env: env.clone(),
+            gateway: Arc::default(),
+            log: Arc::default(),
+        };
+        (machine.process, machine.starts) = (Some(process.clone()), machine.starts + 1);
+        let (cluster, identity, start) = (self.clone(), machine.identity.clone(), machine.starts);
+        env.spawn(async move {
+            let address = identity.address.clone();
+            if let Err(error) = cluster.run_node(process, identity).await {
+                tracing::warn!(reason = %error, "a node exited");
+                tokio::spawn(cluster.restart_after_exit(address, start));
+            }
+        });
+    }
+
+    /// What `tidemark node` does, less the HTTP server.
+    async fn run_node(&self, Process { env, rpc, gateway, log }: Process, identity: Identity) -> Result<()> {
+        let (router, address, role) = (Router::new(), identity.address.clone(), identity.role);
+        let seeds = self.seeds.lock().clone();
+        let membership = MapClient::join(env.clone(), rpc.clone(), seeds, identity).await?;
+        rpc.listen(&address, router.clone()).await?;
+        match role {
+            Role::Log => {
+                let retention = self.shape.raft_retention;
+                let _ =
+                    log.set(LogNode::with_retention(env, rpc, &router, membership.clone(), retention).await?);
+            }
+            Role::Shard => {
+                match tidemark_shard::run(env, rpc, router, membership.clone(), ShardConfig::default())
+                    .await? {}
+            }
+            Role::Gateway => drop(gateway.set(Gateway::start(env, rpc, membership.clone()))),
+        }
+        membership.map().await?;
+        pending().await
+    }
+
+    async fn restart_after_exit(self: Arc<Self>, address: Address, start: u64) {
+        let Some(exited) = self.process(&address).filter(|_| self.machines.lock()[&address].starts == start)
+        else {
+            return;
+        };
+        // The process stays on record, so that a fault which ends it meanwhile also ends this restart.
+        self.bed.kill(&address);
+        sleep(RESTART_PAUSE).await;
+        if self.process(&address).is_some_and(|process| Arc::ptr_eq(&process.log, &exited.log)) {
+            self.kill(&address);
+            self.boot(&address);
+        }
+    }
+
+    pub fn restore_speed(&self, address: &Address) {
+        let speed = self.bed.speed(address);
+        speed.set_disk_time(self.shape.disk_time);
+        speed.set_cpu_time(self.shape.cpu_time);
+    }
+
+    /// Ends the process at once. What it wrote stays, synced or not.
+    pub fn kill(&self, address: &Address) {
+        self.bed.kill(address);
+        let process = self.machines.lock().get_mut(address).and_then(|machine| machine.process.take());
+        process.inspect(|process| trace::count_calls(&process.rpc.traffic()));
+    }
+
+    pub fn cut_power(&self, address: &Address) {
+        self.kill(address);
+        self.bed.crash(address);
+    }
+
+    /// Ends the process as SIGTERM does: a log node first hands over the groups that it leads.
+    pub async fn stop(&self, address: &Address) {
+        if let Some(process) = self.process(address)
+            && let Some(node) = process.log.get().cloned()
+        {
+            let handover = process.env.spawn(async move { node.stop().await });
+            let _ = tokio::time::timeout(Duration::from_secs(2), handover).await;
+        }
+        self.kill(address);
+    }
+
+    pub fn retire(&self, address: &Address) {
+        self.kill(address);
+        self.machines.lock().get_mut(address).expect("the machine exists").retired = true;
+        // The operator updates `--join`: a node that has lost its disk knows only its seeds.
+        if self.seeds.lock().contains(address) {
+            *self.seeds.lock() = self.with_role(Role::Log);
+        }
+    }
+
+    pub(crate) fn process(&self, address: &Address) -> Option<Process> {
+        self.machines.lock()[address].process.clone()
+    }
+
+    /// Every machine that is not retired.
+    pub fn all(&self) -> Vec<Address> {
+        let machines = self.machines.lock();
+        machines.iter().filter(|(_, machine)| !machine.retired).map(|(address, _)| address.clone()).collect()
+    }
+
+    pub fn with_role(&self, role: Role) -> Vec<Address> {
+        self.all().into_iter().filter(|address| self.role(address) == role).collect()
+    }
+
+    pub fn role(&self, address: &Address) -> Role {
+        self.machines.lock()[address].identity.role
+    }
+
+    pub fn clients(self: &Arc<Self>) -> Vec<Client> {
+        self.with_role(Role::Gateway).into_iter().map(|address| Client::new(self.clone(), address)).collect()
+    }
+
+    /// Since the node last started.
+    pub fn traffic(&self, address: &Address) -> Traffic {
+        self.process(address).map(|process| process.rpc.traffic()).unwrap_or_default()
+    }
+
+    /// The newest map that a log node has.
+    pub async fn map(&self) -> Result<ClusterMap> {
+        let (request, deadline) =
+            (&WatchMap { known: 0, wait_ms: 0 }, Instant::now() + Duration::from_millis(300));
+        let logs = self.with_role(Role::Log);
+        let replies =
+            futures::future::join_all(logs.iter().map(|log| self.operator.call(log, request, deadline)))
+                .await;
+        let maps = replies.into_iter().filter_map(|reply| Some(reply.ok()??.map));
+        maps.max_by_key(|map| map.version).ok_or_else(|| anyhow!("no log node serves the map"))
+    }
+
+    pub async fn administer(&self, address: &Address, action: NodeAction) -> Result<()> {
+        let (logs, deadline) = (self.with_role(Role::Log), Instant::now() + Duration::from_secs(3));
+        Ok(tidemark_map::administer(&self.operator, &logs, address.clone(), action, deadline).await?)
+    }
+
+    /// Succeeds if every node is ready and every gateway can answer.
+    pub async fn health(self: &Arc<Self>) -> Result<()> {
+        let map = self.map().await?;
+        for address in self.all() {
+            let state = map.member(&address).map(|member| member.state);
+            ensure!(state == Some(NodeState::Ready), "{address} is {state:?}");
+        }
+        for client in self.clients() {
+            let request = SearchRequest { text: Some("anything".into()), ..SearchRequest::default() };
+            let search =
+                client.call(|gateway| async move { gateway.ready().and(gateway.search(request).await) });
+            search.await.map_err(|failure| anyhow!("{} does not answer: {failure}", client.address))?;
+        }
+        Ok(())
+    }
+
+    pub async fn until_healthy(self: &Arc<Self>, patience: Duration) -> Result<()> {
+        within(patience, async || self.health().await).await
+    }
+}
+
+/// Repeats an attempt until it succeeds. Once `patience` is used up, gives the last failure.
+pub async fn within<T, E>(patience: Duration, attempt: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
+    let deadline = Instant::now() + patience;
+    loop {
+        match attempt().await {
+            Err(_) if Instant::now() < deadline => sleep(Duration::from_millis(200)).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+fn address(role: Role, number: usize) -> Address {
+    format!("{role}{number}:1").into()
+}

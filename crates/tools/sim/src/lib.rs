@@ -1,0 +1,18 @@
+//! A whole cluster in one thread, on simulated time, disks and network.
+//!
+//! The nodes are the real ones. A [`Cluster`] starts and stops them, [`faults`] harms them, and the clients
+//! and oracle of `tidemark check` judge their answers. [`simulate`] draws all of that from one seed.
+
+mod client;
+mod cluster;
+mod faults;
+pub mod filings;
+pub mod growth;
+mod run;
+mod shape;
+pub mod trace;
+
+pub use client::Client;
+pub use cluster::{Cluster, within};
+pub use run::{Outcome, block_on, simulate};
+pub use shape::{DIMENSIONS, Shape};

@@ -1,0 +1,103 @@
+//! One seed's run: a cluster, load, faults, and then the wait for service to return.
+
+use std::{cell::RefCell, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde::{Deserialize, Serialize};
+use tidemark_check::{Options, Oracle, drive, history::Entry};
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{
+    Cluster, DIMENSIONS, Shape,
+    faults::Faults,
+    trace::{self, Counts},
+};
+
+/// So that every run has answers from before its first fault.
+const WARM_UP: Duration = Duration::from_secs(1);
+/// From the last fault's end until every node is ready, and again until the last write is saved and read.
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub failures: Vec<String>,
+    /// Of every request, answer and moment. Two runs of a seed give the same.
+    pub digest: u64,
+    pub simulated: Duration,
+    pub counts: Counts,
+}
+
+/// Runs `work` in this thread, on a clock that jumps ahead whenever every task is waiting.
+pub fn block_on<T>(work: impl Future<Output = T>) -> T {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    runtime.expect("a runtime without I/O needs nothing from the system").block_on(work)
+}
+
+pub async fn simulate(seed: u64) -> Outcome {
+    let (began, mut random) = (Instant::now(), StdRng::seed_from_u64(seed));
+    let shape = Shape::draw(&mut random);
+    tracing::info!(?shape, "starting a cluster");
+    let cluster = match Cluster::start(seed, shape).await {
+        Ok(cluster) => cluster,
+        Err(error) => {
+            return Outcome { failures: vec![format!("no cluster formed: {error}")], ..Outcome::default() };
+        }
+    };
+    let options = Options {
+        retention: cluster.shape.retention,
+        sessions: 3,
+        pace: Duration::from_millis(random.random_range(150..500)),
+        patience: RECOVERY_PATIENCE,
+        ..Options::new(seed, DIMENSIONS, DIMENSIONS)
+    };
+    let failures = RefCell::new(Vec::new());
+    let faults = async {
+        sleep(WARM_UP).await;
+        let faults = Faults::new(cluster.clone(), random);
+        let recovered = async {
+            faults.inflict().await?;
+            tracing::info!("the faults are over");
+            cluster.until_healthy(RECOVERY_PATIENCE).await
+        };
+        failures
+            .borrow_mut()
+            .extend(recovered.await.err().map(|error| format!("service did not return: {error:#}")));
+    };
+
+    let clients = cluster.clients();
+    let (mut oracle, mut digest) = (Oracle::new(options.header(&clients)), Xxh3::new());
+    drive(&clients, &options, faults, |entry| {
+        let json = serde_json::to_string(&entry).expect("a history can be written");
+        tracing::trace!(target: "history", "{json}");
+        digest.update(json.as_bytes());
+        if let Entry::Finished(undone) = &entry {
+            failures.borrow_mut().extend_from_slice(undone);
+        }
+        oracle.feed(entry);
+    })
+    .await;
+    cluster.all().iter().for_each(|address| cluster.kill(address));
+
+    let (report, mut failures) = (oracle.finish(), failures.into_inner());
+    failures.extend(
+        report
+            .violations
+            .iter()
+            .map(|it| format!("{} broken at {:.3} s of load: {}", it.promise, it.at_seconds, it.evidence)),
+    );
+    // The report's other shortfalls are about refusals, which overlapping faults may rightly cause throughout.
+    if report.judged == 0 {
+        failures.push("no answer could be judged".into());
+    }
+    for (name, count) in [
+        ("answers judged", report.judged),
+        ("hits judged", report.hits_judged),
+        ("answers not judged", report.unjudged),
+        ("writes of unknown outcome", report.unknown_writes),
+        ("writes of unknown outcome that were saved", report.unknown_writes_landed),
+    ] {
+        trace::add(name.into(), count);
+    }
+    Outcome { failures, digest: digest.digest(), simulated: began.elapsed(), counts: trace::take() }
+}

@@ -1,0 +1,10 @@
+//! Feeds damaged input to every parser that this project wrote. None may panic, hang or allocate much.
+//!
+//! `TIDEMARK_FUZZ_ROUNDS=100` tries a hundred times as many inputs. Each is a function of its number, which a
+//! failure prints.
+
+mod files;
+mod guard;
+mod messages;
+mod mutate;
+mod requests;

@@ -1,0 +1,108 @@
+//! A filling disk costs new holds and puts, and nothing else.
+
+use std::{ops::Range, time::Duration};
+
+use rand::{Rng, SeedableRng, distr::Alphanumeric, rngs::StdRng};
+use tidemark_api::{ErrorCode, HoldRequest, Op, SearchRequest, Session};
+use tidemark_check::{Failure, Gateway};
+use tidemark_core::{Index, Revision};
+use tidemark_sim::{Client, Shape, filings, within};
+use tidemark_wire::map::Role;
+use tokio::time::sleep;
+
+use crate::support::*;
+
+const CAPACITY: u64 = 3 << 20;
+const FIRST_BIG: u64 = 1000;
+
+/// About 10 kB that does not compress.
+async fn put_big(client: &Client, number: u64) -> Result<Session, Failure> {
+    let text: String =
+        StdRng::seed_from_u64(number).sample_iter(Alphanumeric).take(12_000).map(char::from).collect();
+    write(client, Index::Keyword, Op::put_text(filings::id(number), Revision(1), text, None)).await
+}
+
+async fn hold(client: &Client) -> Result<String, Failure> {
+    Ok(client.place_hold(HoldRequest { ttl_seconds: 3600, ..HoldRequest::default() }).await?.id)
+}
+
+/// Puts until one is refused for lack of room. Returns those that were saved, and a session that has them.
+async fn fill(client: &Client, pause: Duration, mut meanwhile: impl AsyncFnMut()) -> (Range<u64>, Session) {
+    let mut session = Session::default();
+    for number in FIRST_BIG..FIRST_BIG + 900 {
+        match put_big(client, number).await {
+            Ok(saved) => session = saved,
+            Err(failure) => {
+                assert_eq!(failure.code(), Some(ErrorCode::Overloaded), "{failure}");
+                assert!(failure.to_string().contains("disks are nearly full"), "{failure}");
+                return (FIRST_BIG..number, session);
+            }
+        }
+        meanwhile().await;
+        sleep(pause).await;
+    }
+    panic!("three times the disk's size was saved");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_filling_shard_refuses_holds_then_puts_and_serves_again_once_deletes_have_made_room() {
+    let shape = Shape { voters: 1, partitions: 1, gateways: 1, retention: seconds(5), ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.disk(shard).set_capacity(CAPACITY));
+    let query = filings::query(0);
+    let cited = client.search(query.clone()).await.unwrap();
+    client
+        .place_hold(HoldRequest { ttl_seconds: 3600, at: Some(cited.at()), ..HoldRequest::default() })
+        .await
+        .unwrap();
+
+    let mut puts_after_holds_were_refused = 0;
+    let try_a_hold = async || match hold(&client).await {
+        Ok(id) => client.release_hold(&id).await.unwrap(),
+        Err(failure) => {
+            assert_eq!(failure.code(), Some(ErrorCode::HoldBudget), "{failure}");
+            puts_after_holds_were_refused += 1;
+        }
+    };
+    let (saved, session) = fill(&client, Duration::from_millis(200), try_a_hold).await;
+    assert!(puts_after_holds_were_refused > 1);
+    assert_eq!(hold(&client).await.unwrap_err().code(), Some(ErrorCode::HoldBudget));
+
+    // A power cut on full disks loses neither the writes nor the held view.
+    sleep(seconds(6)).await;
+    for shard in cluster.with_role(Role::Shard) {
+        cluster.cut_power(&shard);
+        cluster.boot(&shard);
+    }
+    cluster.until_healthy(seconds(10)).await.unwrap();
+    assert_eq!(count_held(&client, saved.clone(), session).await, saved.clone().count());
+    assert_repeats(&client, &query, &cited).await;
+
+    for number in saved.clone() {
+        delete(&client, number).await.unwrap();
+    }
+    within(seconds(60), async || put_big(&client, saved.end).await).await.unwrap();
+    within(seconds(60), async || hold(&client).await).await.unwrap();
+    assert_repeats(&client, &query, &cited).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_filling_log_refuses_puts_but_not_deletes_and_serves_again_once_it_can_be_trimmed() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    cluster.with_role(Role::Log).iter().for_each(|log| cluster.bed.disk(log).set_capacity(CAPACITY));
+    let query = SearchRequest { limit: Some(20), ..filings::query(0) };
+    let cited = client.search(query.clone()).await.unwrap();
+    // With one replica of two away, the log may not be trimmed.
+    let absent = replicas(&cluster, 0).await.remove(0);
+    cluster.cut_power(&absent);
+
+    let (saved, _) = fill(&client, Duration::ZERO, async || {}).await;
+    let session = delete(&client, saved.start).await.unwrap();
+    assert_eq!(count_held(&client, saved.start..saved.end + 1, session).await, saved.clone().count() - 1);
+    assert_repeats(&client, &query, &cited).await;
+
+    cluster.boot(&absent);
+    let session = within(seconds(60), async || put_big(&client, saved.end).await).await.unwrap();
+    cluster.kill(&replicas(&cluster, 0).await.remove(1));
+    assert_eq!(count_held(&client, saved.start..saved.end + 1, session).await, saved.count());
+}

@@ -1,0 +1,9 @@
+//! Whole clusters on simulated time.
+
+mod beyond_the_copies;
+mod failover;
+mod full_disks;
+mod growth;
+mod seeds;
+mod support;
+mod training;

@@ -1,0 +1,40 @@
+//! The quick set of seeds, through the program that runs the long one.
+
+use std::process::{Command, Output};
+
+fn simulator(arguments: &[&str]) -> String {
+    let Output { status, stdout, .. } =
+        Command::new(env!("CARGO_BIN_EXE_tidemark-sim")).args(arguments).output().unwrap();
+    let printed = String::from_utf8(stdout).unwrap();
+    assert!(status.success(), "{printed}");
+    printed
+}
+
+#[test]
+fn the_quick_seeds_pass_and_reach_the_rare_paths() {
+    let summary = simulator(&["seeds", "0..32"]);
+    for path in [
+        "writes of unknown outcome that were saved",
+        "skipped torn or damaged batches",
+        "can't write Raft's files",
+        "changed a Raft group's members",
+        "call SnapshotPart",
+        "call RelayChanges",
+    ] {
+        assert!(summary.contains(path), "no seed reached {path:?}:\n{summary}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let runs =
+        ["100", "100", "101", "101"].map(|seed| simulator(&["replay", seed, "--log", "debug,history=trace"]));
+    assert!(runs[0] == runs[1] && runs[2] == runs[3], "two runs of one seed differ");
+    assert!(runs[0] != runs[2] && runs[0].contains("fault ") && runs[0].contains("\"hits\""));
+}
+
+#[test]
+fn printing_the_log_does_not_change_a_run() {
+    let outcome: tidemark_sim::Outcome = serde_json::from_str(&simulator(&["outcome", "102"])).unwrap();
+    assert!(simulator(&["replay", "102"]).contains(&format!("digest {:016x}", outcome.digest)));
+}
