@@ -139,10 +139,12 @@ impl LogClient {
         Ok((synced, pending))
     }
 
-    /// Every log node in the order to try it, and how many of them to start with.
+    /// The log nodes in the order to try it, and how many of them to start with.
     fn targets(&self, index: Index, id: BatchId) -> (VecDeque<Address>, usize) {
         let map = self.map();
-        let (mut trusted, others) = self.indexes[index].slow_for_batches.sort(&map, &id.0);
+        let (mut trusted, mut others) = self.indexes[index].slow_for_batches.sort(&map, &id.0);
+        // A drained node may be switched off at any moment, so a copy there would be no copy.
+        others.retain(|node| node.voter || !node.draining);
         let mut chosen = Vec::new();
         placement::spread(&mut chosen, &mut trusted);
         let first = chosen.len();

@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use tidemark_api::{ErrorCode, HoldRequest, ReadRequest};
 use tidemark_check::{Gateway, Options};
-use tidemark_core::Index;
+use tidemark_core::{DocKey, Index};
 use tidemark_sim::{Client, Cluster, DIMENSIONS, Shape, filings};
 use tidemark_wire::{
     Address, Call,
@@ -129,4 +130,31 @@ fn any_node_may_crash_with_no_failed_search_and_writes_resume_within_two_seconds
 #[test]
 fn any_node_may_fall_silent_with_no_failed_search_and_writes_resume_within_two_seconds() {
     lose_each_node(Loss::Silence);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_at_a_kept_commit_is_not_expired_by_another_indexs_old_watermark() {
+    let shape = Shape {
+        voters: 1,
+        partitions: 2,
+        replicas: 1,
+        gateways: 1,
+        retention: seconds(2),
+        ..Shape::default()
+    };
+    let (cluster, client) = loaded(shape).await;
+    let at = client.search(filings::query(0)).await.unwrap().at();
+    client
+        .place_hold(HoldRequest { ttl_seconds: 600, at: Some(at), ..HoldRequest::default() })
+        .await
+        .unwrap();
+    sleep(seconds(1)).await;
+    // One partition holds the watermark back, and the other moves on from it.
+    cluster.bed.network.cut("log0:1", &replicas(&cluster, 0).await[0]);
+    sleep(seconds(5)).await;
+    let in_the_other = FILINGS.map(filings::id).find(|id| DocKey::of(id).partition(2) == 1);
+    let request =
+        ReadRequest { ids: Vec::from_iter(in_the_other), at: Some(at.dense), ..ReadRequest::default() };
+    let outcome = client.read(Index::Dense, request).await;
+    assert_ne!(outcome.err().and_then(|failure| failure.code()), Some(ErrorCode::ViewExpired));
 }

@@ -1,6 +1,7 @@
 //! Whole clusters on simulated time.
 
 mod beyond_the_copies;
+mod drains;
 mod failover;
 mod full_disks;
 mod growth;

@@ -1,0 +1,71 @@
+//! A node whose drain has ended can be switched off, and nothing is lost.
+
+use std::sync::Arc;
+
+use tidemark_check::Gateway;
+use tidemark_core::Index;
+use tidemark_map::NodeAction;
+use tidemark_sim::{Client, Cluster, Shape, filings, within};
+use tidemark_wire::{Address, map::Role};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+async fn drain(cluster: &Cluster, node: &Address) {
+    cluster.administer(node, NodeAction::Drain).await.unwrap();
+    let drained = async || {
+        let member = cluster.map().await.ok().and_then(|map| map.member(node).cloned());
+        member.filter(|member| !member.voter && member.partition.is_none()).ok_or("the drain has not ended")
+    };
+    within(seconds(15), drained).await.unwrap();
+}
+
+/// A cluster whose only voter has been drained but still runs, with that node and its successor.
+async fn with_the_vote_moved() -> (Arc<Cluster>, Client, Address, Address) {
+    let (cluster, client) = loaded(Shape { voters: 1, spare_logs: 1, gateways: 1, ..Shape::default() }).await;
+    let [old, new] = cluster.with_role(Role::Log).try_into().unwrap();
+    drain(&cluster, &old).await;
+    (cluster, client, old, new)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_log_node_never_gets_the_only_copy_of_a_batch() {
+    let (cluster, client, old, new) = with_the_vote_moved().await;
+    sleep(seconds(1)).await;
+    let put = async |number| write(&client, Index::Keyword, filings::put(Index::Keyword, number, 1)).await;
+    // A failed write makes the gateway wary of the successor for a while.
+    cluster.kill(&new);
+    let (saved, ()) = tokio::join!(put(FILINGS.end), async {
+        sleep(seconds(1)).await;
+        cluster.boot(&new);
+    });
+    saved.unwrap();
+    cluster.bed.network.cut(&old, &new);
+    cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.bed.network.cut(&old, shard));
+    let session = put(FILINGS.end + 1).await.unwrap();
+    cluster.retire(&old);
+    assert_eq!(count_held(&client, FILINGS.end..FILINGS.end + 2, session).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_seed_no_longer_votes_still_joins() {
+    let (cluster, ..) = with_the_vote_moved().await;
+    cluster.add(Role::Gateway, false);
+    cluster.until_healthy(seconds(5)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shards_drain_ends_although_the_replicas_checkpoint_in_turn() {
+    let shape = Shape { voters: 1, partitions: 1, replicas: 3, gateways: 1, ..Shape::default() };
+    let (cluster, client) = loaded(shape).await;
+    let shards = replicas(&cluster, 0).await;
+    cluster.add(Role::Shard, false);
+    for shard in &shards {
+        sleep(seconds(1) / 5).await;
+        cluster.kill(shard);
+        cluster.boot(shard);
+    }
+    drain(&cluster, &shards[2]).await;
+    cluster.retire(&shards[2]);
+    assert!(!client.search(filings::query(0)).await.unwrap().hits.is_empty());
+}
