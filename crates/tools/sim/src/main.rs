@@ -80,7 +80,8 @@ fn run_seed(seed: u64, log: Option<&str>) -> tidemark_sim::Outcome {
         panic!("the run has not ended after {HANG:?} of real time");
     });
     trace::start(log);
-    block_on(simulate(seed))
+    // Each new hash map moves its thread's keys on, and tokio's seed with them. Setting up the log made some.
+    std::thread::spawn(move || block_on(simulate(seed))).join().expect("a panic ends the process")
 }
 
 fn range(text: &str) -> anyhow::Result<Range<u64>> {

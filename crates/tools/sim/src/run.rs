@@ -60,9 +60,9 @@ pub async fn simulate(seed: u64) -> Outcome {
             tracing::info!("the faults are over");
             cluster.until_healthy(RECOVERY_PATIENCE).await
         };
-        failures
-            .borrow_mut()
-            .extend(recovered.await.err().map(|error| format!("service did not return: {error:#}")));
+        if let Err(error) = recovered.await {
+            failures.borrow_mut().push(format!("service did not return: {error:#}"));
+        }
     };
 
     let clients = cluster.clients();
