@@ -34,7 +34,7 @@ const MOVE_BYTES: usize = 512 << 10;
 /// The largest step, in multiples of that.
 const LONGEST_STEP: usize = 12;
 /// An audit widens the reach when any kind of query falls below this.
-const ALARM_RECALL: f32 = 0.954;
+const ALARM_RECALL: f32 = 0.958;
 /// An audit narrows the reach when that would save this share of the scanning.
 const WORTHWHILE_SAVING: f32 = 0.25;
 /// Rows have drifted when they lie this much further from their centroids than the trained ones did.

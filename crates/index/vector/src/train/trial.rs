@@ -10,9 +10,9 @@ use super::{Sample, Stop};
 use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
 
 /// The promise is 0.95. The margin covers sampling error and queries unlike the made-up ones.
-const TARGET_RECALL: f32 = 0.965;
-/// The least recall in any one band of levels. Holding the hardest queries to the target costs a third more.
-const BAND_RECALL: f32 = 0.955;
+const TARGET_RECALL: f32 = 0.97;
+/// The least recall in any one band of levels. Each half point more costs about a tenth more rows.
+const BAND_RECALL: f32 = 0.965;
 const DEPTHS: [usize; 6] = [4, 12, 48, 200, 800, 3200];
 const QUERIES_OF_A_KIND: usize = 200;
 /// A band of levels is fitted only if it has this many outcomes.
