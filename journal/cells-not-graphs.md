@@ -21,7 +21,7 @@ times the cost of a write) and 4-bit codes (15% for a second copy of the rows).
 - The prototype kept an unsorted tail and gave each segment a table of 16,385 offsets. Segments here are made every few
   tens of milliseconds, so the directory lists only cells with rows, behind a ranked bitmap. There is no tail.
 - The prototype probed a fixed 128 cells, for recall 0.957 on one kind of query. The product adapts
-  ([codebook-training.md](codebook-training.md)), aims at 0.975, and scans more rows for it.
+  ([codebook-training.md](codebook-training.md)), and holds every kind of query to its target.
 - The first assignment kernel kept eight row pointers and their bounds in its inner loop, and took 19 µs a vector for
   16,384 cells (476bb1a). With the rows interleaved beforehand it takes 10 to 16 µs on the same busy machine.
 

@@ -32,13 +32,29 @@ So the curve does not depend on the size of the index, and a sample can fit it.
   cells, for recall 0.998. The promise is a mean, so that class went.
 - **Sealing a query's best 1,000 gave recall 0.92.** The rest are all near the last score, where misses are likeliest.
   A list's level now also looks at its middle score.
-- **A target of 0.97 left some tests at 0.949.** It is 0.975. Purely random queries were the weakest, and became a class.
+- **A target of 0.97 left some tests at 0.949.** Purely random queries were the weakest, and near-duplicates hid
+  other queries' misses. Random queries became a class, and crowded cells now supply fewer queries.
 - **Audits ran on rows that had trained the codebook**, which fit it better than other partitions' do. A hash of a row's
   contents now says whether it may train or measure.
 
+## What the margin costs
+
+One codebook on 2.5 million rows, as one partition of eight; 400 queries. A class is one kind of query at one depth, and
+a band is all queries whose best rows have about one level.
+
+| Target for a class, and for a band | Rows scanned | Recall | Random queries |
+| --- | --- | --- | --- |
+| 0.97, 0.97 | 16,100 | 0.974 | 0.971 |
+| 0.97, 0.95 | 12,300 | 0.965 | 0.971 |
+| 0.965, 0.95 | 10,500 | 0.963 | 0.959 |
+| 0.96, 0.95 | 10,200 | 0.965 | 0.955 |
+
+We tried 0.965 and 0.955 (cef7d09), and went back when another codebook gave 0.956. It is now 0.97 and 0.965: three
+codebooks gave 0.961, 0.970 and 0.967, on 12,900 to 14,400 rows. Rounds of 4 levels instead of 8 saved 2%.
+
 ## k-means
 
-Six rounds on 32 rows a cell. Seeds are chosen in 16 stages, each the worst served of 8 random rows. One run of each, on
+Seeds are chosen in 16 stages, each the worst served of 8 random rows. One run of each, on
 2.5 million rows:
 
 | Seeds | Rows scanned and recall, as 1 partition of 8 | As the only one |
@@ -46,30 +62,48 @@ Six rounds on 32 rows a cell. Seeds are chosen in 16 stages, each the worst serv
 | Random (476bb1a) | 23,200 at 0.974 | 146,300 at 0.988 |
 | Staged (853aacb) | 20,300 at 0.978 | 115,800 at 0.985 |
 
-Training 16,384 cells took 47 to 78 s of one thread on a busy machine, and filing 2.5 million rows again about 30 s more
-on each replica. Cells reach that limit at a million rows a partition, so a bulk load trains at about 16,000, 130,000 and
-a million rows, and is ready before it ends. Steps of a move sent back to back held up other dense writes for 2.5 s on
-an overloaded machine, so a step is now smaller.
+## Keeping up with a load
+
+The first policy trained a cell for every 64 rows, each time the index had grown eightfold, in six rounds. It failed the
+first real bulk load: for 250 s afterwards dense search cost 13 ms and searches were shed. The index was on a codebook of
+2,048 cells while the last was trained, at the lowest priority, and its rows were moved. On 1.25 million rows:
+
+| Cells | Training rows a cell | Rounds | Training, s | Rows scanned | Recall |
+| --- | --- | --- | --- | --- | --- |
+| 2,048 | 32 | 6 | 2 | 240,000 | 0.977 |
+| 8,192 | 16 | 4 | 5 | 17,300 | 0.968 |
+| 16,384 | 32 | 3 | 25 | 12,800 | 0.974 |
+| 16,384 | 32 | 4 | 29 | 13,500 | 0.972 |
+| 16,384 | 32 | 6 | 43 | 15,600 | 0.978 |
+
+Having more cells than the data has clusters is nearly everything, and training them well is nearly nothing. So there is
+now a cell for every 32 rows, retrained at fourfold growth in four rounds (d207c09). The last codebook takes about 16 s and
+is begun at 524,000 rows, when few have to move. Three more things were wrong:
+
+- Steps of a move sent back to back held up other dense writes for 2.5 s. The trainer now rests between steps.
+- During a load each step waited behind the backlog, so steps now grow with the rows added.
+- Measuring recall every 12 s took a third of a core. It now waits two minutes unless the newest rows fit worse.
 
 ## Results
 
-The `recall` example at 853aacb, as one partition of eight: 200 queries, each a document plus noise of length 0.5.
-Recall is estimated from this partition's exact ranking. The machine was busy, so the times are rough.
+The `recall` example at d207c09, whose targets were 0.965 and 0.955, as one partition of eight: 200 queries, each a document
+plus noise of length 0.5. Recall is estimated from this partition's exact ranking. Four shapes ran at once on a virtual
+machine with four AMD EPYC threads.
 
 | Shape | Rows | Recall | µs | Random queries | Worst filter, 0.01% to 50% |
 | --- | --- | --- | --- | --- | --- |
-| Stand-in | 2,500,000 | 0.981 | 555 | 0.967 | 0.977 |
-| Stand-in, as the only partition | 2,500,000 | 0.985 | 2,723 | | |
-| A fifth are near-duplicates | 500,000 | 0.986 | 891 | 0.991 | 0.985 |
-| Uniform random | 300,000 | 0.989 | 3,809 | 0.987 | 0.981 |
-| 768 dimensions | 800,000 | 0.997 | 62,132 | | |
-| 100,000 drifted rows, before any audit | 600,000 | 0.852 | 1,385 | | |
-| The same, once the trainer has acted | 600,000 | 0.987 | 2,715 | | |
+| Stand-in | 524,288 | 0.976 | 184 | 0.982 | 0.976 |
+| Stand-in, as the only partition | 524,288 | 0.983 | 585 | | |
+| A fifth are near-duplicates | 500,000 | 0.984 | 430 | 0.986 | 0.980 |
+| Uniform random | 300,000 | 0.983 | 1,367 | 0.981 | 0.975 |
+| 100,000 drifted rows, before any audit | 600,000 | 0.846 | 832 | | |
+| The same, once the trainer has acted | 600,000 | 0.980 | 620 | | |
+| 768 dimensions (853aacb, on a busy machine) | 800,000 | 0.997 | 62,132 | | |
 
 On a cluster of four partitions and 300,000 documents, with every new vector from a new region, `tidemark bench` measured
 0.986 unfiltered, 0.989 filtered and 0.980 for freshly written neighbours (0e82cbc).
 
 **Misses.** At 768 dimensions recall holds but cells save almost nothing. The likely cause is that the stand-in's 4,096
 topics are then orthogonal and about as many as the cells, so a topic without a cell is scattered everywhere. We have not
-confirmed it, nor tried real embeddings. And a search scans more rows than the prototype's fixed 96 cells did (14,700, for
-0.954): that is the price of the margin, and of serving the hardest queries as well as the rest.
+confirmed it, nor tried real embeddings. As the only partition of 2.5 million rows, a search scans over 100,000 of them
+for recall 0.984, which is more than it needs.

@@ -62,4 +62,12 @@ The store's `partition` benchmark at 853aacb, under 3,750 writes/s, with the wor
 - Copies were first kept up from the start, which brought a bulk load's dense compaction to 13 µs a document. They now
   wait for the first filtered search, and it is 3 µs.
 
-**Left to try.** The pass covers the whole column, though only a tenth of it lies in the scanned cells.
+- A pass over the column was thought cheap enough. On a busy machine with 5 million rows it waits on memory, twice a
+  search. The rows of each value asked for are now kept (548915f), and only ranges need a pass.
+- The choice between copies and look-ups then favoured look-ups too much. With both rules drawn at random within one run,
+  searches on small courts took 2,649 µs under the old and 1,653 under the new (98ffdbb). Prefetching 24 or 160 rows
+  ahead instead of 64, in the same run, gained nothing.
+- Listing the matches of the probed cells with fewer branches (3853888) looked worth a third in a profile, and gave under 5%.
+
+**Left to try.** A range's pass covers the whole column, though only a tenth of it lies in the scanned cells. And a filtered
+search ranks all cells again on each shard, as the gateway's hint is too short for it.
