@@ -70,7 +70,11 @@ struct Lines {
 impl Lines {
     fn open(file: &Place, delimiter: u8) -> Result<Self, BadInput> {
         let allowance = Rc::new(Cell::new(0));
-        let bytes = Bounded { inner: open(file)?.chain(LAST_LINE.as_bytes()), allowance: allowance.clone() };
+        let bytes = Source {
+            after_return: false,
+            inner: open(file)?.chain(LAST_LINE.as_bytes()),
+            allowance: allowance.clone(),
+        };
         let reader = ReaderBuilder::new()
             .delimiter(delimiter)
             .has_headers(false)
@@ -87,23 +91,23 @@ impl Iterator for Lines {
         let mut reader = self.reader.take()?;
         loop {
             self.allowance.set(MAX_ROW_BYTES);
-            let line = reader.position().line();
             let read = reader.read_byte_record(&mut self.record);
-            // The reader's own figure for the start is that of any blank lines before it.
             let bytes = self.record.as_slice();
-            let inner_lines = bytes.iter().filter(|&&byte| byte == b'\n').count() as u64;
+            let is_open = bytes.ends_with(LAST_LINE.as_bytes());
+            // Counted back from the row's end, since the reader's own start is that of any blank lines before it.
+            let line_ends = bytes.iter().filter(|&&byte| byte == b'\n').count() + usize::from(!is_open);
             let place =
-                self.file.at("line", line.max(reader.position().line().saturating_sub(inner_lines + 1)));
+                self.file.at("line", reader.position().line().saturating_sub(line_ends as u64).max(1));
             match read {
                 Err(error) => return Some(Err(place.bad(error))),
-                Ok(_) if bytes.ends_with(LAST_LINE.as_bytes()) => {
+                Ok(_) if is_open => {
                     return Some(Err(place.bad("a quote in this row is never closed")));
                 }
                 Ok(more) if !more || bytes == LAST_LINE.trim_start().as_bytes() => return None,
                 Ok(_) if bytes.trim_ascii().is_empty() => continue,
                 Ok(_) => {}
             }
-            let cells = self.record.iter().map(|cell| decode(cell).map(|text| text.replace("\r\n", "\n")));
+            let cells = self.record.iter().map(|cell| decode(cell).map(String::from));
             let cells = cells.collect::<Result<_, _>>().map_err(|cause| place.bad(cause));
             self.reader = cells.is_ok().then_some(reader);
             return Some(cells.map(|cells| (place, cells)));
@@ -111,19 +115,26 @@ impl Iterator for Lines {
     }
 }
 
-/// Fails once one row has used up its allowance.
-struct Bounded<R> {
+/// Makes every line end a line feed, and fails once one row has used up its allowance.
+struct Source<R> {
     inner: R,
     allowance: Rc<Cell<u64>>,
+    after_return: bool,
 }
 
-impl<R: Read> Read for Bounded<R> {
+impl<R: Read> Read for Source<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let length = self.inner.read(buffer)?;
         let left = self.allowance.get().checked_sub(length as u64);
-        self.allowance.set(
-            left.ok_or_else(|| io::Error::other("the row is longer than 64 MiB; is a quote left open?"))?,
-        );
-        Ok(length)
+        let too_long = || io::Error::other("the row is longer than 64 MiB; is a quote left open?");
+        self.allowance.set(left.ok_or_else(too_long)?);
+        let mut kept = 0;
+        for place in 0..length {
+            let byte = buffer[place];
+            buffer[kept] = if byte == b'\r' { b'\n' } else { byte };
+            kept += usize::from(!(self.after_return && byte == b'\n'));
+            self.after_return = byte == b'\r';
+        }
+        if kept == 0 && length > 0 { self.read(buffer) } else { Ok(kept) }
     }
 }
