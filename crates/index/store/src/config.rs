@@ -18,6 +18,9 @@ pub struct StoreConfig {
     pub max_memory_merge_bytes: u64,
     /// A file may always grow to this size, however small the store is.
     pub min_file_cap_bytes: u64,
+    /// A merge needs room for its output beside its inputs, and the three indexes may merge at once.
+    /// So no file may grow past this share of the store.
+    pub file_cap_permille: u64,
     /// An index is compacted once this much of its files is garbage. Halving it about doubles the rewriting.
     pub max_garbage_percent: u64,
     /// A dense segment gets a copy of the common fields at this size. Smaller ones are soon merged away.
@@ -25,9 +28,6 @@ pub struct StoreConfig {
 }
 
 impl StoreConfig {
-    /// A merge needs room for its output beside its inputs, and the three indexes may merge at once.
-    /// So no file may be larger than this fraction of the store.
-    const FILES_PER_STORE: u64 = 10;
     /// Keeps offsets within 32 bits, and a merge under a minute.
     const MAX_FILE_BYTES: u64 = 2 << 30;
 
@@ -36,12 +36,23 @@ impl StoreConfig {
             shape: Shape { slots, dense_dims, token_dims },
             max_memory_merge_bytes: 8 << 20,
             min_file_cap_bytes: 16 << 20,
+            file_cap_permille: 100,
             max_garbage_percent: 15,
             min_projected_rows: 4096,
         }
     }
 
+    /// Varies the limits a little. Replicas get the same commits, and would otherwise all make each large merge
+    /// at the same moment.
+    pub fn staggered(self, random: u64) -> Self {
+        Self {
+            file_cap_permille: self.file_cap_permille * (75 + random % 26) / 100,
+            max_garbage_percent: (self.max_garbage_percent + (random >> 32) % 5).saturating_sub(2),
+            ..self
+        }
+    }
+
     pub(crate) fn file_cap_bytes(&self, store_bytes: u64) -> u64 {
-        (store_bytes / Self::FILES_PER_STORE).max(self.min_file_cap_bytes).min(Self::MAX_FILE_BYTES)
+        (store_bytes * self.file_cap_permille / 1000).max(self.min_file_cap_bytes).min(Self::MAX_FILE_BYTES)
     }
 }

@@ -131,7 +131,8 @@ impl Projections {
 
 impl Store {
     /// Catches the copies up with the keyword index, and makes those that are missing or stale.
-    pub(crate) fn refresh_projections(&self) {
+    /// `coming` is a merged segment that is about to be published.
+    pub(crate) fn refresh_projections(&self, coming: Option<&Dense>) {
         if !self.projector.is_wanted.load(Relaxed) {
             return;
         }
@@ -153,6 +154,7 @@ impl Store {
             .segments
             .iter()
             .zip(projections)
+            .chain(coming.map(|segment| (segment, None)))
             .filter(|(segment, _)| segment.rows() >= self.config.min_projected_rows);
         let list = large.filter_map(|(segment, projection)| {
             let kept = projection.map(|projection| projection.tidied(segment, dense_from));

@@ -200,13 +200,15 @@ impl Store {
 
     /// Makes one merge if one is due. Returns whether to call again at once, rather than after a pause.
     pub fn maintain(&self, index: Index, tier: Tier) -> Result<bool, StoreError> {
-        if (index, tier) == (Index::Dense, Tier::Disk) {
-            self.refresh_projections();
+        match (index, tier) {
+            (_, Tier::Memory) => Ok(with_index!(self, index, |store| store.merge_in_memory())),
+            (Index::Dense, Tier::Disk) => {
+                self.refresh_projections(None);
+                // Without its copy of the fields, a large segment makes filtered searches several times dearer.
+                self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))
+            }
+            (_, Tier::Disk) => with_index!(self, index, |store| store.merge_on_disk(self.bytes(), |_| ())),
         }
-        with_index!(self, index, |store| match tier {
-            Tier::Memory => Ok(store.merge_in_memory()),
-            Tier::Disk => store.merge_on_disk(self.bytes()),
-        })
     }
 
     /// Makes the index's applied commits durable, and returns the last of them.

@@ -33,7 +33,8 @@ pub(crate) async fn keep_open(shard: &Shard) -> StoreError {
         let slots = SlotRange::of_partition(partition, settings.partitions);
         let (disk, config) = (
             shard.env.disk(),
-            StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into()),
+            StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into())
+                .staggered(shard.env.random()),
         );
         let ended = match shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await {
             Ok(store) => run_replica(shard, Replica::new(store, partition, slots)).await,

@@ -29,12 +29,17 @@ impl<F: IndexFormat> IndexStore<F> {
         let mut bytes = Vec::with_capacity(merge.inputs.iter().map(|input| input.bytes as usize).sum());
         merge.write(&mut bytes).expect("writing to memory cannot fail");
         let merged = merge.open(bytes.into(), None).expect("a segment reads back as it was written");
-        self.replace(&merge, merged);
+        self.replace(&merge, Arc::new(merged));
         true
     }
 
     /// Makes one merge of checkpointed files, if one is due. Returns whether another may follow at once.
-    pub fn merge_on_disk(&self, store_bytes: u64) -> Result<bool, StoreError> {
+    /// `warm` sees the result before any search does.
+    pub fn merge_on_disk(
+        &self,
+        store_bytes: u64,
+        warm: impl FnOnce(&Arc<Segment<F>>),
+    ) -> Result<bool, StoreError> {
         let mut replaced = self.replaced.lock();
         replaced.retain(|segment| Arc::strong_count(segment) > 1);
         self.save_if_outdated()?;
@@ -61,7 +66,8 @@ impl<F: IndexFormat> IndexStore<F> {
         drop(segments);
 
         let mut merge = Merge::new(&inputs, &retention);
-        let merged = self.write_file(&mut merge)?;
+        let merged = Arc::new(self.write_file(&mut merge)?);
+        warm(&merged);
         let mut saved = self.saved.lock();
         self.replace(&merge, merged);
         let is_small = inputs.iter().map(|input| input.bytes).sum::<u64>() < PAUSE_AFTER_BYTES;
@@ -70,14 +76,14 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 
     /// Publishes a merge's result in place of its inputs.
-    pub(super) fn replace(&self, merge: &Merge<'_, F>, mut merged: Segment<F>) {
+    pub(super) fn replace(&self, merge: &Merge<'_, F>, merged: Arc<Segment<F>>) {
         let _writer = self.writer.lock();
-        merge.catch_up(&mut merged);
+        merge.catch_up(&merged);
         let mut next = Snapshot::clone(&self.snapshot());
         let mut segments = next.segments.to_vec();
         let start = segments.iter().position(|segment| Arc::ptr_eq(segment, &merge.inputs[0]));
         let start = start.expect("no two jobs take the same segment");
-        segments.splice(start..start + merge.inputs.len(), [Arc::new(merged)]);
+        segments.splice(start..start + merge.inputs.len(), [merged]);
         next.segments = segments.into();
         self.snapshot.store(Arc::new(next));
     }

@@ -220,8 +220,8 @@ impl<F> Segment<F> {
         }
     }
 
-    /// Ends rows whose deaths may be older than some that are noted already.
-    fn end_late(&mut self, late: &[(Commit, u32)]) {
+    /// Ends rows whose deaths may be older than some that are noted already. Only before publishing.
+    fn end_late(&self, late: &[(Commit, u32)]) {
         let Some(earliest) = late.iter().map(|death| death.0).min() else { return };
         let in_order = self.deaths.lock().rows.partition_point(|&row| self.died(row) <= earliest);
         late.iter().for_each(|&(died, row)| self.end(row, died));

@@ -106,7 +106,7 @@ impl<'a, F: Format> Merge<'a, F> {
     }
 
     /// Ends the merged rows that ended in the inputs while the merge ran.
-    pub fn catch_up(&self, merged: &mut Segment<F>) {
+    pub fn catch_up(&self, merged: &Segment<F>) {
         let mut deaths = Vec::new();
         for (input, &count) in self.inputs.iter().zip(&self.death_counts) {
             for row in input.deaths_after(count) {
