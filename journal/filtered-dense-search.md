@@ -68,6 +68,12 @@ The store's `partition` benchmark at 853aacb, under 3,750 writes/s, with the wor
   searches on small courts took 2,649 µs under the old and 1,653 under the new (98ffdbb). Prefetching 24 or 160 rows
   ahead instead of 64, in the same run, gained nothing.
 - Listing the matches of the probed cells with fewer branches (3853888) looked worth a third in a profile, and gave under 5%.
+- Looking up a batch of candidates' keyword rows together (4bfe215) gave 1,993 µs against 2,041 within one run, where
+  unfiltered searches differed as much by chance. It was removed. Offering rows in larger batches gained nothing either.
+
+On a virtual machine with four busy AMD EPYC threads and 5 to 6 million rows, as one partition of four, these changes and
+a smaller recall margin took a filtered dense stage from 2.4 ms to between 1.5 and 2.0 over several runs, and an unfiltered
+one from 0.49 ms to between 0.34 and 0.47.
 
 **Left to try.** A range's pass covers the whole column, though only a tenth of it lies in the scanned cells. And a filtered
 search ranks all cells again on each shard, as the gateway's hint is too short for it.

@@ -142,14 +142,6 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         (passes == Ok(true)).then_some(ranked)
     }
 
-    /// Finds these documents' keyword rows together, so that judging each one then waits for no memory.
-    fn prefetch_keyword_rows(&self, ordinals: impl Iterator<Item = Ordinal>) {
-        let (table, at) = (&self.reader.documents.table, self.reader.view.at.keyword);
-        let version = |ordinal| Some((ordinal, table.lock(ordinal).held(Index::Keyword, at)?.born()));
-        let versions: Vec<_> = ordinals.filter_map(version).collect();
-        std::hint::black_box(segment::locate_all(&self.reader.keyword.snapshot.segments, &versions));
-    }
-
     fn keep(&mut self, ranked: Ranked) {
         if ranked.is_eligible() {
             self.best.push(ranked);
@@ -200,9 +192,6 @@ impl<F: IndexFormat> Collector for StageCollector<'_, F> {
                 count += 1;
             }
 
-            if self.conditions.is_some() {
-                self.prefetch_keyword_rows(visible[..count].iter().map(|&(ordinal, _)| ordinal));
-            }
             for &(ordinal, score) in &visible[..count] {
                 if score >= self.threshold
                     && let Some(ranked) = self.judge(ordinal, score)
