@@ -10,6 +10,7 @@ Fails unless the three stages beat BM25 and come within 0.01 of the float pipeli
 
 import argparse
 import gzip
+import itertools
 import json
 import math
 import re
@@ -42,8 +43,18 @@ def ndcg_at_10(rankings: Rankings, relevant: list[set[str]]) -> float:
     def gain(ranks: list[int]) -> float:
         return sum(1 / math.log2(rank + 2) for rank in ranks if rank < 10)
 
-    found = [[rank for rank, id in enumerate(ids) if id in wanted] for ids, wanted in zip(rankings, relevant)]
-    return float(np.mean([gain(ranks) / gain(list(range(len(wanted)))) for ranks, wanted in zip(found, relevant)]))
+    found = [
+        [rank for rank, id in enumerate(ids) if id in wanted]
+        for ids, wanted in zip(rankings, relevant, strict=True)
+    ]
+    return float(
+        np.mean(
+            [
+                gain(ranks) / gain(list(range(len(wanted))))
+                for ranks, wanted in zip(found, relevant, strict=True)
+            ]
+        )
+    )
 
 
 @contextmanager
@@ -97,7 +108,9 @@ def encode(text: str) -> tuple[NDArray[np.int64], Floats]:
     ids = tokenizer(text, add_special_tokens=False, verbose=False)["input_ids"]
     count = max(1, math.ceil(len(ids) / (model.max_seq_length - 2)))
     cuts = [number * len(ids) // count for number in range(count + 1)]
-    windows = [[tokenizer.cls_token_id, *ids[a:b], tokenizer.sep_token_id] for a, b in zip(cuts, cuts[1:])]
+    windows = [
+        [tokenizer.cls_token_id, *ids[a:b], tokenizer.sep_token_id] for a, b in itertools.pairwise(cuts)
+    ]
     rows = [model[0].auto_model(torch.tensor([window])).last_hidden_state[0].numpy() for window in windows]
     return np.concatenate(windows), np.concatenate(rows)
 
@@ -139,7 +152,7 @@ def float_pipeline(corpus: dict[str, str], queries: list[str], cores: int) -> Ra
         encoded_queries = list(pool.map(encode_query, queries, chunksize=16))
     vectors = np.array([vector for vector, _ in documents])
     rankings = []
-    for (vector, tokens), by_keyword in zip(encoded_queries, bm25_candidates(texts, queries)):
+    for (vector, tokens), by_keyword in zip(encoded_queries, bm25_candidates(texts, queries), strict=True):
         candidates = np.union1d(by_keyword, np.argsort(-(vectors @ vector))[:CANDIDATES])
         scores = [(documents[number][1] @ tokens.T).max(0).sum() for number in candidates]
         rankings.append([ids[number] for number in candidates[np.argsort(scores)[::-1]]])

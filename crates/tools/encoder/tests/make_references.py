@@ -20,10 +20,10 @@ from transformers import BertConfig, BertModel, BertTokenizerFast
 HERE = Path(__file__).parent
 TEXTS = [
     "Qualified immunity",
-    "The officers’ search of the café violated 42 U.S.C. § 1983; see *692, *693!",
+    "The officers\u2019 search of the café violated 42 U.S.C. § 1983; see *692, *693!",
     "",
 ]
-WORDS = "the of a court search warrant qualified immunity officers violated see tax water rights".split()
+WORDS = "the of court search warrant qualified immunity officers violated see tax water rights"
 # Enough of each real token vector to show any fault, while the files stay small.
 KEPT_DIMS = 16
 
@@ -31,12 +31,18 @@ KEPT_DIMS = 16
 def make_tiny(folder: Path, colbert: bool) -> None:
     characters = string.ascii_lowercase + string.digits
     vocabulary = ["[PAD]", "[unused0]", "[unused1]", "[UNK]", "[CLS]", "[SEP]", "[MASK]", *string.punctuation]
-    vocabulary += [*characters, *("##" + character for character in characters), *(w for w in WORDS if w != "a")]
+    vocabulary += [
+        *characters,
+        *("##" + character for character in characters),
+        *WORDS.split(),
+    ]
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as scratch:
         (Path(scratch) / "vocab.txt").write_text("\n".join(vocabulary))
-        BertTokenizerFast(f"{scratch}/vocab.txt").backend_tokenizer.save(str(folder / "tokenizer.json"), False)
+        BertTokenizerFast(f"{scratch}/vocab.txt").backend_tokenizer.save(
+            str(folder / "tokenizer.json"), False
+        )
     config = BertConfig(
         vocab_size=len(vocabulary),
         hidden_size=36,
@@ -48,11 +54,14 @@ def make_tiny(folder: Path, colbert: bool) -> None:
     )
     config.to_json_file(folder / "config.json")
     weights = {
-        name: torch.randn_like(value) * (1.0 if "word_embeddings" in name else 0.1) + ("LayerNorm.weight" in name)
+        name: torch.randn_like(value) * (1.0 if "word_embeddings" in name else 0.1)
+        + ("LayerNorm.weight" in name)
         for name, value in BertModel(config, add_pooling_layer=False).state_dict().items()
     }
     if colbert:
-        weights = {f"bert.{name}": value for name, value in weights.items()} | {"linear.weight": torch.randn(20, 36)}
+        weights = {f"bert.{name}": value for name, value in weights.items()} | {
+            "linear.weight": torch.randn(20, 36)
+        }
     save_file(weights, folder / "model.safetensors", {"format": "pt"})
 
 
@@ -73,7 +82,9 @@ def sentence_cases(name: str) -> list[dict[str, object]]:
         pieces = model.tokenize([text])["input_ids"][0]
         by_piece = torch.stack([units[pieces == piece].sum(0) for piece in pieces.unique()])
         vector = model.encode(text, convert_to_tensor=True, normalize_embeddings=True)
-        cases.append({"text": text, "vector": rounded(vector), "query": unit_rows(rows), "filing": unit_rows(by_piece)})
+        cases.append(
+            {"text": text, "vector": rounded(vector), "query": unit_rows(rows), "filing": unit_rows(by_piece)}
+        )
     return cases
 
 

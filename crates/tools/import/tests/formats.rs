@@ -106,6 +106,7 @@ fn faults_name_the_file_the_line_and_the_cause() {
         ("f.csv", b"Report\nid,text\na,x\n", "f.csv, line 1: the header \"Report\" has no id column"),
         ("f.csv", b"id,text,Text\na,x,y\n", "\"text\" appears twice"),
         ("f.csv", b"id,text,filed\na,x,1/2/2019\n", "line 2: `filed` is \"1/2/2019\", a date that is not"),
+        ("f.csv", b"id,text,filed\na,x,43557\n", "count of days"),
         ("f.csv", b"id;text;fee\na;x;1,5\n", "`fee` is \"1,5\", a number with a comma"),
         ("f.csv", b"id;text;fee\na;x;1.250\n", "whose point may part thousands"),
         ("f.csv", long_id.as_bytes(), "the id has 513 bytes"),
@@ -130,7 +131,7 @@ fn a_folder_gives_a_filing_for_each_text_file() {
     let folder = tempfile::tempdir().unwrap();
     fs::create_dir(folder.path().join("ca1")).unwrap();
     for (name, text) in
-        [("ca1/Doe v. Roe.txt", "\u{feff}One.\r\nTwo."), ("scan.pdf", "x"), (".hidden.txt", "x")]
+        [("ca1/Doe v. Roe.txt", "\u{feff}One.\r\nTwo.\r\n\r\n"), ("scan.pdf", "x"), (".hidden.txt", "x")]
     {
         fs::write(folder.path().join(name), text).unwrap();
     }

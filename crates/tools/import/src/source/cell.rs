@@ -36,6 +36,9 @@ pub fn value(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result<V
         None if is_local_date(text) => {
             unclear(&format!("a date that is not YYYY-MM-DD; give its form, as in --type {column}=%m/%d/%Y"))
         }
+        None if is_day_count(column, text) => {
+            unclear("a spreadsheet's count of days; save the column as dates")
+        }
         None if is_local_number(text) => unclear("a number with a comma or spaces; write it as 1234.5"),
         // Where cells are parted by semicolons, the comma is the decimal mark and the point parts thousands.
         None if delimiter == b';'
@@ -77,6 +80,12 @@ fn is_local_date(text: &str) -> bool {
     };
     let is_day_or_month = |part| is_day(part) || is_month(part);
     !is_iso && is_day_or_month(b) && ((is_day_or_month(a) && is_year(c)) || (is_year(a) && is_day(c)))
+}
+
+/// A spreadsheet saves a date that has lost its format as the days since 1900.
+fn is_day_count(column: &str, text: &str) -> bool {
+    let is_for_dates = column.split([' ', '_', '-']).any(|word| ["date", "filed", "decided"].contains(&word));
+    is_for_dates && text.len() == 5 && is_digits(text)
 }
 
 fn is_local_number(text: &str) -> bool {

@@ -52,7 +52,8 @@ fn row(root: &Path, entry: &DirEntry, input: &Input) -> Result<(Place, Row), Bad
     if bytes.len() > MAX_TEXT_BYTES {
         return Err(place.bad(format_args!("the text has more than the limit of {MAX_TEXT_BYTES} bytes")));
     }
-    let text = decode(&bytes).map_err(|cause| place.bad(cause))?.replace("\r\n", "\n");
+    let text =
+        decode(&bytes).map_err(|cause| place.bad(cause))?.trim().replace("\r\n", "\n").replace('\r', "\n");
     let row = vec![
         (input.id_column.clone().unwrap_or("id".into()), id.into()),
         (input.text_column.last().cloned().unwrap_or_default(), text.into()),
