@@ -1,8 +1,8 @@
 //! BERT's forward pass, on one thread, with the same bits on every processor.
 //!
 //! A cursor or a cited search sends its text again, perhaps to another gateway, and must get the same scores.
-//! Tensor libraries order their sums by the processor's vector width and cache sizes, so their last bits
-//! differ between machines. Here the order is fixed in the source, and the compiler may not change it.
+//! Tensor libraries cut their sums to suit the processor's vector width and caches, and promise no order.
+//! Here the order is fixed in the source, and the compiler may not change it.
 
 mod math;
 mod matrix;
