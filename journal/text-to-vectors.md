@@ -36,7 +36,7 @@ We began our own for the bits, not the speed. candle's matrix library picks kern
 sums by the size of the L1 cache, and promises no order. One changed bit can change a quantised query, and with it a
 cited ranking. We could not make it happen: with four threads, and on valgrind's emulated processor, candle gave the
 same bits. So the gain is a guarantee, which a test checks across instruction sets, and 2.5 times the speed. The price
-is 500 lines, and BERT models only. The candle timing was a throwaway call of its stock BERT, and was not committed.
+is 600 lines, and BERT models only. The candle timing was a throwaway call of its stock BERT, and was not committed.
 
 The first kernel was plain loops over arrays, left to the compiler: 575 ms, with a bounds check and a spill beside
 each multiply. Removing the checks made it 10 s, because the compiler then chose to vectorise the wrong loop. Naming the
