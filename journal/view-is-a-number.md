@@ -49,19 +49,22 @@ end of that list before it publishes.
 bring back the leak. Instead the floor is published before anything is forgotten, and a search that finds its commit expired at the
 end is refused.
 
-**How much garbage to allow.** A simulation of the merge policy, for an hour of the same writes, gave for the keyword index:
+**How eagerly to merge.** The run above merged for three-fold growth and allowed 10% garbage. It wrote 39 MiB/s, about eight times
+what came in, and on a full cluster keyword compaction took 4.3 of the shards' 48 cores. We had assumed that segments were dear to
+search. They are not: with 19 and 24 keyword segments the stage took 743 and 734 µs, and runs differ by more than that. A simulation
+of the policy gave, for the keyword index of 5 million documents:
 
-| Garbage allowed | Rewrites on disk of each new row | Rows kept over live rows | Files |
-| --- | --- | --- | --- |
-| **10%** | 6.0 | 1.14 | 10 |
-| 15% | 4.9 | 1.20 | 10 |
-| 20% | 4.4 | 1.27 | 9 |
-| 10%, favouring old files | 5.9 | 1.14 | 10 |
-| 10%, merging only for five-fold growth | 4.8 | 1.15 | 12 |
+| Growth | Garbage allowed | Rewrites on disk of each new row | In a bulk load | Rows kept over live rows | Files |
+| --- | --- | --- | --- | --- | --- |
+| 3 | 10% | 5.8 | 2.5 | 1.14 | 10 |
+| 7 | 10% | 4.8 | 1.4 | 1.15 | 12 |
+| **7** | **15%** | **3.7** | **1.4** | **1.20** | **13** |
+| 7 | 20% | 3.2 | 1.4 | 1.28 | 12 |
 
-Only 10% keeps the stand-in under 2,000 bytes a document: it measured 1,650 when loaded and 1,880 after the six minutes. That run
-wrote 39 MiB/s, about eight times what came in. It is worse than the simulation, which leaves out checkpoints and its own first ten
-minutes; files from one load all reach the limit together.
+Favouring old files, as log-structured file systems do, changed nothing (5.94 against 5.95). We took the most garbage that keeps the
+stand-in under 2,000 bytes a document. Measured on 5 million documents with 7,500 writes/s per index for ten minutes, it went from
+1,540 bytes to 1,860, and peaked at 1.4 times the live data. Keyword merges in a bulk load, checkpoints included, fell from 35 to 22 µs
+a document.
 
 ## What went wrong
 
