@@ -46,6 +46,7 @@ pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> En
         ended = follower.seal(sealed) => ended,
         ended = follower.fetch(Steps::new(to_fetch, shard.map().settings.partitions), fetched) => ended,
         ended = follower.apply(to_apply) => ended,
+        ended = follower.merge() => ended,
     }
 }
 
@@ -110,14 +111,19 @@ impl Follower<'_> {
             let store = replica.store.clone();
             shard.meter.run(Lane::Apply(index), Work::Apply(index), move || store.apply(index, &step)).await;
             replica.update(|state| state.applied[index] = replica.store.applied()[index]);
+        }
+    }
 
-            let store = replica.store.clone();
-            let merge = move || {
-                while store.maintain(index, Tier::Memory)? {}
-                Ok(())
-            };
-            if let Err(error) = shard.meter.run(Lane::Apply(index), Work::Compact(index), merge).await {
-                return Ended::Store(error);
+    /// Beside applying, not between its steps: a replica that stalls for a merge falls out of the rotation.
+    async fn merge(&self) -> Ended {
+        let Self { shard, replica, index, .. } = *self;
+        loop {
+            let (store, applied) = (replica.store.clone(), replica.state().applied[index]);
+            let merge = move || store.maintain(index, Tier::Memory);
+            match shard.meter.run(Lane::Apply(index), Work::Compact(index), merge).await {
+                Ok(true) => {}
+                Ok(false) => replica.until(|state| state.applied[index] > applied).await,
+                Err(error) => return Ended::Store(error),
             }
         }
     }
