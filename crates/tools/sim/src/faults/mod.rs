@@ -17,6 +17,7 @@ use std::{
 };
 
 use anyhow::Result;
+use clap::ValueEnum;
 use futures::future::join_all;
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_wire::{Address, map::Role};
@@ -24,7 +25,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Cluster;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 enum Kind {
     Stop,
     Crash,
@@ -46,31 +47,6 @@ enum Kind {
     AddNode,
     Drain,
 }
-
-const KINDS: [Kind; 19] = {
-    use Kind::*;
-    [
-        Stop,
-        Crash,
-        PowerLoss,
-        SilentPowerLoss,
-        FailingDisk,
-        Pause,
-        Blackout,
-        Isolation,
-        Partition,
-        OneWayPartition,
-        Delay,
-        ClockJump,
-        SlowNode,
-        FullDisk,
-        EmptyDisk,
-        OldDisk,
-        FlippedBit,
-        AddNode,
-        Drain,
-    ]
-};
 
 /// Longer than the log is kept, and than a dead node keeps its place.
 const LONG_ABSENCE_MS: Range<u64> = 38_000..45_000;
@@ -122,7 +98,8 @@ impl Faults {
     /// Returns once every fault has been taken back, and every drain has finished.
     pub async fn inflict(&self) -> Result<()> {
         let count = self.draw(2..9) as usize;
-        let kinds: Vec<Kind> = KINDS.choose_multiple(&mut self.random.borrow_mut(), count).copied().collect();
+        let kinds: Vec<Kind> =
+            Kind::value_variants().choose_multiple(&mut self.random.borrow_mut(), count).copied().collect();
         let absence = self.one_in(LONG_RUNS_ONE_IN).then(|| self.millis(LONG_ABSENCE_MS));
         self.end.set(Instant::now() + USUAL_RUN + absence.unwrap_or_default());
         let stream = async || {

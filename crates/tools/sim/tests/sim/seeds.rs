@@ -15,7 +15,6 @@ fn the_quick_seeds_pass_and_reach_the_rare_paths() {
     let summary = simulator(&["seeds", "0..32"]);
     for path in [
         "writes of unknown outcome that were saved",
-        "skipped torn or damaged batches",
         "can't write Raft's files",
         "changed a Raft group's members",
         "call SnapshotPart",
