@@ -53,14 +53,36 @@ with rival puts.
 
 ## Does it notice a bug?
 
-Four were planted, one at a time, and the 32 seeds of the test suite run on each.
+Three were planted, one at a time, and the 32 seeds of the test suite run on each.
 
-PLANTED
+| Planted | Seeds that failed |
+| --- | --- |
+| A gateway ignores the barrier's deletes | 19 |
+| Raft's log is never synced | 11 |
+| Batches are never synced | 8 |
+
+A fourth, storing one copy of a batch instead of two, proved nothing: writes simply stopped being saved.
 
 ## The long run
 
-LONGRUN
+Seeds 0 to 9,999 all passed at commit 610a48a: 50 simulated hours, in 14 minutes with ten processes on a busy machine. They had
+92,914 faults, and 1,160,757 answers with 6,591,027 hits were judged. Another 299 could not be.
+
+| Rare path | Times |
+| --- | --- |
+| Writes of unknown outcome that turned out to be saved | 5,270 |
+| Raft snapshot parts sent | 6,187 |
+| Raft's writes waiting for a full or failing disk | 22,089 |
+| Drained nodes switched off | 2,850 |
+| Torn or damaged batches skipped | 1,685 |
+| Damaged Raft files set aside | 311 |
+| Damaged shard files found | 125 |
+| Shards left behind by the log | 282 |
+| Copies from a peer | 417 |
+
+Two paths hardly ran: a copy that was cut short (17 times), and a damaged batch found while the node was running (2).
 
 ## Fuzzing
 
-FUZZ
+Seeded mutation needs no nightly compiler, and can send its input through a whole simulated cluster. 9.3 million inputs found
+nothing. No coverage-guided fuzzer was run.
