@@ -24,9 +24,10 @@ const SAMPLED_ROWS_A_CELL: usize = 64;
 /// For 64 dimensions. Beyond this, choosing cells costs more than smaller cells save.
 const MOST_CELLS: usize = 16_384;
 /// Bounds the memory of the rows that a codebook is trained and measured on.
-const TRAINING_BYTES: usize = 192 << 20;
-/// Bounds the time of an audit to about two seconds.
-const AUDIT_BYTES: usize = 48 << 20;
+const TRAINING_BYTES: usize = 320 << 20;
+/// These bound an audit to some seconds. Fewer rows would hold few near neighbours, and fit too wide a reach.
+const AUDIT_ROWS: usize = 768 << 10;
+const AUDIT_BYTES: usize = 192 << 20;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
 /// A step of a move files about this many bytes of rows again, which takes about a tenth of a second.
@@ -122,9 +123,11 @@ impl Trainer {
         self.audit(corpus, &filing, codebook, now, stop)
     }
 
-    /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells.
+    /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells. But only
+    /// a few fewer: with more clusters than cells, a search of wide vectors has to scan nearly every row.
     fn cells_for(&self, documents: usize) -> usize {
-        let most = (MOST_CELLS * MOST_CELLS * 64 / row_width(self.dims).max(64)).isqrt();
+        let width = row_width(self.dims).max(64);
+        let most = (MOST_CELLS.pow(4) * 64 / width).isqrt().isqrt().min(TRAINING_BYTES / width / ROWS_A_CELL);
         (documents / ROWS_A_CELL).min(most).next_multiple_of(BLOCK_CELLS)
     }
 
@@ -154,7 +157,8 @@ impl Trainer {
         now: Duration,
         stop: Stop<'_>,
     ) -> Option<Directive> {
-        let (documents, most_rows) = (corpus.documents() as usize, AUDIT_BYTES / row_width(self.dims));
+        let (documents, most_rows) =
+            (corpus.documents() as usize, AUDIT_ROWS.min(AUDIT_BYTES / row_width(self.dims)));
         let rows = documents.min(most_rows);
         let mut fresh = Sample::new(self.dims);
         corpus.newest(rows / FRESH_SHARE, &mut fresh);
