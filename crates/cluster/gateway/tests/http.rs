@@ -107,7 +107,9 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
     {
         for (method, operation) in methods.as_object().unwrap() {
             let allowed = match operation["operationId"].as_str().unwrap() {
-                "search" | "document" | "read" | "holds" | "place_hold" => [true, false, false, true],
+                "search" | "document" | "read" | "list" | "holds" | "place_hold" => {
+                    [true, false, false, true]
+                }
                 "write" | "remove_writer" => [false, true, false, true],
                 "missing" => [true, true, false, true],
                 "status" | "metrics" => [true; 4],
@@ -132,7 +134,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
             routes += 1;
         }
     }
-    assert_eq!(routes, 15);
+    assert_eq!(routes, 16);
 }
 
 #[tokio::test]
