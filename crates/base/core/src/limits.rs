@@ -5,6 +5,8 @@ pub const MAX_REVISION: u64 = (1 << 53) - 1;
 pub const MAX_ID_BYTES: usize = 512;
 pub const MAX_TEXT_BYTES: usize = 8 << 20;
 pub const MAX_FIELDS_BYTES: usize = 64 << 10;
+/// The most dimensions for which the vector kernels' sums are known to fit 32 bits.
+pub const MAX_DIMS: usize = 4096;
 pub const MAX_DOCUMENT_TOKENS: usize = 4096;
 pub const MAX_BATCH_OPS: usize = 10_000;
 pub const MAX_BATCH_BYTES: usize = 64 << 20;

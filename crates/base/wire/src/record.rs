@@ -21,6 +21,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// The size of its batches, for all partitions together.
+    pub fn batch_bytes(&self) -> u64 {
+        self.batches.iter().map(|batch| u64::from(batch.bytes)).sum()
+    }
+
     /// What `stamp.hash` must be: a hash of everything else in the record, `previous_hash` included.
     pub fn digest(&self) -> u64 {
         let Self { stamp, previous_hash, batches, deletes, floor, held } = self;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use tidemark_core::SLOTS;
+use tidemark_core::{SLOTS, limits::MAX_DIMS};
 use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
@@ -19,9 +19,6 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// As many as the largest cluster has machines.
 const MAX_REPLICAS: u16 = 1000;
-
-/// The longest vector that the indexes take.
-const MAX_DIMENSIONS: u16 = 4096;
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -85,8 +82,8 @@ pub(crate) fn check_settings(settings: &Settings) -> Result<(), String> {
     let ranges = [
         ("partitions", settings.partitions, SLOTS),
         ("replicas", settings.replicas, MAX_REPLICAS),
-        ("dense dimensions", settings.dense_dims, MAX_DIMENSIONS),
-        ("token dimensions", settings.token_dims, MAX_DIMENSIONS),
+        ("dense dimensions", settings.dense_dims, MAX_DIMS as u16),
+        ("token dimensions", settings.token_dims, MAX_DIMS as u16),
     ];
     match ranges.into_iter().find(|(_, value, most)| !(1..=*most).contains(value)) {
         Some((name, value, most)) => Err(format!("{name} must be from 1 to {most}, not {value}")),

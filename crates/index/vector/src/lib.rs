@@ -15,7 +15,7 @@ mod train;
 
 pub use cells::{Codebook, Codebooks, Directive, Effect, Filing, Generation, Moved, Probes, Reach};
 pub use dense::{DenseCollector, DenseSearch, DenseSegment, encode_dense};
-pub use quantize::{InvalidVector, MAX_DIMS, Vectors, check};
+pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};
 pub use train::{Corpus, Sample, Trainer, train};
 

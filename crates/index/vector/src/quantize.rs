@@ -2,12 +2,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_core::limits::MAX_DIMS;
 use zerocopy::little_endian::I16;
 
 use crate::entries;
 
-/// The most dimensions for which the kernels' sums are known to fit 32 bits.
-pub const MAX_DIMS: usize = 4096;
 /// The longest vector: 256 products of two such lengths still add up to a finite `f32`.
 const MAX_LENGTH: f64 = 1e18;
 /// The length of a 16-bit row. The product of two fits an `i32`, and rounding moves one by 0.1% at most.

@@ -36,10 +36,6 @@ fn beat(record: &Record) -> u64 {
     record.stamp.elapsed_ms / BEAT_MS
 }
 
-fn batch_bytes(record: &Record) -> u64 {
-    record.batches.iter().map(|batch| u64::from(batch.bytes)).sum()
-}
-
 impl Steps {
     pub fn new(waiting: UnboundedReceiver<Waiting>, partitions: u16) -> Self {
         Self { waiting, first: None, max_bytes: STEP_BYTES * u64::from(partitions), streaming_in: None }
@@ -54,7 +50,7 @@ impl Steps {
         if due > Instant::now() {
             sleep_until(due).await;
         }
-        let (mut bytes, mut records) = (batch_bytes(&last), vec![last.clone()]);
+        let (mut bytes, mut records) = (last.batch_bytes(), vec![last.clone()]);
         while bytes < self.max_bytes && records.len() < STEP_COMMITS {
             let next = if self.streaming_in == Some(beat(&last)) {
                 timeout_at(due + Duration::from_millis(BEAT_MS), self.waiting.recv()).await.ok().flatten()
@@ -63,7 +59,7 @@ impl Steps {
             };
             self.first = next;
             let Some((record, _)) = self.first.take_if(|(_, due)| *due <= Instant::now()) else { break };
-            bytes += batch_bytes(&record);
+            bytes += record.batch_bytes();
             last = record;
             records.push(last.clone());
         }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidemark_core::limits::MAX_DIMS;
 use tidemark_segment::{Damaged, SectionWriter, Sections};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
@@ -12,7 +13,7 @@ use zerocopy::{
 
 use super::{Centroids, Probes, Ruler};
 use crate::{
-    MAX_DIMS, Vectors,
+    Vectors,
     dense::row_width,
     entries,
     kernel::{BLOCK_CELLS, Kernel},

@@ -45,14 +45,14 @@ impl History {
             && let Some(next) = self.records.get((self.trimmed.0 - self.dropped.0) as usize)
             && (self.trimmed < trim.unwanted || self.backlog_bytes > trim.slack_bytes)
         {
-            self.backlog_bytes -= batch_bytes(next);
+            self.backlog_bytes -= next.batch_bytes();
             self.trimmed = next.stamp.commit;
         }
         let copied = self.followers.values().copied().fold(self.trimmed, Commit::min);
         self.records.drain(..(copied.0 - self.dropped.0) as usize);
         self.dropped = copied;
 
-        self.backlog_bytes += batch_bytes(&record);
+        self.backlog_bytes += record.batch_bytes();
         self.records.push_back(Arc::new(record));
     }
 
@@ -102,8 +102,4 @@ impl History {
     pub fn backlog_bytes(&self) -> u64 {
         self.backlog_bytes
     }
-}
-
-fn batch_bytes(record: &Record) -> u64 {
-    record.batches.iter().map(|batch| u64::from(batch.bytes)).sum()
 }
