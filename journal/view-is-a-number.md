@@ -72,6 +72,8 @@ a document.
   no scrub could find it. Inputs are now verified after they are read.
 - Merges used at most half of the free space, so a disk that a hold had filled could stay full after it ended.
 - Each failed checkpoint kept its segments out of later merges, so a full disk would have slowed searches without bound.
+- A merged dense segment was published seconds before its copy of the fields was made, and on every replica at once. Without those
+  copies a partition answered 1,300 searches a second in place of 2,900. The copy is now made first, and replicas vary their limits.
 - We assumed that a 2 MiB write buffer gave huge pages. On ext4, appends of 2 MiB less 1,000 bytes gave none at all, and exact
   ones gave all. On a million documents, timed alternately on a busy machine, a search then took 910, 892 and 946 µs,
   against 876, 1,066 and 1,180 µs for the same files in small pages on tmpfs.

@@ -82,6 +82,11 @@ pub struct Projector {
 }
 
 impl Projector {
+    /// A store that opens with rows is about to take its share of the searches, so it should not wait for one.
+    pub fn new(has_rows: bool) -> Self {
+        Self { is_wanted: has_rows.into(), ..Self::default() }
+    }
+
     /// The copies, for a filtered search.
     pub fn current(&self) -> Guard<Arc<Projections>> {
         if !self.is_wanted.load(Relaxed) {

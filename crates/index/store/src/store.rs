@@ -91,7 +91,7 @@ impl Store {
             dense,
             token,
             tally,
-            projector: Projector::default(),
+            projector: Projector::new(!segments.is_empty()),
             recent_views: RecentViews::default(),
             scrubbed: Mutex::default(),
         };
