@@ -82,6 +82,10 @@ Seeds 0 to 9,999 all passed at commit 610a48a: 50 simulated hours, in 14 minutes
 
 Two paths hardly ran: a copy that was cut short (17 times), and a damaged batch found while the node was running (2).
 
+Of 3,000 more seeds on later code, one failed, and the fault was the simulator's. It emptied a second voter's disk before the
+first had caught up, because a map with no leader still showed every node ready. The cluster refused and said why. The
+simulator now also asks the node itself.
+
 ## Fuzzing
 
 Seeded mutation needs no nightly compiler, and can send its input through a whole simulated cluster. 9.3 million inputs found

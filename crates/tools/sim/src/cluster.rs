@@ -52,6 +52,7 @@ pub(crate) struct Process {
     pub gateway: Arc<OnceLock<Gateway>>,
     rpc: Rpc,
     log: Arc<OnceLock<LogNode>>,
+    membership: Arc<OnceLock<MapClient>>,
 }
 
 impl Cluster {
@@ -110,6 +111,7 @@ impl Cluster {
             env: env.clone(),
             gateway: Arc::default(),
             log: Arc::default(),
+            membership: Arc::default(),
         };
         (machine.process, machine.starts) = (Some(process.clone()), machine.starts + 1);
         let (cluster, identity, start) = (self.clone(), machine.identity.clone(), machine.starts);
@@ -123,10 +125,15 @@ impl Cluster {
     }
 
     /// What `tidemark node` does, less the HTTP server.
-    async fn run_node(&self, Process { env, rpc, gateway, log }: Process, identity: Identity) -> Result<()> {
+    async fn run_node(
+        &self,
+        Process { env, rpc, gateway, log, membership: joined }: Process,
+        identity: Identity,
+    ) -> Result<()> {
         let (router, address, role) = (Router::new(), identity.address.clone(), identity.role);
         let seeds = self.seeds.lock().clone();
         let membership = MapClient::join(env.clone(), rpc.clone(), seeds, identity).await?;
+        let _ = joined.set(membership.clone());
         rpc.listen(&address, router.clone()).await?;
         match role {
             Role::Log => {
@@ -198,6 +205,11 @@ impl Cluster {
 
     pub(crate) fn process(&self, address: &Address) -> Option<Process> {
         self.machines.lock()[address].process.clone()
+    }
+
+    /// Whether the node runs and holds itself to be ready, whatever the map says.
+    pub(crate) fn is_ready(&self, address: &Address) -> bool {
+        self.process(address).is_some_and(|process| process.membership.get().is_some_and(MapClient::is_ready))
     }
 
     /// Every machine that is not retired.

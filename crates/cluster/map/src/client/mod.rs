@@ -123,6 +123,11 @@ impl MapClient {
         *current = report;
     }
 
+    /// What the node says of itself now. The map can be behind this, and stays behind while it has no leader.
+    pub fn is_ready(&self) -> bool {
+        self.0.report.lock().ready
+    }
+
     /// What the leader last said may be trimmed. It falls back, even to zero, when replicas are lost.
     pub fn trim_point(&self) -> watch::Receiver<TrimPoint> {
         self.0.trim_point.subscribe()

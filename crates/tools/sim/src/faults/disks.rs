@@ -30,7 +30,7 @@ enum Loss {
     None,
     /// Under way, or such that nobody can tell when it is made good.
     Open,
-    Restarted(Instant),
+    Restarted(Address, Instant),
 }
 
 impl Faults {
@@ -75,7 +75,7 @@ impl Faults {
         if !while_running {
             sleep(down_for).await;
             cluster.boot(address);
-            self.losses.last.replace(Loss::Restarted(Instant::now()));
+            self.losses.last.replace(Loss::Restarted(address.clone(), Instant::now()));
         }
     }
 
@@ -102,10 +102,12 @@ impl Faults {
             Role::Gateway => return false,
         };
         let last = self.losses.last.borrow().clone();
-        let made_good = match last {
+        let made_good = match &last {
             Loss::None => true,
             Loss::Open => false,
-            Loss::Restarted(when) => when.elapsed() >= SETTLING && self.all_are_ready().await,
+            Loss::Restarted(victim, when) => {
+                when.elapsed() >= SETTLING && self.all_are_ready().await && self.cluster.is_ready(victim)
+            }
         };
         let covered = has_copies && made_good && *self.losses.last.borrow() == last;
         if covered {
