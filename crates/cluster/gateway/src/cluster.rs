@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{
     metrics::Metrics,
+    read::ContentRoom,
     search::{Admission, MAX_HEAVY_SEARCHES},
     shards::Shards,
     view::{MAX_OPEN_REQUESTS, Waves},
@@ -36,6 +37,7 @@ pub struct Cluster {
     pub admission: Admission,
     pub heavy_searches: Semaphore,
     pub open_requests: Semaphore,
+    pub content: ContentRoom,
     pub metrics: Arc<Metrics>,
 }
 
@@ -61,6 +63,7 @@ impl Cluster {
             admission: Admission::new(Instant::now()),
             heavy_searches: Semaphore::new(MAX_HEAVY_SEARCHES),
             open_requests: Semaphore::new(MAX_OPEN_REQUESTS),
+            content: ContentRoom::new(first.settings.partitions),
             env,
             rpc,
             keeper,

@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tidemark_api::{
     ApiError, DocumentQuery, DocumentResponse, HeldDocument, MissingDocument, MissingQuery, MissingResponse,
     ReadRequest, ReadResponse, Session,
@@ -14,11 +15,15 @@ use tidemark_core::{
     Commit, Commits, DocKey, Index, PerIndex, Timestamp,
     limits::{MAX_ID_BYTES, MAX_READ_IDS},
 };
-use tidemark_wire::shard::{Content, Fetched, GetDocument, Held, Missing, Prepare, Read, View};
+use tidemark_wire::{
+    Call,
+    shard::{Content, Fetched, GetDocument, Held, Missing, Prepare, Read, View},
+};
+use tokio::{sync::Semaphore, time::timeout_at};
 
 use crate::{
     cluster::Cluster,
-    error::{check_at_most, not_found},
+    error::{check_at_most, not_found, overloaded},
     search::{Cursors, stored_fields},
     shards::Pace,
     view::{Evidence, Failure, Pin, Wanted},
@@ -28,7 +33,27 @@ use crate::{
 pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most content in one answer: sixteen of the largest documents.
 const MAX_READ_BYTES: usize = 128 << 20;
+/// The content of all the reads being gathered: three of the largest.
+const MAX_GATHERED_BYTES: usize = 3 * MAX_READ_BYTES;
+/// Calls for content that one partition has at once. Each takes about a millisecond for a usual filing.
+const MAX_CONTENT_CALLS: usize = 8;
 const MISSING_PAGE: usize = 1000;
+
+/// Bounds the memory that content takes on its way to an answer. A reply's size is unknown until a shard has
+/// built it, so a rush for one large filing would otherwise fill every replica of its partition.
+pub struct ContentRoom {
+    calls: Vec<Semaphore>,
+    gathered_bytes: Semaphore,
+}
+
+impl ContentRoom {
+    pub fn new(partitions: u16) -> Self {
+        Self {
+            calls: (0..partitions).map(|_| Semaphore::new(MAX_CONTENT_CALLS)).collect(),
+            gathered_bytes: Semaphore::new(MAX_GATHERED_BYTES),
+        }
+    }
+}
 
 impl Cluster {
     pub async fn read(&self, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {
@@ -119,13 +144,13 @@ impl Pin<'_> {
         seals: Option<Commits>,
         keys: &[DocKey],
     ) -> Result<Vec<Held>, Failure> {
-        let bytes = &AtomicUsize::new(0);
+        let (bytes, charges) = (&AtomicUsize::new(0), &Mutex::new(Vec::new()));
         self.ask_by_key(keys.iter().copied(), |partition, keys| async move {
             let mut held = Vec::with_capacity(keys.len());
             // A large reply stops early.
             while held.len() < keys.len() {
                 let call = Read { index, at: self.at[index], seals, keys: keys[held.len()..].to_vec() };
-                let documents = self.ask(partition, call, Pace::Slow).await?.documents;
+                let documents = self.ask_in_turn(partition, call, seals.is_some()).await?.documents;
                 assert!(!documents.is_empty(), "a shard answers for at least one key");
                 let added = documents.iter().flat_map(|held| &held.content).map(content_bytes).sum();
                 if bytes.fetch_add(added, Relaxed) + added > MAX_READ_BYTES {
@@ -133,11 +158,27 @@ impl Pin<'_> {
                         format!("these documents hold over {MAX_READ_BYTES} bytes; read fewer at a time");
                     return Err(ApiError::too_large(message).into());
                 }
+                let charge = self.cluster.content.gathered_bytes.try_acquire_many(added as u32);
+                charges.lock().push(charge.map_err(|_| overloaded("too many large reads are running"))?);
                 held.extend(documents);
             }
             Ok(held)
         })
         .await
+    }
+
+    /// A call that brings content first waits for a turn at its partition.
+    async fn ask_in_turn<C: Call>(
+        &self,
+        partition: u16,
+        call: C,
+        brings_content: bool,
+    ) -> Result<C::Reply, Failure> {
+        let turn = self.cluster.content.calls[usize::from(partition)].acquire_many(brings_content.into());
+        let _turn = timeout_at(self.wanted.deadline, turn)
+            .await
+            .map_err(|_| overloaded(format!("too many reads are waiting for partition {partition}")))?;
+        self.ask(partition, call, Pace::Slow).await
     }
 
     /// What all partitions know of the view's staleness, and the document if `key` names an eligible one.
@@ -149,7 +190,7 @@ impl Pin<'_> {
         let partitions = self.partitions();
         let calls = (0..partitions).map(|partition| {
             let key = key.filter(|key| key.partition(partitions) == partition);
-            self.ask(partition, GetDocument { view, key }, Pace::Slow)
+            self.ask_in_turn(partition, GetDocument { view, key }, key.is_some())
         });
         let replies = try_join_all(calls).await?;
         let mut evidence = Evidence { stamps: replies[0].stamps, seals: view.seals, ..Evidence::default() };

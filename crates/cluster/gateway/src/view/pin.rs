@@ -106,7 +106,7 @@ impl From<ApiError> for Failure {
 
 /// One attempt's commits, and the way to the shards.
 pub struct Pin<'a> {
-    pub(super) cluster: &'a Cluster,
+    pub cluster: &'a Cluster,
     pub wanted: &'a Wanted,
     pub at: Commits,
     seat: Seat,

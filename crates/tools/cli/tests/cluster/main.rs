@@ -10,6 +10,7 @@ mod failover;
 mod faults;
 mod harness;
 mod lag;
+mod memory;
 #[cfg(feature = "encoder")]
 mod models;
 mod promises;
