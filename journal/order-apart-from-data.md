@@ -34,7 +34,7 @@ Raft alone is quicker at the median and costs the same CPU. Most of that gap is 
 shards need under either design. What decides is the last column: at 150,000 writes/s a Raft leader needs two to
 five links' worth, while the busiest of nine log nodes fits in one. To repeat the chosen design's rows:
 
-    cargo run --release -p tidemark-log --example throughput -- --rate 150000 --log-nodes 9 --partitions 0 --dir /dev/shm
+    cargo run --release -p tidemark-log --example throughput -- --rate 150000 --log-nodes 9 --partitions 0 --dir TMPFS_FOLDER
 
 ## What it costs
 
