@@ -1,9 +1,12 @@
 //! `tidemark status`.
 
 use anyhow::Result;
-use tidemark_client::{Client, ClientOptions, api::Status};
+use tidemark_client::{
+    Client, ClientOptions,
+    api::{NodeRole, NodeState, NodeStatus, Status},
+};
 
-use super::output::{Format, or_dash, table};
+use super::output::{Format, inert, or_dash, table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,10 +48,57 @@ fn describe(status: &Status) -> String {
     ];
     let vectors = vectors
         .map(|(index, dims, model)| [index.into(), dims.to_string(), or_dash(model.map(|it| &it.name))]);
-    format!(
-        "{}\n\n{}\n\n{}",
+    let mut parts = vec![
         table(["index", "documents", "saved", "readable", "oldest", "lag", "source time", "leader"], indexes),
         table(["vectors", "dimensions", "model"], vectors),
-        table(["node", "role", "partition", "zone", "state"], nodes)
-    )
+        table(["node", "role", "partition", "zone", "state"], nodes),
+    ];
+    parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
+    parts.join("\n\n")
+}
+
+/// Says so if the node is draining and no other has been given its work, since it would wait for ever.
+fn waiting_drain(node: &NodeStatus, nodes: &[NodeStatus], replicas: u16) -> Option<String> {
+    if !node.draining {
+        return None;
+    }
+    let staying = || nodes.iter().filter(|other| !other.draining && other.state != NodeState::Down);
+    let work = match node.partition {
+        Some(partition) => {
+            let holders = staying().filter(|other| other.partition == node.partition).count();
+            (holders < replicas.into()).then(|| format!("partition {partition}; start another shard"))
+        }
+        None => {
+            // A successor shows as a voter from the moment it is chosen, which makes the voters an even number.
+            let is_handing_over = nodes.iter().filter(|other| other.voter).count().is_multiple_of(2);
+            let has_spare = staying().any(|other| other.role == NodeRole::Log && !other.voter);
+            (node.voter && !is_handing_over && !has_spare).then(|| "its vote; start another log node".into())
+        }
+    }?;
+    Some(format!("{} is draining, but no node has taken {work}, or undrain it.", inert(&node.address)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn node(role: NodeRole, partition: Option<u16>, voter: bool, draining: bool) -> NodeStatus {
+        let (address, state) = ("a:1".into(), NodeState::Ready);
+        NodeStatus { address, role, partition, state, zone: None, disk_bytes: None, draining, voter }
+    }
+
+    #[test]
+    fn a_drain_with_no_successor_says_what_to_start() {
+        let shard = |partition, draining| node(NodeRole::Shard, Some(partition), false, draining);
+        let log = |voter, draining| node(NodeRole::Log, None, voter, draining);
+        let of_first = |nodes: &[NodeStatus]| waiting_drain(&nodes[0], nodes, 1);
+
+        assert!(of_first(&[shard(0, true), shard(1, false)]).unwrap().contains("start another shard"));
+        assert!(of_first(&[log(true, true)]).unwrap().contains("start another log node"));
+        assert_eq!(of_first(&[shard(0, false)]), None);
+        assert_eq!(of_first(&[shard(0, true), shard(0, false)]), None);
+        assert_eq!(of_first(&[log(true, true), log(false, false)]), None);
+        assert_eq!(of_first(&[log(true, true), log(true, false)]), None);
+        assert_eq!(of_first(&[log(false, true), log(true, false)]), None);
+    }
 }
