@@ -9,7 +9,7 @@ had nearly gone by 23 words, and it added scores as 32-bit integers.
 
 ## Scores: ordered floats, not integers
 
-Integer sums do not depend on order, which is why the prototype chose them. But the contract wants a relative error
+Integer sums do not depend on order, which is why the prototype chose them. But the API promises a relative error
 under 1e-4 for every score. A word in all of 400 million filings has an idf near 1e-9, and a long filing shrinks its
 score further, while 1,024 rare words can add up to 2e4. With the precision needed, that is a range of about 1e22,
 more than 64 bits hold.

@@ -39,7 +39,7 @@ Not tested: a processor other than AMD EPYC. The portable kernels, which Arm wou
 
 ## Int8 was not enough
 
-The plan was int8 rows and queries. The contract allows an error of 0.02 of the product of the lengths. Take a vector with
+The plan was int8 rows and queries. The API allows an error of 0.02 of the product of the lengths. Take a vector with
 one value of 1 and the rest 0.0039: all but the first round to zero. Against a flat query it is then off by 0.03 at 64
 dimensions, 0.11 at 768 and 0.24 at 4,096. A finer query cannot mend that, as the loss is in the row.
 

@@ -1,4 +1,4 @@
-//! The words of the contract as types: indexes, commits, documents, filters and limits.
+//! The types that every layer shares: indexes, commits, documents, filters and limits.
 
 mod commit;
 mod document;

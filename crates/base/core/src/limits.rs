@@ -1,4 +1,4 @@
-//! The contract's limits on requests.
+//! The API's limits on requests.
 
 /// The largest whole number that every JSON reader holds exactly.
 pub const MAX_REVISION: u64 = (1 << 53) - 1;

@@ -103,7 +103,7 @@ async fn around(State(service): State<Arc<Service>>, request: Request, next: Nex
         Err(error) => Refused(error).into_response(),
     };
     if response.status().is_client_error() && response.extensions().get::<ErrorCode>().is_none() {
-        response = in_contract_shape(response).await;
+        response = in_api_shape(response).await;
     }
     // A cached answer could show a filing that has been sealed since.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -113,7 +113,7 @@ async fn around(State(service): State<Arc<Service>>, request: Request, next: Nex
 }
 
 /// Rewrites one of axum's own refusals, such as for a wrong method or a bad query string.
-async fn in_contract_shape(response: Response) -> Response {
+async fn in_api_shape(response: Response) -> Response {
     let (parts, body): (_, Body) = response.into_parts();
     let text = axum::body::to_bytes(body, 1024).await.unwrap_or_default();
     let message = match parts.status {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cargo bench -p tidemark-keyword -- writes
-//! cargo bench -p tidemark-keyword -- searches --folder /dev/shm/segments
+//! cargo bench -p tidemark-keyword -- searches --folder DIR
 //! ```
 
 mod searches;

@@ -9,7 +9,7 @@ use tidemark_text::{Query, Statistics, Syntax, Term, words};
 
 use crate::support::*;
 
-/// BM25 as the contract writes it, in f64.
+/// BM25 straight from its formula, in f64.
 pub struct Exact {
     /// Each document's length, and its words with their counts.
     documents: Vec<(usize, HashMap<String, u32>)>,
@@ -55,7 +55,7 @@ impl Exact {
         parts.sum()
     }
 
-    /// Checks that `hits` are just the `expected` documents, with scores inside the contract's error.
+    /// Checks that `hits` are just the `expected` documents, with scores inside the promised error.
     pub fn check(&self, hits: &[(usize, f32)], expected: &[usize], query: &Query, statistics: &Statistics) {
         let mut found: Vec<usize> = hits.iter().map(|hit| hit.0).collect();
         found.sort();

@@ -1,4 +1,4 @@
-//! What the three indexes have been told about one document, and the contract's revision rules.
+//! What the three indexes have been told about one document, and the rules for revisions.
 //!
 //! Only births and deletes are recorded. A version ends when the next is born or a tombstone covers it, so
 //! forgetting a version stretches the one before it over commits that nobody can read any more.

@@ -38,6 +38,6 @@ packed! {
     PackedTime, 6, Timestamp
 }
 packed! {
-    /// The contract allows 53 bits.
+    /// The API allows 53 bits.
     PackedRevision, 7, Revision
 }

@@ -1,4 +1,4 @@
-//! The contract, written as plainly as possible: a full copy of each index at every commit.
+//! The promises, written as plainly as possible: a full copy of each index at every commit.
 
 use std::collections::BTreeMap;
 

@@ -1,6 +1,6 @@
 //! One document's token vectors as bytes: a header, a scale for each vector, then the vectors.
 //!
-//! Vectors take a byte a dimension. Where one large value would make that too coarse for the contract's
+//! Vectors take a byte a dimension. Where one large value would make that too coarse for the promised
 //! error bound, the whole document takes two.
 
 use bytes::Bytes;

@@ -1,4 +1,4 @@
-//! Scores are within the contract's bounds of float arithmetic, for any vectors.
+//! Scores are within the promised bounds of float arithmetic, for any vectors.
 
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};

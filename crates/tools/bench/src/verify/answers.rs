@@ -19,7 +19,7 @@ use crate::{
     requests::{CANDIDATES, Kind},
 };
 
-/// The contract's bounds: relative for keyword scores, and for each unit query vector otherwise.
+/// The promised bounds: relative for keyword scores, and for each unit query vector otherwise.
 const KEYWORD_TOLERANCE: f64 = 1e-4;
 const VECTOR_TOLERANCE: f64 = 0.02;
 /// A neighbour is fresh if its vector was written this shortly before the pinned commit.

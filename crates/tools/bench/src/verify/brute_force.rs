@@ -56,7 +56,7 @@ pub fn solve(corpus: &Corpus, history: &History, jobs: &[Job]) -> Vec<Truth> {
     truths
 }
 
-/// The contract's formula, with one commit's statistics.
+/// BM25, with one commit's statistics.
 #[derive(Clone, Default)]
 pub struct Bm25 {
     /// For each word of the query, in order.

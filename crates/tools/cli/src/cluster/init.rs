@@ -24,7 +24,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     ensure!(
         args.settings.partitions.is_some(),
-        "init needs --partitions; aim at 2-4 million documents in each"
+        "init needs --partitions; aim at 2-5 million documents in each"
     );
     let settings = args.settings.over(&Settings { replicas: 3, ..settings::LOCAL }).await?;
     let (env, rpc, deadline) = args.caller.connect()?;
