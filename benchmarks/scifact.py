@@ -96,7 +96,8 @@ def reference_model() -> Any:
 
 
 def unit(rows: Floats) -> Floats:
-    return rows / np.linalg.norm(rows, axis=-1, keepdims=True)
+    lengths: Floats = np.linalg.norm(rows, axis=-1, keepdims=True)
+    return rows / lengths
 
 
 def encode(text: str) -> tuple[NDArray[np.int64], Floats]:
