@@ -64,7 +64,9 @@ impl Node {
         let log = log.with_context(|| format!("cannot write {}", self.log_file.display()))?;
         let mut command = Command::new(&self.program);
         command.args(["node", "--stop-with-stdin", "--data"]).arg(&self.folder).args(&self.arguments);
-        command.env_remove("TIDEMARK_CLUSTER_KEY").stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
+        // Those are another cluster's keys. This one stays on loopback, and is called without any.
+        command.env_remove("TIDEMARK_CLUSTER_KEY").env_remove("TIDEMARK_API_KEYS");
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
         // In a group of its own, Ctrl-C reaches only the parent, which stops the nodes in order.
         command.process_group(0).kill_on_drop(true);
         self.child = Some(command.spawn().with_context(|| format!("cannot start {}", self.plan.name))?);

@@ -27,8 +27,10 @@ async fn the_demo_runs_to_its_end() {
 }
 
 async fn up(arguments: &[&str]) -> Child {
-    let mut up =
-        Command::new(PROGRAM).args(arguments).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut command = Command::new(PROGRAM);
+    // An operator's shell may name a real cluster's keys.
+    command.env("TIDEMARK_CLUSTER_KEY", "other.pem").env("TIDEMARK_API_KEYS", "other.json");
+    let mut up = command.args(arguments).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let said = BufReader::new(up.stdout.as_mut().unwrap()).lines().next_line().await.unwrap();
     assert!(said.unwrap().contains("ready"));
     up
