@@ -192,7 +192,9 @@ fn apply_delay(text: &str) -> Result<(Index, Duration)> {
 }
 
 fn start_logging(json: bool) {
-    let filter = EnvFilter::try_from_env("TIDEMARK_LOG").unwrap_or_else(|_| "info,openraft=off".into());
+    // Later directives win, so Raft's own, very long log stays off unless it is named.
+    let wanted = std::env::var("TIDEMARK_LOG").unwrap_or_default();
+    let filter = EnvFilter::new(format!("info,openraft=off,{wanted}"));
     let logger =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
     if json { logger.json().init() } else { logger.with_ansi(io::stderr().is_terminal()).init() }
