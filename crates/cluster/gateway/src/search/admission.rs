@@ -20,8 +20,8 @@ const HIGHEST_TARGET: Duration = Duration::from_secs(1);
 /// A queue shrinks within a window or two of a cut taking effect.
 const FUTILE_CUTS: u32 = 5;
 const WINDOW: Duration = Duration::from_millis(100);
-/// Enough to keep the shards busy, and for a modest number of clients never to be refused.
-const MIN_RUNNING: u32 = 128;
+/// Enough to keep a few shards busy. Every gateway may run this many, so a higher floor is a standing queue.
+const MIN_RUNNING: u32 = 16;
 /// Enough to ride out a 200 ms stall at the highest rate that one gateway carries.
 const MAX_RUNNING: u32 = 1536;
 
@@ -189,6 +189,16 @@ mod tests {
         let (refused, answered, worst) = serve(|_| 12, |_| 10);
         assert!(refused > 7000 && answered == 4000, "{refused} refused, {answered} answered");
         assert!(worst < Duration::from_millis(130), "{worst:?}");
+    }
+
+    #[test]
+    fn overload_of_a_slow_cluster_is_shed_too() {
+        // It finishes four searches every 20 ms, and is offered five times that.
+        let (_, answered, worst) = serve(|_| 1, |tick| if tick % 20 == 0 { 10 } else { u128::MAX });
+        assert!(
+            answered == 200 && worst < Duration::from_millis(200),
+            "{answered} answered, in up to {worst:?}"
+        );
     }
 
     #[test]
