@@ -56,3 +56,8 @@ groups:
         for: 10m
         annotations:
           summary: Some data is short of a copy. Restart or replace the nodes that are down.
+      - alert: TidemarkBackupNotFollowing
+        expr: max by (backup) (tidemark_backup_lag_commits) > 1000
+        for: 1m
+        annotations:
+          summary: Backup {{ $labels.backup }} is getting no seals. Start `tidemark backup follow` again.

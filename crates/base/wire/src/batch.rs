@@ -34,7 +34,7 @@ pub const MAX_BYTES: usize = limits::MAX_BATCH_BYTES / 2 * 3;
 pub enum BatchError {
     #[error("the batch is damaged: {0}")]
     Damaged(&'static str),
-    #[error("the batch has format version {0}, and this program reads version {VERSION}; upgrade it")]
+    #[error("the batch has format version {0}, newer than this program reads; upgrade tidemark")]
     Newer(u32),
     #[error("the batch takes {0} bytes when encoded, and the limit is {MAX_BYTES}; split it")]
     TooLarge(usize),

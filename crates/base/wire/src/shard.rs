@@ -12,7 +12,10 @@ use tidemark_core::{
 use tidemark_text::{Query, Snippet, Statistics};
 use tidemark_vector::{Generation, Probes, Vectors};
 
-use crate::{Call, Link};
+use crate::{
+    Call, Link,
+    record::{Delete, Put},
+};
 
 /// A [`Call`] with the slots that the caller takes the shard to hold, and the history that it expects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -62,6 +65,8 @@ calls! {
     405 Bulk: HoldCosts => Vec<u64>;
     406 Bulk: GetDocument => DocumentReply;
     410 Bulk: List => Vec<Listed>;
+    430 Bulk: Inventory => Vec<Stocked>;
+    431 Bulk: ExportPuts => Vec<Put>;
 }
 
 // Sent bare.
@@ -249,6 +254,37 @@ pub struct Listed {
     pub key: DocKey,
     pub id: String,
     pub revision: Revision,
+}
+
+/// Lists, by key, the documents that one index holds or has deleted at a commit. Seals are not applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub index: Index,
+    pub at: Commit,
+    pub after: Option<DocKey>,
+    pub limit: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stocked {
+    pub key: DocKey,
+    pub is_held: bool,
+    pub deleted_revision: Option<Revision>,
+}
+
+impl Stocked {
+    pub fn delete(&self) -> Option<Delete> {
+        self.deleted_revision.map(|revision| Delete { key: self.key, revision })
+    }
+}
+
+/// Asks for the puts that would make these documents again, which the index must hold at the commit.
+/// A large reply stops early.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportPuts {
+    pub index: Index,
+    pub at: Commit,
+    pub keys: Vec<DocKey>,
 }
 
 /// For each hold, the bytes of the dead rows that its commits can see.

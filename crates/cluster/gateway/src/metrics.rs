@@ -179,6 +179,15 @@ fn register_indexes(registry: &mut Registry, readings: &Readings) {
         })
     });
     register_gauges(registry, ("partition_lag_seconds", "How far a partition trails the saved commit"), lags);
+    let followers = sequencers.iter().flat_map(|(index, status)| {
+        status.iter().flat_map(move |status| {
+            status.followers.iter().map(move |(backup, copied)| {
+                let lag = status.saved.commit.0.saturating_sub(copied.0);
+                ([("index", index.to_string()), ("backup", backup.clone())], lag as f64)
+            })
+        })
+    });
+    register_gauges(registry, ("backup_lag_commits", "Commits whose deletes a backup lacks"), followers);
 }
 
 fn register_nodes(registry: &mut Registry, readings: &Readings) {

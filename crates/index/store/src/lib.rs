@@ -30,5 +30,4 @@ mod write;
 
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
-pub use read::Scanned;
 pub use store::{Layout, Store, Tier};

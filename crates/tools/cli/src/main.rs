@@ -37,6 +37,11 @@ enum Command {
     /// Drain or forget a node, or recover from more loss than the copies cover
     #[command(subcommand)]
     Admin(cluster::admin::Command),
+    /// Copy a cluster to a folder or an S3-compatible store, and keep its seals flowing there
+    #[command(subcommand)]
+    Backup(cluster::backup::Command),
+    /// Fill an empty cluster from a backup
+    Restore(cluster::backup::RestoreArgs),
     /// Load filings from JSON Lines, CSV, Parquet or text files
     Import(client::import::Args),
     /// Search, and show each stage's commit and staleness
@@ -67,6 +72,8 @@ async fn main() -> ExitCode {
         Command::Init(args) => cluster::init::run(args).await,
         Command::Key(command) => cluster::key::run(command),
         Command::Admin(command) => cluster::admin::run(command).await,
+        Command::Backup(command) => cluster::backup::run(command).await,
+        Command::Restore(args) => cluster::backup::restore(args).await,
         Command::Import(args) => client::import::run(args).await,
         Command::Search(args) => client::search::run(args).await,
         Command::Seal(args) => client::seal::run(args).await,

@@ -27,8 +27,8 @@ const SUFFIX: &str = ".batches";
 pub enum OpenError {
     #[error("cannot read {path}: {source}")]
     Io { path: String, source: io::Error },
-    #[error("{path}: {source}")]
-    Newer { path: String, source: BatchError },
+    #[error("{path}: {cause}")]
+    Newer { path: String, cause: BatchError },
 }
 
 #[derive(Clone)]
@@ -67,7 +67,7 @@ impl Folder {
             let path = self.path(file);
             let bytes =
                 self.disk.read(&path).map_err(|source| OpenError::Io { path: path.clone(), source })?;
-            let batches = scan(&bytes).map_err(|source| OpenError::Newer { path: path.clone(), source })?;
+            let batches = scan(&bytes).map_err(|cause| OpenError::Newer { path: path.clone(), cause })?;
             let skipped = bytes.len() - batches.iter().map(|(_, layout)| layout.bytes()).sum::<usize>();
             if skipped > 0 {
                 tracing::warn!(path, bytes = skipped, "skipped torn or damaged batches");

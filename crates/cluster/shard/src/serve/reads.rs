@@ -2,12 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_core::Commits;
+use tidemark_core::{Commit, Commits, Index};
 use tidemark_rpc::Router;
 use tidemark_store::Store;
 use tidemark_wire::{
     Call, Refusal,
-    shard::{Addressed, Answer, Fetch, Gather, GetDocument, HoldCosts, List, Missing, Prepare, Read, View},
+    shard::{
+        Addressed, Answer, ExportPuts, Fetch, Gather, GetDocument, HoldCosts, Inventory, List, Missing,
+        Prepare, Read, View,
+    },
 };
 use tokio::time::Instant;
 
@@ -34,6 +37,8 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     route(router, shard, answer::<Missing>);
     route(router, shard, answer::<List>);
     route(router, shard, answer::<HoldCosts>);
+    route(router, shard, answer::<Inventory>);
+    route(router, shard, answer::<ExportPuts>);
 }
 
 trait StoreCall: Call {
@@ -138,8 +143,7 @@ impl StoreCall for GetDocument {
 
 impl StoreCall for Read {
     fn needs(&self) -> View {
-        let mut at = Commits::default();
-        at[self.index] = self.at;
+        let View { at, .. } = only(self.index, self.at);
         View { at, seals: self.seals.unwrap_or(at) }
     }
 
@@ -179,5 +183,32 @@ impl StoreCall for HoldCosts {
 
     fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
         meter.time(Work::Read, || store.hold_costs(self))
+    }
+}
+
+/// The view that needs one commit of one index, and nothing of the others.
+fn only(index: Index, commit: Commit) -> View {
+    let mut at = Commits::default();
+    at[index] = commit;
+    View { at, seals: at }
+}
+
+impl StoreCall for Inventory {
+    fn needs(&self) -> View {
+        only(self.index, self.at)
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Read, || store.inventory(self, stop))
+    }
+}
+
+impl StoreCall for ExportPuts {
+    fn needs(&self) -> View {
+        only(self.index, self.at)
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+        meter.time(Work::Read, || store.export_puts(self, stop))
     }
 }

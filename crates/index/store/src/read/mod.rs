@@ -8,6 +8,7 @@ mod collector;
 mod conditions;
 mod dense;
 mod documents;
+mod export;
 mod gather;
 mod listing;
 mod missing;
@@ -21,7 +22,6 @@ use tidemark_core::{Commit, CommitStamp, Index, PerIndex};
 use tidemark_segment::Stopped;
 use tidemark_vector::{DenseSegment, TokenSegment};
 use tidemark_wire::{Refusal, shard::View};
-pub use upkeep::Scanned;
 
 use crate::{
     Store,

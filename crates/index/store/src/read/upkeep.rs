@@ -1,20 +1,9 @@
-//! Requests that pass over a whole index: what holds cost, and a scan for backups.
+//! What holds cost.
 
-use tidemark_core::{Commit, Index};
-use tidemark_wire::{
-    Refusal,
-    record::{Delete, Put},
-    shard::HoldCosts,
-};
+use tidemark_core::Index;
+use tidemark_wire::{Refusal, shard::HoldCosts};
 
-use super::Pinned;
-use crate::{Store, formats::IndexFormat, index::IndexStore, store::with_index};
-
-pub enum Scanned {
-    Put(Put),
-    /// A document's highest deleted revision.
-    Delete(Delete),
-}
+use crate::{Store, store::with_index};
 
 impl Store {
     /// One pass over the dead rows, however many holds there are.
@@ -40,34 +29,5 @@ impl Store {
             }
         }
         Ok(costs)
-    }
-
-    /// Visits what one index holds at a commit, and its tombstones then, in no particular order. Other indexes'
-    /// seals are not applied. On a refusal, what was visited must be thrown away; a hold prevents that.
-    pub fn scan(&self, index: Index, commit: Commit, visit: impl FnMut(Scanned)) -> Result<(), Refusal> {
-        with_index!(self, index, |store| self.scan_index(store, commit, visit))
-    }
-
-    fn scan_index<F: IndexFormat>(
-        &self,
-        store: &IndexStore<F>,
-        commit: Commit,
-        mut visit: impl FnMut(Scanned),
-    ) -> Result<(), Refusal> {
-        for segment in Pinned::new(store, commit)?.snapshot.segments.iter() {
-            let puts = segment
-                .visible_rows(commit)
-                .filter_map(|row| segment.put(row, &self.documents.table, commit));
-            puts.for_each(|put| visit(Scanned::Put(put)));
-        }
-        for ordinal in self.documents.table.ordinals() {
-            let document = self.documents.table.lock(ordinal);
-            let delete = document
-                .tombstone_at(F::INDEX, commit)
-                .map(|tombstone| Delete { key: document.key, revision: tombstone.revision.get() });
-            drop(document);
-            delete.map(Scanned::Delete).into_iter().for_each(&mut visit);
-        }
-        store.snapshot().check_readable(commit)
     }
 }

@@ -4,7 +4,8 @@ use std::cell::Cell;
 
 use tidemark_core::{Index, PerIndex, Revision, SlotRange};
 use tidemark_env::MemoryDisk;
-use tidemark_store::{Scanned, Store, StoreConfig};
+use tidemark_store::{Store, StoreConfig};
+use tidemark_wire::shard::{ExportPuts, Inventory, Stocked};
 use tidemark_wire::{
     Refusal,
     shard::{Fetch, GetDocument, Missing, Read, View},
@@ -197,13 +198,13 @@ fn a_partition_keeps_nothing_of_other_partitions_deletes() {
     history.commit_to_all((0..100).map(|document| Op::Delete(document, 1)));
     history.feed(&store);
     let own = (0..100).filter(|&document| slots.contains(key(document))).count();
-    let mut scanned = 0;
-    store.scan(Index::Dense, history.newest().dense, |_| scanned += 1).unwrap();
-    assert_eq!((scanned, store.layout(Index::Dense).tombstones), (own, own as u64));
+    let request = Inventory { index: Index::Dense, at: history.newest().dense, after: None, limit: 100 };
+    let listed = store.inventory(&request, &|| false).unwrap().len();
+    assert_eq!((listed, store.layout(Index::Dense).tombstones), (own, own as u64));
 }
 
 #[test]
-fn a_scan_of_a_commit_fills_another_store_with_the_same_documents() {
+fn an_export_of_a_commit_fills_another_store_with_the_same_documents() {
     let (mut history, _, store) = loaded(40);
     history.commit_to_all(
         (0..20).map(|document| if document < 9 { Op::Delete(document, 1) } else { put(document, 2) }),
@@ -216,11 +217,14 @@ fn a_scan_of_a_commit_fills_another_store_with_the_same_documents() {
     restored.commit_to_all([]);
     for index in Index::ALL {
         let (record, changes) = &mut restored.commits[index][0];
-        let visit = |scanned| match scanned {
-            Scanned::Put(put) => changes.puts.push(put),
-            Scanned::Delete(delete) => record.deletes.push(delete),
-        };
-        store.scan(index, backup.at[index], visit).unwrap();
+        let mut request = Inventory { index, at: backup.at[index], after: None, limit: 7 };
+        while let page @ [.., last] = &store.inventory(&request, &|| false).unwrap()[..] {
+            let keys = page.iter().filter(|entry| entry.is_held).map(|entry| entry.key).collect();
+            let export = ExportPuts { index, at: request.at, keys };
+            changes.puts.extend(store.export_puts(&export, &|| false).unwrap());
+            record.deletes.extend(page.iter().filter_map(Stocked::delete));
+            request.after = Some(last.key);
+        }
     }
     let copy = open(&MemoryDisk::new(2));
     restored.feed(&copy);

@@ -128,7 +128,7 @@ fn print_filings(input: &Input) -> Result<()> {
 }
 
 /// It is drawn only on a terminal.
-fn progress_bar(template: &str, length: u64) -> ProgressBar {
+pub fn progress_bar(template: &str, length: u64) -> ProgressBar {
     let style = ProgressStyle::with_template(template).expect("the templates are well formed");
     let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
     bar.enable_steady_tick(Duration::from_millis(200));

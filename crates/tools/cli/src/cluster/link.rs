@@ -35,7 +35,7 @@ pub struct CallerArgs {
     pub link: LinkArgs,
     /// How long to wait for the log nodes
     #[arg(long, value_name = "TIME", default_value = "5m", value_parser = humantime::parse_duration)]
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 impl CallerArgs {

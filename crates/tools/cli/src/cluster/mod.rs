@@ -1,6 +1,7 @@
 //! Commands that run nodes, or talk to them directly.
 
 pub mod admin;
+pub mod backup;
 pub mod init;
 pub mod key;
 mod link;

@@ -11,11 +11,8 @@ use tokio::{
 
 use crate::harness::*;
 
-/// What a command printed: its output if it succeeded, or else its complaint.
 pub async fn tidemark(arguments: &[&str]) -> Result<String, String> {
-    let output = Command::new(PROGRAM).args(arguments).kill_on_drop(true).output().await.unwrap();
-    let text = |bytes| String::from_utf8(bytes).unwrap();
-    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    outcome(Command::new(PROGRAM).args(arguments)).await
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! Starts clusters, and writes filings into them.
 
 use std::{
+    collections::BTreeMap,
     net::Ipv4Addr,
     path::{Path, PathBuf},
     time::Duration,
@@ -40,17 +41,25 @@ impl Cluster {
     }
 
     pub async fn start_with(settings: Settings, adjust: impl FnMut(&mut Node)) -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let layout = Layout::new(shape(), settings).unwrap();
-        let http = shape().free_addresses(2).unwrap();
-        let mut local = LocalCluster::new(Path::new(PROGRAM), folder.path(), layout, &http);
-        local.nodes.iter_mut().for_each(adjust);
-        local.start().unwrap();
-        local.init().await.unwrap();
-        let gateways = local.urls().into_iter().map(Gateway::new).collect();
-        let mut cluster = Self { local, gateways, _folder: folder };
-        cluster.start_stopped().await;
+        let mut cluster =
+            Self::stopped(tempfile::tempdir().unwrap(), Layout::new(shape(), settings).unwrap());
+        cluster.local.nodes.iter_mut().for_each(adjust);
+        cluster.create().await;
         cluster
+    }
+
+    /// The nodes of a layout, of which none runs yet.
+    pub fn stopped(folder: TempDir, layout: Layout) -> Self {
+        let http = shape().free_addresses(2).unwrap();
+        let local = LocalCluster::new(Path::new(PROGRAM), folder.path(), layout, &http);
+        let gateways = local.urls().into_iter().map(Gateway::new).collect();
+        Self { local, gateways, _folder: folder }
+    }
+
+    pub async fn create(&mut self) {
+        self.local.start().unwrap();
+        self.local.init().await.unwrap();
+        self.start_stopped().await;
     }
 
     /// Starts every node that is not running, and waits until all are ready.
@@ -301,4 +310,18 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
 pub fn shared_data(name: &str) -> Option<PathBuf> {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../../shared/data").join(name);
     path.exists().then_some(path)
+}
+
+/// What a command printed: its output if it succeeded, or else its complaint.
+pub async fn outcome(command: &mut tokio::process::Command) -> Result<String, String> {
+    let output = command.kill_on_drop(true).output().await.unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+/// Every file below a folder, with its contents.
+pub fn files_under(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let entries = walkdir::WalkDir::new(folder).into_iter().map(Result::unwrap);
+    let files = entries.filter(|entry| entry.file_type().is_file());
+    files.map(|file| (file.path().into(), std::fs::read(file.path()).unwrap())).collect()
 }

@@ -2,6 +2,7 @@
 //! that these tests also pin the API's names.
 
 mod analyst;
+mod backup;
 mod bad_input;
 mod bench;
 mod check;
@@ -17,3 +18,4 @@ mod promises;
 mod restart;
 mod retention;
 mod scores;
+mod upgrades;

@@ -12,6 +12,10 @@ use tidemark_wire::{log::Rejection, record::Record};
 /// A follower is a backup, and a cluster has few.
 const MAX_FOLLOWERS: usize = 16;
 
+/// The trimmed commits whose records a follower can keep: five minutes under load, half an hour when idle.
+/// One that is further behind stays listed, so that it is noticed, but must get its deletes from the shards.
+const MAX_FOLLOWER_COMMITS: u64 = 15_000;
+
 /// Records, batches and deletes in one reply: about a megabyte, which holds up Raft's link only briefly.
 const MAX_REPLY_ITEMS: usize = 20_000;
 
@@ -30,7 +34,7 @@ pub struct Trim {
 pub struct History {
     /// The records after `dropped`, up to the newest.
     records: VecDeque<Arc<Record>>,
-    /// At most `trimmed`, and at most what each follower has copied.
+    /// At most `trimmed`, and at most what each follower within [`MAX_FOLLOWER_COMMITS`] has copied.
     dropped: Commit,
     /// The batches up to this commit may be deleted.
     trimmed: Commit,
@@ -48,7 +52,8 @@ impl History {
             self.backlog_bytes -= next.batch_bytes();
             self.trimmed = next.stamp.commit;
         }
-        let copied = self.followers.values().copied().fold(self.trimmed, Commit::min);
+        let least = Commit(self.trimmed.0.saturating_sub(MAX_FOLLOWER_COMMITS)).max(self.dropped);
+        let copied = self.followers.values().copied().fold(self.trimmed, Commit::min).max(least);
         self.records.drain(..(copied.0 - self.dropped.0) as usize);
         self.dropped = copied;
 
@@ -101,5 +106,23 @@ impl History {
 
     pub fn backlog_bytes(&self) -> u64 {
         self.backlog_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dead_follower_stays_listed_but_keeps_a_bounded_number_of_records() {
+        let mut history = History::default();
+        history.follow(Index::Dense, "dead", Some(Commit::ZERO)).unwrap();
+        for previous in (0..2 * MAX_FOLLOWER_COMMITS).map(Commit) {
+            let mut record = Record::default();
+            record.stamp.commit = previous.next();
+            history.append(record, Trim { checkpointed: previous, unwanted: previous, slack_bytes: 0 });
+            assert_eq!(history.records.len() as u64, previous.0.min(MAX_FOLLOWER_COMMITS) + 1);
+        }
+        assert_eq!(history.followers(), [("dead".into(), Commit::ZERO)]);
     }
 }

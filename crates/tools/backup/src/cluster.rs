@@ -1,0 +1,222 @@
+//! Calls to a cluster's nodes, from outside its map. Each is repeated, on other replicas too, until it works or
+//! the patience is spent.
+
+use std::{fmt::Display, sync::Arc, time::Duration};
+
+use tidemark_consensus::Barrier;
+use tidemark_core::{CommitStamp, Index, PerIndex, SlotRange};
+use tidemark_env::Env;
+use tidemark_log::{LogClient, LogError};
+use tidemark_rpc::{CallError, Rpc};
+use tidemark_wire::{
+    Address, Call, Refusal,
+    log::{Rejection, SequencerStatus},
+    map::{ClusterMap, NodeState, Role, Settings, WatchMap},
+    shard::{Addressed, GetProgress, Progress},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::error::{Error, Result};
+
+/// Far longer than any one page takes. After it, a silent node is given up for another.
+const ATTEMPT_TIME: Duration = Duration::from_secs(20);
+/// For the calls that a node answers at once.
+const GLANCE_TIME: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const MAP_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Cluster {
+    pub(crate) env: Env,
+    pub(crate) log: LogClient,
+    pub(crate) id: u128,
+    pub(crate) settings: Settings,
+    rpc: Rpc,
+    barrier: Barrier,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    patience: Duration,
+}
+
+/// Why one attempt failed.
+pub(crate) struct Failure {
+    cause: String,
+    /// Trying again would not help.
+    is_final: bool,
+}
+
+impl Failure {
+    pub fn passing(cause: impl Display) -> Self {
+        Self { cause: cause.to_string(), is_final: false }
+    }
+
+    /// For a removal, which an earlier attempt may have made.
+    pub fn unless_gone(outcome: Result<CommitStamp, LogError>) -> Result<(), Self> {
+        match outcome {
+            Ok(_) | Err(LogError::Rejected(Rejection::NotFound)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn of_call(node: &Address, error: CallError) -> Self {
+        let is_final = match &error {
+            CallError::Unreachable(link) => link.needs_operator(),
+            CallError::Refused(refusal) => matches!(refusal, Refusal::Invalid(_)),
+            CallError::Timeout => false,
+        };
+        Self { cause: format!("{node}: {error}"), is_final }
+    }
+}
+
+impl From<LogError> for Failure {
+    fn from(error: LogError) -> Self {
+        let is_final = matches!(
+            error,
+            LogError::TooLarge { .. }
+                | LogError::Rejected(Rejection::TooManyFollowers { .. } | Rejection::TooManyHolds { .. })
+        );
+        Self { cause: error.to_string(), is_final }
+    }
+}
+
+impl Cluster {
+    /// `patience` is how long any one step may keep failing.
+    pub async fn connect(env: Env, rpc: Rpc, seeds: Vec<Address>, patience: Duration) -> Result<Self> {
+        let first = persist("reach the cluster", patience, async |turn, _| {
+            fetch_map(&rpc, &seeds[turn % seeds.len()]).await
+        });
+        let first = first.await?;
+        let (id, settings) = (first.cluster, first.settings.clone());
+        rpc.set_cluster(id);
+        let (publisher, map) = watch::channel(Arc::new(first));
+        let barrier = Barrier::start(rpc.clone(), seeds);
+        env.spawn(keep_map_current(rpc.clone(), barrier.clone(), publisher));
+        let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
+        Ok(Self { env, log, id, settings, rpc, barrier, map, patience })
+    }
+
+    /// A name that no other backup or run has.
+    pub(crate) fn unique_name(&self) -> String {
+        format!("{:016x}", self.env.random())
+    }
+
+    /// Repeats an attempt, which is given its deadline.
+    pub(crate) async fn retry<T>(
+        &self,
+        task: &str,
+        attempt: impl AsyncFn(Instant) -> Result<T, Failure>,
+    ) -> Result<T> {
+        persist(task, self.patience, async |_, deadline| attempt(deadline).await).await
+    }
+
+    /// Commits at or after every write that has been acknowledged.
+    pub(crate) async fn newest(&self) -> Result<PerIndex<CommitStamp>> {
+        self.retry("learn the newest commits", async |deadline| self.pass_barrier(deadline).await).await
+    }
+
+    pub(crate) async fn pass_barrier(&self, deadline: Instant) -> Result<PerIndex<CommitStamp>, Failure> {
+        Ok(self.barrier.pass_now(deadline).await.map_err(Failure::passing)?.stamps)
+    }
+
+    pub(crate) async fn sequencer(&self, index: Index) -> Result<SequencerStatus> {
+        let ask = async |deadline| self.log.status(index, deadline).await.map_err(Failure::passing);
+        self.retry("reach the log's leader", ask).await
+    }
+
+    /// Asks any replica of a partition that shares the history of `at`.
+    pub(crate) async fn ask<C: Call>(
+        &self,
+        partition: u16,
+        at: &PerIndex<CommitStamp>,
+        call: C,
+    ) -> Result<C::Reply> {
+        let history = at.map(|stamp| (stamp.commit, stamp.hash));
+        let request = Addressed { slots: self.slots(partition), history, call };
+        let answer = self.on_replicas("read", partition, async |replica, deadline| {
+            self.rpc.call(replica, &request, deadline).await.map_err(|error| Failure::of_call(replica, error))
+        });
+        Ok(answer.await?.reply)
+    }
+
+    /// Waits until a replica of the partition is ready, and `obstacle` finds nothing in its progress.
+    pub(crate) async fn wait_for(
+        &self,
+        partition: u16,
+        obstacle: impl Fn(&Progress) -> Option<&'static str>,
+    ) -> Result<Progress> {
+        self.on_replicas("wait for", partition, async |replica, _| {
+            let call = self.rpc.call(replica, &GetProgress { beyond: None }, Instant::now() + GLANCE_TIME);
+            let progress = call.await.map_err(|error| Failure::of_call(replica, error))?;
+            let is_ready = progress.ready && progress.slots == Some(self.slots(partition));
+            match if is_ready { obstacle(&progress) } else { Some("it is catching up") } {
+                Some(obstacle) => Err(Failure::passing(format_args!("{replica}: {obstacle}"))),
+                None => Ok(progress),
+            }
+        })
+        .await
+    }
+
+    fn slots(&self, partition: u16) -> SlotRange {
+        SlotRange::of_partition(partition, self.settings.partitions)
+    }
+
+    /// Tries the ready replicas in turn, from one chosen at random so that they share the work.
+    async fn on_replicas<T>(
+        &self,
+        verb: &str,
+        partition: u16,
+        attempt: impl AsyncFn(&Address, Instant) -> Result<T, Failure>,
+    ) -> Result<T> {
+        let first = usize::from(self.env.random() as u16);
+        persist(&format!("{verb} partition {partition}"), self.patience, async |turn, deadline| {
+            let map = self.map.borrow().clone();
+            let ready: Vec<_> = map.replicas(partition).filter(|it| it.state == NodeState::Ready).collect();
+            let place = (first + turn).checked_rem(ready.len());
+            let place = place.ok_or_else(|| Failure::passing("it has no ready replica"))?;
+            attempt(&ready[place].address, deadline).await
+        })
+        .await
+    }
+}
+
+async fn persist<T>(
+    task: &str,
+    patience: Duration,
+    attempt: impl AsyncFn(usize, Instant) -> Result<T, Failure>,
+) -> Result<T> {
+    let (started, mut turn) = (Instant::now(), 0);
+    loop {
+        match attempt(turn, Instant::now() + ATTEMPT_TIME.min(patience)).await {
+            Ok(outcome) => return Ok(outcome),
+            Err(Failure { cause, is_final }) if is_final || started.elapsed() >= patience => {
+                return Err(Error::Cluster { task: task.into(), cause });
+            }
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+        turn += 1;
+    }
+}
+
+async fn fetch_map(rpc: &Rpc, node: &Address) -> Result<ClusterMap, Failure> {
+    let update = rpc.call(node, &WatchMap { known: 0, wait_ms: 0 }, Instant::now() + GLANCE_TIME).await;
+    let update = update.map_err(|error| Failure::of_call(node, error))?;
+    update.map(|update| update.map).ok_or_else(|| Failure::passing("`tidemark init` has not been run"))
+}
+
+async fn keep_map_current(rpc: Rpc, barrier: Barrier, publisher: watch::Sender<Arc<ClusterMap>>) {
+    while !publisher.is_closed() {
+        sleep(MAP_INTERVAL).await;
+        let known = publisher.borrow().clone();
+        let log_nodes: Vec<_> = known.with_role(Role::Log).map(|node| node.address.clone()).collect();
+        for node in &log_nodes {
+            if let Ok(map) = fetch_map(&rpc, node).await
+                && map.version > known.version
+            {
+                publisher.send_replace(Arc::new(map));
+                break;
+            }
+        }
+        barrier.set_seeds(log_nodes);
+    }
+}

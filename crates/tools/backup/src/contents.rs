@@ -1,0 +1,164 @@
+//! What a backup is made of.
+//!
+//! Two files say what belongs to it: the manifest, written once and last, and the seals file, which a follower
+//! replaces. Each names only files that were saved before it. All other files are written once, under a name
+//! with a random part, so neither a crash nor a second writer can spoil what those two describe.
+
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidemark_core::{CommitStamp, Index, PerIndex, Timestamp};
+use tidemark_wire::{
+    map::Settings,
+    record::{Delete, Put},
+};
+
+use crate::{
+    Archive,
+    error::{Error, Result},
+};
+
+const MANIFEST: &str = "manifest";
+
+/// Files of about 4 MiB that are on their way at once. This bounds memory.
+pub const FILES_AT_ONCE: usize = 12;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// Random. It names the folder of the other files, and the follower.
+    pub id: String,
+    pub cluster: u128,
+    pub settings: Settings,
+    pub at: PerIndex<CommitStamp>,
+    pub(crate) puts: Vec<Series>,
+}
+
+/// Every delete up to some commits: the tombstones at the manifest's, and what a follower has added.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seals {
+    pub through: PerIndex<CommitStamp>,
+    pub followed: bool,
+    pub(crate) deletes: Vec<Series>,
+    /// Too few to be worth a file yet.
+    pub(crate) recent: PerIndex<Vec<Delete>>,
+}
+
+/// Numbered files of one index's puts, or of its deletes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Series {
+    pub index: Index,
+    pub prefix: String,
+    pub files: u64,
+    pub rows: u64,
+}
+
+impl Series {
+    pub fn new(index: Index, prefix: String) -> Self {
+        Self { index, prefix, files: 0, rows: 0 }
+    }
+
+    fn name(&self, file: u64) -> String {
+        format!("{}-{file:06}", self.prefix)
+    }
+
+    pub async fn append<T: Serialize>(&mut self, archive: &Archive, rows: &[T]) -> Result<()> {
+        archive.write(&self.name(self.files), &rows).await?;
+        self.files += 1;
+        self.rows += rows.len() as u64;
+        Ok(())
+    }
+}
+
+impl Manifest {
+    pub fn documents(&self) -> PerIndex<u64> {
+        let of = |index| self.puts.iter().filter(move |series| series.index == index);
+        PerIndex::from_fn(|index| of(index).map(|series| series.rows).sum())
+    }
+}
+
+impl Seals {
+    /// Every delete that was acknowledged before this time is in the backup.
+    pub fn reach(&self) -> Timestamp {
+        self.through.values().map(|stamp| stamp.time).min().unwrap_or_default()
+    }
+
+    pub fn count(&self) -> u64 {
+        let recent = self.recent.values().map(|deletes| deletes.len() as u64);
+        self.deletes.iter().map(|series| series.rows).chain(recent).sum()
+    }
+}
+
+pub struct Backup {
+    pub(crate) archive: Archive,
+    pub manifest: Manifest,
+    pub seals: Seals,
+}
+
+impl Backup {
+    pub async fn open(archive: Archive) -> Result<Self> {
+        let manifest =
+            Self::manifest(&archive).await?.ok_or_else(|| Error::NoManifest(archive.to_string()))?;
+        let seals = archive.read(&seals_name(&manifest)).await?;
+        Ok(Self { archive, manifest, seals })
+    }
+
+    /// Reads every file, and checks it.
+    pub async fn verify(&self, progress: &ProgressBar) -> Result<()> {
+        self.begin("verifying", progress);
+        let count = async |rows: usize| {
+            progress.inc(rows as u64);
+            Ok(())
+        };
+        self.deletes().try_for_each(|(_, deletes)| count(deletes.len())).await?;
+        self.puts().try_for_each(|(_, puts)| count(puts.len())).await
+    }
+
+    pub(crate) async fn manifest(archive: &Archive) -> Result<Option<Manifest>> {
+        match archive.read(MANIFEST).await {
+            Err(Error::Missing(_)) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    pub(crate) async fn save_seals(&self) -> Result<()> {
+        self.archive.write(&seals_name(&self.manifest), &self.seals).await
+    }
+
+    /// Makes the backup whole.
+    pub(crate) async fn save_manifest(&self) -> Result<()> {
+        self.archive.write(MANIFEST, &self.manifest).await
+    }
+
+    /// Sets a progress bar up for a pass over all rows.
+    pub(crate) fn begin(&self, pass: &'static str, progress: &ProgressBar) {
+        progress.reset();
+        progress.set_message(pass);
+        progress.set_length(self.manifest.documents().values().sum::<u64>() + self.seals.count());
+    }
+
+    pub(crate) fn deletes(&self) -> impl Stream<Item = Result<(Index, Vec<Delete>)>> {
+        let recent = self.seals.recent.iter().map(|(index, deletes)| Ok((index, deletes.clone())));
+        self.read(&self.seals.deletes).chain(stream::iter(recent))
+    }
+
+    pub(crate) fn puts(&self) -> impl Stream<Item = Result<(Index, Vec<Put>)>> {
+        self.read(&self.manifest.puts)
+    }
+
+    /// Takes a file from each series in turn, so that a restore keeps all indexes and partitions busy.
+    fn read<T: DeserializeOwned>(&self, all: &[Series]) -> impl Stream<Item = Result<(Index, Vec<T>)>> {
+        let longest = all.iter().map(|series| series.files).max().unwrap_or(0);
+        let files = (0..longest).flat_map(move |file| {
+            all.iter().filter(move |series| file < series.files).map(move |series| (series, file))
+        });
+        let read = move |(series, file): (&Series, u64)| {
+            let (index, name) = (series.index, series.name(file));
+            async move { Ok((index, self.archive.read(&name).await?)) }
+        };
+        stream::iter(files).map(read).buffer_unordered(FILES_AT_ONCE)
+    }
+}
+
+fn seals_name(manifest: &Manifest) -> String {
+    format!("{}/seals", manifest.id)
+}

@@ -1,0 +1,135 @@
+//! Copying one set of commits from the shards, under a hold.
+
+use std::{cell::RefCell, convert::Infallible, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use tidemark_core::{CommitStamp, Index, PerIndex, limits::MAX_BATCH_OPS};
+use tidemark_wire::shard::{ExportPuts, Inventory, Stocked};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Archive, Backup, Cluster, Manifest, Seals,
+    contents::{FILES_AT_ONCE, Series},
+    error::{Error, Result},
+};
+
+/// Each page is a pass over the partition's table, so there should be few: ten for 2.5 million documents, of
+/// 5 MB each.
+const INVENTORY_PAGE: u32 = 250_000;
+
+/// The hold of a backup that is killed ends by itself after this.
+const HOLD_TIME: Duration = Duration::from_secs(600);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(120);
+const RELEASE_TIME: Duration = Duration::from_secs(5);
+
+/// Backs up the newest commits, which cover every write that has been acknowledged.
+pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar) -> Result<Backup> {
+    if Backup::manifest(&archive).await?.is_some() {
+        return Err(Error::AlreadyExists(archive.to_string()));
+    }
+    progress.set_message("copying");
+    progress.set_length(0);
+    for partition in 0..cluster.settings.partitions {
+        progress.inc_length(cluster.wait_for(partition, |_| None).await?.documents.values().sum());
+    }
+    let id = cluster.unique_name();
+    let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
+    let Copied { at, puts, deletes } = copier.run().await?;
+    let backup = Backup {
+        archive,
+        manifest: Manifest { id, cluster: cluster.id, settings: cluster.settings.clone(), at, puts },
+        seals: Seals { through: at, followed: false, deletes, recent: PerIndex::default() },
+    };
+    backup.save_seals().await?;
+    backup.save_manifest().await?;
+    Ok(backup)
+}
+
+pub(crate) struct Copier<'a> {
+    pub cluster: &'a Cluster,
+    pub archive: &'a Archive,
+    pub folder: String,
+    /// Otherwise the tombstones alone.
+    pub with_puts: bool,
+    pub progress: &'a ProgressBar,
+}
+
+pub(crate) struct Copied {
+    pub at: PerIndex<CommitStamp>,
+    pub puts: Vec<Series>,
+    pub deletes: Vec<Series>,
+}
+
+impl Copier<'_> {
+    pub async fn run(&self) -> Result<Copied> {
+        let (at, hold) = self.hold(None).await?;
+        let hold = RefCell::new(hold);
+        let parts = (0..self.cluster.settings.partitions)
+            .flat_map(|partition| Index::ALL.map(|index| (partition, index)));
+        let copies = stream::iter(parts).map(|(partition, index)| self.copy(partition, index, &at));
+        let outcome = tokio::select! {
+            copied = copies.buffer_unordered(FILES_AT_ONCE).try_collect() => copied,
+            Err(error) = self.keep_holding(at, &hold) => Err(error),
+        };
+        self.release(hold.take()).await;
+        let (puts, deletes) = outcome?;
+        Ok(Copied { at, puts, deletes })
+    }
+
+    /// Holds `at`, or else the newest commits. Returns them with the hold's id.
+    async fn hold(&self, at: Option<PerIndex<CommitStamp>>) -> Result<(PerIndex<CommitStamp>, String)> {
+        let place = async |deadline| {
+            let at = if let Some(at) = at { at } else { self.cluster.pass_barrier(deadline).await? };
+            let (label, commits) = (format!("backup {}", self.folder), at.map(|stamp| stamp.commit));
+            Ok((at, self.cluster.log.place_hold(label, commits, HOLD_TIME, deadline).await?.id))
+        };
+        self.cluster.retry("hold the commits to copy", place).await
+    }
+
+    async fn keep_holding(&self, at: PerIndex<CommitStamp>, hold: &RefCell<String>) -> Result<Infallible> {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            let (_, renewed) = self.hold(Some(at)).await?;
+            self.release(hold.replace(renewed)).await;
+        }
+    }
+
+    /// If this fails, the hold soon expires.
+    async fn release(&self, hold: String) {
+        let _ = self.cluster.log.release_hold(&hold, Instant::now() + RELEASE_TIME).await;
+    }
+
+    /// Returns the puts and the deletes of one index in one partition.
+    async fn copy(
+        &self,
+        partition: u16,
+        index: Index,
+        at: &PerIndex<CommitStamp>,
+    ) -> Result<(Series, Series)> {
+        let series = |kind| Series::new(index, format!("{}/{index}/{partition}/{kind}", self.folder));
+        let (mut puts, mut deletes) = (series("puts"), series("deletes"));
+        let mut request = Inventory { index, at: at[index].commit, after: None, limit: INVENTORY_PAGE };
+        loop {
+            let page = self.cluster.ask(partition, at, request.clone()).await?;
+            for chunk in page.iter().filter_map(Stocked::delete).collect::<Vec<_>>().chunks(MAX_BATCH_OPS) {
+                deletes.append(self.archive, chunk).await?;
+            }
+            let held: Vec<_> =
+                page.iter().filter(|entry| self.with_puts && entry.is_held).map(|entry| entry.key).collect();
+            let mut rest = &held[..];
+            while !rest.is_empty() {
+                let keys = rest[..rest.len().min(MAX_BATCH_OPS)].to_vec();
+                let rows =
+                    self.cluster.ask(partition, at, ExportPuts { index, at: request.at, keys }).await?;
+                puts.append(self.archive, &rows).await?;
+                self.progress.inc(rows.len() as u64);
+                rest = &rest[rows.len()..];
+            }
+            match page.get(INVENTORY_PAGE as usize - 1) {
+                Some(last) => request.after = Some(last.key),
+                None => return Ok((puts, deletes)),
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Keeps a backup's seals current.
+//!
+//! The seals file says which commits it reaches, with their hashes, and the follower goes on from exactly
+//! there. If the log no longer has those records, or has others in their place, the follower copies all the
+//! shards' tombstones again. Those are kept for ever, so no absence can leave a gap, and the log need not wait
+//! for a follower that has died.
+
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+
+use indicatif::ProgressBar;
+use tidemark_core::{Commit, Index, PerIndex, limits::MAX_BATCH_OPS};
+use tidemark_log::LogError;
+use tidemark_wire::{Refusal, log::Rejection};
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::{
+    Backup, Cluster,
+    cluster::Failure,
+    contents::Series,
+    copy::{Copied, Copier},
+    error::{Error, Result},
+};
+
+/// Each round writes the seals file once. S3 is slow to replace one object more often than this.
+const ROUND: Duration = Duration::from_secs(1);
+
+/// An index's deletes move from the seals file to a file of their own at about 80 kB.
+const MAX_RECENT: usize = 4096;
+
+pub struct Follower<'a> {
+    cluster: &'a Cluster,
+    backup: Backup,
+    /// Where in the seals each index's series of this run is. No other run appends to it.
+    own_series: PerIndex<Option<usize>>,
+}
+
+impl<'a> Follower<'a> {
+    /// Returns once the backup has every delete that was acknowledged before the call.
+    pub async fn start(cluster: &'a Cluster, backup: Backup) -> Result<Self> {
+        if backup.manifest.cluster != cluster.id {
+            return Err(Error::OtherCluster);
+        }
+        let mut follower = Self { cluster, backup, own_series: PerIndex::default() };
+        follower.catch_up().await?;
+        Ok(follower)
+    }
+
+    pub fn backup(&self) -> &Backup {
+        &self.backup
+    }
+
+    /// It may be dropped at any moment.
+    pub async fn run(&mut self) -> Result<Infallible> {
+        let mut rounds = interval(ROUND);
+        rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            rounds.tick().await;
+            self.catch_up().await?;
+        }
+    }
+
+    async fn catch_up(&mut self) -> Result<()> {
+        let newest = self.cluster.newest().await?;
+        for (index, stamp) in newest.iter() {
+            if !self.read_log(index, stamp.commit).await? {
+                self.copy_tombstones().await?;
+                break;
+            }
+        }
+        self.backup.seals.followed = true;
+        self.backup.save_seals().await?;
+        futures::future::try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
+    }
+
+    /// Adds the deletes up to `newest` at least. Returns false if the log does not go on from the backup.
+    async fn read_log(&mut self, index: Index, newest: Commit) -> Result<bool> {
+        // A forced recovery has taken the log back, or else this barrier was lower than the last.
+        if newest < self.backup.seals.through[index].commit {
+            return Ok(false);
+        }
+        loop {
+            let through = self.backup.seals.through[index];
+            let read =
+                async |deadline| match self.cluster.log.kept_records(index, through.commit, deadline).await {
+                    Ok(reply) => Ok(reply.records),
+                    Err(Refusal::Expired { .. }) => Ok(Vec::new()),
+                    Err(refusal) => Err(Failure::passing(refusal)),
+                };
+            let records = self.cluster.retry("read the log", read).await?;
+            if records.first().is_none_or(|first| first.previous_hash != through.hash) {
+                return Ok(false);
+            }
+            for record in records {
+                self.backup.seals.recent[index].extend(&record.deletes);
+                self.backup.seals.through[index] = record.stamp;
+            }
+            if self.backup.seals.recent[index].len() >= MAX_RECENT {
+                self.file_recent(index).await?;
+            }
+            if self.backup.seals.through[index].commit >= newest {
+                return Ok(true);
+            }
+        }
+    }
+
+    async fn file_recent(&mut self, index: Index) -> Result<()> {
+        let prefix = format!("{}/{index}/deletes", self.new_folder());
+        let Backup { archive, seals, .. } = &mut self.backup;
+        let place = *self.own_series[index].get_or_insert_with(|| {
+            seals.deletes.push(Series::new(index, prefix));
+            seals.deletes.len() - 1
+        });
+        for chunk in seals.recent[index].chunks(MAX_BATCH_OPS) {
+            seals.deletes[place].append(archive, chunk).await?;
+        }
+        seals.recent[index].clear();
+        Ok(())
+    }
+
+    /// What the backup already has stays, because a forced recovery may have lost some of it.
+    async fn copy_tombstones(&mut self) -> Result<()> {
+        let (cluster, archive, progress) = (self.cluster, &self.backup.archive, &ProgressBar::hidden());
+        let copier = Copier { cluster, archive, folder: self.new_folder(), with_puts: false, progress };
+        let Copied { at, deletes, .. } = copier.run().await?;
+        self.backup.seals.deletes.extend(deletes.into_iter().filter(|series| series.files > 0));
+        self.backup.seals.through = at;
+        Ok(())
+    }
+
+    fn new_folder(&self) -> String {
+        format!("{}/later/{}", self.backup.manifest.id, self.cluster.unique_name())
+    }
+
+    /// Tells the log what is saved, which is how a follower that has stopped is noticed.
+    async fn report(&self, index: Index) -> Result<()> {
+        let (id, copied) = (&self.backup.manifest.id, self.backup.seals.through[index].commit);
+        let report = async |deadline| match self.cluster.log.follow(index, id, Some(copied), deadline).await {
+            // The next round finds that out too, and mends it.
+            Ok(_) | Err(LogError::Rejected(Rejection::CommitExpired { .. })) => Ok(()),
+            Err(error) => Err(error.into()),
+        };
+        self.cluster.retry("register the follower", report).await
+    }
+}
+
+/// The id of each backup that has been followed, and by how many commits it trails each index.
+pub async fn followers(cluster: &Cluster) -> Result<BTreeMap<String, PerIndex<Option<u64>>>> {
+    let mut followers = BTreeMap::<_, PerIndex<_>>::new();
+    for index in Index::ALL {
+        let status = cluster.sequencer(index).await?;
+        for (id, copied) in status.followers {
+            followers.entry(id).or_default()[index] = Some(status.saved.commit.0.saturating_sub(copied.0));
+        }
+    }
+    Ok(followers)
+}
+
+pub async fn remove_follower(cluster: &Cluster, id: &str) -> Result<()> {
+    if !followers(cluster).await?.contains_key(id) {
+        return Err(Error::NoSuchFollower);
+    }
+    for index in Index::ALL {
+        let remove =
+            async |deadline| Failure::unless_gone(cluster.log.follow(index, id, None, deadline).await);
+        cluster.retry("remove the follower", remove).await?;
+    }
+    Ok(())
+}

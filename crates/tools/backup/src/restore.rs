@@ -1,0 +1,136 @@
+//! Filling an empty cluster from a backup, through its log.
+//!
+//! Every delete is saved before the first put is sent, so nothing sealed is visible at any moment. Revisions
+//! make it harmless to send everything again.
+//!
+//! While it runs, the restore is a writer of each index, with a watermark in 1970. That tells a second run that
+//! the documents it finds are its own, and tells every search that the indexes are not complete.
+
+use futures::{TryStreamExt, future::try_join_all};
+use indicatif::ProgressBar;
+use tidemark_core::{Commit, Index, Timestamp};
+use tidemark_log::Submission;
+use tidemark_wire::{
+    map::Settings,
+    record::Put,
+    shard::{Progress, Room},
+};
+
+use crate::{
+    Backup, Cluster,
+    cluster::Failure,
+    contents::FILES_AT_ONCE,
+    error::{Error, Result},
+};
+
+const WRITER_PREFIX: &str = "restore-";
+
+/// A backup, and a cluster that has been found fit to take it.
+pub struct Restore<'a> {
+    cluster: &'a Cluster,
+    backup: &'a Backup,
+}
+
+impl<'a> Restore<'a> {
+    /// Checks the cluster and every file, and changes nothing.
+    pub async fn prepare(cluster: &'a Cluster, backup: &'a Backup, progress: &ProgressBar) -> Result<Self> {
+        let (wanted, found) = (vectors(&backup.manifest.settings), vectors(&cluster.settings));
+        if wanted.0 != found.0 {
+            return Err(Error::OtherVectors { backup: wanted.1, cluster: found.1 });
+        }
+        let restore = Self { cluster, backup };
+        restore.check_vacant().await?;
+        backup.verify(progress).await?;
+        // That may have taken hours.
+        restore.check_vacant().await?;
+        Ok(restore)
+    }
+
+    /// Returns once everything is readable.
+    pub async fn run(self, progress: &ProgressBar) -> Result<()> {
+        let writer = format!("{WRITER_PREFIX}{}", self.backup.manifest.id);
+        let mark = Submission { watermarks: vec![(writer.clone(), Timestamp(0))], ..Submission::default() };
+        try_join_all(Index::ALL.map(|index| self.submit(index, mark.clone()))).await?;
+
+        self.backup.begin("restoring", progress);
+        let this = &self;
+        let deletes =
+            self.backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, |(index, deletes)| async move {
+                let rows = deletes.len() as u64;
+                this.submit(index, Submission { deletes, ..Submission::default() }).await?;
+                progress.inc(rows);
+                Ok(())
+            });
+        deletes.await?;
+        let puts = self.backup.puts();
+        puts.try_for_each_concurrent(FILES_AT_ONCE, |(index, puts)| self.put(index, puts, progress)).await?;
+
+        let log = &self.cluster.log;
+        for index in Index::ALL {
+            let remove =
+                async |deadline| Failure::unless_gone(log.remove_writer(index, &writer, deadline).await);
+            self.cluster.retry("end the restore", remove).await?;
+        }
+        self.current_progress().await.map(drop)
+    }
+
+    /// Deletes are no obstacle: an operator may add the seals that the backup lacks before restoring it.
+    async fn check_vacant(&self) -> Result<()> {
+        let mut is_rerun = false;
+        for index in Index::ALL {
+            for (writer, _) in self.cluster.sequencer(index).await?.writers {
+                match writer.strip_prefix(WRITER_PREFIX) {
+                    Some(id) if id == self.backup.manifest.id => is_rerun = true,
+                    Some(id) => return Err(Error::OtherRestore(id.escape_debug().to_string())),
+                    None => {}
+                }
+            }
+        }
+        let partitions = self.current_progress().await?;
+        let is_empty = partitions.iter().flat_map(|it| it.documents.values()).all(|&count| count == 0);
+        if is_empty || is_rerun { Ok(()) } else { Err(Error::NotEmpty) }
+    }
+
+    /// Each partition's progress, once it has applied all that has been acknowledged.
+    async fn current_progress(&self) -> Result<Vec<Progress>> {
+        let newest = self.cluster.newest().await?.map(|stamp| stamp.commit);
+        let behind = |progress: &Progress| {
+            (!progress.applied.map(|stamp| stamp.commit).reaches(&newest)).then_some("it is behind the log")
+        };
+        let partitions = 0..self.cluster.settings.partitions;
+        try_join_all(partitions.map(|partition| self.cluster.wait_for(partition, behind))).await
+    }
+
+    /// Waits for the shards that take the puts, which keeps the restore to their pace and their disks' room.
+    async fn put(&self, index: Index, puts: Vec<Put>, progress: &ProgressBar) -> Result<()> {
+        let mut partitions: Vec<_> =
+            puts.iter().map(|put| put.key.partition(self.cluster.settings.partitions)).collect();
+        partitions.dedup();
+        let rows = puts.len() as u64;
+        let commit = self.submit(index, Submission { puts, ..Submission::default() }).await?;
+        let obstacle = |progress: &Progress| match progress.room {
+            Room::DeletesOnly => Some("its disk is nearly full"),
+            _ => (progress.applied[index].commit < commit).then_some("it is behind the log"),
+        };
+        try_join_all(partitions.into_iter().map(|partition| self.cluster.wait_for(partition, obstacle)))
+            .await?;
+        progress.inc(rows);
+        Ok(())
+    }
+
+    async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
+        let submit =
+            async |deadline| Ok(self.cluster.log.submit(index, submission.clone(), deadline).await?);
+        Ok(self.cluster.retry("write to the log", submit).await?.commit)
+    }
+}
+
+/// What makes a cluster's vectors comparable with another's, and the same in words.
+fn vectors(settings: &Settings) -> (impl PartialEq, String) {
+    let Settings { dense_dims, token_dims, models, .. } = settings;
+    let fingerprints = models.as_ref().map(|it| (&it.dense.fingerprint, &it.token.fingerprint));
+    let models =
+        models.as_ref().map_or("no models".into(), |it| format!("the models {},{}", it.dense, it.token));
+    let words = format!("{dense_dims} dense and {token_dims} token dimensions with {models}");
+    ((dense_dims, token_dims, fingerprints), words)
+}
