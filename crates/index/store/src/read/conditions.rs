@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 
-use fixedbitset::FixedBitSet;
+use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::Filter;
 use tidemark_fields::Matcher;
 use tidemark_keyword::Binding;
@@ -88,6 +88,33 @@ impl<'a> Conditions<'a> {
             (Some(filters), None) => Ok(filters.at_most()),
             _ => (0..self.bindings.len()).map(|segment| Ok(self.superset(segment)?.count_ones(..))).sum(),
         }
+    }
+
+    pub fn check(&self) -> Result<(), Stopped> {
+        check(self.stop)
+    }
+
+    pub fn has_required_words(&self) -> bool {
+        self.binding_query.is_some()
+    }
+
+    /// About how many rows pass, of `at_most`, going by an even sample. Few that have a phrase's words have it.
+    pub fn estimate(&mut self, at_most: usize) -> Result<usize, Stopped> {
+        const SAMPLES: usize = 128;
+        // A block gives one sample at most.
+        let stride = (at_most / SAMPLES).max(Block::BITS as usize);
+        let (mut credit, mut passed) = (0, 0);
+        for segment in 0..self.bindings.len() {
+            for (place, block) in self.superset(segment)?.as_slice().iter().enumerate() {
+                credit += block.count_ones() as usize;
+                if credit >= stride {
+                    credit -= stride;
+                    let row = place as u32 * Block::BITS + block.trailing_zeros();
+                    passed += usize::from(self.pass(Location { segment, row })?);
+                }
+            }
+        }
+        Ok(passed * stride)
     }
 
     /// All rows of one keyword segment that pass, and perhaps others.

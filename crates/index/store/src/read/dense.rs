@@ -10,13 +10,19 @@ use super::collector::StageCollector;
 use crate::{
     Store,
     projection::{BATCH, Projected},
-    segment,
+    segment::{self, Location},
 };
 
 /// Finding one keyword row's dense row takes about as long as scanning this many rows.
 const LOOK_UP_COST: usize = 12;
 /// A bitmap is made from a copy at about this many rows in the time that one is scanned.
 const BITMAP_SPEED: usize = 400;
+/// Testing a keyword row's positions, in order, takes about as long as scanning this many rows.
+const POSITIONS_COST: usize = 10;
+/// So does testing a dense row for eligibility and required words, which a scan does for all that score well.
+const TEST_COST: usize = 60;
+/// About how many rows pass that test in a scan.
+const USUAL_PASSES: usize = 300;
 
 pub fn search(
     store: &Store,
@@ -41,6 +47,16 @@ pub fn search(
     };
 
     let matches = conditions.at_most()?;
+    if conditions.has_required_words() {
+        // The copies know nothing of words, and a scan for a rare phrase would test nearly every row.
+        let passes = conditions.estimate(matches)?;
+        let rows: usize = segments.iter().map(|segment| segment.rows() as usize).sum();
+        let tested = rows * USUAL_PASSES / passes.max(USUAL_PASSES);
+        if matches * POSITIONS_COST + passes * LOOK_UP_COST < tested * TEST_COST {
+            let listing = Some(Listing { cost: 0, projected: None, look_up_after: Commit::ZERO });
+            return search.run(&segments, &mut Dense { collector, listing });
+        }
+    }
     let projections = store.projector.current();
     let projected: Vec<_> =
         dense.snapshot.segments.iter().map(|segment| projections.project(segment, filter, at)).collect();
@@ -115,7 +131,7 @@ impl DenseCollector for Dense<'_, '_> {
     }
 }
 
-/// Adds the dense rows of the documents whose keyword rows were born after `after` and may pass.
+/// Adds the dense rows of the documents whose keyword rows were born after `after` and pass.
 fn look_up(
     collector: &mut StageCollector<'_, DenseSegment>,
     after: Commit,
@@ -126,7 +142,16 @@ fn look_up(
     let segments = reader.keyword.snapshot.segments.iter().enumerate();
     for (place, keyword) in segments.filter(|(_, segment)| segment.span().last > after) {
         let conditions = collector.conditions.as_mut().expect("a listing has conditions");
-        let rows: Vec<u32> = conditions.superset(place)?.ones().map(|row| row as u32).collect();
+        let mut rows = Vec::new();
+        for (number, row) in conditions.superset(place)?.ones().enumerate() {
+            let location = Location { segment: place, row: row as u32 };
+            if !conditions.has_required_words() || conditions.pass(location)? {
+                rows.push(location.row);
+            }
+            if number % 1024 == 1023 {
+                conditions.check()?;
+            }
+        }
         for (number, batch) in rows.chunks(BATCH).enumerate() {
             if number % 16 == 15 {
                 collector.check()?;

@@ -47,6 +47,8 @@ fn random_search(random: &mut StdRng) -> Search {
         format!("{a} {b} {c}"),
         format!("{a} AND {b}"),
         format!("{a} NOT {b}"),
+        format!("\"{a} {b}\""),
+        format!("{a} /2 {b}"),
     ];
     let candidates = random.random_range(1..30);
     Search {

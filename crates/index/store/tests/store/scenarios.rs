@@ -156,6 +156,21 @@ fn a_list_is_full_though_its_best_hundred_thousand_rows_are_ineligible() {
 }
 
 #[test]
+fn a_rare_phrase_of_common_words_binds_dense_candidates() {
+    let (mut history, _, store) = loaded(0);
+    let text = |document| if document % 5000 == 0 { "writ lien" } else { "lien writ" };
+    let filing = |document: u32| Filing { text: text(document).into(), ..Filing::from_seed(document.into()) };
+    history.commit_to_all((0..20_000).map(|document| Op::Put(document, 1, filing(document))));
+    history.feed(&store);
+    let search = Search { text: "\"writ lien\"".into(), ..Search::default() };
+    let mut found = keys(&search.run(&store, history.view()).dense);
+    let mut expected = [0, 5000, 10_000, 15_000].map(key);
+    found.sort();
+    expected.sort();
+    assert_eq!(found, expected);
+}
+
+#[test]
 fn tied_scores_fall_in_one_order_whether_or_not_a_replica_has_compacted() {
     let (mut history, _, compacted) = loaded(0);
     let twin = Filing { text: "court".into(), ..Filing::from_seed(3) };
