@@ -87,8 +87,9 @@ pub async fn simulate(seed: u64) -> Outcome {
             .map(|it| format!("{} broken at {:.3} s of load: {}", it.promise, it.at_seconds, it.evidence)),
     );
     // The report's other shortfalls are about refusals, which overlapping faults may rightly cause throughout.
-    if report.judged == 0 {
-        failures.push("no answer could be judged".into());
+    // One document whose content no client can know may leave every search with hits unjudged.
+    if report.judged == 0 || (report.hits_judged == 0 && report.unjudged == 0) {
+        failures.push("no hit could be judged".into());
     }
     for (name, count) in [
         ("answers judged", report.judged),

@@ -97,7 +97,8 @@ proptest! {
         let before_the_gateway = commit <= world.newest(gateway_starts);
         let clocks_overstate =
             gateway_skew > 0 || (lone_voter && voter_skew != 0) || (voter_skew > 0 && before_the_gateway);
-        prop_assert!(clocks_overstate || reported <= truth + BARRIER_GAP_MS, "{reported} for {truth}");
+        let skew = if clocks_overstate { (gateway_skew + voter_skew).unsigned_abs() } else { 0 };
+        prop_assert!(reported <= truth + skew + BARRIER_GAP_MS, "{reported} for {truth}");
     }
 }
 
