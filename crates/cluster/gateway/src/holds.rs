@@ -6,6 +6,7 @@ use tidemark_api::{ApiError, ErrorCode, Hold, HoldList, HoldRequest};
 use tidemark_core::{Commit, Commits};
 use tidemark_log::LogError;
 use tidemark_wire::{
+    Refusal,
     log::{self, Rejection},
     shard::{HoldCosts, Progress, Room},
 };
@@ -60,7 +61,14 @@ impl Cluster {
         self.waves.latest().survey.reports().try_for_each(check_budget)?;
         let ttl = Duration::from_secs(request.ttl_seconds);
         let hold = self.log.place_hold(request.label, at, ttl, Instant::now() + SUBMIT_TIMEOUT).await;
-        Ok(described(hold.map_err(from_log)?, None))
+        let hold = hold.map_err(|error| match error {
+            LogError::NotSaved(Refusal::DiskFull) => ApiError::new(
+                ErrorCode::HoldBudget,
+                "a log node's disk is filling; bring back any shards that are down, or add space",
+            ),
+            error => from_log(error),
+        })?;
+        Ok(described(hold, None))
     }
 
     /// An operator must be able to find and end holds while shards are down, so `bytes` may be absent.

@@ -88,7 +88,8 @@ impl LogNode {
         let (room_sender, room) = watch::channel(0);
         let mut queues = PerIndex::default();
         let sequencers = PerIndex::from_fn(|index| {
-            let (sequencer, queue) = Sequencer::new(index, me.clone(), opened[index].group.clone());
+            let Opened { group, store } = opened[index].clone();
+            let (sequencer, queue) = Sequencer::new(index, me.clone(), group, store);
             queues[index] = Some(queue);
             sequencer
         });

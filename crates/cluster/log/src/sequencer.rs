@@ -22,7 +22,7 @@ pub use self::{
     driver::Driver,
     state::{ORDER_LIFETIME_COMMITS, State},
 };
-use crate::placement;
+use crate::{placement, store::BatchStore};
 
 /// The weight of the orders that may wait: about ten full ticks. Past it, callers keep theirs and ask again.
 const QUEUE_WEIGHT: usize = 400_000;
@@ -52,6 +52,7 @@ pub struct Sequencer {
     index: Index,
     me: Address,
     group: Group<State>,
+    store: BatchStore,
     /// Bounded by `queue_room`.
     queue: mpsc::UnboundedSender<Waiting>,
     queue_room: Arc<Semaphore>,
@@ -66,9 +67,14 @@ pub struct Waiting {
 
 impl Sequencer {
     /// Also returns the queue for the index's [`Driver`].
-    pub fn new(index: Index, me: Address, group: Group<State>) -> (Self, mpsc::UnboundedReceiver<Waiting>) {
+    pub fn new(
+        index: Index,
+        me: Address,
+        group: Group<State>,
+        store: BatchStore,
+    ) -> (Self, mpsc::UnboundedReceiver<Waiting>) {
         let (queue, waiting) = mpsc::unbounded_channel();
-        (Self { index, me, group, queue, queue_room: Arc::new(Semaphore::new(QUEUE_WEIGHT)) }, waiting)
+        (Self { index, me, group, store, queue, queue_room: Arc::new(Semaphore::new(QUEUE_WEIGHT)) }, waiting)
     }
 
     /// Answers only from a tick that a majority has applied, also for an order that is already in a commit.
@@ -80,6 +86,9 @@ impl Sequencer {
             && usize::from(write.copies) < needed
         {
             return Err(Refusal::Invalid(format!("a batch must be synced on {needed} log nodes")));
+        }
+        if matches!(order.action, Action::PlaceHold { .. }) && self.store.is_filling().await {
+            return Err(Refusal::DiskFull);
         }
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;

@@ -168,6 +168,12 @@ impl BatchStore {
         self.shared.catalog.lock().disk_bytes()
     }
 
+    /// Whether the disk will soon take no more batches.
+    pub async fn is_filling(&self) -> bool {
+        let folder = self.folder.clone();
+        self.env.run(self.folder.lane(), move || folder.is_filling()).await
+    }
+
     /// How many more bytes of batches the disk would take.
     pub async fn room(&self) -> u64 {
         let folder = self.folder.clone();

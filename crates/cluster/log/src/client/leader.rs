@@ -145,7 +145,7 @@ impl LogClient {
             };
             pending.remove(&node);
             match reply {
-                Ok(_) | Err(Refusal::Invalid(_)) => {
+                Ok(_) | Err(Refusal::Invalid(_) | Refusal::DiskFull) => {
                     *known.leader.address.lock() = Some(node);
                     return Asked { reply, in_doubt: in_doubt || !pending.is_empty() };
                 }

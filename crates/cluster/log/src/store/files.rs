@@ -6,7 +6,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use tidemark_core::{Index, SlotRange};
-use tidemark_env::{Disk, File, Lane};
+use tidemark_env::{Disk, File, Lane, Space};
 use tidemark_wire::{
     Refusal,
     batch::{BatchError, Layout, MAGIC, Slice},
@@ -56,7 +56,12 @@ impl Folder {
 
     pub fn room(&self) -> io::Result<u64> {
         let space = self.disk.space()?;
-        Ok(space.free_bytes.saturating_sub(RESERVE_BYTES.min(space.total_bytes / 8)))
+        Ok(space.free_bytes.saturating_sub(reserve(space)))
+    }
+
+    /// Whether less than twice the reserve is free.
+    pub fn is_filling(&self) -> bool {
+        self.disk.space().is_ok_and(|space| space.free_bytes < 2 * reserve(space))
     }
 
     pub fn recover(self) -> Result<(Catalog, Appender), OpenError> {
@@ -91,6 +96,10 @@ impl Folder {
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         Ok(slice)
     }
+}
+
+fn reserve(space: Space) -> u64 {
+    RESERVE_BYTES.min(space.total_bytes / 8)
 }
 
 /// Whether a failed read shows that the copy is gone. Other errors, such as too many open files, may pass.

@@ -26,19 +26,28 @@ async fn hold(client: &Client) -> Result<String, Failure> {
     Ok(client.place_hold(HoldRequest { ttl_seconds: 3600, ..HoldRequest::default() }).await?.id)
 }
 
-/// Puts until one is refused for lack of room. Returns those that were saved, and a session that has them.
-async fn fill(client: &Client, pause: Duration, mut meanwhile: impl AsyncFnMut()) -> (Range<u64>, Session) {
-    let mut session = Session::default();
+/// Puts until one is refused for lack of room, and requires that holds were refused first. Returns the puts that
+/// were saved, and a session that has them.
+async fn fill(client: &Client, pause: Duration) -> (Range<u64>, Session) {
+    let (mut session, mut puts_after_holds_were_refused) = (Session::default(), 0);
     for number in FIRST_BIG..FIRST_BIG + 900 {
         match put_big(client, number).await {
             Ok(saved) => session = saved,
             Err(failure) => {
                 assert_eq!(failure.code(), Some(ErrorCode::Overloaded), "{failure}");
                 assert!(failure.to_string().contains("disks are nearly full"), "{failure}");
+                assert!(puts_after_holds_were_refused > 1);
+                assert_eq!(hold(client).await.unwrap_err().code(), Some(ErrorCode::HoldBudget));
                 return (FIRST_BIG..number, session);
             }
         }
-        meanwhile().await;
+        match hold(client).await {
+            Ok(id) => client.release_hold(&id).await.unwrap(),
+            Err(failure) => {
+                assert_eq!(failure.code(), Some(ErrorCode::HoldBudget), "{failure}");
+                puts_after_holds_were_refused += 1;
+            }
+        }
         sleep(pause).await;
     }
     panic!("three times the disk's size was saved");
@@ -56,17 +65,7 @@ async fn a_filling_shard_refuses_holds_then_puts_and_serves_again_once_deletes_h
         .await
         .unwrap();
 
-    let mut puts_after_holds_were_refused = 0;
-    let try_a_hold = async || match hold(&client).await {
-        Ok(id) => client.release_hold(&id).await.unwrap(),
-        Err(failure) => {
-            assert_eq!(failure.code(), Some(ErrorCode::HoldBudget), "{failure}");
-            puts_after_holds_were_refused += 1;
-        }
-    };
-    let (saved, session) = fill(&client, Duration::from_millis(200), try_a_hold).await;
-    assert!(puts_after_holds_were_refused > 1);
-    assert_eq!(hold(&client).await.unwrap_err().code(), Some(ErrorCode::HoldBudget));
+    let (saved, session) = fill(&client, Duration::from_millis(200)).await;
 
     // A power cut on full disks loses neither the writes nor the held view.
     sleep(seconds(6)).await;
@@ -87,7 +86,7 @@ async fn a_filling_shard_refuses_holds_then_puts_and_serves_again_once_deletes_h
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_filling_log_refuses_puts_but_not_deletes_and_serves_again_once_it_can_be_trimmed() {
+async fn a_filling_log_refuses_holds_then_puts_but_not_deletes_and_serves_again_once_it_can_be_trimmed() {
     let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
     cluster.with_role(Role::Log).iter().for_each(|log| cluster.bed.disk(log).set_capacity(CAPACITY));
     let query = SearchRequest { limit: Some(20), ..filings::query(0) };
@@ -96,13 +95,14 @@ async fn a_filling_log_refuses_puts_but_not_deletes_and_serves_again_once_it_can
     let absent = replicas(&cluster, 0).await.remove(0);
     cluster.cut_power(&absent);
 
-    let (saved, _) = fill(&client, Duration::ZERO, async || {}).await;
+    let (saved, _) = fill(&client, Duration::ZERO).await;
     let session = delete(&client, saved.start).await.unwrap();
     assert_eq!(count_held(&client, saved.start..saved.end + 1, session).await, saved.clone().count() - 1);
     assert_repeats(&client, &query, &cited).await;
 
     cluster.boot(&absent);
     let session = within(seconds(60), async || put_big(&client, saved.end).await).await.unwrap();
+    within(seconds(60), async || hold(&client).await).await.unwrap();
     cluster.kill(&replicas(&cluster, 0).await.remove(1));
     assert_eq!(count_held(&client, saved.start..saved.end + 1, session).await, saved.count());
 }
