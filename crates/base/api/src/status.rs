@@ -67,6 +67,9 @@ pub struct NodeStatus {
     /// The node is handing its work to others.
     #[serde(default)]
     pub draining: bool,
+    /// The drain has ended, and the node may be stopped.
+    #[serde(default)]
+    pub drained: bool,
     /// A log node that has a vote.
     #[serde(default)]
     pub voter: bool,

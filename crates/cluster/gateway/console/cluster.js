@@ -23,7 +23,8 @@ function describe({ indexes, nodes }) {
     return [name, index.documents.toLocaleString(), ...commits, duration(index.lag_ms), time(index.source_time), puts, index.leader];
   };
   const nodeRow = (node) => {
-    const state = badge(node.state === "ready", node.state.replace("_", " ") + (node.draining ? ", draining" : ""));
+    const drain = node.drained ? ", drained" : node.draining ? ", draining" : "";
+    const state = badge(node.state === "ready", node.state.replace("_", " ") + drain);
     return [node.address, node.role, node.partition, node.zone, state];
   };
   const troubleFirst = (a, b) =>

@@ -12,6 +12,7 @@ use tidemark_api::{
 use tidemark_core::{Commit, Commits, Index, PerIndex};
 use tidemark_map::AdminError;
 use tidemark_wire::{
+    Address,
     log::{CopiesStatus, SequencerStatus},
     map::{self, Member, NodeAction, Role},
     shard::GetUsage,
@@ -74,12 +75,13 @@ impl Cluster {
     async fn look(&self) -> (Status, PerIndex<Option<SequencerStatus>>) {
         let deadline = Instant::now() + PATIENCE;
         let sequencers = for_each_index(|index| async move { self.log.status(index, deadline).await.ok() });
-        let (sequencers, ()) = join(sequencers, self.shards.refresh(deadline)).await;
+        let (sequencers, drained, ()) =
+            join3(sequencers, self.drained(deadline), self.shards.refresh(deadline)).await;
         let survey = &self.waves.join().await.wave.survey;
         let map = self.map.borrow().clone();
         let status = Status {
             indexes: PerIndex::from_fn(|index| self.index_status(index, survey, sequencers[index].as_ref())),
-            nodes: map.members.iter().map(|member| node_status(member, survey)).collect(),
+            nodes: map.members.iter().map(|member| node_status(member, survey, &drained)).collect(),
             partitions: self.settings.partitions,
             replicas: self.settings.replicas,
             dense_dims: self.settings.dense_dims.into(),
@@ -88,6 +90,17 @@ impl Cluster {
             cluster: format!("{:032x}", self.id),
         };
         (status, sequencers)
+    }
+
+    /// The nodes whose drain has ended. A log node's batches may be last copies until they are trimmed.
+    async fn drained(&self, deadline: Instant) -> Vec<Address> {
+        let map = self.map.borrow().clone();
+        let relieved = map.members.iter().filter(|it| it.draining && !it.voter && it.partition.is_none());
+        let drained = relieved.cloned().collect::<Vec<_>>().into_iter().map(|member| async move {
+            (member.role != Role::Log || self.log.is_empty(&member.address, deadline).await)
+                .then_some(member.address)
+        });
+        join_all(drained).await.into_iter().flatten().collect()
     }
 
     fn index_status(
@@ -200,7 +213,7 @@ fn node_role(role: Role) -> NodeRole {
     }
 }
 
-fn node_status(member: &Member, survey: &Survey) -> NodeStatus {
+fn node_status(member: &Member, survey: &Survey, drained: &[Address]) -> NodeStatus {
     let standing =
         survey.replicas().find(|(replica, _)| replica.address == member.address).map(|found| found.1);
     // The map learns of a failure a few seconds after this gateway does.
@@ -220,6 +233,7 @@ fn node_status(member: &Member, survey: &Survey) -> NodeStatus {
         zone: member.zone.clone(),
         disk_bytes: standing.and_then(|standing| Some(standing.progress.as_ref()?.disk_bytes)),
         draining: member.draining,
+        drained: member.draining && drained.contains(&member.address),
         voter: member.voter,
     }
 }

@@ -100,6 +100,13 @@ impl LogClient {
         total
     }
 
+    /// Whether the node says that it has no batch of any index, and so cannot hold a last copy.
+    pub async fn is_empty(&self, node: &Address, deadline: Instant) -> bool {
+        let ask = |index| async move { self.call(node, &GetCopies { index }, deadline).await };
+        let replies = future::try_join_all(Index::ALL.map(ask)).await;
+        replies.is_ok_and(|replies| replies.iter().all(|status| status.disk_bytes == 0))
+    }
+
     fn map(&self) -> Arc<ClusterMap> {
         self.map.borrow().clone()
     }

@@ -39,7 +39,11 @@ fn describe(status: &Status) -> String {
             format!("{}{}", node.role, if node.voter { ", voter" } else { "" }),
             or_dash(node.partition),
             or_dash(node.zone.as_ref()),
-            format!("{}{}", node.state, if node.draining { ", draining" } else { "" }),
+            match (node.draining, node.drained) {
+                (_, true) => format!("{}, drained", node.state),
+                (true, _) => format!("{}, draining", node.state),
+                _ => node.state.to_string(),
+            },
         ]
     });
     let vectors = [
@@ -84,7 +88,17 @@ mod tests {
 
     fn node(role: NodeRole, partition: Option<u16>, voter: bool, draining: bool) -> NodeStatus {
         let (address, state) = ("a:1".into(), NodeState::Ready);
-        NodeStatus { address, role, partition, state, zone: None, disk_bytes: None, draining, voter }
+        NodeStatus {
+            address,
+            role,
+            partition,
+            state,
+            zone: None,
+            disk_bytes: None,
+            draining,
+            drained: false,
+            voter,
+        }
     }
 
     #[test]

@@ -55,10 +55,7 @@ async fn act(args: NodeArgs, action: NodeAction) -> Result<()> {
     let (_env, rpc, deadline) = args.caller.connect()?;
     tidemark_map::administer(&rpc, &args.caller.link.join, args.node, action, deadline).await?;
     print(match action {
-        NodeAction::Drain => {
-            "Saved. Stop the node once `tidemark status` shows it with no partition and no vote. That needs a \
-             spare node to take its place."
-        }
+        NodeAction::Drain => "Saved. Stop the node once `tidemark status` shows it as drained.",
         _ => "Saved. `tidemark status` shows the node's state.",
     })
 }

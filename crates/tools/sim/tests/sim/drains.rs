@@ -48,6 +48,28 @@ async fn a_drained_log_node_never_gets_the_only_copy_of_a_batch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_node_shows_as_drained_only_once_its_batches_are_not_needed() {
+    let (cluster, client) = loaded(Shape { voters: 1, spare_logs: 1, gateways: 1, ..Shape::default() }).await;
+    let old = cluster.with_role(Role::Log).remove(0);
+    let is_drained = async || {
+        let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+        status.nodes.iter().any(|node| *node.address == *old && node.drained)
+    };
+    // With one replica of two away, the log may not be trimmed.
+    let absent = replicas(&cluster, 0).await.remove(0);
+    cluster.cut_power(&absent);
+    write(&client, Index::Keyword, filings::put(Index::Keyword, FILINGS.end, 1)).await.unwrap();
+    drain(&cluster, &old).await;
+    sleep(seconds(20)).await;
+    assert!(!is_drained().await);
+
+    cluster.boot(&absent);
+    within(seconds(60), async || is_drained().await.then_some(()).ok_or("it is still draining"))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_seed_no_longer_votes_still_joins() {
     let (cluster, ..) = with_the_vote_moved().await;
     cluster.add(Role::Gateway, false);
