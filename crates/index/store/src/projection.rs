@@ -34,8 +34,6 @@ use crate::{
     table::{Ordinal, Table},
 };
 
-/// Searches at dense commits further back than this, ten seconds or so, do without the copies.
-const RECENT_COMMITS: u64 = 400;
 /// A copy is made afresh once one live row in this many is unknown to it, but not within this many keyword
 /// commits of the last time.
 const STALE_SHARE: usize = 32;
@@ -144,7 +142,8 @@ impl Store {
         let _refreshing = self.projector.refreshing.lock();
         let (old, table) = (self.projector.current.load_full(), &self.documents.table);
         let (keyword, dense) = (Arc::clone(&self.keyword.snapshot()), Arc::clone(&self.dense.snapshot()));
-        let dense_from = Commit(dense.applied.commit.0.saturating_sub(RECENT_COMMITS));
+        // Searches at held commits below the floor do without the copies.
+        let dense_from = dense.retention.floor;
 
         let mut projections: Vec<Option<Projection>> =
             dense.segments.iter().map(|segment| old.find(segment).cloned()).collect();

@@ -26,13 +26,16 @@ fn copied_fields_never_hide_a_match() {
     let mut history = History::new();
     history.commit_to_all((0..DOCUMENTS).map(|document| put(document, 1)));
 
-    // Enough dense commits for the oldest to fall out of what the copies serve.
-    for revision in 2..1000 {
+    for revision in 2..600 {
         let index = [Index::Keyword, Index::Dense][random.random_range(0..2)];
         let ops = (0..random.random_range(0..5)).map(|_| {
             let document = random.random_range(0..DOCUMENTS).min(random.random_range(0..DOCUMENTS));
             if random.random_bool(0.05) { Op::Delete(document, 1) } else { put(document, revision) }
         });
+        // Every dense commit is held, so that some searches are below the floor, which the copies don't serve.
+        let newest = history.newest().dense.0;
+        (history.floor.dense, history.held.dense) =
+            (Commit(newest.saturating_sub(20)), (1..=newest).map(Commit).collect());
         history.commit(index, ops.collect::<Vec<_>>());
         for store in [&copying, &plain] {
             history.feed(store);

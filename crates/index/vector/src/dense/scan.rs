@@ -69,6 +69,8 @@ impl Leaders {
 pub(super) struct Scan<'a, C> {
     pub collector: &'a mut C,
     pub leaders: Leaders,
+    /// How many rows the collector has been given to test.
+    pub offered: usize,
     kernel: Kernel,
     query: Vec<i16>,
     query_scale: f32,
@@ -88,6 +90,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         Self {
             collector,
             leaders,
+            offered: 0,
             kernel: Kernel::best(),
             query,
             query_scale,
@@ -210,6 +213,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         // Best first, the thresholds rise at once and most of the rest need no test.
         self.scored.sort_unstable_by(|a, b| b.score.total_cmp(&a.score));
         self.collector.offer(place, &self.scored);
+        self.offered += self.scored.len();
         // The collector has just brought most of these into the cache.
         for scored in &self.scored {
             if self.leaders.wants(scored.score) && self.collector.eligible(place, scored.row) {

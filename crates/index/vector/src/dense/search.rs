@@ -25,6 +25,8 @@ use crate::{Codebooks, Filing, Probes, Vectors, kernel::Kernel};
 const LEAST_K: usize = 8;
 /// A filtered search scans about one row in this many, so a listing that costs less is made at once.
 const USUAL_SCAN: usize = 24;
+/// Testing a row against a filter takes about as long as scanning this many.
+const TEST_COST: usize = 24;
 
 /// What the dense stage asks of the store, beyond collecting.
 pub trait DenseCollector: Collector {
@@ -141,8 +143,11 @@ impl<C: DenseCollector> Probing<'_, C> {
             }
             let ranges = segment.directory.find(generation, &cells);
             let rows: usize = ranges.iter().map(ExactSizeIterator::len).sum();
+            // Until there are k eligible rows there is no threshold, and every row scanned is tested too.
+            let coming_tests = if self.scan.leaders.middle_and_last().is_none() { rows } else { 0 };
+            let rows = rows + std::mem::take(&mut self.scan.offered) * TEST_COST;
             match self.rows_before_listing.take() {
-                Some(left) if left <= rows => self.list_matches(),
+                Some(left) if left <= rows + coming_tests * TEST_COST => self.list_matches(),
                 left => self.rows_before_listing = left.map(|left| left - rows),
             }
             self.scan.ranges(place, segment, &ranges, self.masks.as_ref().map(|masks| &masks[place]))?;
