@@ -8,7 +8,7 @@
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, Index, Timestamp};
+use tidemark_core::{Commit, Index, Model, Timestamp};
 use tidemark_log::Submission;
 use tidemark_wire::{
     map::Settings,
@@ -34,10 +34,7 @@ pub struct Restore<'a> {
 impl<'a> Restore<'a> {
     /// Checks the cluster and every file, and changes nothing.
     pub async fn prepare(cluster: &'a Cluster, backup: &'a Backup, progress: &ProgressBar) -> Result<Self> {
-        let (wanted, found) = (vectors(&backup.manifest.settings), vectors(&cluster.settings));
-        if wanted.0 != found.0 {
-            return Err(Error::OtherVectors { backup: wanted.1, cluster: found.1 });
-        }
+        check_vectors(&backup.manifest.settings, &cluster.settings)?;
         let restore = Self { cluster, backup };
         restore.check_vacant().await?;
         backup.verify(progress).await?;
@@ -125,12 +122,46 @@ impl<'a> Restore<'a> {
     }
 }
 
-/// What makes a cluster's vectors comparable with another's, and the same in words.
-fn vectors(settings: &Settings) -> (impl PartialEq, String) {
-    let Settings { dense_dims, token_dims, models, .. } = settings;
-    let fingerprints = models.as_ref().map(|it| (&it.dense.fingerprint, &it.token.fingerprint));
-    let models =
-        models.as_ref().map_or("no models".into(), |it| format!("the models {},{}", it.dense, it.token));
-    let words = format!("{dense_dims} dense and {token_dims} token dimensions with {models}");
-    ((dense_dims, token_dims, fingerprints), words)
+/// A model is known by its fingerprint, since its folder may have moved.
+fn check_vectors(backup: &Settings, cluster: &Settings) -> Result<()> {
+    let identity = |settings: &Settings| {
+        let models = settings.models.clone().map(|it| (it.dense.fingerprint, it.token.fingerprint));
+        (settings.dense_dims, settings.token_dims, models)
+    };
+    let describe = |Settings { dense_dims, token_dims, models, .. }: &Settings| {
+        let named = |model: &Model| format!("{model} ({:.12})", model.fingerprint);
+        let models =
+            models.as_ref().map(|it| format!("the models {} and {}", named(&it.dense), named(&it.token)));
+        let models = models.as_deref().unwrap_or("no models");
+        format!("{dense_dims} dense and {token_dims} token dimensions with {models}")
+    };
+    if identity(backup) == identity(cluster) {
+        return Ok(());
+    }
+    Err(Error::OtherVectors { backup: describe(backup), cluster: describe(cluster) })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::Models;
+
+    use super::*;
+
+    fn settings(partitions: u16, model: Option<(&str, &str)>) -> Settings {
+        let models = model.map(|(name, fingerprint)| {
+            let model = Model { name: name.into(), revision: None, fingerprint: fingerprint.into() };
+            Models { dense: model.clone(), token: model }
+        });
+        let (retention_ms, lag_bound_ms) = (60_000, 10_000);
+        Settings { partitions, replicas: 1, dense_dims: 8, token_dims: 8, retention_ms, lag_bound_ms, models }
+    }
+
+    #[test]
+    fn models_match_by_their_fingerprints_alone() {
+        let backup = settings(2, Some(("/models/a", "1f")));
+        let fits = |model| check_vectors(&backup, &settings(5, model)).is_ok();
+        assert!(fits(Some(("/moved/a", "1f"))));
+        assert!(!fits(Some(("/models/a", "2e"))));
+        assert!(!fits(None));
+    }
 }
