@@ -206,3 +206,12 @@ pub struct CopiesStatus {
     /// Those of them that are short of a copy.
     pub under_replicated: u64,
 }
+
+/// Asks a log node whether it takes part in all its Raft groups at this moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsVoting;
+
+impl Call for IsVoting {
+    const METHOD: u16 = 307;
+    type Reply = bool;
+}

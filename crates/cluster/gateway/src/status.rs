@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all, join3, join4};
 use tidemark_api::{
     ApiError, IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus,
 };
@@ -13,7 +13,7 @@ use tidemark_core::{Commit, Commits, Index, PerIndex};
 use tidemark_map::AdminError;
 use tidemark_wire::{
     Address,
-    log::{CopiesStatus, SequencerStatus},
+    log::{CopiesStatus, IsVoting, SequencerStatus},
     map::{self, Member, NodeAction, Role},
     shard::GetUsage,
 };
@@ -75,13 +75,14 @@ impl Cluster {
     async fn look(&self) -> (Status, PerIndex<Option<SequencerStatus>>) {
         let deadline = Instant::now() + PATIENCE;
         let sequencers = for_each_index(|index| async move { self.log.status(index, deadline).await.ok() });
-        let (sequencers, drained, ()) =
-            join3(sequencers, self.drained(deadline), self.shards.refresh(deadline)).await;
+        let (sequencers, drained, voting, ()) =
+            join4(sequencers, self.drained(deadline), self.voting(deadline), self.shards.refresh(deadline))
+                .await;
         let survey = &self.waves.join().await.wave.survey;
         let map = self.map.borrow().clone();
         let status = Status {
             indexes: PerIndex::from_fn(|index| self.index_status(index, survey, sequencers[index].as_ref())),
-            nodes: map.members.iter().map(|member| node_status(member, survey, &drained)).collect(),
+            nodes: map.members.iter().map(|member| node_status(member, survey, &drained, &voting)).collect(),
             partitions: self.settings.partitions,
             replicas: self.settings.replicas,
             dense_dims: self.settings.dense_dims.into(),
@@ -90,6 +91,18 @@ impl Cluster {
             cluster: format!("{:032x}", self.id),
         };
         (status, sequencers)
+    }
+
+    /// The voters that say themselves that they vote. The map can show one as ready for a second after it has
+    /// restarted, and an operator who then stopped the next would leave no majority.
+    async fn voting(&self, deadline: Instant) -> Vec<Address> {
+        let map = self.map.borrow().clone();
+        let voters = map.members.iter().filter(|node| node.voter && node.state != map::NodeState::Down);
+        let answers = join_all(voters.map(|node| async move {
+            let votes = self.rpc.call(&node.address, &IsVoting, deadline).await.unwrap_or(false);
+            votes.then(|| node.address.clone())
+        }));
+        answers.await.into_iter().flatten().collect()
     }
 
     /// The nodes whose drain has ended. A log node's batches may be last copies until they are trimmed.
@@ -213,12 +226,15 @@ fn node_role(role: Role) -> NodeRole {
     }
 }
 
-fn node_status(member: &Member, survey: &Survey, drained: &[Address]) -> NodeStatus {
+fn node_status(member: &Member, survey: &Survey, drained: &[Address], voting: &[Address]) -> NodeStatus {
     let standing =
         survey.replicas().find(|(replica, _)| replica.address == member.address).map(|found| found.1);
     // The map learns of a failure a few seconds after this gateway does.
     let state = match (member.state, standing.and_then(|standing| standing.health)) {
         (map::NodeState::Ready, Some(seen)) => seen,
+        (map::NodeState::Ready, _) if member.voter && !voting.contains(&member.address) => {
+            map::NodeState::CatchingUp
+        }
         (state, _) => state,
     };
     NodeStatus {

@@ -9,7 +9,7 @@ use tidemark_map::{Keeper, MapClient};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Call, Refusal,
-    log::{FetchBatches, GetCopies, GetHolds, GetRecords, GetSequencer, StoreBatch, Submit},
+    log::{FetchBatches, GetCopies, GetHolds, GetRecords, GetSequencer, IsVoting, StoreBatch, Submit},
     map::{ClusterMap, Report},
 };
 use tokio::{sync::watch, time::sleep};
@@ -72,6 +72,8 @@ impl LogNode {
         let (keyword, dense, token) =
             tokio::try_join!(open(Index::Keyword), open(Index::Dense), open(Index::Token))?;
         voter.routes(router);
+        let asked = voter.clone();
+        router.route(move |_: IsVoting, _| std::future::ready(Ok(asked.is_ready())));
 
         let node = Self { env: env.clone(), map, voter };
         env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }));

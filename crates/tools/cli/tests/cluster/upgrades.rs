@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
-use tidemark_client::{Client, ClientOptions, Error, Request};
+use tidemark_client::{Client, ClientOptions, Error, Request, api::NodeState};
 use tidemark_local::{Layout, Shape};
 use tidemark_wire::map::Settings;
 use tokio::time::timeout;
@@ -65,6 +65,18 @@ async fn a_rolling_restart_under_load_fails_no_search() {
         search(),
         futures::future::join_all(tidemark_core::Index::ALL.map(write))
     );
+}
+
+#[tokio::test]
+async fn status_never_calls_a_voter_ready_on_the_word_of_its_last_run() {
+    let mut cluster = Cluster::start().await;
+    for name in ["log-1", "log-2", "log-3"] {
+        cluster.node(name).stop().await;
+        let (address, status) =
+            (cluster.node(name).plan.address.clone(), cluster.client.status().await.unwrap());
+        assert_ne!(status.nodes.iter().find(|node| node.address == address).unwrap().state, NodeState::Ready);
+        cluster.start_stopped().await;
+    }
 }
 
 /// A file that ends in its CRC-32, as a later version would write it. `offset` is where the version is.
