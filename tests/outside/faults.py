@@ -134,7 +134,7 @@ class Cluster:
         if fault.endswith("_leader"):
             leaders = {index["leader"] for index in self.status()["indexes"].values()}
             return [node for node in self.nodes if node.address in leaders][:1]
-        role = self.rng.choice(("log", "log", "shard", "shard", "gateway"))
+        role = self.rng.choice(("log", "shard") * 3 + ("gateway",))
         return [self.rng.choice([node for node in self.nodes if node.role == role])]
 
     def inflict(self, fault: str) -> None:
