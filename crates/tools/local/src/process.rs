@@ -29,6 +29,8 @@ pub struct Node {
     program: PathBuf,
     http: Option<String>,
     child: Option<Child>,
+    /// Where in the log file its latest run begins.
+    log_start: usize,
 }
 
 impl Node {
@@ -48,7 +50,7 @@ impl Node {
             vec![format!("--role={role}"), format!("--listen={}", plan.address), format!("--join={seeds}")];
         arguments.extend(http.iter().map(|http| format!("--http={http}")));
         let (folder, log_file) = (root.join(&plan.name), root.join(format!("{}.log", plan.name)));
-        Self { plan, folder, log_file, arguments, program: program.into(), http, child: None }
+        Self { plan, folder, log_file, arguments, program: program.into(), http, child: None, log_start: 0 }
     }
 
     pub fn url(&self) -> Option<String> {
@@ -62,6 +64,7 @@ impl Node {
     pub fn start(&mut self) -> Result<()> {
         let log = fs::File::options().create(true).append(true).open(&self.log_file);
         let log = log.with_context(|| format!("cannot write {}", self.log_file.display()))?;
+        self.log_start = log.metadata()?.len() as usize;
         let mut command = Command::new(&self.program);
         command.args(["node", "--stop-with-stdin", "--data"]).arg(&self.folder).args(&self.arguments);
         // Those are another cluster's keys. This one stays on loopback, and is called without any.
@@ -96,10 +99,13 @@ impl Node {
         self.signal(Signal::CONT);
     }
 
-    /// Says that the node exited, with the end of its log.
+    /// Says that the node exited, with its error or else the end of its log.
     pub fn last_words(&self) -> String {
         let log = fs::read_to_string(&self.log_file).unwrap_or_default();
-        let last = log.lines().rfind(|line| !line.is_empty()).unwrap_or("it logged nothing");
+        let lines = || log.get(self.log_start..).unwrap_or(&log).lines().filter(|line| !line.is_empty());
+        // The node's other tasks may log a little more before it ends.
+        let error = lines().rfind(|line| line.starts_with("tidemark: "));
+        let last = error.or_else(|| lines().next_back()).unwrap_or("it logged nothing");
         format!("{} exited: {last} (see {})", self.plan.name, self.log_file.display())
     }
 
