@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidemark_api::{ApiError, MadeBy, Op, OpKind, WriteRequest};
 use tidemark_core::{
-    DocKey, Index, Models,
+    DocKey, Index, Models, Timestamp,
     limits::{
         MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES, MAX_REVISION, MAX_TEXT_BYTES,
     },
@@ -19,10 +19,14 @@ use crate::error::check_at_most;
 
 /// Every writer's name is kept in the sequencer's state.
 const MAX_WRITER_BYTES: usize = 256;
+/// A watermark never goes back, so one in the future would hide its writer's lag until then. This allows for
+/// wrong clocks, but not for a wrong time zone.
+const MAX_WATERMARK_LEAD_MS: u64 = 10 * 60 * 1000;
 
 /// What one index takes.
 pub struct Target {
     pub index: Index,
+    pub now: Timestamp,
     pub dense_dims: usize,
     pub token_dims: usize,
     pub models: Option<Models>,
@@ -40,6 +44,14 @@ impl Target {
             (Some(writer), _) if writer.is_empty() => return Err(ApiError::invalid("`writer` is empty")),
             (Some(writer), _) => check_at_most("`writer`", writer.len(), MAX_WRITER_BYTES, "bytes")?,
             (None, None) => {}
+        }
+        if let Some(time) =
+            request.complete_through.filter(|time| time.millis_since(self.now) > MAX_WATERMARK_LEAD_MS)
+        {
+            return Err(ApiError::invalid(format!(
+                "`complete_through` is {time}, but it is only {} now; check the writer's clock and time zone",
+                self.now
+            )));
         }
         if request.ops.iter().any(|op| op.op == OpKind::Put) {
             MadeBy::check(request.models.as_ref(), self.index, self.models.as_ref())?;

@@ -4,7 +4,8 @@ use tidemark_api::{ErrorCode, parse_write};
 use super::*;
 
 fn prepare(index: Index, body: &str) -> Result<Submission, ApiError> {
-    let target = Target { index, dense_dims: 2, token_dims: 2, models: None, codebooks: Arc::default() };
+    let now = "2027-01-05T12:00:00Z".parse().unwrap();
+    let target = Target { index, now, dense_dims: 2, token_dims: 2, models: None, codebooks: Arc::default() };
     let request = parse_write(body.as_bytes())?;
     target.check(&request)?;
     target.encode(request)
@@ -61,6 +62,15 @@ fn a_watermark_needs_a_writer() {
     assert!(prepare(Index::Dense, &body.to_string()).is_err());
     body["writer"] = "w".into();
     assert_eq!(prepare(Index::Dense, &body.to_string()).unwrap().watermarks.len(), 1);
+}
+
+#[test]
+fn a_watermark_may_lead_by_a_wrong_clock_but_not_by_a_time_zone() {
+    let at = |time| {
+        prepare(Index::Dense, &json!({"ops": [], "writer": "w", "complete_through": time}).to_string())
+    };
+    assert!(at("2027-01-05T12:02:00Z").is_ok());
+    assert!(at("2027-01-05T12:00:00-01:00").unwrap_err().message.contains("time zone"));
 }
 
 #[test]
