@@ -24,8 +24,10 @@ const CHECKPOINT_BYTES: u64 = 48 << 20;
 pub(crate) const MAX_UNSAVED_BYTES: u64 = 4 * CHECKPOINT_BYTES;
 const POLL: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// One file each time, so a partition is read through about every half hour.
-const SCRUB_EVERY: Duration = Duration::from_secs(30);
+/// After checking a file, scrubbing rests this many times as long as that took. So a small store is read
+/// through every few seconds, 10 GB in memory every few minutes, and a slow disk is left mostly to searches.
+const SCRUB_REST: u32 = 100;
+const LONGEST_SCRUB_REST: Duration = Duration::from_secs(30);
 
 pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -> Ended {
     loop {
@@ -53,10 +55,11 @@ pub(crate) async fn compact(shard: &Shard, replica: &Replica, index: Index) -> E
 
 pub(crate) async fn scrub(shard: &Shard, replica: &Replica) -> Ended {
     loop {
-        sleep(SCRUB_EVERY).await;
+        let began = Instant::now();
         if let Err(ended) = attempt(shard, replica, Lane::Background, Work::Scrub, Store::scrub).await {
             return ended;
         }
+        sleep((began.elapsed() * SCRUB_REST).clamp(5 * POLL, LONGEST_SCRUB_REST)).await;
     }
 }
 

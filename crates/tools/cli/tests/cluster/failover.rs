@@ -1,6 +1,11 @@
 //! Replicas die, stall and come back. Whichever answers, the answer is the same.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
@@ -10,6 +15,13 @@ use crate::harness::*;
 
 /// One partition, so that stopping one shard sends every call to the other.
 const PAIR: Settings = Settings { partitions: 1, ..SETTINGS };
+
+/// The keyword file that holds the loaded filings, once there is one.
+fn largest_segment(shard: &Path) -> Option<PathBuf> {
+    let files = fs::read_dir(shard.join("store/keyword")).ok()?.flatten();
+    let (bytes, path) = files.filter_map(|file| Some((file.metadata().ok()?.len(), file.path()))).max()?;
+    (bytes > 20_000).then_some(path)
+}
 
 #[tokio::test]
 async fn pages_join_up_across_replicas_with_different_files() {
@@ -68,22 +80,15 @@ async fn a_returning_replica_never_shows_what_was_deleted_while_it_was_away() {
 async fn replicas_that_are_older_than_the_log_empty_or_damaged_refill_from_a_peer() {
     let mut cluster = Cluster::start_with(Settings { replicas: 5, ..PAIR }, |_| {}).await;
     cluster.load(&ranked(0..500)).await;
-    let segments = cluster.node("shard-5").folder.join("store/keyword");
-    let largest = || {
-        fs::read_dir(&segments)
-            .ok()?
-            .flatten()
-            .filter_map(|file| Some((file.metadata().ok()?.len(), file.path())))
-            .max()
-    };
-    eventually("a segment is on disk", async || largest().filter(|(bytes, _)| *bytes > 20_000)).await;
+    let folder = cluster.node("shard-5").folder.clone();
+    eventually("a segment is on disk", async || largest_segment(&folder)).await;
     sleep(Duration::from_secs(1)).await;
     let (old, empty, damaged) = ("shard-3", "shard-4", "shard-5");
     for name in [old, empty, damaged] {
         cluster.node(name).kill().await;
     }
     fs::remove_dir_all(&cluster.node(empty).folder).unwrap();
-    let (_, path) = largest().unwrap();
+    let path = largest_segment(&folder).unwrap();
     let mut bytes = fs::read(&path).unwrap();
     bytes[1000] ^= 4;
     fs::write(&path, bytes).unwrap();
@@ -116,6 +121,26 @@ async fn replicas_that_are_older_than_the_log_empty_or_damaged_refill_from_a_pee
         others.iter().for_each(|name| cluster.node(name).resume());
         assert_eq!(answer["hits"], expected["hits"]);
     }
+}
+
+#[tokio::test]
+async fn a_file_that_goes_bad_under_a_running_shard_is_found_and_replaced() {
+    let mut cluster = Cluster::start_with(PAIR, |_| {}).await;
+    let expected =
+        cluster.search(json!({"session": cluster.load(&ranked(0..500)).await, "limit": 500})).await;
+    let shard = cluster.node("shard-2");
+    let path = eventually("a segment is on disk", async || largest_segment(&shard.folder)).await;
+    fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 1000).unwrap();
+    let copied =
+        async || fs::read_to_string(&shard.log_file).unwrap().contains("copying from a peer").then_some(());
+    eventually("the shard refills", copied).await;
+    eventually("its copy is whole", async || {
+        let log = fs::read_to_string(&cluster.node("shard-2").log_file).unwrap();
+        (log.matches("the shard has caught up").count() == 2).then_some(())
+    })
+    .await;
+    cluster.node("shard-1").kill().await;
+    assert_eq!(cluster.search_through_faults(json!({"limit": 500})).await.unwrap()["hits"], expected["hits"]);
 }
 
 #[tokio::test]
