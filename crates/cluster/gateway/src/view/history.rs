@@ -106,6 +106,11 @@ impl History {
             .map_or(now.wall, |clock| clock.wall.plus_millis(millis(now.monotonic - clock.monotonic)))
     }
 
+    /// The time of day, which one slow clock cannot set back.
+    pub fn wall(&self, now: Now) -> Timestamp {
+        now.wall.max(self.median_wall(now))
+    }
+
     /// How far this machine's clock is ahead of the others', if that is far enough to matter.
     pub fn own_clock_ahead_ms(&self, now: Now) -> Option<u64> {
         Some(now.wall.millis_since(self.median_wall(now))).filter(|&ahead| ahead > CLOCK_TOLERANCE_MS)
@@ -114,7 +119,7 @@ impl History {
     /// The age of a commit, or `None` if its time is wrong and no commit has been seen to arrive yet.
     pub fn age_ms(&self, index: Index, stamp: &CommitStamp, now: Now) -> Option<u64> {
         let timeline = &self.timelines[index];
-        let wall = now.wall.max(self.median_wall(now));
+        let wall = self.wall(now);
         let since = |instant: Instant| millis(now.monotonic - instant);
         let by_monotonic = match timeline.absent_at(stamp.commit) {
             Some(absent) => since(absent),

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{CommitStamp, Commits, PerIndex};
+use tidemark_core::{CommitStamp, Commits, PerIndex, Timestamp};
 use tidemark_env::Env;
 use tidemark_wire::Address;
 use tokio::{
@@ -267,6 +267,11 @@ impl Waves {
     /// The latest barrier. It began before the caller's request did, so it proves nothing about seals.
     pub fn seen(&self) -> Option<Arc<Seen>> {
         self.passed.borrow().clone()
+    }
+
+    /// The time of day, by the voters' clocks if this machine's is slow.
+    pub fn wall(&self) -> Timestamp {
+        self.with_history(History::wall)
     }
 
     pub(super) fn with_history<T>(&self, read: impl FnOnce(&History, Now) -> T) -> T {

@@ -84,7 +84,7 @@ impl Cluster {
     pub async fn write(&self, index: Index, batch: Batch) -> Result<WriteResponse, ApiError> {
         let target = Target {
             index,
-            now: self.env.now(),
+            now: self.waves.wall(),
             dense_dims: self.settings.dense_dims.into(),
             token_dims: self.settings.token_dims.into(),
             models: self.settings.models.clone(),

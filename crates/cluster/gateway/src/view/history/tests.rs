@@ -152,3 +152,9 @@ fn an_outage_counts_though_the_gateway_and_a_voter_are_slow() {
     world.observe(&mut history, 50_000, later(200)).unwrap();
     assert_eq!(history.age_ms(Index::Dense, &world.stamp(4), world.now(50_000)), Some(49_050));
 }
+
+#[test]
+fn a_slow_gateway_takes_the_time_of_day_from_the_voters() {
+    let world = World { gateway_skew: -3_600_000, ..healthy() };
+    assert_eq!(world.history_until(2000).wall(world.now(2010)), Timestamp(EPOCH_MS + 2010));
+}
