@@ -27,6 +27,8 @@ use crate::{
 const REPLY_MARGIN: Duration = Duration::from_millis(10);
 /// Fetching this many hits takes about as long as waking another thread.
 const TRIVIAL_HITS: usize = 16;
+/// About a second under load, which the store's table of recent statistics reaches well beyond.
+const RECENT_COMMITS: u64 = 48;
 
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     route(router, shard, answer::<Prepare>);
@@ -45,7 +47,7 @@ trait StoreCall: Call {
     /// The commits that must be applied, and those whose deletes must be known.
     fn needs(&self) -> View;
 
-    fn weight(&self) -> Weight {
+    fn weight(&self, _applied: Commits) -> Weight {
         Weight::Heavy
     }
 
@@ -69,8 +71,10 @@ async fn answer<C: StoreCall>(
         }
     }
     let (store, meter) = (replica.store.clone(), shard.meter.clone());
-    let reply =
-        scheduling::run(&shard.env, call.weight(), move |stop| call.run(&store, &meter, stop)).await?;
+    let reply = scheduling::run(&shard.env, call.weight(replica.state().applied), move |stop| {
+        call.run(&store, &meter, stop)
+    })
+    .await?;
     Ok(Answer { applied: replica.state().applied, reply })
 }
 
@@ -79,11 +83,12 @@ impl StoreCall for Prepare {
         View { at: self.at, seals: self.at }
     }
 
-    fn weight(&self) -> Weight {
-        if self.query.as_ref().is_some_and(|query| query.is_heavy()) {
-            Weight::Heavy
-        } else {
-            Weight::Ordinary
+    /// Recent statistics are a look-up. Queueing that behind gathers would double a search's waiting.
+    fn weight(&self, applied: Commits) -> Weight {
+        match &self.query {
+            Some(query) if query.is_heavy() => Weight::Heavy,
+            _ if applied.keyword.0 <= self.at.keyword.0 + RECENT_COMMITS => Weight::Trivial,
+            _ => Weight::Ordinary,
         }
     }
 
@@ -97,7 +102,7 @@ impl StoreCall for Gather {
         self.view
     }
 
-    fn weight(&self) -> Weight {
+    fn weight(&self, _: Commits) -> Weight {
         let heavy = self.dense.as_ref().is_some_and(|stage| stage.exact)
             || self.keyword.as_ref().is_some_and(|stage| stage.query.is_heavy());
         if heavy { Weight::Heavy } else { Weight::Ordinary }
@@ -114,7 +119,7 @@ impl StoreCall for Fetch {
         self.view
     }
 
-    fn weight(&self) -> Weight {
+    fn weight(&self, _: Commits) -> Weight {
         if self.snippets.is_none() && self.keys.len() <= TRIVIAL_HITS {
             Weight::Trivial
         } else {
@@ -132,7 +137,7 @@ impl StoreCall for GetDocument {
         self.view
     }
 
-    fn weight(&self) -> Weight {
+    fn weight(&self, _: Commits) -> Weight {
         Weight::Ordinary
     }
 
@@ -147,7 +152,7 @@ impl StoreCall for Read {
         View { at, seals: self.seals.unwrap_or(at) }
     }
 
-    fn weight(&self) -> Weight {
+    fn weight(&self, _: Commits) -> Weight {
         if self.seals.is_some() && self.keys.len() > TRIVIAL_HITS { Weight::Heavy } else { Weight::Ordinary }
     }
 
