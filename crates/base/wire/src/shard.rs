@@ -60,7 +60,6 @@ calls! {
     400 Search: Prepare => Prepared;
     401 Search: Gather => Gathered;
     402 Search: Fetch => Vec<Option<Fetched>>;
-    419 Search: Rerank => Vec<f32>;
     403 Bulk: Read => ReadReply;
     404 Bulk: Missing => Vec<MissingDocument>;
     405 Bulk: HoldCosts => Vec<u64>;
@@ -161,14 +160,6 @@ pub struct LeftOut {
     pub score: f32,
     /// The indexes whose pinned view holds no unsealed revision of it.
     pub lacking: PerIndex<bool>,
-}
-
-/// Asks for the token scores of cluster-wide candidates that this partition put forward in `view`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Rerank {
-    pub view: View,
-    pub keys: Vec<DocKey>,
-    pub tokens: Arc<Vectors>,
 }
 
 /// Asks for the hits of one page. A document that is not eligible in `view` comes back as `None`.

@@ -16,9 +16,7 @@ use tidemark_api::{ApiError, Fields, Hit, SearchRequest, SearchResponse, Session
 use tidemark_core::{CommitStamp, Index, PerIndex};
 use tidemark_env::Lane;
 use tidemark_text::Statistics;
-use tidemark_wire::shard::{
-    DenseStage, Fetch, Fetched, Gather, Gathered, KeywordStage, Prepare, Rerank, View,
-};
+use tidemark_wire::shard::{DenseStage, Fetch, Fetched, Gather, Gathered, KeywordStage, Prepare, View};
 use tokio::time::{Instant, timeout_at};
 
 pub use admission::Admission;
@@ -43,10 +41,6 @@ const INLINE_TEXT_BYTES: usize = 16 << 10;
 
 /// A page that mass sealing has emptied asks for ever more keys at once, up to this many.
 const MAX_FETCH_KEYS: usize = 1000;
-
-/// Reranks the cluster-wide candidates in a round of their own, to compare the two designs.
-static RERANK_APART: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("TIDEMARK_RERANK_APART").is_some());
 
 fn shed() -> ApiError {
     overloaded("there are more searches than can be answered in time")
@@ -103,22 +97,8 @@ impl Attempt<'_> {
 
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });
         let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
-        let later_tokens = gather.tokens.clone().filter(|_| *RERANK_APART);
-        let tokens = gather.tokens.clone().filter(|_| later_tokens.is_none());
-        let (mut replies, mut merged) =
-            self.gather(Gather { view: first_view, tokens, ..gather.clone() }).await?;
-        let mut ranking = merged.rank(plan.order());
-        if let Some(tokens) = later_tokens {
-            let rerank = |partition, keys| {
-                pin.ask(partition, Rerank { view: first_view, keys, tokens: tokens.clone() }, plan.pace)
-            };
-            let keys: Vec<_> = ranking.iter().map(|ranked| ranked.key).collect();
-            let scores = pin.ask_by_key(keys.into_iter(), rerank).await?;
-            for (ranked, score) in ranking.iter_mut().zip(scores) {
-                (ranked.score, ranked.scores.token) = (score, Some(score));
-            }
-            ranking.sort_by(|a, b| b.score.total_cmp(&a.score).then(a.key.cmp(&b.key)));
-        }
+        let (mut replies, mut merged) = self.gather(Gather { view: first_view, ..gather.clone() }).await?;
+        let ranking = merged.rank(plan.order());
         if first_view != view {
             (replies, merged) = self.gather(Gather { view, tokens: None, ..gather }).await?;
         }

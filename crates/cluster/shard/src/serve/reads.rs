@@ -9,7 +9,7 @@ use tidemark_wire::{
     Call, Refusal,
     shard::{
         Addressed, Answer, ExportPuts, Fetch, Gather, GetDocument, HoldCosts, Inventory, List, Missing,
-        Prepare, Read, Rerank, View,
+        Prepare, Read, View,
     },
 };
 use tokio::time::Instant;
@@ -33,7 +33,6 @@ const RECENT_COMMITS: u64 = 48;
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     route(router, shard, answer::<Prepare>);
     route(router, shard, answer::<Gather>);
-    route(router, shard, answer::<Rerank>);
     route(router, shard, answer::<Fetch>);
     route(router, shard, answer::<GetDocument>);
     route(router, shard, answer::<Read>);
@@ -112,20 +111,6 @@ impl StoreCall for Gather {
     fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
         let mut lap = meter.laps();
         store.gather(self, stop, &mut |stage| lap(Work::Stage(stage)))
-    }
-}
-
-impl StoreCall for Rerank {
-    fn needs(&self) -> View {
-        self.view
-    }
-
-    fn weight(&self, _: Commits) -> Weight {
-        Weight::Ordinary
-    }
-
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
-        meter.time(Work::Stage(tidemark_core::Index::Token), || store.rerank(self, stop))
     }
 }
 

@@ -6,7 +6,7 @@ use tidemark_segment::Stopped;
 use tidemark_vector::{MaxSim, Vectors};
 use tidemark_wire::{
     Refusal,
-    shard::{Candidate, Gather, Gathered, KeywordStage, LeftOut, Prepare, Prepared, Rerank, StageList, View},
+    shard::{Candidate, Gather, Gathered, KeywordStage, LeftOut, Prepare, Prepared, StageList, View},
 };
 
 use super::{
@@ -80,22 +80,6 @@ impl Store {
                 StageList { candidates: candidates.collect(), left_out }
             };
             Ok(Gathered { keyword: list(keyword), dense: list(dense), missing_since })
-        })
-    }
-
-    pub fn rerank(&self, request: &Rerank, stop: &dyn Fn() -> bool) -> Result<Vec<f32>, Refusal> {
-        self.with_view(request.view, |reader| {
-            let table = &reader.documents.table;
-            let ordinals: Vec<_> =
-                request.keys.iter().map(|&key| table.find(key).expect("a candidate is known")).collect();
-            ordinals.iter().for_each(|&ordinal| table.prefetch(ordinal));
-            let ranked = |(&key, ordinal)| {
-                let born =
-                    table.lock(ordinal).unsealed(&request.view).map(|version| version.map(|it| it.born()));
-                Ranked { score: 0.0, key, ordinal, born }
-            };
-            let candidates: Vec<_> = request.keys.iter().zip(ordinals).map(ranked).collect();
-            rerank(reader, &request.tokens, candidates.iter(), stop)
         })
     }
 
