@@ -103,7 +103,15 @@ machine with four AMD EPYC threads.
 On a cluster of four partitions and 300,000 documents, with every new vector from a new region, `tidemark bench` measured
 0.986 unfiltered, 0.989 filtered and 0.980 for freshly written neighbours (0e82cbc).
 
-**Misses.** At 768 dimensions recall holds but cells save almost nothing. The likely cause is that the stand-in's 4,096
-topics are then orthogonal and about as many as the cells, so a topic without a cell is scattered everywhere. We have not
-confirmed it, nor tried real embeddings. As the only partition of 2.5 million rows, a search scans over 100,000 of them
+With 600,000 documents in two partitions and 2,000 drifting writes a second (0e4bad2), freshly written neighbours had
+recall 0.935 in the first minute and 0.969 in the next. Twenty searches held from before the drift were replayed three
+codebooks later. Every remaining hit had its old score and order, and nothing new came in above the old last score.
+
+**Wide vectors.** The 768-dimension row above had 4,736 cells, about as many as the stand-in has topics, which are
+orthogonal at that width. On 600,000 rows, a search took 17 ms with those cells, and 0.17 ms with the 8,816 now allowed
+(89a60e6). Training and filing take 89 s instead of 36. Data with more clusters than cells will be as slow as before.
+
+**Misses.** We have not tried real embeddings. A later seal lowers the best scores at a held commit, so a replay may probe
+further and find a neighbour that the first search missed; the replays above showed none.
+As the only partition of 2.5 million rows, a search scans over 100,000 of them
 for recall 0.984, which is more than it needs.

@@ -70,6 +70,10 @@ The store's `partition` benchmark at 853aacb, under 3,750 writes/s, with the wor
 - Listing the matches of the probed cells with fewer branches (3853888) looked worth a third in a profile, and gave under 5%.
 - Looking up a batch of candidates' keyword rows together (4bfe215) gave 1,993 µs against 2,041 within one run, where
   unfiltered searches differed as much by chance. It was removed. Offering rows in larger batches gained nothing either.
+- The copies first served only the last 400 commits, so later pages of a search went without. They scanned whole cells
+  until that had cost as much as listing would, but the tests of rows were not counted. With every search filtered to 1%
+  and one a second paging, dense search cost 8.3 ms, and p99 was 259 ms. With both mended (0420011) it was 3.2 and 36 ms;
+  one run each, on 2.5 million documents in two partitions.
 
 On a virtual machine with four busy AMD EPYC threads and 5 to 6 million rows, as one partition of four, these changes and
 a smaller recall margin took a filtered dense stage from 2.4 ms to between 1.5 and 2.0 over several runs, and an unfiltered
