@@ -61,3 +61,7 @@ view now share the answer, which brought the mean to 2 µs.
 - The argument for the leads assumed that a document's puts have different times. Commits can share a millisecond, and then one lead
   stood for two arrivals and was closed for both. The random histories found it at their 51st seed. A test now tries all 3,375 views
   of each of many short histories of one document.
+- A phrase binds the dense candidates too, and was planned like a filter that passes every row with its words. Few of those have the
+  phrase, so no threshold formed and the dense stage tested nearly every row. A sample now estimates the true matches, and rare ones are
+  listed from the keyword side. On 2.5 million documents, in one run each, p99 fell from 1,188 to 57 ms for phrases and from 379 to 68 ms
+  for proximity.

@@ -74,6 +74,8 @@ a document.
 - Each failed checkpoint kept its segments out of later merges, so a full disk would have slowed searches without bound.
 - A merged dense segment was published seconds before its copy of the fields was made, and on every replica at once. Without those
   copies a partition answered 1,300 searches a second in place of 2,900. The copy is now made first, and replicas vary their limits.
+- With memory for half of the files, no search was answered at all: each page fault read 8 MiB around it. Mapped without read-ahead,
+  the same 2.5 million documents took 200 searches a second under full writes, with a median of 41 ms and 1% shed.
 - We assumed that a 2 MiB write buffer gave huge pages. On ext4, appends of 2 MiB less 1,000 bytes gave none at all, and exact
   ones gave all. On a million documents, timed alternately on a busy machine, a search then took 910, 892 and 946 µs,
   against 876, 1,066 and 1,180 µs for the same files in small pages on tmpfs.

@@ -26,7 +26,8 @@ pub trait Disk: Send + Sync {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
 
     /// A whole file, paged in on demand and aligned to at least 64 bytes. The file must never be appended to
-    /// or truncated again. The bytes stay valid after it is removed.
+    /// or truncated again. The bytes stay valid after it is removed. Nothing is read ahead, so before a pass
+    /// over a file that may not be cached, read it through with [`File::read_at`].
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
     /// Atomically renames a file, replacing any file at `to` and making any missing folders above it.

@@ -73,7 +73,10 @@ impl Disk for RealDisk {
     fn map(&self, path: &str) -> io::Result<Bytes> {
         self.at(path, |path| {
             // SAFETY: the folder's lock keeps other nodes out, and callers promise not to change a mapped file.
-            unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }.map(Bytes::from_owner)
+            let mapping = unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }?;
+            // Otherwise each miss reads megabytes around it, which evict what the next search needs.
+            mapping.advise(memmap2::Advice::Random)?;
+            Ok(Bytes::from_owner(mapping))
         })
     }
 

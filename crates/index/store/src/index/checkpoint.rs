@@ -79,6 +79,8 @@ impl<F: IndexFormat> IndexStore<F> {
 
     /// Writes a merge's result to a durable file, which no manifest names yet.
     pub(super) fn write_file(&self, merge: &mut Merge<'_, F>) -> Result<Segment<F>, StoreError> {
+        // This brings the inputs into the cache far faster than the merge's page faults would.
+        self.verify_files(merge.inputs)?;
         let number = self.next_file.fetch_add(1, Ordering::Relaxed);
         let path = files::segment_path(F::INDEX, number);
         let mut write = || {

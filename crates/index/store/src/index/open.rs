@@ -98,6 +98,8 @@ fn read_segment<F: IndexFormat>(
     table: &Table,
 ) -> Result<Segment<F>, StoreError> {
     let path = files::segment_path(F::INDEX, number);
+    // This brings the file into the cache far faster than page faults would.
+    files::verify(&path, &*disk.open(&path).map_err(StoreError::reading(&path))?)?;
     let bytes = disk.map(&path).map_err(StoreError::reading(&path))?;
     let segment = Sections::open(bytes).and_then(|sections| {
         let catalog = Catalog::open(&sections)?;
