@@ -103,7 +103,8 @@ async fn holds_show_their_owner_and_cost_and_their_space_comes_back() {
         placed.iter().all(shown).then_some(())
     })
     .await;
-    let held = wait_for_disk(&mut cluster, "all four revisions are on disk", |bytes| bytes > 3_800_000).await;
+    // A revision takes about 2 MB here: half of the filings, each with its noise stored and also indexed.
+    let held = wait_for_disk(&mut cluster, "all four revisions are on disk", |bytes| bytes > 7_000_000).await;
 
     for hold in &placed[..2] {
         cluster.delete(&format!("/v1/holds/{}", hold["id"].as_str().unwrap())).await.unwrap();
