@@ -1,0 +1,61 @@
+# Laying out 64 cores
+
+## The problem
+
+The goal is 6,000 searches/s on 64 cores. Prototypes of the three stages added up to under 4 ms a search at 20 million
+documents, which would have left room. The first run on real machines held about 1,200 a second, at 17.5 ms each.
+[performance.md](../docs/performance.md) has where it stands now.
+
+## What we met, in order
+
+All runs had 20 million documents and 30,000 writes/s per index. Each row is one or two runs, not three.
+
+| Bottleneck | How we knew | What changed |
+| --- | --- | --- |
+| Past capacity, clients opened ever more connections, and TLS handshakes starved the barrier | Key exchange at the top of a gateway's profile; gateways marked down | HTTP/2, and handshakes on one low-priority thread |
+| A slow replica fell off the log during the load, and its copy took twelve passes and 6 minutes | Its log | The log waits for a copy while it has room |
+| Filters swept a column of every row, a third of the keyword stage | A shard's profile | Bitmaps of single values are kept |
+| Huge pages were not in use | 3% of mapped bytes were huge | Files are written in whole 2 MiB pieces |
+| Tiny segments: 9 cores for keyword writes | CPU by kind of work | An 80 ms beat and a higher fan-in: about 6.5 cores |
+| A codebook was still being trained and moved minutes after the load | Dense cost 4-6 ms, then 3 | It trains sooner, and moves outpace a load |
+| A merged dense segment was published before its copy of the fields | Shedding at 60% CPU; per-row look-ups in the profile | The copy comes first |
+| The floor on running searches was itself a queue | 5 gateways x 128 at 2,300 a second is the 280 ms that we saw | A floor of 16 |
+
+## Few large partitions, or more small ones
+
+| Layout | Shards | Gateways | CPU per search | p99 under 200 ms at | Load |
+| --- | --- | --- | --- | --- | --- |
+| 4 partitions x 3 | 12 x 4 cores | 5 x 2 cores | 9.0-10.1 ms | About 2,000/s; shed 7-17% at 2,800 | 246-261 s |
+| 2 partitions x 3 | 6 x 8 cores | 3 x 3 cores | 7.0-7.9 ms | 3,000-3,500/s | About 370 s |
+
+The second wins on searches. Top-k work grows more slowly than the partition, there are half as many calls, and eight
+threads share a queue better than four. It also helps that machines differ: in the first layout one partition happened
+to have three that were a quarter slower, and it was saturated while the others were 30% idle. It loses on loading,
+which one keyword thread for each partition limits. Its slower replicas were still applying the load two minutes after
+the fastest had finished, and a run started then sent every search to one replica.
+
+The layouts ran on different machines, so part of the gap may be the machines'.
+
+## Wrong guesses
+
+- **That replicas were dropping out of the rotation for being a beat behind.** We quadrupled the tolerance, from 75 to
+  300 ms, and alternated the two at 2,800/s. It answered 2,070 and 2,210 a second, against 2,510 and 2,280 before.
+  The slow partition was the cause.
+- **That the cores were ours.** Between these machines, traffic passes through a tunnel that runs on the same cores. It
+  took about 12 of the 64: 0.45 on a shard, 0.7 on a log node, 0.9 on a gateway.
+- **That a kernel's time alone carries over.** The keyword executor takes 0.6 ms on a 5-million partition with all cores
+  running it, and about 1 ms among filters, writes and merges.
+- **That more replicas are the way to 6,000.** Each copy repeats all the indexing, about 4 cores of it.
+
+## Not built: shipping segments
+
+Every replica tokenises, inverts and merges the keyword index: about 6.2 cores over three copies. If one built the
+segments and the others copied them, at most 4.1 cores would be saved, about 500 searches/s, less the cost of moving
+every merge's output through the tunnel at 3 ms a megabyte. It would also make a replica wait for another. This is
+arithmetic, not a measurement. Gateways already do once what is cheap to ship: compressing, quantising and choosing a cell.
+
+## What is left
+
+A saturated shard spends 26% of its time in the keyword executor, 17% scanning dense rows and 4% sweeping date ranges.
+Nothing else is over 3%. Reaching 6,000 needs about 4.5 ms a search on the shards, against 6.5 now. Latency also climbs
+well before the cores are full: with a third of them idle, the network's threads waited for a core for longer than they ran.
