@@ -63,6 +63,8 @@ class Tidemark(Engine):
         return self.bench("run", *rates, f"--warm-up={WARM_UP_SECONDS}", "--pagers=0", *more)
 
     def trial(self, searches: float, writes: int, seconds: int) -> Trial:
+        # The gateway would close it while it idles. The next call opens another.
+        self.http.connection.close()
         start, report = math.ceil(time.time()) + START_DELAY_SECONDS, self.setup.folder / "report.json"
         start_at = f"--start-at={datetime.fromtimestamp(start, UTC).isoformat()}"
         command = self.run(searches, writes, seconds, start_at, "--checks=0", f"--json={report}")
