@@ -34,3 +34,18 @@ commits, give both by a straight line. It costs a second search for each keyword
 
 An index's source time is its slowest writer's. A check that stalls on a paused gateway would make every user's
 answers stale, and one that is killed would do so for good. So it sends watermarks only on a cluster of its own.
+
+## What the runs found
+
+- A read at one index's commit got `view_expired` when another index lagged past the retention. It took benchmark
+  load, a 5 s retention and faults together to show it.
+- On real machines the search p99 rose from 80 ms to 200-300 ms after a minute, faults or not. The first guess was the
+  log nodes, which were near 100% CPU. The history said otherwise: only dense searches filtered on the run's name
+  slowed, from 16 to about 95 ms at the median. Replaced rows had pushed the filter's matches past the point at which they
+  are listed at once. Commit 0420011 counts row tests towards listing, and with it the median stayed under 22 ms.
+- The benchmark reported understated staleness from the moment that a gateway's clock was set back. Undoing the
+  skews had left the servers 10-47 ms behind the writers' clock, which is the one that watermarks are in. The check
+  cannot see that, since it uses no wall clock; the benchmark can. It is now a stated limit.
+- The oracle raised one false alarm, found in simulation: two batches in one commit with different content for one
+  revision. Such answers go unjudged, and the source now avoids making them. Before that, 2-9% of answers were
+  unjudged in long runs, and after it none of 81,102.
