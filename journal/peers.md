@@ -6,49 +6,7 @@ prototypes' figures: 0.5 ms for our kernels, and 14-17 ms for the Qdrant server 
 
 ## Results
 
-1 million documents, five pinned cores each, side by side on a quiet 32-core AMD EPYC virtual machine, with data on
-tmpfs. Tidemark is commit `7040927`.
-
-    TMPDIR=/dev/shm benchmarks/peers/run.sh 1000000 --minutes 18
-
-| | Tidemark | OpenSearch 3.5, keyword only | Qdrant Edge 0.9 | LanceDB 0.42, HNSW | LanceDB, IVF |
-| --- | --- | --- | --- | --- | --- |
-| CPU ms per search at rest: median (range of 3) | 2.57 (2.35-2.69) | 2.11 (2.10-2.14) | 7.17 (6.19-7.22) | 26.6 (26.2-27.6) | 47.6 (46.3-51.4) |
-| Searches/s per core at rest, p99 under 200 ms | 320 | 424 | 128 | 14 | 5 |
-| p99 ms in three repeats of that rate | 37, 42, 52 | 55, 37, 26 | 107, 53, 143 | 189, 123, 160 | 268, 254, 204 |
-| CPU ms, one search at a time: plain; filtered | 4.6; 4.5 † | 2.1; 2.6 | 6.9; 6.7 | 20.5; 37.0 | 40.8; 72.8 |
-| Searches/s per core under 1,500 writes/s (p99 ms) | 242 (164) † | 240 (30) | 61 (135) | 5 (186) | 1 (177) |
-| CPU ms per search there, writes included | 3.8 † | 3.2 | 13.0 | 112 | 183 |
-| CPU µs per changed document, upkeep included | 932 † | 956 | 453 | 1,258 | 923 |
-| Load until settled, s | 180 | 45 | 770 | 259 | 98 |
-| Load, CPU µs per document | 233 | 131 | 2,785 | 815 | 157 |
-| Disk, bytes per document | 1,759 | 622 | 3,973 | 2,930 | 2,710 |
-| Dense recall@100: plain; filtered | 0.987; 0.987 | | 0.956; 0.951 | 0.958; 0.959 | 0.963; 0.986 |
-| Overlap with exact: keyword top 100; final top 10 | 0.999; 0.986 | 0.979 | 0.999; 0.977 | 0.999; 0.977 | 0.999; 0.980 |
-
-† From a second run of Tidemark alone, because a driver bug ended the first after its trials at rest. That run was
-slower: it loaded in 212 s, and its one trial at 320 searches/s per core cost 2.98 ms a search and missed over 1%.
-Time limits ended that run and Qdrant's before their checks after the writes; OpenSearch and LanceDB passed theirs.
-
-Tidemark's search costs 1/2.8 of Qdrant Edge's, the best peer at the whole job, and 1/10 of LanceDB's. **The aim of 1/5
-against the best peer is missed.** One search at a time, it costs two thirds of Qdrant's. A write costs twice Qdrant's.
-Tidemark took in the load in 46 s; the rest of its 180 s was background work.
-
-The baseline `e0a869a` and `7040927` were timed alternately on the same machine:
-
-    taskset -c 0-15 benchmarks/one-machine.sh 1000000 1500 1000 40 --warm-up 40
-
-| Runs 1, 2, 3 | Baseline | `7040927` |
-| --- | --- | --- |
-| CPU ms per search | 6.62, 4.90, 5.00 | 7.47, 4.66, 5.48 |
-| Search p99, ms | 68, 36, 36 | 112, 35, 39 |
-| Searches missed, of 40,000 | 0, 0, 0 | 12, 0, 0 |
-| CPU µs per write to one index | 604, 256, 231 | 358, 286, 256 |
-| Load, s | 19.1, 19.5, 14.3 | 21.7, 15.2, 14.2 |
-| Disk, bytes per document | 2,117, 2,092, 2,117 | 2,114, 2,040, 2,041 |
-
-**No gain shows.** The median CPU per search is 10% higher, inside the baseline's range. No checked answer was wrong, and
-dense recall was 0.976 or more in all six runs.
+They are in [performance.md](../docs/performance.md#beside-other-engines).
 
 ## Choices
 
