@@ -1,13 +1,13 @@
 """The web console in a real browser. Set TIDEMARK_SCREENSHOTS to a folder to keep pictures of each step."""
 
-import gzip
-import json
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import numpy as np
 import pytest
+from conftest import PROGRAM
 from playwright.sync_api import expect, sync_playwright
 
 from tidemark import Client, Delete, Put
@@ -54,6 +54,14 @@ def search(page, text):
     page.get_by_role("button", name="Search", exact=True).click()
 
 
+def cite(page, place):
+    """Returns the receipt's link."""
+    page.locator("#hits li").nth(place).get_by_role("button", name="Cite").click()
+    page.get_by_label("Label").fill("Brief in 24-1138")
+    page.get_by_role("button", name="Place hold").click()
+    return page.locator("#receipt").get_attribute("href")
+
+
 def titles(page):
     return page.locator("#hits .title")
 
@@ -72,10 +80,7 @@ def test_a_receipt_replays_its_search_without_what_was_sealed_since(url, page):
     expect(titles(page)).to_have_text([f"Case {n}" for n in range(10)])
     expect(page.locator("#stages tr")).to_have_count(4)
     page.get_by_role("button", name="More results").click()
-    page.locator("#hits li").nth(12).get_by_role("button", name="Cite").click()
-    page.get_by_label("Label").fill("Brief in 24-1138")
-    page.get_by_role("button", name="Place hold").click()
-    receipt = page.locator("#receipt").get_attribute("href")
+    receipt = cite(page, 12)
     picture(page, "receipt")
 
     load(url, [{"id": "later", "text": "zyzzyva zyzzyva", "fields": {"title": "Later", "court": "ca9"}}])
@@ -123,11 +128,20 @@ def test_the_cluster_view_keeps_itself_current(url, page):
 
 
 @pytest.mark.skipif(not OPINIONS.exists(), reason="needs the real opinions")
-def test_real_opinions_are_found_and_read(url, page):
-    load(url, [json.loads(line) for line in gzip.decompress(OPINIONS.read_bytes()).splitlines()])
+def test_a_newcomer_imports_real_opinions_cites_one_and_seals_another(url, page):
+    subprocess.run([PROGRAM, "import", OPINIONS, "--blank-vectors", "--url", url], check=True)
     search(page, '"qualified immunity" AND officer! /s arrest!')
     expect(page.locator("#hits li").first.locator("mark").first).to_be_visible()
     picture(page, "search")
     titles(page).first.click()
     expect(page.locator("article")).to_contain_text("immunity")
     picture(page, "filing")
+    page.get_by_role("button", name="Close").click()
+
+    found = [facts.split(" · ")[0] for facts in page.locator("#hits .facts").all_inner_texts()]
+    receipt = cite(page, 0)
+    subprocess.run([PROGRAM, "seal", found.pop(1), "--forever", "--url", url], check=True)
+    page.goto(receipt)
+    expect(page.locator("#hits .cited .facts")).to_contain_text(found[0])
+    replayed = [facts.split(" · ")[0] for facts in page.locator("#hits .facts").all_inner_texts()]
+    assert replayed[: len(found)] == found
