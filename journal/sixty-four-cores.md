@@ -26,13 +26,16 @@ All runs had 20 million documents and 30,000 writes/s per index. Each row is one
 | Layout | Shards | Gateways | CPU per search | p99 under 200 ms at | Load |
 | --- | --- | --- | --- | --- | --- |
 | 4 partitions x 3 | 12 x 4 cores | 5 x 2 cores | 9.0-10.1 ms | About 2,000/s; shed 7-17% at 2,800 | 246-261 s |
-| 2 partitions x 3 | 6 x 8 cores | 3 x 3 cores | 7.0-7.9 ms | 3,000-3,500/s | About 370 s |
+| 2 partitions x 3 | 6 x 8 cores | 3 x 3 cores | 6.6-7.9 ms | 3,000/s; 3,300 in two runs of three | About 370 s |
 
 The second wins on searches. Top-k work grows more slowly than the partition, there are half as many calls, and eight
 threads share a queue better than four. It also helps that machines differ: in the first layout one partition happened
 to have three that were a quarter slower, and it was saturated while the others were 30% idle. It loses on loading,
 which one keyword thread for each partition limits. Its slower replicas were still applying the load two minutes after
 the fastest had finished, and a run started then sent every search to one replica.
+
+The same thread makes it lose in a keyword burst, which it can't follow. Applying a partition's keyword commits on
+several threads would mend both, and has not been built.
 
 The layouts ran on different machines, so part of the gap may be the machines'.
 
