@@ -1,11 +1,14 @@
 //! Reads the cluster's status once a second, for its lag, size and CPU time.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
-use tidemark_api::{NodeRole, NodeUsage, Status};
+use tidemark_api::{NodeState, NodeStatus, NodeUsage, Status};
 use tidemark_client::{Client, ClientOptions};
 
 use super::Driver;
@@ -62,15 +65,14 @@ fn advance(
     nodes: &[NodeUsage],
     last_seen: &mut HashMap<String, NodeUsage>,
 ) -> Snapshot {
-    let per_copy = |bytes: u64| bytes / u64::from(status.replicas.max(1));
-    let shards = || nodes.iter().filter(|node| node.role == NodeRole::Shard);
-    let disks =
-        status.nodes.iter().filter(|node| node.role == NodeRole::Shard).filter_map(|node| node.disk_bytes);
+    let memory = |bytes: fn(&NodeUsage) -> u64| {
+        one_copy(&status.nodes, |shard| nodes.iter().find(|node| node.address == shard.address).map(bytes))
+    };
     snapshot.lag_ms = status.indexes.map(|index| index.lag_ms);
     snapshot.documents = status.indexes.keyword.documents;
-    snapshot.disk_bytes = per_copy(disks.sum());
-    snapshot.resident_bytes = per_copy(shards().map(|node| node.resident_bytes).sum());
-    snapshot.anonymous_bytes = per_copy(shards().map(|node| node.anonymous_bytes).sum());
+    snapshot.disk_bytes = one_copy(&status.nodes, |shard| shard.disk_bytes);
+    snapshot.resident_bytes = memory(|node| node.resident_bytes);
+    snapshot.anonymous_bytes = memory(|node| node.anonymous_bytes);
     for node in nodes {
         let before = last_seen.insert(node.address.clone(), node.clone());
         let Some(before) = before.filter(|before| before.cpu_seconds <= node.cpu_seconds) else { continue };
@@ -83,4 +85,41 @@ fn advance(
         *snapshot.other_seconds.entry(node.role.to_string()).or_default() += rest;
     }
     snapshot
+}
+
+/// The size of one copy of the data: the sum over partitions of the mean of their ready replicas. A partition
+/// may have more replicas than the cluster's setting, or fewer.
+fn one_copy(nodes: &[NodeStatus], bytes: impl Fn(&NodeStatus) -> Option<u64>) -> u64 {
+    let mut partitions = BTreeMap::<u16, Vec<u64>>::new();
+    for node in nodes.iter().filter(|node| node.state == NodeState::Ready) {
+        if let Some((partition, bytes)) = node.partition.zip(bytes(node)) {
+            partitions.entry(partition).or_default().push(bytes);
+        }
+    }
+    partitions.values().map(|sizes| sizes.iter().sum::<u64>() / sizes.len() as u64).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_has_the_same_size_however_many_replicas_there_are() {
+        let shard = |partition: Option<u16>, state: NodeState, disk_bytes: u64| {
+            let node = json!({
+                "address": "", "role": "shard", "partition": partition, "state": state, "disk_bytes": disk_bytes
+            });
+            serde_json::from_value::<NodeStatus>(node).unwrap()
+        };
+        let mut nodes = vec![shard(Some(0), NodeState::Ready, 100); 5];
+        nodes.extend([
+            shard(Some(1), NodeState::Ready, 10),
+            shard(Some(1), NodeState::Ready, 30),
+            shard(Some(1), NodeState::CatchingUp, 1),
+            shard(None, NodeState::Ready, 7),
+        ]);
+        assert_eq!(one_copy(&nodes, |node| node.disk_bytes), 120);
+    }
 }
