@@ -27,6 +27,8 @@ pub trait IndexFormat: Format {
 pub struct KeywordFormat {
     pub text: KeywordSegment,
     pub fields: FieldsSegment,
+    /// The size of `fields`, which rows share in proportion to their JSON.
+    fields_bytes: usize,
 }
 
 impl Format for KeywordFormat {
@@ -46,11 +48,13 @@ impl Format for KeywordFormat {
     }
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
-        Ok(Self { text: KeywordSegment::open(sections)?, fields: FieldsSegment::open(sections)? })
+        let fields = FieldsSegment::open(sections)?;
+        let fields_bytes = fields.sizes().map(|(name, bytes)| name.len() + bytes).sum();
+        Ok(Self { text: KeywordSegment::open(sections)?, fields, fields_bytes })
     }
 
     fn row_bytes(&self, row: u32) -> u64 {
-        self.text.row_bytes(row)
+        self.text.row_bytes(row) + (self.fields_bytes as f64 * self.text.share_of_fields(row)) as u64
     }
 }
 
@@ -93,5 +97,24 @@ impl IndexFormat for TokenSegment {
 
     fn encode(&self, row: u32) -> Bytes {
         self.content(row)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_with_large_fields_account_for_their_segment() {
+        let fields = |row: usize| format!(r#"{{"summary":"{row} {}"}}"#, "so ordered ".repeat(10 * row));
+        let contents = Vec::from_iter((0..100).map(|row| tidemark_keyword::encode("lien", &fields(row))));
+        let mut file = Vec::new();
+        let mut out = SectionWriter::new(&mut file);
+        KeywordFormat::build(&contents, &mut out).unwrap();
+        out.finish().unwrap();
+        let bytes = file.len() as u64;
+        let segment = KeywordFormat::open(&Sections::open(file.into()).unwrap()).unwrap();
+        let accounted: u64 = (0..100).map(|row| segment.row_bytes(row)).sum();
+        assert!((bytes * 95 / 100..=bytes).contains(&accounted), "{accounted} of {bytes}");
     }
 }

@@ -43,6 +43,10 @@ impl Column {
         if fits { Ok(column) } else { Err(Damaged::Malformed(names[1])) }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.strings.len()
+    }
+
     pub fn get(&self, row: u32) -> &[u8] {
         let ends: &[U40] = array(&self.ends);
         let start = row.checked_sub(1).map_or(0, |before| ends[before as usize].get());

@@ -52,6 +52,11 @@ impl KeywordSegment {
         str::from_utf8(self.fields.get(row)).expect("fields were checked when the row was built")
     }
 
+    /// The part of all the rows' JSON that is this row's.
+    pub fn share_of_fields(&self, row: u32) -> f64 {
+        self.fields.get(row).len() as f64 / self.fields.bytes().max(1) as f64
+    }
+
     pub fn text(&self, row: u32) -> String {
         content::decompress(self.texts.get(row)).expect("the text was read when the row was built")
     }
