@@ -15,6 +15,7 @@ use prometheus_client::{
 use tidemark_api::{ErrorCode, IndexStatus, NodeState, Stages};
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::ProcessUsage;
+use tokio::time::Instant;
 
 use crate::status::Readings;
 
@@ -25,11 +26,13 @@ type Histograms<L> = Family<L, Histogram, fn() -> Histogram>;
 pub struct Metrics {
     latency: Histograms<Labels<1>>,
     errors: Family<Labels<2>, Counter>,
+    steps: Histograms<FixedLabels<1>>,
     staleness: Histograms<FixedLabels<1>>,
     left_out: Family<FixedLabels<1>, Counter>,
     saved_ops: Family<FixedLabels<2>, Counter>,
     extra_calls: Family<FixedLabels<1>, Counter>,
     pub repins: Counter,
+    pub rotation_exits: Counter,
 }
 
 impl Default for Metrics {
@@ -39,11 +42,13 @@ impl Default for Metrics {
         Self {
             latency: Family::new_with_constructor(seconds),
             errors: Family::default(),
+            steps: Family::new_with_constructor(seconds),
             staleness: Family::new_with_constructor(seconds),
             left_out: Family::default(),
             saved_ops: Family::default(),
             extra_calls: Family::default(),
             repins: Counter::default(),
+            rotation_exits: Counter::default(),
         }
     }
 }
@@ -57,6 +62,15 @@ impl Metrics {
             Some(code) => {
                 self.errors.get_or_create(&[route, ("code", code.to_string())]).inc();
             }
+        }
+    }
+
+    /// Each call of the result times one step of a search: since the last call, or since `arrived`.
+    pub fn search_steps(&self, mut arrived: Instant) -> impl FnMut(&'static str) {
+        move |step| {
+            let now = Instant::now();
+            let took = now - std::mem::replace(&mut arrived, now);
+            self.steps.get_or_create(&[("step", step)]).observe(took.as_secs_f64());
         }
     }
 
@@ -89,6 +103,7 @@ impl Metrics {
         let registry = root.sub_registry_with_prefix("tidemark");
         registry.register("request_seconds", "Time to answer requests that succeeded", self.latency.clone());
         registry.register("errors", "Requests refused or failed", self.errors.clone());
+        registry.register("search_step_seconds", "Time in each step of searches", self.steps.clone());
         registry.register("staleness_seconds", "Staleness of the stages of searches", self.staleness.clone());
         registry.register(
             "left_out",
@@ -98,6 +113,11 @@ impl Metrics {
         registry.register("saved_ops", "Puts and deletes acknowledged", self.saved_ops.clone());
         registry.register("extra_calls", "Calls to shards beyond the first", self.extra_calls.clone());
         registry.register("repins", "Requests started again on new pins", self.repins.clone());
+        registry.register(
+            "rotation_exits",
+            "Times that a replica was passed over for lagging or silence",
+            self.rotation_exits.clone(),
+        );
         let ready = readings.is_some_and(|readings| readings.ready);
         registry.register("ready", "Whether searches can be answered", ConstGauge::new(u64::from(ready)));
         if let Some(readings) = readings {

@@ -87,8 +87,11 @@ struct Attempt<'a> {
 
 impl Attempt<'_> {
     async fn run(&self) -> Result<SearchResponse, Failure> {
-        let Self { plan, pin, .. } = self;
+        let Self { cluster, plan, pin } = self;
+        let mut end_step = cluster.metrics.search_steps(plan.wanted.arrived);
+        end_step("pin");
         let ((stamps, gather), view) = try_join(self.prepare(), pin.view()).await?;
+        end_step("prepare");
         let mut evidence = Evidence { stamps, seals: view.seals, ..Evidence::default() };
         // Waiting for fresher commits needs no gathering. A refusal does, to report every stage in full.
         if let Err(Failure::Wait) = pin.stages(&evidence, &Index::ALL) {
@@ -102,11 +105,13 @@ impl Attempt<'_> {
         if first_view != view {
             (replies, merged) = self.gather(Gather { view, tokens: None, ..gather }).await?;
         }
+        end_step("gather");
         evidence.left_out = merged.left_out(&replies);
         replies.into_iter().for_each(|reply| evidence.note_missing(reply.missing_since));
         pin.stages(&evidence, &Index::ALL)?;
 
         let (hits, offset) = self.page(view, &ranking, first.offset as usize).await?;
+        end_step("fetch");
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL)?;
         Ok(SearchResponse {

@@ -37,6 +37,7 @@ impl Shards {
         for (replica, (standing, in_rotation)) in replicas.iter().flatten().zip(decided) {
             if std::mem::replace(&mut standing.in_rotation, in_rotation) != in_rotation {
                 replica.set_in_rotation(in_rotation);
+                self.metrics.rotation_exits.inc_by((!in_rotation).into());
             }
         }
         Survey { watermark: decision.watermark, complete: decision.complete, replicas, standings }
