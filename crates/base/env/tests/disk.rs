@@ -144,3 +144,41 @@ fn a_state_file_tells_damage_from_a_newer_format() {
         disk.flip_bit("state", bit).unwrap();
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn another_programs_use_of_a_mapped_file_changes_its_epoch() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(folder.path()).unwrap();
+    disk.replace("f", b"contents").unwrap();
+    let (_mapped, watch) = (disk.map("f").unwrap(), disk.watch("f").unwrap());
+    // Other tests in this process may page things in.
+    let epoch = || watch.epoch(tidemark_env::disk::Activity { page_ins: 0, ..disk.activity() });
+    let before = epoch().unwrap();
+    assert_eq!(epoch(), Some(before));
+
+    let reader = std::fs::File::open(folder.path().join("f")).unwrap();
+    assert_eq!(epoch(), None);
+    drop(reader);
+    assert!(epoch().unwrap() > before && !watch.was_written());
+
+    std::fs::write(folder.path().join("f"), b"Contents").unwrap();
+    assert!(disk.activity().writes > 0 && watch.was_written());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn reading_an_evicted_page_counts_as_a_page_in() {
+    const TMPFS: i64 = 0x0102_1994;
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    if rustix::fs::statfs(folder.path()).unwrap().f_type == TMPFS {
+        return eprintln!("skipped: this file system evicts nothing");
+    }
+    let disk = RealDisk::open(folder.path()).unwrap();
+    disk.replace("f", &[7; 1 << 16]).unwrap();
+    let file = std::fs::File::open(folder.path().join("f")).unwrap();
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let (mapped, before) = (disk.map("f").unwrap(), disk.activity().page_ins);
+    assert_eq!(mapped[30_000], 7);
+    assert!(disk.activity().page_ins > before);
+}

@@ -36,6 +36,9 @@ pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
         let step = move || (trainer.step(&*store, now, &|| stop.is_set()), trainer);
         let directive;
         (directive, trainer) = shard.meter.run(Lane::Background, Work::Train, step).await;
+        if let Err(error) = replica.store.ensure_sound() {
+            return error.into();
+        }
         let Some(directive) = directive else {
             sleep(PAUSE).await;
             continue;

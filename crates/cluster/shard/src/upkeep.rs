@@ -83,10 +83,13 @@ async fn attempt<T: Send + 'static>(
     }
 }
 
-/// Keeps the node's report current. Ends when the map gives the node another partition.
+/// Keeps the node's report current. Ends when the map gives the node another partition, or a read meets damage.
 pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
     let mut checkpointed = replica.store.checkpointed();
     while shard.partition() == Some(replica.partition) {
+        if let Err(error) = replica.store.ensure_sound() {
+            return error.into();
+        }
         let progress = replica.store.progress();
         // A drain ends when two other replicas reach the trim point. This one's newer checkpoints would move
         // that point on, and could keep ahead of them for ever.

@@ -31,7 +31,7 @@ fn main() {
     time("building 150 rows", || build(&rows[..150]));
 
     let sections = build(&rows);
-    println!("bytes a row: {:.2}", sections.bytes().len() as f64 / f64::from(ROWS));
+    println!("bytes a row: {:.2}", sections.size() as f64 / f64::from(ROWS));
     let segment = FieldsSegment::open(&sections).unwrap();
     let origins: Vec<Origin> = (0..ROWS).map(|row| Origin { segment: 0, row }).collect();
     time("merging all rows", || written(|out| FieldsSegment::merge(&[&segment], &origins, out)));

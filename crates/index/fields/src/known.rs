@@ -29,6 +29,7 @@ impl KnownRows {
         let known = self.0.read().get(&value).cloned();
         let known = known.unwrap_or_else(|| {
             let set = sweep();
+            tidemark_segment::verify_reads();
             let is_few = set.count_ones(..) * (u32::BITS as usize) < rows;
             let known = Arc::new(if is_few {
                 Rows::Few(set.ones().map(|row| row as u32).collect())

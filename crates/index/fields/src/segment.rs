@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidemark_segment::{Damaged, Sections};
+use tidemark_segment::{Damaged, Paged, Sections};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
     little_endian::{U16, U32, U64},
@@ -45,9 +45,9 @@ pub struct FieldsSegment {
     rows: u32,
     fields: Bytes,
     names: Bytes,
-    terms: Bytes,
-    term_bytes: Bytes,
-    data: Bytes,
+    terms: Paged,
+    term_bytes: Paged,
+    data: Paged,
     pub(crate) known: KnownRows,
 }
 
@@ -65,9 +65,10 @@ pub(crate) struct Field<'a> {
     pub place: usize,
     pub name: &'a [u8],
     pub layout: Layout<'a>,
-    terms: &'a [TermEntry],
-    first_byte: usize,
-    term_bytes: &'a [u8],
+    segment: &'a FieldsSegment,
+    /// Among the terms of all fields.
+    first_term: usize,
+    term_count: usize,
 }
 
 fn entries<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] {
@@ -80,13 +81,13 @@ impl FieldsSegment {
             rows: U32::read_from_bytes(&sections.get(ROWS)?).map_err(|_| Damaged::Malformed(ROWS))?.get(),
             fields: sections.get(FIELDS)?,
             names: sections.get(NAMES)?,
-            terms: sections.get(TERMS)?,
-            term_bytes: sections.get(TERM_BYTES)?,
-            data: sections.get(DATA)?,
+            terms: sections.paged(TERMS)?,
+            term_bytes: sections.paged(TERM_BYTES)?,
+            data: sections.paged(DATA)?,
             known: KnownRows::default(),
         };
         let last = entries::<FieldEntry>(&segment.fields).last().copied().unwrap_or_default();
-        let lengths = [segment.names.len(), entries::<TermEntry>(&segment.terms).len(), segment.data.len()];
+        let lengths = [segment.names.len(), segment.terms.count::<TermEntry>(), segment.data.len()];
         if [last.name_end, last.terms_end, last.data_end].map(|end| end.get() as usize) != lengths {
             return Err(Damaged::Malformed(FIELDS));
         }
@@ -101,9 +102,9 @@ impl FieldsSegment {
                 Layout::Wide(column) => size_of_val(column),
                 Layout::Lists(rows) => size_of_val(rows),
             };
-            let values =
-                field.terms.last().map_or(0, |last| last.bytes_end.get() as usize - field.first_byte);
-            (field.name, data + values + size_of_val(field.terms))
+            let last = field.term_count.checked_sub(1);
+            let values = last.map_or(0, |last| field.term_span(last).end - field.term_span(0).start);
+            (field.name, data + values + field.term_count * size_of::<TermEntry>())
         })
     }
 
@@ -117,56 +118,68 @@ impl FieldsSegment {
 
     pub(crate) fn field(&self, name: &str) -> Option<Field<'_>> {
         let count = entries::<FieldEntry>(&self.fields).len();
-        let place = first_not(count, |place| self.field_at(place).name < name.as_bytes());
-        (place < count).then(|| self.field_at(place)).filter(|field| field.name == name.as_bytes())
+        let place = first_not(count, |place| self.name(place) < name.as_bytes());
+        (place < count && self.name(place) == name.as_bytes()).then(|| self.field_at(place))
+    }
+
+    /// Where one of a field's parts lies.
+    fn span(&self, place: usize, end: fn(&FieldEntry) -> U64) -> Range<usize> {
+        let fields = entries::<FieldEntry>(&self.fields);
+        fields[..place].last().map_or(0, |before| end(before).get() as usize)
+            ..end(&fields[place]).get() as usize
+    }
+
+    fn name(&self, place: usize) -> &[u8] {
+        &self.names[self.span(place, |entry| entry.name_end)]
     }
 
     fn field_at(&self, place: usize) -> Field<'_> {
-        let fields = entries::<FieldEntry>(&self.fields);
-        let (before, entry) = (fields[..place].last().copied().unwrap_or_default(), fields[place]);
-        let span = |end: fn(FieldEntry) -> U64| end(before).get() as usize..end(entry).get() as usize;
-        let (data, own_terms) = (&self.data[span(|e| e.data_end)], span(|e| e.terms_end));
-        let terms = entries::<TermEntry>(&self.terms);
+        let data = self.data.read(self.span(place, |entry| entry.data_end));
+        let terms = self.span(place, |entry| entry.terms_end);
         Field {
             place,
-            name: &self.names[span(|e| e.name_end)],
-            layout: match entry.width {
+            name: self.name(place),
+            layout: match entries::<FieldEntry>(&self.fields)[place].width {
                 1 => Layout::Narrow(data),
                 2 => Layout::Wide(entries(data)),
                 _ => Layout::Lists(entries(data)),
             },
-            first_byte: terms[..own_terms.start].last().map_or(0, |term| term.bytes_end.get() as usize),
-            terms: &terms[own_terms],
-            term_bytes: &self.term_bytes,
+            segment: self,
+            first_term: terms.start,
+            term_count: terms.len(),
         }
     }
 }
 
 impl<'a> Field<'a> {
     pub fn term_count(&self) -> usize {
-        self.terms.len()
+        self.term_count
     }
 
     pub fn term(&self, place: usize) -> &'a [u8] {
-        let start = self.terms[..place].last().map_or(self.first_byte, |term| term.bytes_end.get() as usize);
-        &self.term_bytes[start..self.terms[place].bytes_end.get() as usize]
+        self.segment.term_bytes.read(self.term_span(place))
+    }
+
+    fn term_span(&self, place: usize) -> Range<usize> {
+        self.segment.terms.span(self.first_term + place, |term: &TermEntry| term.bytes_end.get() as usize)
     }
 
     /// The place of the first term that `before` rejects.
     pub fn seek(&self, before: impl Fn(&[u8]) -> bool) -> usize {
-        first_not(self.terms.len(), |place| before(self.term(place)))
+        first_not(self.term_count, |place| before(self.term(place)))
     }
 
     /// Where these terms' rows lie in the field's lists. For a column, only its length has a meaning.
     pub fn span(&self, terms: &Range<usize>) -> Range<usize> {
-        let end = |place: usize| self.terms[..place].last().map_or(0, |term| term.rows_end.get() as usize);
+        let term = |place: usize| self.segment.terms.entry::<TermEntry>(self.first_term + place);
+        let end = |place: usize| place.checked_sub(1).map_or(0, |last| term(last).rows_end.get() as usize);
         end(terms.start)..end(terms.end)
     }
 
     /// Visits every (row, place of its term).
     pub fn for_each_value(&self, mut visit: impl FnMut(usize, usize)) {
         let mut present = |(row, term): (usize, usize)| {
-            if term < self.terms.len() {
+            if term < self.term_count {
                 visit(row, term);
             }
         };
@@ -174,7 +187,7 @@ impl<'a> Field<'a> {
             Layout::Narrow(codes) => codes.iter().map(|&code| code.into()).enumerate().for_each(present),
             Layout::Wide(codes) => codes.iter().map(|code| code.get().into()).enumerate().for_each(present),
             Layout::Lists(rows) => {
-                for term in 0..self.terms.len() {
+                for term in 0..self.term_count {
                     rows[self.span(&(term..term + 1))]
                         .iter()
                         .for_each(|row| present((row.get() as usize, term)));

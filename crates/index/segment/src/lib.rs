@@ -2,10 +2,14 @@
 
 mod collector;
 mod format;
+mod guard;
+mod paged;
 mod prefetch;
 mod sections;
 
 pub use collector::{Collector, Scored, Stopped};
 pub use format::{Format, Origin};
+pub use guard::{Guard, GuardedFile, checked, undecodable, verify_reads};
+pub use paged::Paged;
 pub use prefetch::prefetch;
 pub use sections::{Damaged, SectionWriter, Sections};

@@ -3,13 +3,18 @@
 //! Each section starts at a multiple of 64 bytes. A table entry is an 8-byte name, an offset and a length.
 //! The footer holds the number of sections, the format version, a magic word and a CRC-32 of all before it.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
     little_endian::{U32, U64},
 };
+
+use crate::{GuardedFile, Paged};
 
 const VERSION: u32 = 1;
 const MAGIC: [u8; 4] = *b"TMSG";
@@ -106,18 +111,28 @@ impl Write for SectionWriter<'_> {
 /// A verified container. Its bytes have no particular alignment in memory.
 #[derive(Clone)]
 pub struct Sections {
-    bytes: Bytes,
+    whole: Paged,
     table: Vec<Entry>,
 }
 
 impl Sections {
-    /// Reads every byte to verify the checksum.
+    /// For a container in memory. Reads every byte to verify the checksum.
     pub fn open(bytes: Bytes) -> Result<Self, Damaged> {
         let (body, checksum) = bytes.split_last_chunk().ok_or(Damaged::Checksum)?;
         if crc32fast::hash(body) != u32::from_le_bytes(*checksum) {
             return Err(Damaged::Checksum);
         }
+        Self::read_table(Paged { bytes, file: None })
+    }
+
+    pub fn of_file(file: Arc<GuardedFile>) -> Result<Self, Damaged> {
+        Self::read_table(Paged { bytes: file.bytes().clone(), file: Some(file) })
+    }
+
+    fn read_table(whole: Paged) -> Result<Self, Damaged> {
+        let body = &whole.unnoted()[..whole.len() - size_of::<u32>()];
         let (body, footer) = Footer::ref_from_suffix(body).map_err(|_| Damaged::Malformed("footer"))?;
+        whole.note(footer.as_bytes());
         if footer.magic != MAGIC {
             return Err(Damaged::Malformed("footer"));
         }
@@ -126,20 +141,33 @@ impl Sections {
         }
         let (_, table) = <[Entry]>::ref_from_suffix_with_elems(body, footer.sections.get() as usize)
             .map_err(|_| Damaged::Malformed("section table"))?;
-        Ok(Self { table: table.to_vec(), bytes })
+        whole.note(table.as_bytes());
+        Ok(Self { table: table.to_vec(), whole })
     }
 
+    /// A small section. It is copied out of a file, so it needs no more checks, and cannot be paged out.
     pub fn get(&self, name: &'static str) -> Result<Bytes, Damaged> {
+        let section = self.paged(name)?;
+        Ok(if section.file.is_some() { Bytes::copy_from_slice(section.read_all()) } else { section.bytes })
+    }
+
+    /// A large section, read in place.
+    pub fn paged(&self, name: &'static str) -> Result<Paged, Damaged> {
         let entry =
             self.table.iter().find(|entry| entry.name == padded(name)).ok_or(Damaged::Malformed(name))?;
         let start = entry.offset.get() as usize;
-        let end = start.checked_add(entry.length.get() as usize).filter(|&end| end <= self.bytes.len());
-        Ok(self.bytes.slice(start..end.ok_or(Damaged::Malformed(name))?))
+        let end = start.checked_add(entry.length.get() as usize).filter(|&end| end <= self.whole.len());
+        let bytes = self.whole.bytes.slice(start..end.ok_or(Damaged::Malformed(name))?);
+        Ok(Paged { bytes, file: self.whole.file.clone() })
     }
 
-    /// The whole container.
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+    /// The size of the whole container.
+    pub fn size(&self) -> u64 {
+        self.whole.len() as u64
+    }
+
+    pub fn file(&self) -> Option<&Arc<GuardedFile>> {
+        self.whole.file.as_ref()
     }
 }
 

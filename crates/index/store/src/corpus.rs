@@ -1,4 +1,6 @@
 //! The dense rows, as the codebook trainer samples them.
+//!
+//! What is trained on a sample may be used only if [`Store::ensure_sound`] then succeeds.
 
 use std::cmp::Reverse;
 
@@ -17,6 +19,16 @@ impl Corpus for Store {
     }
 
     fn sample(&self, rows: usize, into: &mut Sample) {
+        tidemark_segment::checked(|| self.sample_evenly(rows, into));
+    }
+
+    fn newest(&self, rows: usize, into: &mut Sample) {
+        tidemark_segment::checked(|| self.sample_newest(rows, into));
+    }
+}
+
+impl Store {
+    fn sample_evenly(&self, rows: usize, into: &mut Sample) {
         let snapshot = self.dense.snapshot();
         let mut credit = 0;
         for segment in snapshot.segments.iter() {
@@ -30,7 +42,7 @@ impl Corpus for Store {
         }
     }
 
-    fn newest(&self, rows: usize, into: &mut Sample) {
+    fn sample_newest(&self, rows: usize, into: &mut Sample) {
         let snapshot = self.dense.snapshot();
         let mut wanted = rows;
         for segment in snapshot.segments.iter().rev() {

@@ -23,7 +23,7 @@ use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Commits, Filter, Index, Revision};
 use tidemark_fields::{FieldsSegment, Matcher};
-use tidemark_segment::{Origin, SectionWriter, Sections};
+use tidemark_segment::{Origin, SectionWriter, Sections, verify_reads};
 use tidemark_vector::DenseSegment;
 
 use crate::{
@@ -165,12 +165,9 @@ impl Store {
             kept.filter(|projection| !projection.is_stale(segment, keyword.applied.commit))
                 .or_else(|| Some(Projection::new(table, &keyword, segment)?.tidied(segment, dense_from)))
         });
-        let keyword_through = keyword.applied.commit;
-        self.projector.current.store(Arc::new(Projections {
-            keyword_through,
-            dense_from,
-            list: list.collect(),
-        }));
+        let (keyword_through, list) = (keyword.applied.commit, list.collect());
+        verify_reads();
+        self.projector.current.store(Arc::new(Projections { keyword_through, dense_from, list }));
     }
 }
 

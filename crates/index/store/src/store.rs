@@ -1,12 +1,13 @@
 //! The store as a whole: opening, positions and upkeep.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex};
 use tidemark_env::Disk;
 use tidemark_keyword::Tally;
+use tidemark_segment::Guard;
 use tidemark_vector::{DenseSegment, Generation, TokenSegment};
 use tidemark_wire::shard::Progress;
 
@@ -59,6 +60,8 @@ pub struct Layout {
 }
 
 pub struct Store {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) guard: Arc<Guard>,
     pub(crate) config: StoreConfig,
     pub(crate) documents: Arc<Documents>,
     pub(crate) keyword: IndexStore<KeywordFormat>,
@@ -69,15 +72,24 @@ pub struct Store {
     pub(crate) projector: Projector,
     /// The path of the file last scrubbed.
     scrubbed: Mutex<String>,
+    /// How many of the writes by other programs have been looked into.
+    pub(crate) verified_writes: AtomicU64,
+    pub(crate) verifying_writes: Mutex<()>,
 }
 
 impl Store {
     /// Opens each index at its last checkpoint, or empty if it has none.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Self, StoreError> {
+        let guard = Arc::new(Guard::new(disk.clone()));
+        index::checked(&guard, || Self::read_files(disk, guard.clone(), config))?
+    }
+
+    fn read_files(disk: Arc<dyn Disk>, guard: Arc<Guard>, config: StoreConfig) -> Result<Self, StoreError> {
         let documents = Arc::new(Documents::default());
-        let keyword = IndexStore::<KeywordFormat>::open(disk.clone(), config, documents.clone())?;
-        let dense = IndexStore::open(disk.clone(), config, documents.clone())?;
-        let token = IndexStore::open(disk, config, documents.clone())?;
+        let keyword =
+            IndexStore::<KeywordFormat>::open(disk.clone(), guard.clone(), config, documents.clone())?;
+        let dense = IndexStore::open(disk.clone(), guard.clone(), config, documents.clone())?;
+        let token = IndexStore::open(disk.clone(), guard.clone(), config, documents.clone())?;
 
         let snapshot = keyword.snapshot();
         let (commit, segments) = (snapshot.applied.commit, &snapshot.segments);
@@ -85,6 +97,8 @@ impl Store {
         let tally = Tally::rebuild(commit, &texts, |place| segments[place].visible_set(commit));
 
         let store = Self {
+            disk,
+            guard,
             config,
             documents,
             keyword,
@@ -94,6 +108,8 @@ impl Store {
             projector: Projector::new(!segments.is_empty()),
             recent_views: RecentViews::default(),
             scrubbed: Mutex::default(),
+            verified_writes: AtomicU64::new(0),
+            verifying_writes: Mutex::default(),
         };
         store.prune_gaps();
         let Documents { table, gaps } = &*store.documents;
@@ -108,6 +124,7 @@ impl Store {
 
     /// The last checkpoints' files by path, manifests last. They stay valid through later compactions.
     pub fn export(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
+        self.ensure_sound()?;
         let mut files = [self.keyword.export()?, self.dense.export()?, self.token.export()?].concat();
         files.sort_by_key(|(path, _)| index::is_manifest(path));
         Ok(files)
@@ -165,7 +182,7 @@ impl Store {
             Layout {
                 segments: segments().len(),
                 rows: segments().map(|segment| u64::from(segment.rows())).sum(),
-                tombstones: segments().map(|segment| segment.catalog.tombstones().len() as u64).sum(),
+                tombstones: segments().map(|segment| segment.catalog.tombstone_count() as u64).sum(),
                 bytes: snapshot.bytes(),
             }
         })
@@ -200,7 +217,7 @@ impl Store {
 
     /// Makes one merge if one is due. Returns whether to call again at once, rather than after a pause.
     pub fn maintain(&self, index: Index, tier: Tier) -> Result<bool, StoreError> {
-        match (index, tier) {
+        self.checked(|| match (index, tier) {
             (_, Tier::Memory) => Ok(with_index!(self, index, |store| store.merge_in_memory())),
             (Index::Dense, Tier::Disk) => {
                 self.refresh_projections(None);
@@ -208,11 +225,12 @@ impl Store {
                 self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))
             }
             (_, Tier::Disk) => with_index!(self, index, |store| store.merge_on_disk(self.bytes(), |_| ())),
-        }
+        })?
     }
 
     /// Makes the index's applied commits durable, and returns the last of them.
     pub fn checkpoint(&self, index: Index) -> Result<Commit, StoreError> {
+        self.ensure_sound()?;
         with_index!(self, index, |store| store.checkpoint())
     }
 
@@ -225,7 +243,14 @@ impl Store {
             })?;
             if let Some((path, file)) = next.values().flatten().min_by_key(|(path, _)| path) {
                 scrubbed.clone_from(path);
-                return index::verify(path, &**file);
+                let path = scrubbed.as_str();
+                index::verify(path, &**file)?;
+                drop(next);
+                // Reading the file began a new epoch for it, in which searches would verify all that they read.
+                Index::ALL
+                    .into_iter()
+                    .for_each(|index| with_index!(self, index, |store| store.verify_mapped(path)));
+                return self.ensure_sound();
             }
         }
         Ok(())

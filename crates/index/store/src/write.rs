@@ -24,9 +24,13 @@ impl Store {
         with_index!(self, index, |store| store.seal(record));
     }
 
-    /// Applies the index's next commits, sealing any that are not yet sealed. It uses no disk.
-    /// Calls for one index must not overlap.
+    /// Applies the index's next commits, sealing any that are not yet sealed. It writes no file.
+    /// Calls for one index must not overlap. A damaged store applies nothing: see [`Self::ensure_sound`].
     pub fn apply(&self, index: Index, commits: &[(Record, Changes)]) {
+        let _ = self.checked(|| self.apply_commits(index, commits));
+    }
+
+    fn apply_commits(&self, index: Index, commits: &[(Record, Changes)]) {
         let steps = || {
             commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts }).collect::<Vec<_>>()
         };

@@ -3,14 +3,17 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
-    sync::Arc,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use super::{Disk, File, Space, check_path, folder_of};
+use super::{Activity, Disk, File, Space, Watch, check_path, folder_of};
 
 const ALIGNMENT: usize = 64;
 
@@ -35,6 +38,7 @@ struct State {
     /// Files opened before the last crash no longer work.
     crashes: u64,
     random: StdRng,
+    activity: Activity,
 }
 
 /// A create, a remove, or (with both parts) a rename. It survives a crash whole or not at all.
@@ -50,6 +54,29 @@ struct Contents {
     synced: usize,
     /// The durable contents, if an unsynced truncation has cut into them.
     before_truncation: Option<Vec<u8>>,
+    mappings: Vec<Weak<Pages>>,
+    watch: Arc<Watch>,
+}
+
+/// The memory of one mapping. Damage shows through it, as through a real one.
+struct Pages {
+    padded: Box<[AtomicU8]>,
+}
+
+impl Pages {
+    fn bytes(&self) -> &[AtomicU8] {
+        &self.padded[self.padded.as_ptr().align_offset(ALIGNMENT)..][..self.padded.len() - ALIGNMENT]
+    }
+}
+
+struct Mapping(Arc<Pages>);
+
+impl AsRef<[u8]> for Mapping {
+    fn as_ref(&self) -> &[u8] {
+        let bytes = self.0.bytes();
+        // SAFETY: the layouts are the same. Only a test's injected damage changes the bytes, between reads.
+        unsafe { std::slice::from_raw_parts(bytes.as_ptr().cast(), bytes.len()) }
+    }
 }
 
 impl Default for MemoryDisk {
@@ -70,6 +97,7 @@ impl MemoryDisk {
             changes: 0,
             crashes: 0,
             random: StdRng::seed_from_u64(seed),
+            activity: Activity::default(),
         })))
     }
 
@@ -116,13 +144,21 @@ impl MemoryDisk {
         self.0.lock().restore(image.clone());
     }
 
-    /// Damages a file. `bit` wraps around its size. Bytes already mapped don't change.
+    /// Damages a file, as a write by another program would. `bit` wraps around its size.
     pub fn flip_bit(&self, path: &str, bit: u64) -> io::Result<()> {
-        let inode = self.0.lock().find(path)?;
-        let bytes = &mut inode.lock().bytes;
-        let place = (bit / 8).checked_rem(bytes.len() as u64).ok_or(ErrorKind::UnexpectedEof)?;
-        bytes[place as usize] ^= 1 << (bit % 8);
-        Ok(())
+        let mut state = self.0.lock();
+        let inode = state.find(path)?;
+        let mut contents = inode.lock();
+        contents.watch.note_write();
+        state.activity.writes += 1;
+        contents.flip_bit(bit)
+    }
+
+    /// Damages a file as a bad disk would: the only sign is that a page was read in.
+    pub fn rot_bit(&self, path: &str, bit: u64) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.activity.page_ins += 1;
+        state.find(path)?.lock().flip_bit(bit)
     }
 
     fn change(&self, path: &str) -> io::Result<MutexGuard<'_, State>> {
@@ -166,7 +202,7 @@ impl State {
     }
 
     fn restore(&mut self, image: DiskImage) {
-        let durable = |bytes: Vec<u8>| Contents { synced: bytes.len(), bytes, before_truncation: None };
+        let durable = |bytes: Vec<u8>| Contents { synced: bytes.len(), bytes, ..Contents::default() };
         self.names =
             image.into_iter().map(|(path, bytes)| (path, Arc::new(Mutex::new(durable(bytes))))).collect();
         self.synced_names = self.names.clone();
@@ -190,6 +226,15 @@ impl NameChange {
 }
 
 impl Contents {
+    fn flip_bit(&mut self, bit: u64) -> io::Result<()> {
+        let place = (bit / 8).checked_rem(self.bytes.len() as u64).ok_or(ErrorKind::UnexpectedEof)? as usize;
+        self.bytes[place] ^= 1 << (bit % 8);
+        for pages in self.mappings.iter().filter_map(Weak::upgrade) {
+            pages.bytes().get(place).inspect(|byte| byte.store(self.bytes[place], Relaxed));
+        }
+        Ok(())
+    }
+
     fn after_crash(&self, random: &mut StdRng) -> Vec<u8> {
         if let Some(old) = self.before_truncation.as_ref().filter(|_| random.random()) {
             return old.clone();
@@ -221,11 +266,20 @@ impl Disk for MemoryDisk {
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
         let inode = self.0.lock().find(path)?;
-        let bytes = &inode.lock().bytes;
-        let mut padded = vec![0; bytes.len() + ALIGNMENT];
-        let start = padded.as_ptr().align_offset(ALIGNMENT);
-        padded[start..][..bytes.len()].copy_from_slice(bytes);
-        Ok(Bytes::from(padded).slice(start..start + bytes.len()))
+        let mut contents = inode.lock();
+        let padded = (0..contents.bytes.len() + ALIGNMENT).map(|_| AtomicU8::new(0)).collect();
+        let pages = Arc::new(Pages { padded });
+        pages.bytes().iter().zip(&contents.bytes).for_each(|(mapped, &byte)| mapped.store(byte, Relaxed));
+        contents.mappings.push(Arc::downgrade(&pages));
+        Ok(Bytes::from_owner(Mapping(pages)))
+    }
+
+    fn watch(&self, path: &str) -> io::Result<Arc<Watch>> {
+        Ok(self.0.lock().find(path)?.lock().watch.clone())
+    }
+
+    fn activity(&self) -> Activity {
+        self.0.lock().activity
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -10,12 +10,14 @@
 mod memory;
 mod real;
 pub mod state_file;
+mod watch;
 
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
 pub use memory::{DiskImage, MemoryDisk};
 pub use real::RealDisk;
+pub use watch::{Activity, Watch};
 
 pub trait Disk: Send + Sync {
     /// Makes an empty file, and any missing folders above it. A file of that name is replaced, but those who
@@ -29,6 +31,12 @@ pub trait Disk: Send + Sync {
     /// or truncated again. The bytes stay valid after it is removed. Nothing is read ahead, so before a pass
     /// over a file that may not be cached, read it through with [`File::read_at`].
     fn map(&self, path: &str) -> io::Result<Bytes>;
+
+    /// Starts to follow who else uses a file that has just been mapped.
+    fn watch(&self, path: &str) -> io::Result<Arc<Watch>>;
+
+    /// Also brings every [`Watch`] up to date. It takes a few microseconds, and does not block.
+    fn activity(&self) -> Activity;
 
     /// Atomically renames a file, replacing any file at `to` and making any missing folders above it.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Disk, File, Space, check_path, folder_of};
+use super::{Activity, Disk, File, Space, Watch, check_path, folder_of, watch::Watcher};
 
 const LOCK_FILE: &str = "LOCK";
 
@@ -19,6 +19,7 @@ pub struct RealDisk {
     root: PathBuf,
     /// Held while a folder is made, so that nobody relies on it before its name is synced.
     making_folders: Mutex<()>,
+    watcher: Watcher,
     /// The kernel drops the lock when the process ends, however it ends.
     _lock: fs::File,
 }
@@ -30,7 +31,9 @@ impl RealDisk {
         make_folder(&root).map_err(naming(&root))?;
         let lock = fs::File::create(root.join(LOCK_FILE)).map_err(naming(&root))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { root, making_folders: Mutex::default(), _lock: lock }),
+            Ok(()) => {
+                Ok(Self { root, making_folders: Mutex::default(), watcher: Watcher::default(), _lock: lock })
+            }
             Err(TryLockError::Error(error)) => Err(naming(&root)(error)),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 ErrorKind::ResourceBusy,
@@ -78,6 +81,14 @@ impl Disk for RealDisk {
             mapping.advise(memmap2::Advice::Random)?;
             Ok(Bytes::from_owner(mapping))
         })
+    }
+
+    fn watch(&self, path: &str) -> io::Result<Arc<Watch>> {
+        self.at(path, |path| Ok(self.watcher.watch(path)))
+    }
+
+    fn activity(&self) -> Activity {
+        self.watcher.activity()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -30,7 +30,7 @@ impl<'a> Bitmap<'a> {
     }
 
     #[inline]
-    pub(super) fn read(mut reader: Reader<'a>, segment_rows: u32) -> Self {
+    pub(super) fn read(reader: &mut Reader<'a>, segment_rows: u32) -> Self {
         let pairs = segment_rows.div_ceil(128) as usize;
         Self { words: reader.array(2 * pairs), ranks: reader.array(pairs) }
     }

@@ -97,12 +97,17 @@ impl<'a> Blocks<'a> {
         }
     }
 
+    /// Leaves `reader` at the end of the list, or a little past it.
     #[inline]
-    pub(super) fn read(mut reader: Reader<'a>, count: usize) -> Self {
+    pub(super) fn read(reader: &mut Reader<'a>, count: usize) -> Self {
         let entries = (count - 1) / BLOCK;
-        let (last_rows, ends) = (reader.array(entries), reader.array(entries));
+        let (last_rows, ends): (_, &[U32]) = (reader.array(entries), reader.array(entries));
         let impacts = reader.array(if entries > 0 { entries + 1 } else { 0 });
-        Self { count, last_rows, ends, impacts, packed: reader.0 }
+        let packed = reader.0;
+        let last_block = ends.last().map_or(0, |end| end.get() as usize);
+        let at_most = last_block + 1 + (count - entries * BLOCK) * size_of::<u32>();
+        reader.array::<u8>(at_most.min(packed.len()));
+        Self { count, last_rows, ends, impacts, packed }
     }
 
     pub(super) fn prefetch(&self) {

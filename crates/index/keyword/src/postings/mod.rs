@@ -21,6 +21,7 @@ mod blocks;
 mod writer;
 
 use fixedbitset::FixedBitSet;
+use tidemark_segment::Paged;
 use zerocopy::little_endian::U32;
 
 pub(crate) use bitmap::Bitmap;
@@ -64,7 +65,7 @@ pub(crate) struct Postings<'a> {
     pub small_tfs: &'a [u8],
     large_tfs: &'a [[U32; 2]],
     marks: &'a [U40],
-    section: &'a [u8],
+    section: &'a Paged,
     positions_at: usize,
     one_byte_positions: usize,
     two_byte_positions: usize,
@@ -73,7 +74,7 @@ pub(crate) struct Postings<'a> {
 impl<'a> Postings<'a> {
     /// Reads the list that `record` starts with. Its positions are in `section`.
     #[inline(always)]
-    pub fn read(record: &'a [u8], section: &'a [u8], lengths: &Lengths) -> Self {
+    pub fn read(record: &'a [u8], section: &'a Paged, lengths: &Lengths) -> Self {
         let mut reader = Reader(record);
         let head = reader.varint();
         let (count, dense) = (head >> 1, head & 1 == 1);
@@ -87,9 +88,10 @@ impl<'a> Postings<'a> {
         reader.array::<u8>(count);
         let large_tfs = reader.array(large);
         let rows = match dense {
-            true => Rows::Dense(Bitmap::read(reader, lengths.rows())),
-            false => Rows::Sparse(Blocks::read(reader, count)),
+            true => Rows::Dense(Bitmap::read(&mut reader, lengths.rows())),
+            false => Rows::Sparse(Blocks::read(&mut reader, count)),
         };
+        section.note(&record[..record.len() - reader.0.len()]);
         Self {
             rows,
             impact,
@@ -180,6 +182,12 @@ impl<'a> Postings<'a> {
         self.positions_at + before + wide + 2 * wide.saturating_sub(self.two_byte_positions)
     }
 
+    /// Notes that the list's first `count` positions are read straight from their section.
+    #[inline]
+    pub fn note_positions(&self, count: usize) {
+        self.section.read(self.positions_at..self.position_offset(count));
+    }
+
     #[inline]
     pub fn append_positions(&self, posting: usize, out: &mut Vec<u32>) {
         let mark = posting / MARK_SPACING;
@@ -191,7 +199,8 @@ impl<'a> Postings<'a> {
             before += since_mark.map(|earlier| self.tf(earlier) as usize).sum::<usize>();
         }
         let tf = self.tf(posting);
-        let stored = &self.section[self.position_offset(before)..self.position_offset(before + tf as usize)];
+        let stored =
+            self.section.read(self.position_offset(before)..self.position_offset(before + tf as usize));
         match stored.len() {
             bytes if bytes == tf as usize => out.extend(stored.iter().map(|&position| u32::from(position))),
             bytes if bytes == 2 * tf as usize => {

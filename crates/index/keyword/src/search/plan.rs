@@ -184,7 +184,9 @@ pub(super) fn plan<'a>(
         let mut lists = Vec::with_capacity(weights.len());
         for (rank, (&(id, weight), &hash)) in weights.iter().zip(&hashes).enumerate() {
             let postings = match query.terms()[id].root {
-                true => roots.get(&(place, id)).map(|record| Postings::read(record, &[], lengths)),
+                true => roots
+                    .get(&(place, id))
+                    .map(|record| Postings::read(record, tidemark_segment::Paged::empty(), lengths)),
                 false => segment.dictionary.find(word(id), hash).map(|entry| segment.postings(entry)),
             };
             lists.extend(postings.map(|postings| List {

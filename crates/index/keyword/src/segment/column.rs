@@ -1,19 +1,21 @@
 //! A string of bytes for each row: the strings end to end, and where each one ends.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
-use bytes::Bytes;
-use tidemark_segment::{Damaged, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
 use zerocopy::IntoBytes;
 
-use crate::encoding::{U40, array};
+use crate::encoding::U40;
 
 /// The sections of a column's strings and of their ends.
 pub(super) type Names = [&'static str; 2];
 
 pub(super) struct Column {
-    strings: Bytes,
-    ends: Bytes,
+    strings: Paged,
+    ends: Paged,
 }
 
 impl Column {
@@ -36,8 +38,8 @@ impl Column {
     }
 
     pub fn open(names: Names, sections: &Sections, rows: u32) -> Result<Self, Damaged> {
-        let column = Self { strings: sections.get(names[0])?, ends: sections.get(names[1])? };
-        let ends: &[U40] = array(&column.ends);
+        let column = Self { strings: sections.paged(names[0])?, ends: sections.paged(names[1])? };
+        let ends: &[U40] = column.ends.entries(0..column.ends.count::<U40>());
         let fits =
             ends.len() == rows as usize && ends.last().map_or(0, |end| end.get()) == column.strings.len();
         if fits { Ok(column) } else { Err(Damaged::Malformed(names[1])) }
@@ -48,8 +50,11 @@ impl Column {
     }
 
     pub fn get(&self, row: u32) -> &[u8] {
-        let ends: &[U40] = array(&self.ends);
-        let start = row.checked_sub(1).map_or(0, |before| ends[before as usize].get());
-        &self.strings[start..ends[row as usize].get()]
+        self.strings.read(self.span(row))
+    }
+
+    /// Where a row's string is. Finding that reads none of it.
+    pub fn span(&self, row: u32) -> Range<usize> {
+        self.ends.span(row as usize, |end: &U40| end.get())
     }
 }

@@ -6,8 +6,7 @@
 
 use std::io::{self, Write};
 
-use bytes::Bytes;
-use tidemark_segment::{Damaged, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::Lengths;
@@ -83,17 +82,21 @@ impl<'a> Entry<'a> {
 }
 
 pub(crate) struct Dictionary {
-    lists: Bytes,
-    order: Bytes,
-    slots: Bytes,
+    lists: Paged,
+    order: Paged,
+    slots: Paged,
 }
 
 impl Dictionary {
     pub(super) fn open(sections: &Sections) -> Result<Self, Damaged> {
-        Ok(Self { lists: sections.get(LISTS)?, order: sections.get(ORDER)?, slots: sections.get(SLOTS)? })
+        Ok(Self {
+            lists: sections.paged(LISTS)?,
+            order: sections.paged(ORDER)?,
+            slots: sections.paged(SLOTS)?,
+        })
     }
 
-    pub(super) fn section(&self) -> &[u8] {
+    pub(super) fn section(&self) -> &Paged {
         &self.lists
     }
 
@@ -103,29 +106,32 @@ impl Dictionary {
 
     #[inline]
     fn entry(&self, at: U40) -> Entry<'_> {
-        let mut reader = Reader(&self.lists[at.get()..]);
+        let stored = &self.lists.unnoted()[at.get()..];
+        let mut reader = Reader(stored);
         let length = reader.varint();
-        Entry { padded: reader.0, word: reader.array(length), record: reader.0 }
+        let entry = Entry { padded: reader.0, word: reader.array(length), record: reader.0 };
+        self.lists.note(&stored[..stored.len() - entry.record.len()]);
+        entry
     }
 
     /// Where the entries that may have this hash are.
     #[inline]
     fn tagged(&self, hash: WordHash) -> impl Iterator<Item = U40> {
-        let slots: &[Slot] = array(&self.slots);
-        let taken = hash.probes(slots.len()).map(|slot| slots[slot]).take_while(|slot| slot.tag != 0);
+        let slots = hash.probes(self.slots.count::<Slot>()).map(|slot| self.slots.entry::<Slot>(slot));
+        let taken = slots.take_while(|slot| slot.tag != 0);
         taken.filter(move |slot| slot.tag == hash.tag()).map(|slot| slot.entry)
     }
 
     /// The first of two steps that let the cache misses of many look-ups overlap.
     pub fn prefetch_slot(&self, hash: WordHash) {
-        let slots: &[Slot] = array(&self.slots);
+        let slots: &[Slot] = array(self.slots.unnoted());
         prefetch(slots, hash.first_slot(slots.len()));
     }
 
     pub fn prefetch_entry(&self, hash: WordHash) {
         if let Some(at) = self.tagged(hash).next() {
-            prefetch(&self.lists, at.get());
-            prefetch(&self.lists, at.get() + 64);
+            prefetch(self.lists.unnoted(), at.get());
+            prefetch(self.lists.unnoted(), at.get() + 64);
         }
     }
 
@@ -135,9 +141,14 @@ impl Dictionary {
 
     /// The entries whose words start with `prefix`, in order.
     pub fn starting_with(&self, prefix: &[u8]) -> impl ExactSizeIterator<Item = Entry<'_>> + use<'_> {
-        let order: &[U40] = array(&self.order);
-        let order = &order[order.partition_point(|&at| self.entry(at).word < prefix)..];
-        let order = &order[..order.partition_point(|&at| self.entry(at).word.starts_with(prefix))];
+        let order: &[U40] = array(self.order.unnoted());
+        let word = |at: &U40| {
+            self.order.note(at.as_bytes());
+            self.entry(*at).word
+        };
+        let order = &order[order.partition_point(|at| word(at) < prefix)..];
+        let order = &order[..order.partition_point(|at| word(at).starts_with(prefix))];
+        self.order.note(order.as_bytes());
         order.iter().map(|&at| self.entry(at))
     }
 }

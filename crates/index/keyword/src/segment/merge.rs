@@ -67,7 +67,7 @@ fn merge_words<'a>(
         .enumerate()
         .filter_map(|(input, entries)| Some(head(entries.peek()?, input)))
         .collect();
-    let sections: Vec<_> = inputs.iter().map(|(segment, _)| segment.dictionary.section()).collect();
+    let sections: Vec<_> = inputs.iter().map(|(segment, _)| segment.dictionary.section().unnoted()).collect();
     let mut moved = Vec::new();
     while let Some(&Reverse((key, first))) = heads.peek() {
         let word = unread[first].peek().expect("a head is an unread entry").word;
@@ -87,6 +87,7 @@ fn merge_words<'a>(
                 }
                 before += tf as usize;
             });
+            list.note_positions(before);
             match unread[input].peek() {
                 Some(entry) => *least = head(entry, input),
                 None => drop(PeekMut::pop(least)),

@@ -9,7 +9,7 @@ mod merge;
 use std::io;
 
 use bytes::Bytes;
-use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections, undecodable};
 use tidemark_text::{Term, Unit};
 
 use column::{Column, Names};
@@ -49,7 +49,7 @@ impl KeywordSegment {
     }
 
     pub fn fields(&self, row: u32) -> &str {
-        str::from_utf8(self.fields.get(row)).expect("fields were checked when the row was built")
+        str::from_utf8(self.fields.get(row)).unwrap_or_else(|_| undecodable("row of fields"))
     }
 
     /// The part of all the rows' JSON that is this row's.
@@ -58,7 +58,7 @@ impl KeywordSegment {
     }
 
     pub fn text(&self, row: u32) -> String {
-        content::decompress(self.texts.get(row)).expect("the text was read when the row was built")
+        content::decompress(self.texts.get(row)).unwrap_or_else(|_| undecodable("text"))
     }
 
     pub(crate) fn prefetch_text(&self, row: u32) {
@@ -116,7 +116,7 @@ impl Format for KeywordSegment {
 
     fn row_bytes(&self, row: u32) -> u64 {
         let share = f64::from(self.length(row)) / self.lengths.total().max(1) as f64;
-        let stored = self.fields.get(row).len() + self.texts.get(row).len();
+        let stored = self.fields.span(row).len() + self.texts.span(row).len();
         // Its length and the ends of its two strings take 14 bytes.
         (self.dictionary.bytes() as f64 * share) as u64 + stored as u64 + 14
     }

@@ -13,7 +13,7 @@ mod recount;
 use fixedbitset::FixedBitSet;
 use parking_lot::RwLock;
 use tidemark_core::Commit;
-use tidemark_segment::Stopped;
+use tidemark_segment::{Stopped, verify_reads};
 use tidemark_text::{Query, Statistics};
 
 use recent::Recent;
@@ -80,7 +80,9 @@ impl Tally {
         died: &[(&KeywordSegment, &[u32])],
     ) {
         self.change(changes::words(born));
-        self.change(changes::words(died).map(|(word, rows)| (word, -rows)));
+        let lost_words: Vec<_> = changes::words(died).collect();
+        verify_reads();
+        self.change(lost_words.into_iter().map(|(word, rows)| (word, -rows)));
         let (gained, lost) = (changes::totals(born), changes::totals(died));
         let mut recent = self.recent.write();
         let before = recent.newest_totals();

@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tidemark_core::Commit;
-use tidemark_segment::Stopped;
+use tidemark_segment::{Stopped, verify_reads};
 use tidemark_text::Term;
 
 use super::Totals;
@@ -102,6 +102,7 @@ impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
         for (place, segment) in self.segments.iter().enumerate() {
             answer += share(segment, &segment.visible_rows.at(self.commit, || (self.visible)(place)))?;
         }
+        verify_reads();
         let mut answers = self.answers.0.lock();
         if answers.len() >= REMEMBERED_ANSWERS {
             answers.clear();

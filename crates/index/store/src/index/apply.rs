@@ -89,6 +89,8 @@ impl<F: IndexFormat> IndexStore<F> {
         next.filings = filings.unwrap_or(next.filings);
         next.filings = next.filings.pruned(&next.retention).map_or(next.filings, Arc::new);
         let retention = next.retention.clone();
+        // Rows that a codebook moves were read from files.
+        tidemark_segment::verify_reads();
         self.snapshot.store(Arc::new(next));
         self.timeline.write().prune(&retention);
         pruner.prune(&self.documents.table, F::INDEX, &retention);

@@ -14,7 +14,7 @@ use tidemark_core::Commit;
 use tidemark_env::{File, state_file};
 
 use super::{
-    IndexStore,
+    IndexStore, checked,
     files::{self, Manifest, PageWriter},
 };
 use crate::{
@@ -83,20 +83,21 @@ impl<F: IndexFormat> IndexStore<F> {
         self.verify_files(merge.inputs)?;
         let number = self.next_file.fetch_add(1, Ordering::Relaxed);
         let path = files::segment_path(F::INDEX, number);
-        let mut write = || {
+        let write = || {
             let file = self.disk.create(&path)?;
             let mut out = PageWriter::new(&*file);
             merge.write(&mut out)?;
             out.flush()?;
             file.sync()?;
-            self.disk.sync_dir(&files::folder(F::INDEX))?;
-            self.disk.map(&path)
+            self.disk.sync_dir(&files::folder(F::INDEX))
         };
-        let written = write().map_err(StoreError::io(&path));
-        // Otherwise damage to an input would be copied under a fresh checksum, and never be noticed.
-        let written = written.and_then(|bytes| self.verify_files(merge.inputs).map(|()| bytes));
-        let merged =
-            written.and_then(|bytes| merge.open(bytes, Some(number)).map_err(StoreError::damaged(&path)));
+        // Unchecked, damage to an input would be copied under a fresh checksum, and never be noticed.
+        let written = checked(&self.guard, write).and_then(|written| written.map_err(StoreError::io(&path)));
+        let open = || {
+            let sections = files::map_segment(&self.guard, &path)?;
+            merge.open(&sections, Some(number)).map_err(StoreError::damaged(&path))
+        };
+        let merged = written.and_then(|()| checked(&self.guard, open)?);
         if merged.is_err() && self.disk.remove(&path).is_err() {
             self.saved.lock().paths.insert(path);
         }
@@ -161,8 +162,13 @@ impl<F: IndexFormat> IndexStore<F> {
     /// The last checkpoint's files, ending with the manifest.
     pub fn export(&self) -> Result<Vec<(String, Bytes)>, StoreError> {
         let saved = self.saved.lock();
-        let map =
-            |path: String| Ok((path.clone(), self.disk.map(&path).map_err(StoreError::reading(&path))?));
+        let snapshot = self.snapshot.load_full();
+        // While a segment was mapped a second time, it would count as open to changes.
+        let bytes = |path: &str| match snapshot.mapped(path) {
+            Some(file) => Ok(file.bytes().clone()),
+            None => self.disk.map(path).map_err(StoreError::reading(path)),
+        };
+        let map = |path: String| bytes(&path).map(|bytes| (path, bytes));
         let manifest =
             (files::manifest_path(F::INDEX), state_file::encode(files::VERSION, &saved.manifest).into());
         saved.manifest.paths(F::INDEX).map(map).chain([Ok(manifest)]).collect()

@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
+use tidemark_segment::Sections;
+
 use super::{IndexStore, Snapshot, files, policy};
 use crate::{
     StoreError,
@@ -28,7 +30,8 @@ impl<F: IndexFormat> IndexStore<F> {
         let mut merge = Merge::new(&segments[run], &snapshot.retention);
         let mut bytes = Vec::with_capacity(merge.inputs.iter().map(|input| input.bytes as usize).sum());
         merge.write(&mut bytes).expect("writing to memory cannot fail");
-        let merged = merge.open(bytes.into(), None).expect("a segment reads back as it was written");
+        let merged = Sections::open(bytes.into()).and_then(|sections| merge.open(&sections, None));
+        let merged = merged.expect("a segment reads back as it was written");
         self.replace(&merge, Arc::new(merged));
         true
     }

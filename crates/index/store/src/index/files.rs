@@ -1,11 +1,14 @@
 //! The files of one index's folder. Each ends in a CRC-32 of all before it.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index};
 use tidemark_env::{Disk, File, disk::folder_of};
-use tidemark_segment::Damaged;
+use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Filing, Generation};
 
 use crate::{StoreError, config::Shape, retention::Retention, timeline::Timeline};
@@ -112,6 +115,12 @@ pub fn verify(path: &str, file: &dyn File) -> Result<(), StoreError> {
     } else {
         Err(StoreError::damaged(path)(Damaged::Checksum))
     }
+}
+
+/// Maps a segment, and verifies it.
+pub fn map_segment(guard: &Arc<Guard>, path: &str) -> Result<Sections, StoreError> {
+    let file = GuardedFile::open(guard, path).map_err(StoreError::reading(path))?;
+    file.ok_or(Damaged::Checksum).and_then(Sections::of_file).map_err(StoreError::damaged(path))
 }
 
 /// Writes a piece of a peer's file. The file gets its name only once it is whole, verified and durable.

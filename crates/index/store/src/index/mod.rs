@@ -20,6 +20,7 @@ mod files;
 mod open;
 mod policy;
 mod pruner;
+mod soundness;
 
 use std::sync::{
     Arc,
@@ -32,8 +33,10 @@ use checkpoint::Saved;
 pub use files::{FOLDER, install, is_manifest, verify};
 use parking_lot::{Mutex, RwLock};
 use pruner::Pruner;
+pub use soundness::checked;
 use tidemark_core::{Commit, CommitStamp};
 use tidemark_env::Disk;
+use tidemark_segment::{Guard, GuardedFile};
 use tidemark_wire::{Refusal, record::Record};
 
 use crate::{
@@ -87,6 +90,10 @@ impl<F: IndexFormat> Snapshot<F> {
         self.segments.iter().filter(|segment| segment.file.is_none()).map(|segment| segment.bytes).sum()
     }
 
+    fn mapped(&self, path: &str) -> Option<&Arc<GuardedFile>> {
+        self.segments.iter().filter_map(|segment| segment.mapped.as_ref()).find(|file| file.path() == path)
+    }
+
     /// How many of the segments end at or before `commit`.
     fn count_through(&self, commit: Commit) -> usize {
         self.segments.partition_point(|segment| segment.span().last <= commit)
@@ -96,6 +103,7 @@ impl<F: IndexFormat> Snapshot<F> {
 /// Locks are taken in the order of the fields.
 pub struct IndexStore<F> {
     disk: Arc<dyn Disk>,
+    guard: Arc<Guard>,
     config: StoreConfig,
     documents: Arc<Documents>,
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{Commit, DocKey, Index};
 use tidemark_env::{Disk, state_file};
-use tidemark_segment::Sections;
+use tidemark_segment::Guard;
 use tidemark_vector::{Codebook, Generation};
 
 use super::{
@@ -30,13 +30,14 @@ impl<F: IndexFormat> IndexStore<F> {
     /// Verifies every file, and enters the index's versions and tombstones in the table.
     pub fn open(
         disk: Arc<dyn Disk>,
+        guard: Arc<Guard>,
         config: StoreConfig,
         documents: Arc<Documents>,
     ) -> Result<Self, StoreError> {
         let manifest = read_manifest(&*disk, F::INDEX, &config)?;
         let table = &documents.table;
         let segments =
-            manifest.segments.iter().map(|&number| read_segment(&*disk, number, table).map(Arc::new));
+            manifest.segments.iter().map(|&number| read_segment(&*disk, &guard, number, table).map(Arc::new));
         let segments: Arc<[Arc<Segment<F>>]> = segments.collect::<Result<_, _>>()?;
         let codebooks = manifest.codebooks.iter().map(|&generation| {
             read_codebook(&*disk, F::INDEX, generation).map(|codebook| (generation, Arc::new(codebook)))
@@ -74,6 +75,7 @@ impl<F: IndexFormat> IndexStore<F> {
             held_bytes: AtomicU64::new(0),
             saved: Mutex::new(Saved::new(manifest, paths)),
             disk,
+            guard,
             config,
             documents,
         })
@@ -94,15 +96,15 @@ fn read_manifest(disk: &dyn Disk, index: Index, config: &StoreConfig) -> Result<
 
 fn read_segment<F: IndexFormat>(
     disk: &dyn Disk,
+    guard: &Arc<Guard>,
     number: u64,
     table: &Table,
 ) -> Result<Segment<F>, StoreError> {
     let path = files::segment_path(F::INDEX, number);
     // This brings the file into the cache far faster than page faults would.
     files::verify(&path, &*disk.open(&path).map_err(StoreError::reading(&path))?)?;
-    let bytes = disk.map(&path).map_err(StoreError::reading(&path))?;
-    let segment = Sections::open(bytes).and_then(|sections| {
-        let catalog = Catalog::open(&sections)?;
+    let sections = files::map_segment(guard, &path)?;
+    let segment = Catalog::open(&sections).and_then(|catalog| {
         let ordinals = table.find_or_add_all(catalog.keys().iter().copied().map(DocKey));
         let lives = ordinals.zip(catalog.versions()?).map(|(ordinal, version)| {
             table.lock(ordinal).insert_version(F::INDEX, version);

@@ -92,7 +92,9 @@ impl Store {
             wanted
                 .try_for_each(|(index, &commit)| with_index!(self, index, |store| store.check_seals(commit)))
         };
-        with_index!(self, request.index, |store| self.read_index(store, request, seals, check_seals))
+        self.answer(|| {
+            with_index!(self, request.index, |store| self.read_index(store, request, seals, check_seals))
+        })
     }
 
     fn read_index<F: IndexFormat>(

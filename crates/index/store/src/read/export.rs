@@ -46,12 +46,13 @@ impl Store {
         page.sort_unstable_by_key(|entry| entry.key);
         page.truncate(limit);
         check_readable()?;
-        Ok(page)
+        self.answer(|| Ok(page))
     }
 
     /// The puts of the first keys: at least one, and as many as fit in a reply.
     pub fn export_puts(&self, request: &ExportPuts, stop: &dyn Fn() -> bool) -> Result<Vec<Put>, Refusal> {
-        with_index!(self, request.index, |store| self.export_index(store, request.at, &request.keys, stop))
+        let ExportPuts { index, at, keys } = request;
+        self.answer(|| with_index!(self, *index, |store| self.export_index(store, *at, keys, stop)))
     }
 
     fn export_index<F: IndexFormat>(

@@ -109,7 +109,7 @@ impl Store {
         for index in Index::ALL {
             with_index!(self, index, |store| store.check_seals(view.seals[index]))?;
         }
-        let answer = answer(&reader);
+        let answer = self.answer(|| Ok(answer(&reader)))?;
         for index in Index::ALL {
             with_index!(self, index, |store| store.snapshot().check_readable(view.at[index]))?;
         }

@@ -8,6 +8,10 @@ use crate::{Store, store::with_index};
 impl Store {
     /// One pass over the dead rows, however many holds there are.
     pub fn hold_costs(&self, request: &HoldCosts) -> Result<Vec<u64>, Refusal> {
+        self.answer(|| Ok(self.count_hold_costs(request)))
+    }
+
+    fn count_hold_costs(&self, request: &HoldCosts) -> Vec<u64> {
         let mut costs = vec![0; request.holds.len()];
         for index in Index::ALL {
             let mut commits: Vec<_> = request.holds.iter().map(|hold| hold[index]).zip(0..).collect();
@@ -28,6 +32,6 @@ impl Store {
                 costs[hold] += bytes as u64;
             }
         }
-        Ok(costs)
+        costs
     }
 }

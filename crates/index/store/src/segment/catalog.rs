@@ -1,10 +1,9 @@
 //! The store's own sections of a segment: whose each row is, and the deletes of the segment's commits.
 
-use std::io;
+use std::{io, ops::Range};
 
-use bytes::Bytes;
 use tidemark_core::{Commit, DocKey};
-use tidemark_segment::{Damaged, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U32};
 
 use crate::table::{
@@ -42,12 +41,12 @@ pub struct StoredTombstone {
 
 pub struct Catalog {
     pub span: Span,
-    keys: Bytes,
+    keys: Paged,
     /// Compressed to about a sixth, since only opening and merging read them.
-    versions: Bytes,
-    id_ends: Bytes,
-    ids: Bytes,
-    tombstones: Bytes,
+    versions: Paged,
+    id_ends: Paged,
+    ids: Paged,
+    tombstones: Paged,
 }
 
 impl Catalog {
@@ -78,50 +77,56 @@ impl Catalog {
             .map_err(|_| Damaged::Malformed("s.span"))?;
         let catalog = Self {
             span: Span { first: first.get(), last: last.get() },
-            keys: sections.get("s.keys")?,
-            versions: sections.get("s.vers")?,
-            id_ends: sections.get("s.idends")?,
-            ids: sections.get("s.ids")?,
-            tombstones: sections.get("s.tombs")?,
+            keys: sections.paged("s.keys")?,
+            versions: sections.paged("s.vers")?,
+            id_ends: sections.paged("s.idends")?,
+            ids: sections.paged("s.ids")?,
+            tombstones: sections.paged("s.tombs")?,
         };
-        let fits = catalog.id_ends.len() == catalog.keys().len() * size_of::<U32>()
+        let fits = catalog.id_ends.len() == catalog.rows() * size_of::<U32>()
             && catalog.tombstones.len().is_multiple_of(size_of::<StoredTombstone>());
         if fits { Ok(catalog) } else { Err(Damaged::Malformed("catalog")) }
     }
 
+    fn rows(&self) -> usize {
+        self.keys.count::<DocKey>()
+    }
+
     pub fn keys(&self) -> &[[u8; 16]] {
-        self.keys.as_chunks().0
+        self.keys.read_all().as_chunks().0
     }
 
     /// Every row's version.
     pub fn versions(&self) -> Result<Vec<Version>, Damaged> {
-        let mut versions = vec![Version::default(); self.keys().len()];
-        match zstd::bulk::decompress_to_buffer(&self.versions, versions.as_mut_bytes()) {
+        let mut versions = vec![Version::default(); self.rows()];
+        match zstd::bulk::decompress_to_buffer(self.versions.read_all(), versions.as_mut_bytes()) {
             Ok(bytes) if bytes == versions.as_bytes().len() => Ok(versions),
             _ => Err(Damaged::Malformed("s.vers")),
         }
     }
 
     pub fn tombstones(&self) -> &[StoredTombstone] {
-        FromBytes::ref_from_bytes(&self.tombstones).expect("checked on opening")
+        FromBytes::ref_from_bytes(self.tombstones.read_all()).expect("checked on opening")
+    }
+
+    pub fn tombstone_count(&self) -> usize {
+        self.tombstones.count::<StoredTombstone>()
     }
 
     pub fn key(&self, row: u32) -> DocKey {
-        DocKey(self.keys()[row as usize])
+        DocKey(*self.keys.entry(row as usize))
     }
 
-    fn id_bytes(&self, row: u32) -> &[u8] {
-        let ends = <[U32]>::ref_from_bytes(&self.id_ends).expect("checked on opening");
-        let start = row.checked_sub(1).map_or(0, |previous| ends[previous as usize].get());
-        &self.ids[start as usize..ends[row as usize].get() as usize]
+    fn id_span(&self, row: u32) -> Range<usize> {
+        self.id_ends.span(row as usize, |end: &U32| end.get() as usize)
     }
 
     pub fn id(&self, row: u32) -> &str {
-        str::from_utf8(self.id_bytes(row)).expect("ids were written from strings, and checksummed")
+        str::from_utf8(self.ids.read(self.id_span(row))).unwrap_or_else(|_| undecodable("id"))
     }
 
     pub fn row_bytes(&self, row: u32) -> u64 {
-        let version = self.versions.len() / self.keys().len();
-        (size_of::<DocKey>() + version + size_of::<U32>() + self.id_bytes(row).len()) as u64
+        let version = self.versions.len() / self.rows();
+        (size_of::<DocKey>() + version + size_of::<U32>() + self.id_span(row).len()) as u64
     }
 }

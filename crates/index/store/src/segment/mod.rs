@@ -17,7 +17,7 @@ use fixedbitset::FixedBitSet;
 use locator::Locator;
 use parking_lot::Mutex;
 use tidemark_core::Commit;
-use tidemark_segment::{Damaged, Format, Sections, prefetch};
+use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch};
 use tidemark_wire::record::Put;
 pub use write::{Merge, NewRow, build};
 
@@ -68,6 +68,7 @@ pub struct Segment<F> {
     pub catalog: Catalog,
     /// The number in its file's name, once it has one.
     pub file: Option<u64>,
+    pub mapped: Option<Arc<GuardedFile>>,
     pub bytes: u64,
     lives: Box<[Life]>,
     locator: Locator,
@@ -97,7 +98,8 @@ impl<F: Format> Segment<F> {
         Ok(Self {
             format: F::open(sections)?,
             file,
-            bytes: sections.bytes().len() as u64,
+            mapped: sections.file().cloned(),
+            bytes: sections.size(),
             locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
             deaths: Mutex::new(deaths),
             catalog,

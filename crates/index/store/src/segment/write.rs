@@ -97,12 +97,12 @@ impl<'a, F: Format> Merge<'a, F> {
         all
     }
 
-    pub fn open(&self, written: Bytes, file: Option<u64>) -> Result<Segment<F>, Damaged> {
+    pub fn open(&self, written: &Sections, file: Option<u64>) -> Result<Segment<F>, Damaged> {
         let lives = self.origins.iter().map(|&Origin { segment, row }| {
             let input = &self.inputs[segment as usize];
             (input.ordinal(row), input.born(row), input.died(row))
         });
-        Segment::open(&Sections::open(written)?, file, lives)
+        Segment::open(written, file, lives)
     }
 
     /// Ends the merged rows that ended in the inputs while the merge ran.

@@ -7,5 +7,6 @@ mod model;
 mod queries;
 mod random;
 mod retention;
+mod rot;
 mod scenarios;
 mod stress;

@@ -137,6 +137,14 @@ impl Disk for InterruptingDisk {
         self.0.map(path)
     }
 
+    fn watch(&self, path: &str) -> io::Result<Arc<tidemark_env::disk::Watch>> {
+        self.0.watch(path)
+    }
+
+    fn activity(&self) -> tidemark_env::disk::Activity {
+        self.0.activity()
+    }
+
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         self.0.create(path)
     }

@@ -9,7 +9,7 @@ use zerocopy::little_endian::F32;
 use super::{DenseCollector, DenseSegment};
 use crate::{
     Vectors,
-    kernel::{Kernel, prefetch, rows_ahead},
+    kernel::{Kernel, rows_ahead},
 };
 
 /// Rows scored between two readings of the threshold.
@@ -140,9 +140,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 
     pub fn rows(&mut self, place: usize, segment: &DenseSegment, rows: &[u32]) -> Result<(), Stopped> {
         let width = self.query.len();
-        rows.iter()
-            .take(rows_ahead(width))
-            .for_each(|&row| prefetch(segment.plane_row(&segment.coarse, row)));
+        rows.iter().take(rows_ahead(width)).for_each(|&row| segment.prefetch_row(&segment.coarse, row));
         for start in (0..rows.len()).step_by(BLOCK_ROWS) {
             let count = BLOCK_ROWS.min(rows.len() - start);
             self.sift(segment, &rows[start..], count);
@@ -172,7 +170,8 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         for &row in rows[..count].iter().step_by(step) {
             tidemark_segment::prefetch(scales.as_ptr().wrapping_add(row as usize));
         }
-        self.kernel.row_dots(&self.query, &segment.coarse, rows, dots);
+        let coarse = segment.coarse.with_rows(&rows[..count], segment.width());
+        self.kernel.row_dots(&self.query, coarse, rows, dots);
         let (slack, query_scale, gate) = (self.slack, self.query_scale, self.gate());
         // The score's own steps, on a larger number, so rounding cannot put this below the score.
         let at_most = |dot: i32, scale: f32| (dot + slack) as f32 * 256.0 * scale * query_scale;
@@ -187,7 +186,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             }
             for (&row, &dot) in rows.iter().zip(dots) {
                 if at_most(dot, scales[row as usize].get()) >= gate {
-                    prefetch(segment.plane_row(&segment.fine, row));
+                    segment.prefetch_row(&segment.fine, row);
                     self.hopeful_rows.push(row);
                     self.hopeful_dots.push(dot);
                 }
@@ -198,7 +197,8 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     /// Works out the hopeful rows' scores, and offers those that reach the gate.
     fn settle(&mut self, place: usize, segment: &DenseSegment) {
         let (gate, fine_dots) = (self.gate(), &mut [0; BLOCK_ROWS + SETTLE_ROWS][..self.hopeful_rows.len()]);
-        self.kernel.row_dots(&self.query, &segment.fine, &self.hopeful_rows, fine_dots);
+        let fine = segment.fine.with_rows(&self.hopeful_rows, segment.width());
+        self.kernel.row_dots(&self.query, fine, &self.hopeful_rows, fine_dots);
         self.scored.clear();
         for ((row, coarse), &fine) in
             self.hopeful_rows.drain(..).zip(self.hopeful_dots.drain(..)).zip(&*fine_dots)

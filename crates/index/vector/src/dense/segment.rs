@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use bytes::Bytes;
-use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections};
 use zerocopy::{
     FromBytes, IntoBytes,
     little_endian::{F32, U16},
@@ -15,7 +15,7 @@ use super::{
     row::Header,
     row_width,
 };
-use crate::{Vectors, entries};
+use crate::{Vectors, entries, kernel::prefetch};
 
 const DIMS: &str = "d.dims";
 const RUNS: &str = "d.runs";
@@ -28,8 +28,8 @@ const WRITE_BYTES: usize = 64 << 10;
 pub struct DenseSegment {
     dims: u16,
     scales: Bytes,
-    pub(super) coarse: Bytes,
-    pub(super) fine: Bytes,
+    pub(super) coarse: Paged,
+    pub(super) fine: Paged,
     pub(super) directory: Directory,
 }
 
@@ -62,8 +62,13 @@ impl DenseSegment {
         Row { header, coarse: self.plane_row(&self.coarse, row), fine: self.plane_row(&self.fine, row) }
     }
 
-    pub(super) fn plane_row<'a>(&self, plane: &'a [u8], row: u32) -> &'a [u8] {
-        &plane[row as usize * self.width()..][..self.width()]
+    pub(super) fn plane_row<'a>(&self, plane: &'a Paged, row: u32) -> &'a [u8] {
+        plane.read(row as usize * self.width()..(row as usize + 1) * self.width())
+    }
+
+    #[inline]
+    pub(super) fn prefetch_row(&self, plane: &Paged, row: u32) {
+        prefetch(&plane.unnoted()[row as usize * self.width()..][..self.width()]);
     }
 }
 
@@ -137,7 +142,7 @@ impl Format for DenseSegment {
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
         let dims = U16::read_from_bytes(&sections.get(DIMS)?).map_err(|_| Damaged::Malformed(DIMS))?.get();
-        let (scales, coarse, fine) = (sections.get(SCALES)?, sections.get(COARSE)?, sections.get(FINE)?);
+        let (scales, coarse, fine) = (sections.get(SCALES)?, sections.paged(COARSE)?, sections.paged(FINE)?);
         let rows = entries::<F32>(&scales).len();
         if [coarse.len(), fine.len()] != [rows * row_width(dims.into()); 2] {
             return Err(Damaged::Malformed(COARSE));

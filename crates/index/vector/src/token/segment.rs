@@ -1,21 +1,24 @@
 //! Token segments: the documents' contents end to end, and where each one ends.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
 use bytes::Bytes;
-use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections};
 use zerocopy::{IntoBytes, little_endian::U64};
 
 use super::document::Document;
-use crate::{Vectors, entries};
+use crate::Vectors;
 
 const CONTENTS: &str = "t.data";
 /// Where each row's content starts, and then where the last ends.
 const BOUNDS: &str = "t.bounds";
 
 pub struct TokenSegment {
-    contents: Bytes,
-    bounds: Bytes,
+    contents: Paged,
+    bounds: Paged,
 }
 
 impl TokenSegment {
@@ -30,8 +33,11 @@ impl TokenSegment {
     }
 
     pub(super) fn bytes(&self, row: u32) -> &[u8] {
-        let bounds = &entries::<U64>(&self.bounds)[row as usize..];
-        &self.contents[bounds[0].get() as usize..bounds[1].get() as usize]
+        self.contents.read(self.span(row))
+    }
+
+    fn span(&self, row: u32) -> Range<usize> {
+        self.bounds.span(row as usize + 1, |bound: &U64| bound.get() as usize)
     }
 }
 
@@ -69,14 +75,16 @@ impl Format for TokenSegment {
     }
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
-        let (contents, bounds) = (sections.get(CONTENTS)?, sections.get(BOUNDS)?);
-        if entries::<U64>(&bounds).last().map(|end| end.get()) != Some(contents.len() as u64) {
+        let (contents, bounds) = (sections.paged(CONTENTS)?, sections.paged(BOUNDS)?);
+        if bounds.count::<U64>().checked_sub(1).map(|last| bounds.entry::<U64>(last).get())
+            != Some(contents.len() as u64)
+        {
             return Err(Damaged::Malformed(BOUNDS));
         }
         Ok(Self { contents, bounds })
     }
 
     fn row_bytes(&self, row: u32) -> u64 {
-        (self.bytes(row).len() + size_of::<U64>()) as u64
+        (self.span(row).len() + size_of::<U64>()) as u64
     }
 }

@@ -130,9 +130,13 @@ async fn a_file_that_goes_bad_under_a_running_shard_is_found_and_replaced() {
         cluster.search(json!({"session": cluster.load(&ranked(0..500)).await, "limit": 500})).await;
     let shard = cluster.node("shard-2");
     let path = eventually("a segment is on disk", async || largest_segment(&shard.folder)).await;
-    fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", 1000).unwrap();
+    let (log_file, rot) = (shard.log_file.clone(), vec![1; fs::metadata(&path).unwrap().len() as usize / 2]);
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&rot, 1000).unwrap();
+    for _ in 0..20 {
+        assert_eq!(cluster.search(json!({"limit": 500})).await["hits"], expected["hits"]);
+    }
     let copied =
-        async || fs::read_to_string(&shard.log_file).unwrap().contains("copying from a peer").then_some(());
+        async || fs::read_to_string(&log_file).unwrap().contains("copying from a peer").then_some(());
     eventually("the shard refills", copied).await;
     eventually("its copy is whole", async || {
         let log = fs::read_to_string(&cluster.node("shard-2").log_file).unwrap();

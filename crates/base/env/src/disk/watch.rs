@@ -1,0 +1,171 @@
+//! Noticing when the memory of a mapped file may have changed.
+//!
+//! A mapped page changes in two ways: it is evicted and read from the disk again, or somebody writes to the
+//! file. The kernel counts this process's reads of the disk. Any other reader or writer has to open the file,
+//! which inotify reports.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+
+/// What has happened on a disk so far. Neither count ever falls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Activity {
+    /// Rises before anything that this process reads from the device can be seen.
+    pub page_ins: u64,
+    /// Rises when a watched file is written to.
+    pub writes: u64,
+}
+
+/// Who else has used one file, as of the last [`super::Disk::activity`].
+#[derive(Default)]
+pub struct Watch {
+    uses: AtomicU64,
+    is_exposed: AtomicBool,
+    was_written: AtomicBool,
+}
+
+impl Watch {
+    /// While this stays the same, so does the file's memory. Nothing, if it may change at any moment.
+    pub fn epoch(&self, activity: Activity) -> Option<u64> {
+        let uses = self.uses.load(SeqCst);
+        (!self.is_exposed.load(SeqCst)).then_some(activity.page_ins + uses)
+    }
+
+    pub fn was_written(&self) -> bool {
+        self.was_written.load(SeqCst)
+    }
+
+    pub(super) fn note_write(&self) {
+        self.was_written.store(true, SeqCst);
+        self.uses.fetch_add(1, SeqCst);
+    }
+
+    /// For a file that cannot be watched.
+    fn exposed() -> Self {
+        Self { is_exposed: true.into(), ..Self::default() }
+    }
+}
+
+/// Blocks count from the moment that they are asked for. Faults cover file systems that count no blocks.
+fn page_ins() -> u64 {
+    // SAFETY: the structure is plain numbers, and the call only fills it in.
+    let usage = unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        assert_eq!(libc::getrusage(libc::RUSAGE_SELF, &mut usage), 0, "a process can read its own usage");
+        usage
+    };
+    usage.ru_inblock as u64 + usage.ru_majflt as u64
+}
+
+pub(super) use system::Watcher;
+
+#[cfg(target_os = "linux")]
+mod system {
+    use std::{
+        collections::BTreeMap,
+        mem::MaybeUninit,
+        os::fd::OwnedFd,
+        path::Path,
+        sync::{Arc, OnceLock, Weak},
+    };
+
+    use parking_lot::Mutex;
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+    use super::*;
+
+    #[derive(Default)]
+    pub struct Watcher {
+        /// Made for the first watch, since a user may have only 128 of them.
+        queue: OnceLock<OwnedFd>,
+        /// By watch descriptor. The kernel ends a watch when its file is gone.
+        watches: Mutex<BTreeMap<i32, Weak<Watch>>>,
+        /// Set while events have left the queue and have not reached their watches.
+        is_draining: AtomicBool,
+        writes: AtomicU64,
+    }
+
+    impl Watcher {
+        pub fn watch(&self, path: &Path) -> Arc<Watch> {
+            self.try_watch(path).unwrap_or_else(|error| {
+                tracing::warn!(%error, ?path, "inotify refused this file, so every read of it is checksummed");
+                Arc::new(Watch::exposed())
+            })
+        }
+
+        fn try_watch(&self, path: &Path) -> rustix::io::Result<Arc<Watch>> {
+            let mut watches = self.watches.lock();
+            let queue = match self.queue.get() {
+                Some(queue) => queue,
+                None => {
+                    let queue = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+                    self.queue.get_or_init(|| queue)
+                }
+            };
+            self.drain(queue, &mut watches);
+            let wanted = WatchFlags::OPEN | WatchFlags::ACCESS | WatchFlags::MODIFY | WatchFlags::CLOSE;
+            let known = watches.entry(inotify::add_watch(queue, path, wanted)?).or_default();
+            let watch = known.upgrade().unwrap_or_default();
+            *known = Arc::downgrade(&watch);
+            Ok(watch)
+        }
+
+        /// Takes no lock unless there is news, so that searches never wait for one another here.
+        pub fn activity(&self) -> Activity {
+            if let Some(queue) = self.queue.get()
+                && (rustix::io::ioctl_fionread(queue) != Ok(0) || self.is_draining.load(SeqCst))
+            {
+                self.drain(queue, &mut self.watches.lock());
+            }
+            Activity { page_ins: page_ins(), writes: self.writes.load(SeqCst) }
+        }
+
+        fn drain(&self, queue: &OwnedFd, watches: &mut BTreeMap<i32, Weak<Watch>>) {
+            self.is_draining.store(true, SeqCst);
+            let mut buffer = [MaybeUninit::uninit(); 4096];
+            let mut events = inotify::Reader::new(queue, &mut buffer);
+            while let Ok(event) = events.next() {
+                if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                    let all = watches.values().filter_map(Weak::upgrade);
+                    all.for_each(|watch| self.note(&watch, ReadFlags::MODIFY));
+                } else if event.events().contains(ReadFlags::IGNORED) {
+                    watches.remove(&event.wd());
+                } else if let Some(watch) = watches.get(&event.wd()).and_then(Weak::upgrade) {
+                    self.note(&watch, event.events());
+                }
+            }
+            self.is_draining.store(false, SeqCst);
+        }
+
+        /// A read or write is reported only once it is over, so a file counts as exposed from an open to the
+        /// next close. Opens cannot be counted, since the kernel folds like events into one.
+        fn note(&self, watch: &Watch, event: ReadFlags) {
+            watch.uses.fetch_add(1, SeqCst);
+            if event.contains(ReadFlags::MODIFY) {
+                watch.note_write();
+                self.writes.fetch_add(1, SeqCst);
+            } else if !event.contains(ReadFlags::ACCESS) {
+                watch.is_exposed.store(event.contains(ReadFlags::OPEN), SeqCst);
+            }
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod system {
+    use std::{path::Path, sync::Arc};
+
+    use super::*;
+
+    #[derive(Default)]
+    pub struct Watcher(());
+
+    impl Watcher {
+        pub fn watch(&self, _: &Path) -> Arc<Watch> {
+            Arc::new(Watch::exposed())
+        }
+
+        pub fn activity(&self) -> Activity {
+            Activity { page_ins: page_ins(), writes: 0 }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Keeps bytes that went bad on the disk out of answers and new files.
+//!
+//! Segment files are mapped, so the kernel may evict a page and read it again at any moment, unchecked.
+//! Checksumming all that a search reads would cost far too much, and is needless while nothing is paged in.
+//! So a job runs inside [`checked`], which notes the chunks that it reads. At its end, the disk tells each file's
+//! *epoch*, which changes whenever the file's memory may have. The noted chunks that have not been verified in
+//! this epoch are verified now. A mismatch is recorded in the [`Guard`], for good, and the job's owner asks the
+//! guard before it lets a result out.
+//!
+//! Whatever a job shares before its end, such as a cache entry, must follow a call of [`verify_reads`]. Then any
+//! job that uses it finds the damage recorded too.
+//!
+//! A read outside any job, as on a helper thread, is verified on the spot. That is safe, but slower.
+
+use std::{
+    cell::RefCell,
+    ops::Range,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use fixedbitset::FixedBitSet;
+use tidemark_env::{
+    Disk,
+    disk::{Activity, Watch},
+};
+
+/// One page, so that verifying pages in nothing that was not read.
+pub(crate) const CHUNK_BYTES: usize = 4096;
+/// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in
+/// memory: read again, it might come back right.
+const READS_BETWEEN_CHECKS: usize = 1 << 14;
+const NEVER: u64 = u64::MAX;
+
+/// Knows whether any of a store's files has been found damaged.
+pub struct Guard {
+    disk: Arc<dyn Disk>,
+    damaged: OnceLock<String>,
+}
+
+impl Guard {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, damaged: OnceLock::new() }
+    }
+
+    /// The path of the first such file.
+    pub fn damaged(&self) -> Option<&str> {
+        self.damaged.get().map(String::as_str)
+    }
+
+    pub fn condemn(&self, path: &str) {
+        self.damaged.get_or_init(|| path.into());
+    }
+}
+
+/// A mapped file that ends in the CRC-32 of all before it.
+pub struct GuardedFile {
+    guard: Arc<Guard>,
+    path: String,
+    bytes: Bytes,
+    watch: Arc<Watch>,
+    /// The CRC of all before each chunk, and then of the whole. They come from the pass that checked the file's
+    /// own CRC, so they need not be stored.
+    checksums: Box<[u32]>,
+    /// The epoch in which each chunk was last verified, and that in which all were.
+    verified: Box<[AtomicU64]>,
+    all_verified: AtomicU64,
+}
+
+impl GuardedFile {
+    /// Maps a file and reads it through. Nothing, if its checksum does not match.
+    pub fn open(guard: &Arc<Guard>, path: &str) -> std::io::Result<Option<Arc<Self>>> {
+        let (bytes, watch) = (guard.disk.map(path)?, guard.disk.watch(path)?);
+        let epoch = watch.epoch(guard.disk.activity()).unwrap_or(NEVER);
+        let Some((body, stored)) = bytes.split_last_chunk() else { return Ok(None) };
+        let running = body.chunks(CHUNK_BYTES).scan(0, |checksum, chunk| {
+            *checksum = extend(*checksum, chunk);
+            Some(*checksum)
+        });
+        let checksums: Box<[u32]> = [0].into_iter().chain(running).collect();
+        if checksums.last() != Some(&u32::from_le_bytes(*stored)) {
+            return Ok(None);
+        }
+        let verified = checksums[1..].iter().map(|_| AtomicU64::new(NEVER)).collect();
+        let (guard, path, all_verified) = (guard.clone(), path.into(), epoch.into());
+        Ok(Some(Arc::new(Self { guard, path, bytes, watch, checksums, verified, all_verified })))
+    }
+
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    /// Unchecked, for a reader that will test the file's own checksum.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Whether somebody has written to the file, as of the disk's last `activity`.
+    pub fn was_written(&self) -> bool {
+        self.watch.was_written()
+    }
+
+    /// Verifies the whole file as it is in memory, which spares later jobs that work.
+    pub fn verify_all(&self) {
+        let epoch = self.watch.epoch(self.guard.disk.activity());
+        self.verify(0..self.verified.len(), epoch);
+        self.all_verified.store(epoch.unwrap_or(NEVER), Relaxed);
+    }
+
+    /// `epoch` must have been read before this call, so that a page-in during it outdates the result.
+    fn verify(&self, chunks: impl Iterator<Item = usize>, epoch: Option<u64>) {
+        if epoch == Some(self.all_verified.load(Relaxed)) {
+            return;
+        }
+        let body = &self.bytes[..self.bytes.len() - size_of::<u32>()];
+        for chunk in chunks.filter(|&chunk| epoch != Some(self.verified[chunk].load(Relaxed))) {
+            let bytes = &body[chunk * CHUNK_BYTES..body.len().min((chunk + 1) * CHUNK_BYTES)];
+            if extend(self.checksums[chunk], bytes) != self.checksums[chunk + 1] {
+                return self.guard.condemn(&self.path);
+            }
+            self.verified[chunk].store(epoch.unwrap_or(NEVER), Relaxed);
+        }
+    }
+
+    /// Notes that this thread's job reads `part`, which lies in the file.
+    pub(crate) fn note(self: &Arc<Self>, part: &[u8]) {
+        if part.is_empty() {
+            return;
+        }
+        let start = part.as_ptr().addr() - self.bytes.as_ptr().addr();
+        let chunks = start / CHUNK_BYTES..(start + part.len()).div_ceil(CHUNK_BYTES).min(self.verified.len());
+        READS.with_borrow_mut(|reads| match reads.jobs {
+            0 => self.verify(chunks, None),
+            _ => reads.note(self, chunks),
+        });
+    }
+}
+
+fn extend(checksum: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+/// What the job on this thread has read.
+struct Reads {
+    /// How many calls of [`checked`] are under way.
+    jobs: usize,
+    files: Vec<FileReads>,
+    /// The place in `files` of the last read.
+    last: usize,
+    since_check: usize,
+}
+
+struct FileReads {
+    file: Arc<GuardedFile>,
+    recent: Vec<Range<u32>>,
+    /// Chunks of a long job that were verified on the way. It may still be reading them.
+    earlier: FixedBitSet,
+}
+
+thread_local! {
+    static READS: RefCell<Reads> =
+        const { RefCell::new(Reads { jobs: 0, files: Vec::new(), last: 0, since_check: 0 }) };
+}
+
+impl Reads {
+    #[inline]
+    fn note(&mut self, file: &Arc<GuardedFile>, chunks: Range<usize>) {
+        let is_own = |reads: &FileReads| Arc::ptr_eq(&reads.file, file);
+        if !self.files.get(self.last).is_some_and(is_own) {
+            self.last = self.files.iter().rposition(is_own).unwrap_or_else(|| {
+                let (recent, earlier) = (Vec::with_capacity(64), FixedBitSet::new());
+                self.files.push(FileReads { file: file.clone(), recent, earlier });
+                self.files.len() - 1
+            });
+        }
+        let (recent, chunks) = (&mut self.files[self.last].recent, chunks.start as u32..chunks.end as u32);
+        match recent.last_mut() {
+            Some(last) if (last.start..=last.end).contains(&chunks.start) => {
+                last.end = last.end.max(chunks.end)
+            }
+            _ => recent.push(chunks),
+        }
+        self.since_check += 1;
+        if self.since_check == READS_BETWEEN_CHECKS {
+            self.set_recent_aside();
+        }
+    }
+
+    #[cold]
+    fn set_recent_aside(&mut self) {
+        self.verify(false);
+        for FileReads { file, recent, earlier } in &mut self.files {
+            for chunks in recent.drain(..) {
+                earlier.grow(file.verified.len());
+                earlier.insert_range(chunks.start as usize..chunks.end as usize);
+            }
+        }
+        self.since_check = 0;
+    }
+
+    fn verify(&self, with_earlier: bool) {
+        let mut known: Option<(&Arc<Guard>, Activity)> = None;
+        for FileReads { file, recent, earlier } in &self.files {
+            let same_disk = known.filter(|(guard, _)| Arc::ptr_eq(guard, &file.guard));
+            let (_, activity) =
+                *known.insert(same_disk.unwrap_or_else(|| (&file.guard, file.guard.disk.activity())));
+            let epoch = file.watch.epoch(activity);
+            file.verify(recent.iter().cloned().flatten().map(|chunk| chunk as usize), epoch);
+            if with_earlier {
+                file.verify(earlier.ones(), epoch);
+            }
+        }
+    }
+}
+
+/// Runs a job, and then verifies what it read. Ask the [`Guard`] before using its result.
+pub fn checked<T>(job: impl FnOnce() -> T) -> T {
+    struct Running;
+    impl Drop for Running {
+        fn drop(&mut self) {
+            READS.with_borrow_mut(|reads| {
+                reads.verify(true);
+                reads.jobs -= 1;
+                if reads.jobs == 0 {
+                    reads.files.clear();
+                    reads.since_check = 0;
+                }
+            });
+        }
+    }
+    READS.with_borrow_mut(|reads| reads.jobs += 1);
+    let _running = Running;
+    job()
+}
+
+/// Verifies what this thread's job has read so far. Call it before sharing anything made from that.
+pub fn verify_reads() {
+    READS.with_borrow(|reads| reads.verify(true));
+}
+
+/// Stands in for a value that could not be decoded, and that will be thrown away with its job's result.
+/// With no damage to blame, that is a bug.
+#[cold]
+pub fn undecodable<T: Default>(what: &str) -> T {
+    verify_reads();
+    let is_damaged = |reads: &FileReads| reads.file.guard.damaged().is_some();
+    assert!(READS.with_borrow(|reads| reads.files.iter().any(is_damaged)), "a sound {what} can be decoded");
+    T::default()
+}

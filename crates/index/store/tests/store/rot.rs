@@ -1,0 +1,169 @@
+//! Files that go bad under an open store.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
+
+use tidemark_core::{Condition, Filter, Index, Scalar};
+use tidemark_env::{Disk, MemoryDisk, RealDisk};
+use tidemark_store::{Store, StoreError, Tier};
+use tidemark_vector::{Corpus, Directive, Generation, Sample};
+use tidemark_wire::{
+    Refusal,
+    shard::{ExportPuts, Fetch, List, View},
+};
+
+use crate::{
+    history::{DENSE_DIMS, Filing, History, Op, compact, eager_config, key, open},
+    queries::Search,
+};
+
+/// Enough that most sections have pages of their own, so that a read which nobody notes is found out.
+const DOCUMENTS: u32 = 2500;
+const PAGE_BYTES: u64 = 4096;
+
+fn put(document: u32, revision: u64) -> Op {
+    let mut filing = Filing::from_seed(u64::from(document) << 20 | revision);
+    filing.text += &format!(" of the docket{document} in the case{}", document % 40);
+    filing.court = document % 1250;
+    Op::Put(document, revision, filing)
+}
+
+fn saved() -> (History, MemoryDisk) {
+    let (mut history, disk) = (History::new(), MemoryDisk::new(1));
+    history.commit_to_all((0..DOCUMENTS).map(|document| put(document, 1)));
+    let store = open(&disk);
+    history.feed(&store);
+    compact(&store);
+    (history, disk)
+}
+
+type Request = Box<dyn Fn(&Store) -> Result<String, Refusal>>;
+
+fn requests(view: View) -> Vec<Request> {
+    fn shown(answer: Result<impl std::fmt::Debug, Refusal>) -> Result<String, Refusal> {
+        answer.map(|answer| format!("{answer:?}"))
+    }
+    let searches = [("court of case7", None), ("\"of the\"", None), ("docket1!", None), ("the", Some(700))];
+    let mut requests: Vec<Request> = Vec::new();
+    for (text, court) in searches {
+        let search = Search { text: text.into(), court, candidates: 300, ..Search::default() };
+        requests.push(Box::new(move |store| shown(search.try_run(store, view))));
+    }
+    let keys: Vec<_> = (0..DOCUMENTS).step_by(29).map(key).collect();
+    let fetch = Fetch { view, keys: keys.clone(), snippets: Some(Search::default().query()) };
+    requests.push(Box::new(move |store| shown(store.fetch(&fetch, &|| false))));
+    let courts = Condition::AnyOf((0..1250).step_by(31).map(Scalar::Integer).collect());
+    let list = List { view, filter: Filter([("court".into(), courts)].into()), after: None, limit: 100 };
+    requests.push(Box::new(move |store| shown(store.list(&list, &|| false))));
+    for index in Index::ALL {
+        let export = ExportPuts { index, at: view.at[index], keys: keys.clone() };
+        requests.push(Box::new(move |store| shown(store.export_puts(&export, &|| false))));
+    }
+    requests
+}
+
+/// Each page of each segment.
+fn pages(disk: &MemoryDisk) -> Vec<(String, u64)> {
+    let segments = disk.snapshot().into_iter().filter(|(path, _)| path.ends_with(".segment"));
+    segments
+        .flat_map(|(path, bytes)| (0..bytes.len() as u64 / PAGE_BYTES).map(move |page| (path.clone(), page)))
+        .collect()
+}
+
+/// Damages a page all over, so that any use of it shows. A second call mends it.
+fn rot(disk: &MemoryDisk, path: &str, page: u64) {
+    for byte in (0..PAGE_BYTES).step_by(7) {
+        disk.rot_bit(path, (page * PAGE_BYTES + byte) * 8).unwrap();
+    }
+}
+
+/// Nothing, if nonsense stopped the job. In a server that is a crash, and the restart finds the damage.
+fn unless_stopped<T>(job: impl FnOnce() -> T) -> Option<T> {
+    catch_unwind(AssertUnwindSafe(job)).ok()
+}
+
+#[test]
+fn no_bad_page_reaches_an_answer() {
+    let (history, disk) = saved();
+    let (mut store, requests) = (open(&disk), requests(history.view()));
+    let expected: Vec<_> = requests.iter().map(|request| request(&store).unwrap()).collect();
+    let (mut answered, mut refused) = (0, 0);
+    for (path, page) in pages(&disk) {
+        for (request, expected) in requests.iter().zip(&expected) {
+            rot(&disk, &path, page);
+            let answer = unless_stopped(|| request(&store));
+            rot(&disk, &path, page);
+            if let Some(Ok(answer)) = answer {
+                assert!(answer == *expected, "page {page} of {path} changed an answer");
+                answered += 1;
+                continue;
+            }
+            assert!(matches!(store.ensure_sound(), Err(StoreError::Damaged { file, .. }) if file == path));
+            assert!(matches!(request(&store), Err(Refusal::NotReady(_))), "caches may hold the damage");
+            refused += 1;
+            store = open(&disk);
+        }
+    }
+    assert!(answered > 100 && refused > 100, "{answered} answered, {refused} refused");
+}
+
+#[test]
+fn no_bad_page_reaches_a_new_file() {
+    let (mut history, disk) = saved();
+    let (image, mut sample) = (disk.snapshot(), Sample::new(DENSE_DIMS));
+    open(&disk).sample(200, &mut sample);
+    let install = tidemark_vector::train(Generation(1), &sample, 16, 1, &|| false).unwrap();
+    let move_half = Directive::Move { generation: Generation(1), below: 0x8000 };
+    history.directives = vec![install.encode(), move_half.encode()];
+    history.commit_to_all((0..DOCUMENTS).step_by(50).map(|document| put(document, 2)));
+    history.expire();
+
+    // Damage that is there before a merge is found by its first pass over the files. This comes and goes.
+    let run = |page: Option<&(String, u64)>| {
+        disk.restore(&image);
+        let store = open(&disk);
+        page.inspect(|(path, page)| rot(&disk, path, *page));
+        unless_stopped(|| history.feed(&store));
+        page.inspect(|(path, page)| rot(&disk, path, *page));
+        let saved = Index::ALL.into_iter().try_for_each(|index| store.checkpoint(index).map(drop));
+        saved.map(|()| disk.snapshot()).inspect_err(|_| assert!(disk.snapshot() == image)).ok()
+    };
+    let expected = run(None).unwrap();
+    let outcomes: Vec<_> = pages(&disk_of(&image)).iter().map(|page| run(Some(page))).collect();
+    assert!(outcomes.iter().flatten().all(|files| *files == expected));
+    assert!(outcomes.iter().any(Option::is_none));
+}
+
+fn disk_of(image: &tidemark_env::disk::DiskImage) -> MemoryDisk {
+    let disk = MemoryDisk::new(1);
+    disk.restore(image);
+    disk
+}
+
+#[test]
+fn a_real_file_that_is_overwritten_or_cut_short_is_refused_at_once() {
+    let (history, saved) = saved();
+    let damages: [fn(&std::fs::File); 2] = [
+        |file| std::os::unix::fs::FileExt::write_all_at(file, b"rot", 5000).unwrap(),
+        |file| file.set_len(10).unwrap(),
+    ];
+    for damage in damages {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = Arc::new(RealDisk::open(folder.path()).unwrap());
+        saved.snapshot().iter().for_each(|(path, bytes)| disk.replace(path, bytes).unwrap());
+        let store = Store::open(disk, eager_config()).unwrap();
+        let expected = Search::default().run(&store, history.view());
+
+        // Writing what is there already is no damage.
+        let path = folder.path().join("store/dense/0000000001.segment");
+        let file = std::fs::OpenOptions::new().write(true).open(&path).unwrap();
+        std::io::Write::write_all(&mut &file, &std::fs::read(&path).unwrap()).unwrap();
+        assert_eq!(Search::default().run(&store, history.view()), expected);
+
+        damage(&file);
+        assert!(matches!(Search::default().try_run(&store, history.view()), Err(Refusal::NotReady(_))));
+        assert!(store.export().is_err() && store.maintain(Index::Token, Tier::Disk).is_err());
+    }
+}
