@@ -162,6 +162,13 @@ impl<'a> History<'a> {
         })
     }
 
+    /// Whether one of this run's events for the document may have reached the index by `commit`.
+    pub fn may_have(&self, index: Index, document: u64, commit: Commit) -> bool {
+        let mut batches =
+            self.revisions(document).filter_map(|revision| self.batch(index, Block::of(revision)?));
+        batches.any(|batch| batch.first_possible_commit() <= commit)
+    }
+
     pub fn is_ever_deleted(&self, document: u64) -> bool {
         self.revisions(document).any(|revision| EventKind::of(revision) == EventKind::Delete)
     }

@@ -3,6 +3,8 @@
 //! A view's true lag is the age of the oldest event that it lacks. Without watermarks the cluster cannot know
 //! that; it must then report the age of the oldest new document that another index has and this one lacks.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use tidemark_core::{Commit, Index, PerIndex};
 use tidemark_workload::Block;
@@ -57,7 +59,7 @@ impl<'a> Deliveries<'a> {
 
     /// Each writer's first batch that `commit` certainly lacks.
     fn missing(&self, commit: Commit) -> impl Iterator<Item = &'a Batch> {
-        let may_have = move |batch: &&Batch| batch.unsure_after.map_or(batch.commit, Commit::next) <= commit;
+        let may_have = move |batch: &&Batch| batch.first_possible_commit() <= commit;
         self.by_writer
             .iter()
             .filter_map(move |batches| batches.get(batches.partition_point(may_have)).copied())
@@ -71,8 +73,34 @@ impl<'a> Deliveries<'a> {
 }
 
 impl Batch {
+    pub(super) fn first_possible_commit(&self) -> Commit {
+        self.unsure_after.map_or(self.commit, Commit::next)
+    }
+
     fn first_possible_delete(&self) -> Commit {
         self.unsure_after.map_or(self.deletes_commit, Commit::next)
+    }
+}
+
+/// Puts commit times on the benchmark's clock. A batch that was stamped before it was sent proves that clock to
+/// be ahead by as much. Nothing but such proof counts, so on one machine the times stay as they are.
+struct ProvenLead {
+    by_second: BTreeMap<i64, Seconds>,
+}
+
+impl ProvenLead {
+    fn new(run: &Run) -> Self {
+        let mut by_second = BTreeMap::new();
+        for batch in run.batches.values().flatten().filter(|batch| batch.sent > batch.commit_time) {
+            let lead: &mut Seconds = by_second.entry(batch.commit_time as i64).or_default();
+            *lead = lead.max(batch.sent - batch.commit_time);
+        }
+        Self { by_second }
+    }
+
+    fn convert(&self, commit_time: Seconds) -> Seconds {
+        let second = commit_time as i64;
+        commit_time + self.by_second.range(second - 1..=second + 1).fold(0.0, |most, lead| lead.1.max(most))
     }
 }
 
@@ -80,19 +108,22 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
     let plan = &run.plan;
     let slack = if run.searches.len() > 1 { CLOCK_DIFFERENCE } else { ROUNDING };
     let deliveries = PerIndex::from_fn(|index| Deliveries::new(run, index));
+    let lead = ProvenLead::new(run);
     let (mut staleness, mut overstated) = (Staleness::default(), Latency::default());
     for observation in run.searches.iter().flat_map(|part| &part.observations) {
         let Observation { sent, received, stages, refused, paged } = observation;
+        let committed = stages.map(|stage| lead.convert(plan.time_of(stage.commit_time)));
         // Since when each view has been behind: at all, and as far as the cluster can know.
         let behind = PerIndex::from_fn(|index| {
             let missing = deliveries[index].missing(stages[index].commit).map(|batch| plan.due(batch.first));
-            missing.fold(plan.time_of(stages[index].commit_time), f64::min)
+            missing.fold(committed[index], f64::min)
         });
         let knowably_behind = PerIndex::from_fn(|index| match plan.traffic.no_watermarks {
             false => behind[index],
             true => (deliveries[index].missing(stages[index].commit))
-                .filter_map(|batch| held_elsewhere_since(history, observation, batch.first))
-                .fold(plan.time_of(stages[index].commit_time), f64::min),
+                .filter_map(|batch| missing_since(history, observation, index, batch))
+                .map(|since| lead.convert(since))
+                .fold(committed[index], f64::min),
         });
         let oldest = |times: PerIndex<Seconds>| times.values().copied().fold(f64::MAX, f64::min);
         if !paged {
@@ -127,6 +158,25 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
     Staleness { overstated: overstated.summary(), ..staleness }
 }
 
+/// When another index got the first of the batch's new documents that `index` lacks. Writers overtake each other,
+/// so an edit may have brought it a document that is new in a batch which it has yet to get.
+fn missing_since(
+    history: &History,
+    observation: &Observation,
+    index: Index,
+    batch: &Batch,
+) -> Option<Seconds> {
+    let is_lacking = |block: Block| {
+        let document = block.appended(&history.plan.corpus).document;
+        !history.is_ever_deleted(document)
+            && !history.may_have(index, document, observation.stages[index].commit)
+    };
+    (history.plan.writer_blocks(batch.first, batch.blocks))
+        .map_while(|block| Some((block, held_elsewhere_since(history, observation, block)?)))
+        .find(|&(block, since)| is_lacking(block) && observation.received - since < ORPHAN_AGE)
+        .map(|(_, since)| since)
+}
+
 /// When the block's new document first came to an index whose pinned view has it.
 fn held_elsewhere_since(history: &History, observation: &Observation, block: Block) -> Option<Seconds> {
     let holders = observation.stages.iter().filter_map(|(index, stage)| {
@@ -135,6 +185,5 @@ fn held_elsewhere_since(history: &History, observation: &Observation, block: Blo
             .filter(|batch| batch.commit <= stage.commit)
             .map(|batch| batch.commit_time)
     });
-    let counts = !history.is_ever_deleted(block.appended(&history.plan.corpus).document);
-    holders.reduce(f64::min).filter(|since| counts && observation.received - since < ORPHAN_AGE)
+    holders.reduce(f64::min)
 }

@@ -9,7 +9,7 @@ use clap::Parser;
 use serde_json::Value;
 use tidemark_api::{Hit, Op, OpKind, SearchRequest, SearchResponse, Session, Stage};
 use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision, Timestamp};
-use tidemark_workload::{Block, CorpusShape, Version};
+use tidemark_workload::{Block, CorpusShape, EventKind, Version};
 
 use super::*;
 use crate::{
@@ -308,6 +308,70 @@ fn staleness_and_deletes_are_held_to_what_the_writers_know() {
         let mut run = observe("20.20.8", "20.20.20", staleness_ms, false);
         run.plan.traffic.no_watermarks = true;
         run.searches[0].observations[0].stages.token.commit_time = Timestamp(10_500);
+        assert_eq!(verify(&run).violations.total(), violations);
+    }
+}
+
+#[test]
+fn a_document_that_an_edit_brought_early_is_not_missing() {
+    // One block a batch. The token index gets a new document last of all, and an edit of it first.
+    let (shape, blocks) = (&MODEL.plan.corpus, MODEL.plan.blocks());
+    let touches = |block: u64, document, kind| {
+        Block(block)
+            .events(shape, false)
+            .any(|event| event.kind == kind && event.version.document == document)
+    };
+    let overtaking = blocks.clone().find_map(|new| {
+        let document = Block(new).appended(shape).document;
+        let edit =
+            (new + 1..blocks.end).step_by(2).find(|&block| touches(block, document, EventKind::Edit))?;
+        (!blocks.clone().any(|block| touches(block, document, EventKind::Delete))).then_some((new, edit))
+    });
+    let (new, edit) = overtaking.unwrap();
+    let violations = |token_has_up_to: u64| {
+        let mut run = MODEL.run(Vec::new(), Vec::new());
+        run.plan.traffic.no_watermarks = true;
+        let example = run.batches.token[0].clone();
+        let batch = |block: u64, commit: u64| {
+            let (commit, time) = (Commit(commit), if block == new { 1.0 } else { 30.0 });
+            let times = Batch { sent: time, acknowledged: 31.0, commit_time: time, ..example.clone() };
+            Batch { first: Block(block), blocks: 1, commit, deletes_commit: commit, ..times }
+        };
+        run.batches = PerIndex::from_fn(|index| {
+            let is_late = |block| {
+                index == Index::Token && (block > token_has_up_to || block >= new && block % 2 == new % 2)
+            };
+            blocks.clone().map(|block| batch(block, if is_late(block) { 60 } else { 59 })).collect()
+        });
+        let stages = stages(view("59.59.59", "60.60.60"), 100);
+        run.searches[0].observations.push(Observation {
+            sent: 30.1,
+            received: 30.2,
+            stages,
+            refused: false,
+            paged: false,
+        });
+        verify(&run).violations.total()
+    };
+    assert_eq!((violations(edit), violations(new)), (0, 1));
+}
+
+#[test]
+fn commit_times_from_a_slow_clock_are_corrected_only_as_far_as_writes_prove() {
+    for (staleness_ms, violations) in [(100, 0), (90, 3)] {
+        let mut stages = stages(view("40.40.40", "40.40.40"), staleness_ms);
+        let mut run = MODEL.run(Vec::new(), Vec::new());
+        for index in Index::ALL {
+            stages[index].commit_time = stages[index].commit_time.minus_millis(130);
+            run.batches[index].iter_mut().for_each(|batch| batch.commit_time -= 0.13);
+        }
+        run.searches[0].observations.push(Observation {
+            sent: 20.6,
+            received: 20.7,
+            stages,
+            refused: false,
+            paged: false,
+        });
         assert_eq!(verify(&run).violations.total(), violations);
     }
 }
