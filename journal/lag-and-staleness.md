@@ -78,5 +78,30 @@ starts the gateway at random times. It checks that staleness is never understate
 is overstated by no more than the gap between barriers. The simulator then found a case with two
 wrong clocks: after a 40 s outage, a restarted gateway and one voter, both a minute slow, reported an old commit
 as 9.6 s stale when it was 48.8 s. The sequencers' monotonic time leaves out outages, so the gap between two
-commits is now also measured by their times. One case has no bound at all: commit times ahead of every
-clock, on a gateway that has never seen a commit arrive. That gateway refuses.
+commits is now also measured by their times. A gateway that has never seen a commit arrive has no bound
+at all, and waits.
+
+### What stamps can't show
+
+Real machines then showed staleness 2-23 ms too low wherever the writers' clock led the cluster's, and the simulation
+had to leave out new gateways beside a majority of wrong clocks. Both errors are visible only at the sequencer, at the
+moment that they happen, so it now keeps bounds on them and barriers carry those.
+
+| Option for a writer's lead | Verdict |
+| --- | --- |
+| Cut the watermark down to its arrival, or let our writers send it earlier | Not built. `source_time` would differ from what was sent, and a program that waits for its own watermark would wait for ever. |
+| The writer sends its clock's reading | Not built. It understates by the request's time in transit, which has no bound. |
+| Remember the largest lead that a writer ever proved | Not built. Once its clock is mended it would look that far behind for good. |
+| A lead in every stamp | Not built. It changes each record's hash and four stored formats. |
+| The writer bounds its lead from the last answer, and the sequencer cuts at arrival, both beside `source_time` | Chosen. It overstates by the time from a tick to its acknowledgement. |
+
+For outages, reporting every older commit as of unknown age would be rigorous, but with right clocks each held search
+would read as years stale after a restart. Comparing each voter's clock with its own earlier reading is exact with
+right clocks, ignores constant errors, and fails only if all are set back during the outage by less than its length.
+No node could tell that case from a shorter outage.
+
+One answer without watermarks was flagged at 4,107 ms against 4,117 ms, and its details were not kept. The benchmark's
+check had two faults that each give such a report, and a test now shows each. It took a new document for missing until
+the batch that appends it arrived, though another writer's edit can bring it first, which is likeliest when a throttle
+pulls the writers apart; the cluster then rightly names the next document, a commit later. And it subtracted commit
+times, on the cluster's clock, from its own. Which of the two it was is not known.

@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
@@ -16,8 +17,12 @@ CODES = {400: "invalid_request", 429: "index_lagging", 503: "unavailable"}
 class Gateway(BaseHTTPRequestHandler):
     def do_POST(self):
         batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        status = self.server.script.pop(0) if self.server.script else 200
-        self.server.seen.append((status, [op["id"] for op in batch["ops"]], "complete_through" in batch))
+        status = 200
+        # An empty write only asks for the time.
+        if batch != {"ops": []}:
+            status = self.server.script.pop(0) if self.server.script else 200
+            self.server.seen.append((status, [op["id"] for op in batch["ops"]], "complete_through" in batch))
+            self.server.lead_ms = batch.get("clock_lead_ms")
         saved = {"commit": 1, "commit_time": NOON.isoformat(), "session": "1.0.0"}
         self.send_response(status)
         self.end_headers()
@@ -78,6 +83,13 @@ def test_a_later_watermark_never_passes_ops_that_failed(gateway):
 
 
 def test_a_watermark_needs_a_zone_and_a_name(gateway):
-    for name, time in [("w", NOON.replace(tzinfo=None)), (None, NOON)]:
+    for name, through in [("w", NOON.replace(tzinfo=None)), (None, NOON)]:
         with pytest.raises(ValueError, match="time zone"):
-            gateway.client.writer("keyword", name).write(complete_through=time)
+            gateway.client.writer("keyword", name).write(complete_through=through)
+
+
+def test_a_watermark_goes_with_the_lead_of_this_machines_clock(gateway, monkeypatch):
+    started = time.monotonic()
+    monkeypatch.setattr(time, "time", lambda: NOON.timestamp() + 60 + time.monotonic() - started)
+    gateway.client.writer("keyword", "w").write(complete_through=NOON)
+    assert 60_000 <= gateway.lead_ms <= 60_001 + 1000 * (time.monotonic() - started)

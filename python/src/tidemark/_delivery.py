@@ -1,5 +1,6 @@
 """A writer's logic: batches, retries, deletes that can't wait, and a watermark that never runs ahead."""
 
+import math
 import random
 import time
 from collections import deque
@@ -17,6 +18,8 @@ BATCH_OPS = 5000
 BATCH_BYTES = 8 << 20
 FIRST_PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 2.0
+# Two machines' clocks are taken to differ in rate by less than this.
+DRIFT = 0.001
 
 
 class Delivery:
@@ -27,6 +30,8 @@ class Delivery:
         self._patience = patience
         # Ops leave only once saved. So after a failure, no later watermark can pass over them.
         self._pending: deque[Op] = deque()
+        # The latest commit time, and when it was heard by the monotonic clock.
+        self._heard: tuple[float, float] | None = None
 
     def discard(self) -> list[Op]:
         dropped, self._pending = self._pending, deque()
@@ -56,11 +61,16 @@ class Delivery:
     def _send_next(self, complete_through: datetime | None) -> Call[bool]:
         batch = _batch(iter(self._pending))
         last = len(batch) == len(self._pending)
-        watermark = (
-            {"writer": self._name, "complete_through": complete_through} if last and complete_through else {}
-        )
+        watermark: dict[str, object] = {}
         try:
-            yield from self._calls.write_encoded(self._index, batch, **watermark)
+            if last and complete_through:
+                lead = yield from self._clock_lead_ms()
+                watermark = {
+                    "writer": self._name,
+                    "complete_through": complete_through,
+                    "clock_lead_ms": lead,
+                }
+            yield from self._save(batch, **watermark)
         except ApiError as error:
             if error.status == 429:
                 yield from self._send_deletes()
@@ -68,6 +78,17 @@ class Delivery:
         for _ in batch:
             self._pending.popleft()
         return last
+
+    def _save(self, batch: list[bytes], **watermark: object) -> Call[tuple[float, float]]:
+        saved = yield from self._calls.write_encoded(self._index, batch, **watermark)
+        self._heard = (saved.commit_time.timestamp(), time.monotonic())
+        return self._heard
+
+    def _clock_lead_ms(self) -> Call[int]:
+        """How far this machine's clock may be ahead of commit times: a write is stamped before its answer."""
+        commit_time, heard = self._heard or (yield from self._save([]))
+        cluster_time = commit_time + (time.monotonic() - heard) * (1 - DRIFT)
+        return max(0, math.ceil((time.time() - cluster_time) * 1000))
 
     def _send_deletes(self) -> Call[None]:
         """Deletes alone are never throttled, and their order among the puts makes no difference."""

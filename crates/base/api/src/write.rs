@@ -119,6 +119,9 @@ pub struct WriteRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub complete_through: Option<Timestamp>,
+    /// How far the clock behind `complete_through` may be ahead of commit times. It is added to staleness.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock_lead_ms: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub wait: Option<Wait>,
     #[serde(skip_serializing_if = "Option::is_none")]

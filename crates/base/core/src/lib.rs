@@ -1,5 +1,6 @@
 //! The types that every layer shares: indexes, commits, documents, filters and limits.
 
+mod allowance;
 mod commit;
 mod document;
 mod filter;
@@ -8,6 +9,7 @@ pub mod limits;
 mod models;
 mod time;
 
+pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
 pub use document::{DocKey, Revision, SLOTS, SlotRange};
 pub use filter::{Condition, Filter, Scalar};

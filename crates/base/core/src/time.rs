@@ -17,6 +17,10 @@ impl Timestamp {
     pub fn plus_millis(self, millis: u64) -> Self {
         Self(self.0.saturating_add_unsigned(millis))
     }
+
+    pub fn minus_millis(self, millis: u64) -> Self {
+        Self(self.0.saturating_sub_unsigned(millis))
+    }
 }
 
 impl fmt::Display for Timestamp {

@@ -54,7 +54,12 @@ impl Call for FetchBatches {
 pub struct Submit {
     pub index: Index,
     pub order: Arc<Order>,
+    #[serde(deserialize_with = "crate::appended")]
+    pub leads: Leads,
 }
+
+/// Writers' names, each with the milliseconds by which its clock may be ahead of commit times.
+pub type Leads = Vec<(String, u64)>;
 
 impl Call for Submit {
     const METHOD: u16 = 302;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{CommitStamp, Index};
+use tidemark_core::{Allowances, CommitStamp, Index};
 use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
@@ -22,6 +22,11 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     /// A sequencer's newest commit, which barriers report.
     fn stamp(&self) -> CommitStamp {
         CommitStamp::default()
+    }
+
+    /// What barriers report with that commit.
+    fn allowances(&self) -> Allowances {
+        Allowances::default()
     }
 }
 

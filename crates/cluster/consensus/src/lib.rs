@@ -23,6 +23,7 @@ mod voter;
 
 pub use admin::{create, force_recovery};
 pub use barrier::{Barrier, Passed};
+pub use clock::VoterClocks;
 pub use error::{AdminError, BarrierError, OpenError, ProposeError};
 pub use group::{Group, GroupId, Position, StateMachine, Status};
 pub use raft::Retention;

@@ -8,7 +8,9 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{PerIndex, Timestamp};
+use std::sync::Arc;
+
+use tidemark_core::{Allowances, PerIndex, Timestamp};
 use tidemark_wire::{Address, Call, Link};
 
 use crate::{
@@ -175,11 +177,14 @@ pub(crate) struct Force {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub clock: Timestamp,
     /// None for a sequencer that has not recovered.
     pub indexes: PerIndex<Option<Knowledge>>,
+    /// As of each index's stamp.
+    #[serde(deserialize_with = "tidemark_wire::appended")]
+    pub allowances: PerIndex<Arc<Allowances>>,
 }
 
 impl Call for Ask {

@@ -7,7 +7,7 @@ use std::{
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::RwLock;
-use tidemark_core::{PerIndex, Timestamp};
+use tidemark_core::Index;
 use tidemark_env::Env;
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::Address;
@@ -65,14 +65,20 @@ impl Voter {
         replica::routes(self, router);
         let voter = self.clone();
         router.route(move |_: Ask, _| {
-            let indexes = PerIndex::from_fn(|index| voter.replica(GroupId::Sequencer(index))?.knowledge());
-            std::future::ready(Ok(Answer { clock: voter.0.env.now(), indexes }))
+            let mut answer = Answer { clock: voter.0.env.now(), ..Answer::default() };
+            for index in Index::ALL {
+                let replica = voter.replica(GroupId::Sequencer(index));
+                if let Some((known, allowances)) = replica.and_then(|replica| replica.knowledge()) {
+                    (answer.indexes[index], answer.allowances[index]) = (Some(known), allowances);
+                }
+            }
+            std::future::ready(Ok(answer))
         });
     }
 
-    /// The median of the voters' wall clocks, or `None` unless a majority has been heard lately.
-    pub fn median_clock(&self) -> Option<Timestamp> {
-        self.0.clocks.median(&self.voters(), &self.0.me, self.0.env.now())
+    /// The voters' wall clocks, or `None` unless a majority has been heard lately.
+    pub fn clocks(&self) -> Option<crate::VoterClocks> {
+        self.0.clocks.read(&self.voters(), &self.0.me, self.0.env.now())
     }
 
     /// The id that [`crate::create`] gave the cluster, once this node has belonged to it.

@@ -54,6 +54,9 @@ impl Cluster {
         if self.waves.seen().is_none_or(|seen| seen.started.elapsed() > BARRIER_AGE) {
             return Err(self.waves.no_barrier());
         }
+        if !self.waves.knows_ages() {
+            return Err(unavailable("this gateway has not seen every index commit yet; see /v1/status"));
+        }
         let survey = &self.waves.latest().survey;
         if let Some(partition) = survey.dead_partition() {
             return Err(unavailable(format!("partition {partition} has no ready replica; see /v1/status")));

@@ -151,7 +151,7 @@ fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerInd
         router,
         sequencers,
         |call: &Submit| call.index,
-        |it, call| async move { it.submit(call.order).await },
+        |it, call| async move { it.submit(call.order, call.leads).await },
     );
     route(
         router,

@@ -7,10 +7,10 @@ mod state;
 use std::{sync::Arc, time::Duration};
 
 use tidemark_consensus::{Group, StateMachine};
-use tidemark_core::{Commit, CommitStamp, Index};
+use tidemark_core::{Allowances, Commit, CommitStamp, Index};
 use tidemark_wire::{
     Address, Refusal,
-    log::{Action, Hold, Order, Records, SequencerStatus},
+    log::{Action, Hold, Leads, Order, Records, SequencerStatus},
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -44,6 +44,10 @@ impl StateMachine for State {
     fn stamp(&self) -> CommitStamp {
         self.newest()
     }
+
+    fn allowances(&self) -> Allowances {
+        self.clock_allowances().clone()
+    }
 }
 
 /// What one log node answers for one index's sequencer.
@@ -61,6 +65,7 @@ pub struct Sequencer {
 /// An order on its way to the driver.
 pub struct Waiting {
     order: Arc<Order>,
+    leads: Leads,
     done: oneshot::Sender<Result<Outcome, Refusal>>,
     room: OwnedSemaphorePermit,
 }
@@ -78,7 +83,7 @@ impl Sequencer {
     }
 
     /// Answers only from a tick that a majority has applied, also for an order that is already in a commit.
-    pub async fn submit(&self, order: Arc<Order>) -> Result<Outcome, Refusal> {
+    pub async fn submit(&self, order: Arc<Order>, leads: Leads) -> Result<Outcome, Refusal> {
         self.check_leading()?;
         let needed = placement::copies_needed(self.group.status().borrow().voters.len());
         if let Action::Write(write) = &order.action
@@ -93,7 +98,7 @@ impl Sequencer {
         let weight = weight(&order).min(QUEUE_WEIGHT) as u32;
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
-        let _ = self.queue.send(Waiting { order, done, room });
+        let _ = self.queue.send(Waiting { order, leads, done, room });
         outcome.await.unwrap_or_else(|_| Err(Refusal::NotReady("the node is stopping".into())))
     }
 

@@ -1,9 +1,10 @@
 //! Writing until the batch is saved.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use serde::Serialize;
 use tidemark_api::{OpKind, WriteRequest, WriteResponse};
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, Timestamp};
 use tokio::time::Instant;
 
 use crate::{Client, Error, Request};
@@ -23,25 +24,57 @@ pub struct Delivered {
     pub deletes_ahead: Option<Commit>,
 }
 
+/// A batch with a lead that it did not have, to save copying its ops.
+#[derive(Serialize)]
+struct WithLead<'a> {
+    #[serde(flatten)]
+    write: &'a WriteRequest,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    clock_lead_ms: Option<u64>,
+}
+
+fn wall_clock() -> Timestamp {
+    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64)
+}
+
 impl Client {
     /// Sends a batch until it is saved, it is rejected, or `patience` runs out.
     ///
     /// A seal must not wait behind a throttle, so the deletes of a throttled batch go ahead alone, without
     /// its watermark. After an error, those deletes or the whole batch may have been saved.
+    ///
+    /// A watermark without `clock_lead_ms` is taken to be by this machine's clock, and gets that clock's lead.
     pub async fn deliver(
         &self,
         index: Index,
         write: &WriteRequest,
         patience: Duration,
     ) -> Result<Delivered, Error> {
+        let clock_lead_ms = match (write.complete_through, write.clock_lead_ms) {
+            (Some(_), None) => Some(self.clock_lead_ms(index, wall_clock, patience).await?),
+            _ => None,
+        };
+        self.persist(index, write, clock_lead_ms, patience).await
+    }
+
+    pub(crate) async fn persist(
+        &self,
+        index: Index,
+        write: &WriteRequest,
+        clock_lead_ms: Option<u64>,
+        patience: Duration,
+    ) -> Result<Delivered, Error> {
         let deadline = Instant::now() + patience;
-        let request = Request::write(index, write);
+        let request = Request::write(index, &WithLead { write, clock_lead_ms });
         let mut deletes_ahead = None;
         let (mut throttled, mut failed) = (0, 0);
         let mut pause = FIRST_PAUSE;
         loop {
-            let error = match self.call_counting(&request, &mut failed).await {
-                Ok(response) => return Ok(Delivered { response, throttled, failed, deletes_ahead }),
+            let error = match self.call_counting::<WriteResponse>(&request, &mut failed).await {
+                Ok(response) => {
+                    self.commit_times().note(index, response.commit_time);
+                    return Ok(Delivered { response, throttled, failed, deletes_ahead });
+                }
                 Err(error) if error.is_transient() => error,
                 Err(error) => return Err(error),
             };
@@ -73,8 +106,9 @@ impl Client {
         if deletes.is_empty() {
             return None;
         }
-        let response =
-            self.call_counting::<WriteResponse>(&Request::write(index, &deletes.into()), failed).await;
+        let response = self
+            .call_counting::<WriteResponse>(&Request::write(index, &WriteRequest::from(deletes)), failed)
+            .await;
         response.ok().map(|response| response.commit)
     }
 }

@@ -3,6 +3,7 @@
 //! A [`Client`] spreads requests over its gateways and tries the next when one fails. It keeps no session:
 //! pass each response's `session` to the next request.
 
+mod clock;
 mod connections;
 mod deliver;
 mod error;

@@ -27,7 +27,7 @@ impl Request {
         Self { timeout, ..Self::post("/v1/search", search) }
     }
 
-    pub fn write(index: Index, write: &WriteRequest) -> Self {
+    pub fn write(index: Index, write: &impl serde::Serialize) -> Self {
         Self::post(format!("/v1/indexes/{index}/write"), write)
     }
 }

@@ -39,7 +39,8 @@ async fn gateway(errors: &[Option<ErrorCode>]) -> (String, Seen) {
 
 fn redaction() -> WriteRequest {
     let ops = vec![Op::delete("a", Revision(1)), Op::put_text("a", Revision(2), "redacted", None)];
-    WriteRequest { writer: Some("w".into()), complete_through: Some(Timestamp(5)), ..ops.into() }
+    let (writer, complete_through) = (Some("w".into()), Some(Timestamp(5)));
+    WriteRequest { writer, complete_through, clock_lead_ms: Some(3), ..ops.into() }
 }
 
 #[tokio::test]
@@ -107,4 +108,16 @@ async fn a_crowd_of_requests_is_served_through_few_openings() {
     let crowd: tokio::task::JoinSet<_> = (0..300).map(|_| write(client.clone())).collect();
     assert!(crowd.join_all().await.iter().all(Result::is_ok));
     assert_eq!(seen.lock().len(), 300);
+}
+
+#[tokio::test]
+async fn a_watermark_goes_with_the_lead_of_this_machines_clock() {
+    let (url, seen) = gateway(&[]).await;
+    let before = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let write = WriteRequest { clock_lead_ms: None, ..redaction() };
+    Client::for_url(&url).unwrap().deliver(Index::Keyword, &write, Duration::from_secs(60)).await.unwrap();
+    let seen = seen.lock();
+    assert_eq!(seen[0].2, json!({"ops": []}));
+    // The gateway's clock stands at 1970.
+    assert!(seen[1].2["clock_lead_ms"].as_u64().unwrap() >= before);
 }

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::{
     ClientOptions, Error,
+    clock::CommitTimes,
     connections::{Connections, tls_config},
 };
 
@@ -60,6 +61,7 @@ struct Shared {
     gateways: Vec<Gateway>,
     turn: AtomicUsize,
     authorization: Option<HeaderValue>,
+    commit_times: CommitTimes,
 }
 
 /// Clones share their connections.
@@ -84,12 +86,19 @@ impl Client {
         }
         let authorization = options.key.as_deref().map(bearer).transpose()?;
         let turn = AtomicUsize::new(rand::random_range(0..gateways.len()));
-        Ok(Self { shared: Arc::new(Shared { gateways, turn, authorization }), timeout: None })
+        Ok(Self {
+            shared: Arc::new(Shared { gateways, turn, authorization, commit_times: CommitTimes::default() }),
+            timeout: None,
+        })
     }
 
     /// The same client, waiting no longer than `timeout` for any one gateway.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { shared: self.shared.clone(), timeout: Some(timeout) }
+    }
+
+    pub(crate) fn commit_times(&self) -> &CommitTimes {
+        &self.shared.commit_times
     }
 
     /// Sends a request and parses the JSON of its answer.

@@ -104,6 +104,7 @@ impl Barrier {
         *self.voters.lock() = voters;
         Ok(Passed {
             stamps: settled.map(|(_, known)| known.stamp),
+            allowances: PerIndex::from_fn(|index| answers[settled[index].0].allowances[index].clone()),
             ceiling: settled.map(|(_, known)| known.ceiling),
             sources: settled.map(|(source, _)| Address::clone(source)),
             leaders: settled.map(|(_, known)| known.leader.clone()),

@@ -14,9 +14,11 @@
 mod client;
 mod rule;
 
+use std::sync::Arc;
+
 pub use client::Barrier;
 pub(crate) use rule::Knowledge;
-use tidemark_core::{CommitStamp, Commits, PerIndex, Timestamp};
+use tidemark_core::{Allowances, CommitStamp, Commits, PerIndex, Timestamp};
 use tidemark_wire::Address;
 use tokio::time::Instant;
 
@@ -24,6 +26,8 @@ use tokio::time::Instant;
 pub struct Passed {
     /// At or after every commit that was acknowledged before `started`. A later barrier may give a lower one.
     pub stamps: PerIndex<CommitStamp>,
+    /// As of those stamps.
+    pub allowances: PerIndex<Arc<Allowances>>,
     /// No commit above these existed at `started`, acknowledged or not.
     pub ceiling: Commits,
     /// A voter that has applied each stamp.

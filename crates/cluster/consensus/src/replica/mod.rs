@@ -13,7 +13,7 @@ use std::{
 pub(crate) use handlers::routes;
 use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
-use tidemark_core::Commit;
+use tidemark_core::{Allowances, Commit};
 use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::Address;
@@ -154,21 +154,22 @@ impl Replica {
     }
 
     /// This replica's part of a barrier, if it is ready.
-    pub fn knowledge(&self) -> Option<Knowledge> {
+    pub fn knowledge(&self) -> Option<(Knowledge, Arc<Allowances>)> {
         // Held throughout, so that the storage can't be set aside meanwhile.
         let status = self.status.borrow();
         let log = self.storage.log.contents();
         let applied = self.storage.machine.applied();
         let unapplied = log.last().next_index().saturating_sub(applied.log_id.next_index());
         let lineage = log.head.lineage.filter(|_| status.ready)?;
-        Some(Knowledge {
+        let known = Knowledge {
             lineage,
             applied: applied.log_id.next_index(),
             roster: applied.roster.clone(),
             stamp: applied.stamp,
             ceiling: Commit(applied.stamp.commit.0 + unapplied),
             leader: status.leader.clone(),
-        })
+        };
+        Some((known, applied.allowances.clone()))
     }
 
     pub fn note_contact(&self, address: &Address) {

@@ -15,7 +15,7 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::{Mutex, RwLock};
-use tidemark_core::CommitStamp;
+use tidemark_core::{Allowances, CommitStamp};
 use tidemark_env::{Env, Lane, state_file};
 use tokio::sync::watch;
 
@@ -31,7 +31,7 @@ type Frozen = Box<dyn FnOnce() -> Bytes + Send + Sync>;
 /// A [`StateMachine`] with its types hidden, so that all groups share one set of Raft types.
 pub(crate) trait Application: Send + Sync {
     fn apply(&self, command: &Encoded) -> postcard::Result<Encoded>;
-    fn stamp(&self) -> CommitStamp;
+    fn stamp(&self) -> (CommitStamp, Allowances);
     /// Copies the state now, to be encoded later.
     fn freeze(&self) -> Frozen;
     fn restore(&self, snapshot: &[u8]) -> postcard::Result<()>;
@@ -44,8 +44,9 @@ impl<M: StateMachine> Application for RwLock<M> {
         Ok(Encoded::of(&output))
     }
 
-    fn stamp(&self) -> CommitStamp {
-        self.read().stamp()
+    fn stamp(&self) -> (CommitStamp, Allowances) {
+        let state = self.read();
+        (state.stamp(), state.allowances())
     }
 
     fn freeze(&self) -> Frozen {
@@ -68,6 +69,7 @@ pub(crate) struct Applied {
     /// The same as `membership`, in this crate's form.
     pub roster: Arc<Roster>,
     pub stamp: CommitStamp,
+    pub allowances: Arc<Allowances>,
 }
 
 impl Applied {
@@ -144,9 +146,9 @@ impl Machine {
     }
 
     fn publish(&self, log_id: Option<LogId>, membership: Option<StoredMembership>) {
-        let (count, stamp) = (log_id.next_index(), self.0.application.stamp());
+        let (count, (stamp, allowances)) = (log_id.next_index(), self.0.application.stamp());
         self.0.applied.send_modify(|applied| {
-            (applied.log_id, applied.stamp) = (log_id, stamp);
+            (applied.log_id, applied.stamp, applied.allowances) = (log_id, stamp, Arc::new(allowances));
             if let Some(membership) = membership {
                 applied.set_membership(membership);
             }

@@ -8,24 +8,27 @@
 //! - The time, by this machine's monotonic clock, since the start of the last barrier that showed the commit
 //!   not to exist yet. It trusts no wall clock, and overstates by at most the gap between two barriers.
 //! - For a commit older than those barriers: the age of the newest commit, plus the time between the two
-//!   by the sequencers' monotonic clocks or by their commit times, which alone count an outage. Or, if that
-//!   is more, the fastest clock that the latest barrier read, less the commit's time.
+//!   by the sequencers' monotonic clocks or by their commit times, with what the sequencer saw those times
+//!   lose. Or, if that is more, the fastest clock that the latest barrier read, less the commit's time.
+//!
+//! A source time or `missing_since` is placed against commit times, again with the sequencer's [`Allowances`].
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, Timestamp};
+use tidemark_core::{Allowances, Commit, CommitStamp, Commits, Index, PerIndex, Timestamp};
 use tokio::time::Instant;
 
 /// More than a retention window of commits at their fastest.
 const MAX_CEILINGS: usize = 4096;
 
-/// A commit time may be this far ahead of the wall clock before it counts as wrong.
+/// This machine's clock may be this far ahead of the others before it counts as wrong.
 const CLOCK_TOLERANCE_MS: u64 = 1000;
 
 /// What one barrier showed.
 pub struct Sighting<'a> {
     pub started: Instant,
     pub newest: PerIndex<CommitStamp>,
+    pub allowances: &'a PerIndex<Arc<Allowances>>,
     /// No later commits existed at `started`.
     pub ceiling: Commits,
     /// The voters' wall clocks, read after `started`.
@@ -58,6 +61,8 @@ pub struct History {
 #[derive(Default)]
 struct Timeline {
     newest: CommitStamp,
+    /// As of `newest`.
+    allowances: Arc<Allowances>,
     newest_seen: Option<Instant>,
     /// Nothing after the commit existed at the instant. Both strictly ascend.
     ceilings: VecDeque<(Commit, Instant)>,
@@ -87,6 +92,7 @@ impl History {
             let timeline = &mut self.timelines[index];
             if sighting.newest[index].commit > timeline.newest.commit {
                 (timeline.newest, timeline.newest_seen) = (sighting.newest[index], Some(now.monotonic));
+                timeline.allowances = sighting.allowances[index].clone();
             }
             timeline.note_ceiling(sighting.ceiling[index], sighting.started);
         }
@@ -116,7 +122,7 @@ impl History {
         Some(now.wall.millis_since(self.median_wall(now))).filter(|&ahead| ahead > CLOCK_TOLERANCE_MS)
     }
 
-    /// The age of a commit, or `None` if its time is wrong and no commit has been seen to arrive yet.
+    /// The age of a commit, or `None` until one has been seen to arrive: the newest may be from before an outage.
     pub fn age_ms(&self, index: Index, stamp: &CommitStamp, now: Now) -> Option<u64> {
         let timeline = &self.timelines[index];
         let wall = self.wall(now);
@@ -125,15 +131,11 @@ impl History {
             Some(absent) => since(absent),
             None => {
                 let newest = timeline.newest;
-                let newest_age = match timeline.absent_at(newest.commit) {
-                    Some(absent) => since(absent),
-                    None if newest.time.millis_since(wall) > CLOCK_TOLERANCE_MS => return None,
-                    None => wall.millis_since(newest.time).max(since(timeline.newest_seen?)),
-                };
+                let newest_age = since(timeline.absent_at(newest.commit)?);
                 let gap = newest
                     .elapsed_ms
                     .saturating_sub(stamp.elapsed_ms)
-                    .max(newest.time.millis_since(stamp.time));
+                    .max(timeline.between(stamp.time, newest.time));
                 // Only wall clocks can have measured an outage, and the one right clock may be the fastest.
                 let fastest = self.median_wall(now).plus_millis(self.fastest_ahead_ms);
                 (newest_age + gap).max(fastest.millis_since(stamp.time))
@@ -142,7 +144,7 @@ impl History {
         Some(by_monotonic.max(wall.millis_since(stamp.time)))
     }
 
-    /// The commit's age, plus how far its writers trailed it.
+    /// The commit's age, plus how far its writers trailed it. Also `None` until a barrier has told a new writer's lead.
     pub fn staleness_ms(
         &self,
         index: Index,
@@ -150,13 +152,53 @@ impl History {
         missing_since: Option<Timestamp>,
         now: Now,
     ) -> Option<u64> {
-        let trailing =
-            stamp.source_time.or(missing_since).map_or(0, |complete| stamp.time.millis_since(complete));
-        Some(self.age_ms(index, stamp, now)?.saturating_add(trailing))
+        let timeline = &self.timelines[index];
+        let adds_writer = |claimed| timeline.newest.source_time.is_none_or(|shown| claimed < shown);
+        if stamp.commit > timeline.newest.commit && stamp.source_time.is_some_and(adds_writer) {
+            return None;
+        }
+        let complete = timeline.vouched_source_time(stamp).or(missing_since);
+        let trailing = complete.map_or(0, |complete| timeline.between(complete, stamp.time));
+        let mut staleness = self.age_ms(index, stamp, now)?.saturating_add(trailing);
+        if stamp.source_time.is_none()
+            && let Some(since) = missing_since
+        {
+            // It is the time of another index's commit, which another leader's clock may have stamped.
+            let has_reached = |other: &(Index, &Timeline)| other.0 != index && other.1.newest.time >= since;
+            for (other, timeline) in self.timelines.iter().filter(has_reached) {
+                let age = self.age_ms(other, &timeline.newest, now)?;
+                staleness = staleness.max(age.saturating_add(timeline.between(since, timeline.newest.time)));
+            }
+        }
+        Some(staleness)
+    }
+
+    /// How much of the commit's staleness allows for wrong clocks.
+    pub fn allowance_ms(&self, index: Index, stamp: &CommitStamp, missing_since: Option<Timestamp>) -> u64 {
+        let timeline = &self.timelines[index];
+        let complete = timeline.vouched_source_time(stamp).or(missing_since).unwrap_or(stamp.time);
+        let lead = stamp.source_time.map_or(0, |claimed| claimed.millis_since(complete));
+        timeline.allowances.lost_since_ms(complete).saturating_add(lead)
     }
 }
 
 impl Timeline {
+    /// The most time that can have passed from one commit time to another.
+    fn between(&self, from: Timestamp, to: Timestamp) -> u64 {
+        let lost = if from <= to { self.allowances.lost_since_ms(from) } else { 0 };
+        to.millis_since(from).saturating_add(lost)
+    }
+
+    /// The commit's source time, less what its writers' clocks may lead by. A commit that is newer than the
+    /// latest barrier counts as no more complete than the one which that barrier showed.
+    fn vouched_source_time(&self, stamp: &CommitStamp) -> Option<Timestamp> {
+        let claimed = match self.newest.source_time.filter(|_| stamp.commit > self.newest.commit) {
+            Some(shown) => stamp.source_time?.min(shown),
+            None => stamp.source_time?,
+        };
+        Some(claimed.minus_millis(self.allowances.lead_ms(stamp.commit.min(self.newest.commit))))
+    }
+
     fn note_ceiling(&mut self, ceiling: Commit, at: Instant) {
         if self.ceilings.back().is_some_and(|&(_, latest)| latest > at) {
             return;

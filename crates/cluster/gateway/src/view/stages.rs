@@ -55,8 +55,8 @@ impl Pin<'_> {
         });
         let stages = stages.map_err(|index: Index| {
             unavailable(format!(
-                "the {index} index's commit times are ahead of every clock and it is not committing, so its \
-                 staleness is unknown; check the log nodes and their clocks"
+                "this gateway has not yet seen the {index} index commit, so its staleness is unknown; try again, \
+                 and check that it has a leader in /v1/status"
             ))
         })?;
         let Some(limit) = self.wanted.max_staleness_ms else { return Ok(stages) };
@@ -84,9 +84,10 @@ impl Pin<'_> {
     /// Why a stage is stale, and the remedy.
     fn cause(&self, index: Index, evidence: &Evidence, limit: u64) -> String {
         let stamp = evidence.stamps[index];
-        let (clock_ahead, age, newest_age) = self.cluster.waves.with_history(|history, now| {
+        let (clock_ahead, allowance, age, newest_age) = self.cluster.waves.with_history(|history, now| {
             let age = |stamp| history.age_ms(index, &stamp, now).unwrap_or(0);
-            (history.own_clock_ahead_ms(now), age(stamp), age(history.newest()[index]))
+            let allowance = history.allowance_ms(index, &stamp, evidence.missing_since[index]);
+            (history.own_clock_ahead_ms(now), allowance, age(stamp), age(history.newest()[index]))
         });
         let complete = stamp.source_time.or(evidence.missing_since[index]);
         let upstream = complete.filter(|&complete| stamp.time.millis_since(complete) > age);
@@ -94,6 +95,10 @@ impl Pin<'_> {
             (Some(ahead), _) => {
                 format!("this gateway's clock is {ahead} ms ahead of the log nodes'. Set it, or use another gateway")
             }
+            _ if allowance > limit / 2 && allowance > IDLE_COMMIT_GAP_MS => format!(
+                "{allowance} ms of that allows for a writer's clock that is ahead, or log nodes' clocks that were \
+                 set back. Set the clocks, and check that the writers in /v1/status are running"
+            ),
             (_, Some(through)) if stamp.source_time.is_some() => format!(
                 "its writers have delivered only through {through}. Let them catch up, or remove one that has \
                  stopped with DELETE /v1/indexes/{index}/writers/NAME"

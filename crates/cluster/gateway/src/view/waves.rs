@@ -164,7 +164,8 @@ impl Waves {
 
     fn note_passed(&self, number: u64, passed: &Passed) {
         let Passed { started, stamps, ceiling, .. } = *passed;
-        let sighting = Sighting { started, newest: stamps, ceiling, clocks: &passed.clocks };
+        let Passed { clocks, allowances, .. } = passed;
+        let sighting = Sighting { started, newest: stamps, allowances, ceiling, clocks };
         let mut memory = self.memory.lock();
         if memory.diverged.is_some() {
             return;
@@ -267,6 +268,13 @@ impl Waves {
     /// The latest barrier. It began before the caller's request did, so it proves nothing about seals.
     pub fn seen(&self) -> Option<Arc<Seen>> {
         self.passed.borrow().clone()
+    }
+
+    /// Whether this gateway has watched each index commit, without which it can tell no commit's age.
+    pub fn knows_ages(&self) -> bool {
+        self.with_history(|history, now| {
+            history.newest().iter().all(|(index, stamp)| history.age_ms(index, stamp, now).is_some())
+        })
     }
 
     /// The time of day, by the voters' clocks if this machine's is slow.

@@ -19,7 +19,7 @@ use crate::error::check_at_most;
 
 /// Every writer's name is kept in the sequencer's state.
 const MAX_WRITER_BYTES: usize = 256;
-/// A watermark never goes back, so one in the future would hide its writer's lag until then. This allows for
+/// A watermark never goes back, so one in the future would stand still until then. This allows for
 /// wrong clocks, but not for a wrong time zone.
 const MAX_WATERMARK_LEAD_MS: u64 = 10 * 60 * 1000;
 
@@ -44,6 +44,9 @@ impl Target {
             (Some(writer), _) if writer.is_empty() => return Err(ApiError::invalid("`writer` is empty")),
             (Some(writer), _) => check_at_most("`writer`", writer.len(), MAX_WRITER_BYTES, "bytes")?,
             (None, None) => {}
+        }
+        if request.clock_lead_ms.is_some() && request.complete_through.is_none() {
+            return Err(ApiError::invalid("`clock_lead_ms` needs `complete_through`, which it qualifies"));
         }
         if let Some(time) =
             request.complete_through.filter(|time| time.millis_since(self.now) > MAX_WATERMARK_LEAD_MS)
@@ -135,6 +138,7 @@ impl Target {
                 .iter()
                 .map(|op| Delete { key: DocKey::of(&op.id), revision: op.revision })
                 .collect(),
+            leads: request.writer.clone().zip(request.clock_lead_ms).into_iter().collect(),
             watermarks: request.writer.zip(request.complete_through).into_iter().collect(),
             ..Submission::default()
         })

@@ -121,6 +121,7 @@ fn join<'a>(
         all.puts.extend(part.puts);
         all.deletes.extend(part.deletes);
         all.watermarks.extend(part.watermarks);
+        all.leads.extend(part.leads);
         all
     })
 }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tidemark_core::{Commit, CommitStamp, Index};
 use tidemark_wire::{
     Address, Call, Refusal,
-    log::{Action, GetSequencer, Order, Rejection, SequencerStatus, Submit},
+    log::{Action, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -70,7 +70,8 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
         let expires = self.expiry(index, deadline).await?;
-        self.send_order(index, Order { id: self.env.random_id(), expires, action }, deadline).await
+        self.send_order(index, Order { id: self.env.random_id(), expires, action }, Leads::new(), deadline)
+            .await
     }
 
     /// The expiry for an order that starts now.
@@ -88,12 +89,13 @@ impl LogClient {
         &self,
         index: Index,
         order: Order,
+        leads: Leads,
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
         let _place = self.indexes[index].ordering.enter(1, deadline).await?;
         let (recent, asked) = (&self.indexes[index].leader.recent, Instant::now());
         let Asked { reply, in_doubt } =
-            self.ask_leader(index, &Submit { index, order: Arc::new(order) }, deadline).await;
+            self.ask_leader(index, &Submit { index, order: Arc::new(order), leads }, deadline).await;
         let refusal = match reply {
             Ok(Ok(stamp)) => {
                 *recent.lock() = Some((stamp.commit, asked));

@@ -11,7 +11,7 @@ use tidemark_core::{CommitStamp, Index, Timestamp};
 use tidemark_wire::{
     Address, Refusal,
     batch::{self, BatchError},
-    log::{Action, Order, StoreBatch, Write},
+    log::{Action, Leads, Order, StoreBatch, Write},
     record::{BatchId, BatchRef, Delete, Put},
 };
 use tokio::time::{Instant, sleep_until, timeout};
@@ -38,6 +38,7 @@ pub struct Submission {
     pub deletes: Vec<Delete>,
     /// Writers' names, each with its `complete_through`.
     pub watermarks: Vec<(String, Timestamp)>,
+    pub leads: Leads,
 }
 
 impl LogClient {
@@ -48,7 +49,7 @@ impl LogClient {
         submission: Submission,
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
-        let Submission { puts, directives, deletes, watermarks } = submission;
+        let Submission { puts, directives, deletes, watermarks, leads } = submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
         let mut write = Write { deletes, watermarks, ..Write::default() };
         if !puts.is_empty() || !directives.is_empty() {
@@ -64,7 +65,7 @@ impl LogClient {
             write.copies = synced.len() as u8;
             write.batch = Some(BatchRef { id, holders: synced.into_iter().chain(pending).collect(), bytes });
         }
-        self.send_order(index, Order { id, expires, action: Action::Write(write) }, deadline).await
+        self.send_order(index, Order { id, expires, action: Action::Write(write) }, leads, deadline).await
     }
 
     /// Returns the nodes that have synced the batch, and those that are still at it.

@@ -9,7 +9,7 @@ use tidemark_consensus::{Group, Position, Voter};
 use tidemark_core::{Commit, Index, Timestamp};
 use tidemark_env::Env;
 use tidemark_wire::{
-    Refusal,
+    Address, Refusal,
     map::{ClusterMap, TrimPoint},
 };
 use tokio::{
@@ -20,7 +20,7 @@ use tokio::{
 use super::{
     Waiting,
     slack::Slack,
-    state::{Outcome, State, Tick},
+    state::{Outcome, Readings, State, Tick},
 };
 
 /// Each commit costs every shard a call and some indexing, so commits are never closer than this.
@@ -52,12 +52,13 @@ impl Driver {
         let mut slack = Slack::default();
         // This node's last commit, and the moment that its `elapsed_ms` stands for.
         let mut counted: Option<(Commit, Instant)> = None;
-        let mut proposed = Instant::now();
+        let started = Instant::now();
+        let mut proposed = started;
         loop {
             sleep_until(proposed + SHORTEST_GAP).await;
             let first = timeout_at(proposed + IDLE_GAP, self.queue.recv()).await.ok().flatten();
             let (waiting, time) = (self.fill_tick(first), self.commit_time().await);
-            let Some(time) = time else {
+            let Some((time, voters)) = time else {
                 self.refuse_until_leading(waiting).await;
                 continue;
             };
@@ -74,6 +75,8 @@ impl Driver {
                 retention_ms: self.map.borrow().settings.retention_ms,
                 trim: slack.trim(proposed, checkpointed, everyone, free_bytes),
                 orders: waiting.iter().map(|waiting| waiting.order.clone()).collect(),
+                leads: waiting.iter().flat_map(|waiting| waiting.leads.clone()).collect(),
+                readings: Readings { monotonic_ms: (proposed - started).as_millis() as u64, voters },
             };
             match self.group.commit(&tick, proposed + PROPOSAL_TIME).await {
                 Ok((ticked, position)) => {
@@ -124,11 +127,11 @@ impl Driver {
         taken
     }
 
-    /// The voters' median clock, or `None` if this node does not lead.
-    async fn commit_time(&self) -> Option<Timestamp> {
+    /// The voters' median clock and each of their clocks, or `None` if this node does not lead.
+    async fn commit_time(&self) -> Option<(Timestamp, Vec<(Address, Timestamp)>)> {
         while self.group.status().borrow().leading.is_some() {
-            if let Some(time) = self.voter.median_clock() {
-                return Some(time);
+            if let Some(clocks) = self.voter.clocks() {
+                return Some((clocks.median, clocks.voters));
             }
             sleep(SHORTEST_GAP).await;
         }

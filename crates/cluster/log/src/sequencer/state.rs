@@ -1,5 +1,6 @@
 //! One index's replicated state: a pure function of the ticks that its Raft group has committed.
 
+mod clocks;
 mod history;
 mod holds;
 mod retention;
@@ -10,15 +11,15 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Index, Timestamp};
+use tidemark_core::{Allowances, Commit, CommitStamp, Index, Timestamp};
 use tidemark_wire::{
-    Address, Refusal,
-    log::{Action, Hold, Order, Records, Rejection, SequencerStatus, Write},
+    Address, Refusal, appended,
+    log::{Action, Hold, Leads, Order, Records, Rejection, SequencerStatus, Write},
     record::Record,
 };
 
-pub use self::history::Trim;
-use self::{history::History, holds::Holds, retention::Retention};
+use self::{clocks::Clocks, history::History, holds::Holds, retention::Retention};
+pub use self::{clocks::Readings, history::Trim};
 
 /// How many commits ahead an order may expire: 30 s at the fastest pace. Its outcome is kept that long.
 pub const ORDER_LIFETIME_COMMITS: u64 = 1500;
@@ -37,6 +38,11 @@ pub struct Tick {
     pub retention_ms: u64,
     pub trim: Trim,
     pub orders: Vec<Arc<Order>>,
+    /// For the orders' watermarks.
+    #[serde(deserialize_with = "appended")]
+    pub leads: Leads,
+    #[serde(deserialize_with = "appended")]
+    pub readings: Readings,
 }
 
 pub type Outcome = Result<CommitStamp, Rejection>;
@@ -58,12 +64,16 @@ pub struct State {
     writers: BTreeMap<String, Timestamp>,
     /// Every order that was decided and has not expired, by expiry and id.
     decided: BTreeMap<(Commit, u128), Outcome>,
+    /// No record depends on it.
+    #[serde(deserialize_with = "appended")]
+    clocks: Clocks,
 }
 
 impl State {
-    pub fn tick(&mut self, tick: Tick) -> Ticked {
+    pub fn tick(&mut self, mut tick: Tick) -> Ticked {
         let previous = self.newest;
-        let passed_ms = tick.since.filter(|(last, _)| *last == previous.commit).map_or(0, |(_, ms)| ms);
+        let since = tick.since.filter(|(last, _)| *last == previous.commit);
+        let passed_ms = since.map_or(0, |(_, ms)| ms);
         let mut record = Record {
             stamp: CommitStamp {
                 commit: previous.commit.next(),
@@ -75,6 +85,10 @@ impl State {
             ..Record::default()
         };
         let commit = record.stamp.commit;
+        self.clocks.note_tick(previous.time, record.stamp.time, since.is_some(), tick.readings);
+        // Collecting keeps a writer's last lead, which after sorting is its largest.
+        tick.leads.sort_unstable();
+        let leads = tick.leads.into_iter().collect();
         while let Some(oldest) = self.decided.first_entry().filter(|oldest| oldest.key().0 < commit) {
             drop(oldest.remove());
         }
@@ -86,11 +100,12 @@ impl State {
         for order in &tick.orders {
             let key = (order.expires, order.id);
             if is_current(order, commit) && !self.decided.contains_key(&key) && fresh.insert(key) {
-                results.push((key, self.carry_out(tick.index, &order.action, &mut record)));
+                results.push((key, self.carry_out(tick.index, &order.action, &leads, &mut record)));
             }
         }
 
         record.stamp.source_time = self.writers.values().min().copied();
+        self.clocks.note_commit(&record.stamp, &self.writers);
         record.floor = self.retention.advance(&record.stamp, tick.retention_ms);
         record.held = self.holds.advance(tick.index, record.stamp.elapsed_ms);
         record.stamp.hash = record.digest();
@@ -105,10 +120,19 @@ impl State {
         Ticked { stamp, outcomes: tick.orders.iter().map(outcome).collect() }
     }
 
-    fn carry_out(&mut self, index: Index, action: &Action, record: &mut Record) -> Result<(), Rejection> {
+    fn carry_out(
+        &mut self,
+        index: Index,
+        action: &Action,
+        leads: &BTreeMap<String, u64>,
+        record: &mut Record,
+    ) -> Result<(), Rejection> {
         match action {
-            Action::Write(write) => self.write(write, record),
-            Action::RemoveWriter(name) => self.writers.remove(name).map(drop).ok_or(Rejection::NotFound),
+            Action::Write(write) => self.write(write, leads, record),
+            Action::RemoveWriter(name) => {
+                self.clocks.remove_writer(name);
+                self.writers.remove(name).map(drop).ok_or(Rejection::NotFound)
+            }
             Action::PlaceHold { id, label, at, ttl_ms } => {
                 let expires = record.stamp.time.plus_millis(*ttl_ms);
                 let hold = Hold { id: id.clone(), label: label.clone(), at: *at, expires };
@@ -120,13 +144,20 @@ impl State {
         }
     }
 
-    fn write(&mut self, write: &Write, record: &mut Record) -> Result<(), Rejection> {
+    fn write(
+        &mut self,
+        write: &Write,
+        leads: &BTreeMap<String, u64>,
+        record: &mut Record,
+    ) -> Result<(), Rejection> {
         let names = write.watermarks.iter().map(|(name, _)| name);
         let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
         if self.writers.len() + newcomers.len() > MAX_WRITERS {
             return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
         }
         for (name, time) in &write.watermarks {
+            let (before, lead_ms) = (self.writers.get(name).copied(), leads.get(name).copied().unwrap_or(0));
+            self.clocks.note_watermark(name, before, *time, lead_ms, record.stamp.time);
             let watermark = self.writers.entry(name.clone()).or_insert(*time);
             *watermark = (*watermark).max(*time);
         }
@@ -137,6 +168,10 @@ impl State {
 
     pub fn newest(&self) -> CommitStamp {
         self.newest
+    }
+
+    pub fn clock_allowances(&self) -> &Allowances {
+        &self.clocks.allowances
     }
 
     /// The records after `after`: none if there are none yet.

@@ -110,7 +110,12 @@ async fn the_part_of_a_hold_that_a_dying_gateway_left_is_hidden_and_then_swept()
     let whole = client.place_hold("cited".into(), at, seconds(3600), soon()).await.unwrap();
     let action = Action::PlaceHold { id: "part".into(), label: String::new(), at, ttl_ms: 3_600_000 };
     let order = Order { id: 1, expires: Commit(1000), action }.into();
-    cluster.rpc.call(node, &Submit { index: INDEX, order }, soon()).await.unwrap().unwrap();
+    cluster
+        .rpc
+        .call(node, &Submit { index: INDEX, order, leads: Vec::new() }, soon())
+        .await
+        .unwrap()
+        .unwrap();
 
     let parts = async || cluster.rpc.call(node, &GetHolds { index: INDEX }, soon()).await.unwrap().len();
     assert_eq!((parts().await, client.holds(soon()).await.unwrap()), (2, vec![whole.clone()]));

@@ -125,6 +125,8 @@ impl Writer {
             if !plan.traffic.no_watermarks {
                 write.writer = Some(writer_name(self.index, self.number));
                 write.complete_through = Some(plan.timestamp(now.min(plan.due(after) - 0.001)));
+                let lead = client.clock_lead_ms(self.index, || plan.timestamp(clock.now()), PATIENCE).await;
+                write.clock_lead_ms = Some(lead.with_context(|| format!("cannot write to {}", self.index))?);
             }
             let delivered = client.deliver(self.index, &write, PATIENCE).await;
             let delivered = delivered.with_context(|| format!("cannot write to {}", self.index))?;

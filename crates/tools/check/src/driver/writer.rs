@@ -83,6 +83,8 @@ impl<G: Gateway> Run<'_, G> {
             ops,
             writer: batch.watermark.map(|(number, _)| self.writer_name(number)),
             complete_through: batch.watermark.map(|(_, time)| time),
+            // Its watermarks are commit times.
+            clock_lead_ms: None,
             wait: random.percent(5).then_some(Wait::Searchable),
             session: Some(session),
             models: None,

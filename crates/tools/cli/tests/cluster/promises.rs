@@ -177,6 +177,25 @@ async fn a_search_is_refused_rather_than_answered_past_its_staleness_limit() {
 }
 
 #[tokio::test]
+async fn a_writers_fast_clock_hides_no_staleness() {
+    let cluster = Cluster::start().await;
+    let first = cluster.search(json!({"session": cluster.load(&ranked(0..10)).await})).await;
+    let now: Timestamp = first["oldest_commit_time"].as_str().unwrap().parse().unwrap();
+    let ahead = now.plus_millis(300_000);
+    cluster.try_write("dense", json!({"ops": [], "writer": "w", "complete_through": ahead})).await.unwrap();
+    // This writer is as far ahead and says so, which shows that it is also two minutes behind its source.
+    let lagging = now.plus_millis(180_000);
+    let declared = json!({"ops": [], "writer": "w", "complete_through": lagging, "clock_lead_ms": 300_000});
+    let ack = cluster.try_write("token", declared).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+
+    let stages = &cluster.search(json!({"session": ack["session"]})).await["stages"];
+    assert_eq!(stages["dense"]["source_time"], json!(ahead));
+    assert!(stages["dense"]["staleness_ms"].as_u64().unwrap() >= 1500, "{stages}");
+    assert!(stages["token"]["staleness_ms"].as_u64().unwrap() >= 121_500, "{stages}");
+}
+
+#[tokio::test]
 async fn a_delete_in_any_index_seals_a_filing_on_every_route_at_once() {
     let cluster = Cluster::start().await;
     let session = cluster.load(&ranked(0..30)).await;

@@ -63,9 +63,8 @@ pub(crate) struct Faults {
     draining: RefCell<Vec<Address>>,
     added: Cell<usize>,
     end: Cell<Instant>,
-    /// See [`Faults::jump_clock`].
+    /// Some runs keep their gateways, whose long memory is a case of its own.
     restarts_gateways: bool,
-    wrong_log_clocks: RefCell<BTreeSet<Address>>,
 }
 
 /// One fault's sole use of a machine.
@@ -84,7 +83,6 @@ impl Faults {
     pub fn new(cluster: Arc<Cluster>, mut random: StdRng) -> Self {
         Self {
             restarts_gateways: random.random_ratio(2, 3),
-            wrong_log_clocks: RefCell::default(),
             cluster,
             random: RefCell::new(random),
             busy: RefCell::default(),

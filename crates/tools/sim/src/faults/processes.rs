@@ -89,18 +89,7 @@ impl Faults {
     }
 
     /// The clock stays wrong until it next jumps, also after the faults are over.
-    ///
-    /// A gateway that has watched a commit arrive needs no wall clock to tell its age. One that started later
-    /// must learn the length of any outage from the voters. So a run either restarts gateways or lets most
-    /// voters' clocks be wrong, but not both.
     pub(super) fn jump_clock(&self, address: &Address) {
-        if self.restarts_gateways && self.cluster.role(address) == Role::Log {
-            let mut wrong = self.wrong_log_clocks.borrow_mut();
-            if !wrong.contains(address) && wrong.len() == self.cluster.shape.voters / 2 {
-                return;
-            }
-            wrong.insert(address.clone());
-        }
         let skew_ms = self.pick(&[-60_000, 60_000, 0, self.draw(0..4000) as i64 - 2000]);
         tracing::info!(address = &**address, skew_ms, "fault ClockJump");
         self.cluster.bed.clock(address).set_skew_ms(skew_ms);

@@ -42,10 +42,21 @@ impl World {
     }
 
     fn observe(&self, history: &mut History, time: u64, stamp: CommitStamp) -> Result<(), Diverged> {
+        self.observe_with(history, time, stamp, &Allowances::default())
+    }
+
+    fn observe_with(
+        &self,
+        history: &mut History,
+        time: u64,
+        stamp: CommitStamp,
+        allowances: &Allowances,
+    ) -> Result<(), Diverged> {
         let clocks = [self.voter_skew, 0].map(|skew| Timestamp(EPOCH_MS + time as i64 + skew));
         let sighting = Sighting {
             started: self.now(time).monotonic,
             newest: PerIndex::from_fn(|_| stamp),
+            allowances: &PerIndex::from_fn(|_| Arc::new(allowances.clone())),
             ceiling: PerIndex::from_fn(|_| stamp.commit),
             clocks: &clocks[..if self.lone_voter { 1 } else { 2 }],
         };
@@ -91,14 +102,18 @@ proptest! {
         let time = gateway_starts + running;
         let commit = 1 + commit.index(world.newest(time) as usize) as u64;
         let history = world.history_until(time);
-        let reported = history.staleness_ms(Index::Dense, &world.stamp(commit), None, world.now(time)).unwrap();
+        let reported = history.staleness_ms(Index::Dense, &world.stamp(commit), None, world.now(time));
+        let last_barrier = time - running % BARRIER_GAP_MS;
+        prop_assert!(reported.is_some() || world.newest(last_barrier) == world.newest(gateway_starts));
+        let Some(reported) = reported else { return Ok(()) };
         let truth = time - commit * COMMIT_GAP_MS + source_lag;
         prop_assert!(reported >= truth, "{reported} < {truth}");
         let before_the_gateway = commit <= world.newest(gateway_starts);
         let clocks_overstate =
             gateway_skew > 0 || (lone_voter && voter_skew != 0) || (voter_skew > 0 && before_the_gateway);
         let skew = if clocks_overstate { (gateway_skew + voter_skew).unsigned_abs() } else { 0 };
-        prop_assert!(reported <= truth + skew + BARRIER_GAP_MS, "{reported} for {truth}");
+        let unseen = if commit > world.newest(last_barrier) { COMMIT_GAP_MS } else { 0 };
+        prop_assert!(reported <= truth + skew + unseen + BARRIER_GAP_MS, "{reported} for {truth}");
     }
 }
 
@@ -136,10 +151,47 @@ fn a_log_that_lost_or_changed_a_commit_is_noticed() {
 }
 
 #[test]
-fn a_commit_from_before_the_gateway_is_as_old_as_the_one_right_clock_says() {
-    let world =
-        World { gateway_skew: -60_000, voter_skew: -800, stalls_at: 1000, gateway_starts: 9000, ..healthy() };
-    assert_eq!(world.history_until(9000).age_ms(Index::Dense, &world.stamp(4), world.now(9000)), Some(8000));
+fn no_age_is_given_before_the_index_is_seen_to_commit() {
+    // Every clock says that the commit is new, but they were set back during an outage of 8 s.
+    let world = World { gateway_skew: -8000, voter_skew: -8000, lone_voter: true, ..healthy() };
+    let mut history = History::default();
+    world.observe(&mut history, 9000, healthy().stamp(4)).unwrap();
+    assert_eq!(history.age_ms(Index::Dense, &healthy().stamp(4), world.now(9000)), None);
+}
+
+#[test]
+fn time_that_the_commit_times_lost_counts_though_every_clock_is_slow() {
+    // After commit 4 came an outage of 40 s, and every clock was set back by 30 s.
+    let world = World { gateway_skew: -30_000, voter_skew: -30_000, lone_voter: true, ..healthy() };
+    let old = healthy().stamp(4);
+    let later = |commit| CommitStamp {
+        elapsed_ms: commit * COMMIT_GAP_MS - 40_000,
+        source_time: None,
+        ..world.stamp(commit)
+    };
+    let (mut history, mut allowances) = (History::default(), Allowances::default());
+    allowances.note_tick(old.time, later(164).time, 40_000);
+    world.observe_with(&mut history, 49_950, later(199), &allowances).unwrap();
+    world.observe_with(&mut history, 50_000, later(200), &allowances).unwrap();
+    let staleness = |stamp, since| history.staleness_ms(Index::Dense, &stamp, since, world.now(50_000));
+    assert_eq!(history.age_ms(Index::Dense, &old, world.now(50_000)), Some(49_050));
+    assert_eq!(staleness(later(200), Some(old.time)), Some(49_050));
+    assert_eq!(staleness(CommitStamp { source_time: Some(old.time), ..later(200) }, None), Some(49_050));
+    assert_eq!(staleness(later(200), None), Some(50));
+}
+
+#[test]
+fn a_writers_lead_is_added_also_to_a_commit_newer_than_the_barrier() {
+    let world = World { source_lag: 1000, ..healthy() };
+    let (mut history, mut allowances) = (world.history_until(4950), Allowances::default());
+    allowances.note_lead(Commit(20), 23);
+    world.observe_with(&mut history, 5000, world.stamp(20), &allowances).unwrap();
+    let staleness =
+        |commit, at| history.staleness_ms(Index::Dense, &world.stamp(commit), None, world.now(at));
+    assert_eq!(staleness(20, 5000), Some(1073));
+    assert!(staleness(21, 5250) >= Some(1023));
+    let with_a_new_writer = CommitStamp { source_time: Some(Timestamp(EPOCH_MS)), ..world.stamp(21) };
+    assert_eq!(history.staleness_ms(Index::Dense, &with_a_new_writer, None, world.now(5250)), None);
 }
 
 #[test]

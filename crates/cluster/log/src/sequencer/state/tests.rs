@@ -25,6 +25,8 @@ impl Log {
             retention_ms: RETENTION_MS,
             trim: self.trim,
             orders: orders.to_vec(),
+            leads: Leads::new(),
+            readings: Readings { monotonic_ms: newest.elapsed_ms + passed_ms, voters: Vec::new() },
         }
     }
 
@@ -259,4 +261,49 @@ proptest! {
         log.idle(RETENTION_MS + 300);
         prop_assert!(log.newest().floor > previous.stamp.commit);
     }
+}
+
+#[test]
+fn a_watermark_stands_for_no_later_than_its_arrival_or_its_lead_allows() {
+    let mut log = Log::default();
+    let lead_ms = |log: &Log| log.state.clock_allowances().lead_ms(log.state.newest().commit);
+    log.idle(1000);
+    log.run(watermark("fast", 61_020)).unwrap();
+    assert_eq!((log.state.newest().source_time, lead_ms(&log)), (Some(Timestamp(61_020)), 60_000));
+
+    // Neither sending it again nor another writer's progress hides that the writer has stopped.
+    log.idle(5000);
+    log.run(watermark("fast", 61_020)).unwrap();
+    log.run(watermark("right", 6000)).unwrap();
+    assert_eq!((log.state.newest().source_time, lead_ms(&log)), (Some(Timestamp(6000)), 4980));
+    log.run(Action::RemoveWriter("fast".into())).unwrap();
+    assert_eq!(lead_ms(&log), 0);
+
+    log.idle(5000);
+    let order = log.order(watermark("right", 7000));
+    log.state.tick(Tick { leads: vec![("right".into(), 23)], ..log.next_tick(20, &[order]) });
+    assert_eq!((log.state.newest().source_time, lead_ms(&log)), (Some(Timestamp(7000)), 23));
+}
+
+/// How old the commit before an outage seems after it, given three voters' clocks on either side.
+fn age_across_an_outage(before: [i64; 3], after: [i64; 3]) -> u64 {
+    let mut log = Log::default();
+    let mut stamps = [before, after].into_iter().map(|mut clocks| {
+        let voters = ["a", "b", "c"].map(Address::from).into_iter().zip(clocks.map(Timestamp)).collect();
+        clocks.sort_unstable();
+        let readings = Readings { monotonic_ms: 0, voters };
+        log.state
+            .tick(Tick { time: Timestamp(clocks[1]), since: None, readings, ..log.next_tick(0, &[]) })
+            .stamp
+    });
+    let (old, new) = (stamps.next().unwrap().time, stamps.next().unwrap().time);
+    new.millis_since(old) + log.state.clock_allowances().lost_since_ms(old)
+}
+
+#[test]
+fn an_outage_is_timed_by_any_clock_that_was_not_set_back() {
+    assert_eq!(age_across_an_outage([100_000, 100_000, 900_000], [140_000, 140_000, 940_000]), 40_000);
+    assert_eq!(age_across_an_outage([100_000, 100_000, 10_000], [80_000, 101_000, 50_000]), 40_000);
+    let unknown = age_across_an_outage([100_000; 3], [80_000; 3]);
+    assert!(unknown > 365 * 24 * 3600 * 1000);
 }

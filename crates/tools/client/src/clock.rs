@@ -1,0 +1,51 @@
+//! A bound on how far a writer's clock is ahead of the cluster's.
+//!
+//! A write is stamped before its answer arrives. So from then on, commit times are at least that stamp plus the
+//! monotonic time since the answer.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_api::WriteRequest;
+use tidemark_core::{Index, PerIndex, Timestamp};
+use tokio::time::Instant;
+
+use crate::{Client, Error};
+
+/// Two machines' clocks are taken to differ in rate by less than one part in this many.
+const DRIFT: u32 = 1000;
+
+/// Each index's latest commit time, and when it was heard.
+#[derive(Default)]
+pub(crate) struct CommitTimes(Mutex<PerIndex<Option<(Timestamp, Instant)>>>);
+
+impl CommitTimes {
+    pub fn note(&self, index: Index, time: Timestamp) {
+        self.0.lock()[index] = Some((time, Instant::now()));
+    }
+
+    fn now_at_least(&self, index: Index) -> Option<Timestamp> {
+        let (time, heard) = self.0.lock()[index]?;
+        let passed = heard.elapsed();
+        Some(time.plus_millis((passed - passed / DRIFT).as_millis() as u64))
+    }
+}
+
+impl Client {
+    /// The `clock_lead_ms` for watermarks that are read from `clock`. Before the client's first write to the
+    /// index, this makes an empty one.
+    pub async fn clock_lead_ms(
+        &self,
+        index: Index,
+        clock: impl Fn() -> Timestamp,
+        patience: Duration,
+    ) -> Result<u64, Error> {
+        loop {
+            // Read first, and with the clock rounded up, so that the lead errs on the high side.
+            if let Some(cluster_time) = self.commit_times().now_at_least(index) {
+                return Ok(clock().plus_millis(1).millis_since(cluster_time));
+            }
+            self.persist(index, &WriteRequest::default(), None, patience).await?;
+        }
+    }
+}
