@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tidemark_core::Commit;
+use tidemark_segment::Damaged;
 use tidemark_vector::{Codebooks, Effect, Filing, Generation, Moved};
 
 use crate::retention::Retention;
@@ -23,6 +24,9 @@ impl Filings {
     }
 
     /// Follows one commit's directives. Returns the rows that they move.
+    ///
+    /// # Panics
+    /// At a newer program's directive. Going on without it would give other answers than the other replicas do.
     pub fn follow(&mut self, commit: Commit, directives: &[Bytes], dims: usize) -> Vec<Moved> {
         let mut filing = self.at(commit);
         let mut moves = Vec::new();
@@ -31,6 +35,9 @@ impl Filings {
                 Effect::Ignored | Effect::Tuned => {}
                 Effect::Installed(codebook) => drop(self.codebooks.insert(codebook.generation(), codebook)),
                 Effect::Moved(moved) => moves.push(moved),
+                Effect::Unreadable(version) => {
+                    panic!("dense commit {commit} cannot be applied: {}", Damaged::Newer(version))
+                }
             }
         }
         if filing != self.at(commit) {

@@ -2,12 +2,14 @@
 //!
 //! Directives travel in the dense index's commits, so every replica of every partition takes the same steps
 //! at the same commits. One that does not fit the state is ignored: they may be lost, repeated or raced.
+//! One from a newer program is refused instead, since the replicas that can read it will follow it.
 
 use std::{fmt, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::DocKey;
+use tidemark_segment::Damaged;
 
 use super::{Codebook, Codebooks, Generation, Reach};
 use crate::dense::{Place, Row};
@@ -56,6 +58,8 @@ pub enum Effect {
     Installed(Arc<Codebook>),
     /// End these documents' live rows and insert them again.
     Moved(Moved),
+    /// It has this newer format version. The commit must not be applied.
+    Unreadable(u32),
 }
 
 /// The documents of one step of a move.
@@ -107,6 +111,9 @@ impl Filing {
     }
 
     pub fn apply(&mut self, directive: &Bytes, dims: usize) -> Effect {
+        if let Ok(variant @ 1..) = postcard::from_bytes::<u32>(directive) {
+            return Effect::Unreadable(variant.saturating_add(1));
+        }
         let Ok(Versioned::First(directive)) = postcard::from_bytes(directive) else { return Effect::Ignored };
         match (directive, self.moving) {
             (Directive::Install { codebook, reach }, None) => match Codebook::open(codebook) {
@@ -115,6 +122,7 @@ impl Filing {
                     *self = Self { newest: codebook.generation(), reach, moving };
                     Effect::Installed(Arc::new(codebook))
                 }
+                Err(Damaged::Newer(version)) => Effect::Unreadable(version),
                 _ => Effect::Ignored,
             },
             (Directive::Move { generation, below }, Some(moving))

@@ -1,6 +1,7 @@
 //! The vector indexes against plain float code and brute force.
 
 mod partition;
+mod released;
 mod scores;
 mod search;
 mod training;

@@ -149,6 +149,7 @@ impl Partition {
                 );
             }
             Effect::Ignored | Effect::Tuned => {}
+            Effect::Unreadable(version) => panic!("version {version}"),
         }
         effect
     }

@@ -2,6 +2,7 @@
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_segment::SectionWriter;
 use tidemark_vector::{Corpus, Directive, Effect, Filing, Generation, Reach, Sample, Vectors, train};
 
 use crate::{
@@ -130,4 +131,19 @@ fn directives_that_do_not_fit_are_ignored() {
             generations
         );
     }
+}
+
+#[test]
+fn a_newer_programs_directives_are_refused_and_not_ignored() {
+    let mut newer_directive = move_to(1, 256).encode().to_vec();
+    newer_directive[0] += 1;
+
+    let mut newer_codebook = Vec::new();
+    let mut out = SectionWriter::new(&mut newer_codebook);
+    out.section("c.header", &[9, 1, DIMS as u32, 0].map(u32::to_le_bytes).concat()).unwrap();
+    out.finish().unwrap();
+    let install = Directive::Install { codebook: newer_codebook.into(), reach: Reach::EVERYTHING };
+
+    assert!(matches!(Filing::default().apply(&newer_directive.into(), DIMS), Effect::Unreadable(2)));
+    assert!(matches!(Filing::default().apply(&install.encode(), DIMS), Effect::Unreadable(9)));
 }

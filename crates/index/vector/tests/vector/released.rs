@@ -1,0 +1,61 @@
+//! Commits filed under a codebook of the first version answer exactly as they did when it was the newest.
+
+use fixedbitset::FixedBitSet;
+use tidemark_segment::SectionWriter;
+use tidemark_vector::{Directive, Generation, Vectors};
+
+use crate::partition::{Partition, Search};
+
+const DIMS: usize = 32;
+const CELLS: usize = 512;
+const DOCUMENTS: usize = 30_000;
+
+/// No library's generator is used, as its numbers may change between versions.
+fn mix(number: u64) -> u64 {
+    let mixed = (number ^ number >> 31).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 29).wrapping_mul(0xd6e8_feb8_6659_fd93)
+}
+
+fn values(seed: usize) -> impl Iterator<Item = i8> {
+    (0..DIMS).map(move |dim| (mix((seed * DIMS + dim) as u64) as i64 >> 57) as i8)
+}
+
+fn near_a_centroid(number: usize) -> Vec<f32> {
+    values(number % CELLS).zip(values(CELLS + number)).map(|(a, b)| f32::from(a) + f32::from(b)).collect()
+}
+
+fn install(generation: u32) -> Directive {
+    let mut codebook = Vec::new();
+    let mut out = SectionWriter::new(&mut codebook);
+    let header = [1, generation, DIMS as u32, 0.7_f32.to_bits()];
+    out.section("c.header", &header.map(u32::to_le_bytes).concat()).unwrap();
+    let centroids: Vec<u8> = (0..CELLS).flat_map(values).map(|value| value as u8).collect();
+    out.section("c.cells", &centroids).unwrap();
+    out.section("c.length", &200_f32.to_le_bytes().repeat(CELLS)).unwrap();
+    out.finish().unwrap();
+    let floors: [u8; 32] = std::array::from_fn(|band| (8 * band).saturating_sub(44) as u8);
+    Directive::Install { codebook: codebook.into(), reach: postcard::from_bytes(&floors).unwrap() }
+}
+
+#[test]
+fn the_first_codebook_version_gives_its_recorded_answers() {
+    let mut partition = Partition::new(DIMS);
+    partition.add(&(0..DOCUMENTS).flat_map(near_a_centroid).collect::<Vec<_>>(), true);
+    let move_to = |generation, below| Directive::Move { generation: Generation(generation), below };
+    let (mut digest, mut approximate) = (0, 0);
+    for directive in [install(1), move_to(1, 100), move_to(1, 256), install(2), move_to(2, 200)] {
+        partition.apply(&directive);
+        for number in 0..60 {
+            let query = Vectors::quantize(&near_a_centroid(DOCUMENTS + number), DIMS).unwrap();
+            let eligible: FixedBitSet = (0..DOCUMENTS).step_by([1, 7, 101][number % 3]).collect();
+            let partitions = [1, 2, 8, 128][number % 4];
+            let search = Search { partitions, eligible: Some(&eligible), ..Search::new(&query) };
+            let hits = partition.search(search);
+            approximate += usize::from(hits != partition.search(Search { exact: true, ..search }));
+            for (score, document) in hits {
+                digest = mix(digest ^ (u64::from(score.to_bits()) << 32 | u64::from(document)));
+            }
+        }
+    }
+    assert_eq!((approximate, digest), (174, 17_507_973_282_756_653_647));
+}
