@@ -1,4 +1,5 @@
-//! The write path: commits of 100 puts and 100 deaths, with every 8 segments of a size merged into one.
+//! The write path: steps of 1,000 puts and 1,000 deaths in four commits, as a busy partition gets them. Every
+//! 7 segments of a size are merged into one, and the last is rewritten without a quarter of its rows.
 
 use std::time::Duration;
 
@@ -6,19 +7,21 @@ use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::Commit;
 use tidemark_keyword::{KeywordSegment, Tally, encode};
+use tidemark_segment::Format;
 use tidemark_workload::{Corpus, Version};
 
-use crate::{build, merge, open, timed};
+use crate::{build, merge, open, timed, write_to};
 
-const PUTS: u64 = 100;
-const FAN_IN: usize = 8;
-const TIERS: usize = 4;
+const PUTS: u64 = 1000;
+const COMMITS: u64 = 4;
+const FAN_IN: usize = 7;
+const TIERS: usize = 3;
 
 pub fn run(corpus: &Corpus) {
-    let commits = FAN_IN.pow(TIERS as u32) as u64;
+    let steps = FAN_IN.pow(TIERS as u32) as u64;
     // The rows that die. Each is first counted in, so that every count stays right.
     let mut file = Vec::new();
-    crate::write_documents(corpus, commits * PUTS..2 * commits * PUTS, &mut file);
+    crate::write_documents(corpus, steps * PUTS..2 * steps * PUTS, &mut file);
     let old = open(file.into());
     let tally = Tally::rebuild(Commit::ZERO, &[&old], |_| FixedBitSet::from_iter(0..old.rows() as usize));
     let mut dying: Vec<u32> = (0..old.rows()).collect();
@@ -27,8 +30,8 @@ pub fn run(corpus: &Corpus) {
     let mut merging = [Duration::ZERO; TIERS];
     let mut tiers: [Vec<KeywordSegment>; TIERS + 1] = Default::default();
     let (mut text_bytes, mut content_bytes) = (0, 0);
-    for commit in 0..commits {
-        let versions = (commit * PUTS..(commit + 1) * PUTS).map(Version::loaded);
+    for step in 0..steps {
+        let versions = (step * PUTS..(step + 1) * PUTS).map(Version::loaded);
         let puts: Vec<_> =
             versions.map(|version| (corpus.text(version), corpus.fields(version).json())).collect();
         let contents =
@@ -36,9 +39,13 @@ pub fn run(corpus: &Corpus) {
         text_bytes += puts.iter().map(|(text, fields)| text.len() + fields.len()).sum::<usize>();
         content_bytes += contents.iter().map(|content| content.len()).sum::<usize>();
         let segment = timed(&mut building, || build(&contents));
-        let born = Vec::from_iter(0..segment.rows());
-        let died = Vec::from_iter((0..PUTS).map(|_| dying.swap_remove(random.random_range(0..dying.len()))));
-        timed(&mut counting, || tally.apply(Commit(commit + 1), &[(&segment, &born)], &[(&old, &died)]));
+        for commit in 0..COMMITS {
+            let born = Vec::from_iter((commit as u32..segment.rows()).step_by(COMMITS as usize));
+            let died =
+                Vec::from_iter(born.iter().map(|_| dying.swap_remove(random.random_range(0..dying.len()))));
+            let commit = Commit(step * COMMITS + commit + 1);
+            timed(&mut counting, || tally.apply(commit, &[(&segment, &born)], &[(&old, &died)]));
+        }
         tiers[0].push(segment);
         for tier in 0..TIERS {
             if tiers[tier].len() == FAN_IN {
@@ -51,12 +58,16 @@ pub fn run(corpus: &Corpus) {
             }
         }
     }
-    let each = |time: Duration| time.as_secs_f64() * 1e6 / (commits * PUTS) as f64;
-    let puts = (commits * PUTS) as usize;
+    let (mut rewriting, last) = (Duration::ZERO, &tiers[TIERS][0]);
+    let kept = Vec::from_iter((0..last.rows()).filter(|_| random.random_ratio(3, 4)));
+    timed(&mut rewriting, || write_to(&mut Vec::new(), |out| KeywordSegment::merge(&[(last, &kept)], out)));
+    let each = |time: Duration| time.as_secs_f64() * 1e6 / (steps * PUTS) as f64;
+    let puts = (steps * PUTS) as usize;
     println!("a put: {} B of text and fields, {} B encoded", text_bytes / puts, content_bytes / puts);
     println!("encode {:.1} µs, build {:.1} µs", each(encoding), each(building));
     println!("statistics {:.1} µs for a put and a death", each(counting));
     for (tier, time) in (1..).zip(merging) {
         println!("merge into {} rows {:.1} µs", PUTS * (FAN_IN as u64).pow(tier), each(time));
     }
+    println!("rewrite {:.1} µs", each(rewriting));
 }
