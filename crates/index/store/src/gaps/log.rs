@@ -1,6 +1,6 @@
 //! The gaps between one pair of indexes, in order of time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parking_lot::RwLock;
 use tidemark_core::{Commit, Commits, Index, Timestamp};
@@ -10,6 +10,8 @@ use crate::table::{Ordinal, packed::PackedCommit};
 
 /// Open gaps are copied out this many at a time at most, to keep the lock short.
 const MAX_BATCH: usize = 1024;
+/// A mark takes as many bytes as three gaps.
+const MARK_SPACING: usize = 32;
 
 /// A put, which a view includes by its pinned commits, or a delete, which it includes by its seals.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,18 +41,66 @@ struct Closed {
     by: Event,
 }
 
-/// The closed gaps whose times fall in one second.
-#[derive(Default)]
-struct Second {
-    /// A view that reaches both of these includes every closing event.
+/// A view that reaches both of these includes every one of some events.
+#[derive(Clone, Copy, Default)]
+struct Reach {
     puts: Commits,
     deletes: Commits,
-    gaps: Vec<Closed>,
+}
+
+impl Reach {
+    fn add(&mut self, event: Event) {
+        let bound = &mut (if event.is_delete { &mut self.deletes } else { &mut self.puts })[event.index];
+        *bound = event.commit.get().max(*bound);
+    }
+
+    fn is_in(&self, view: &View) -> bool {
+        view.at.reaches(&self.puts) && view.seals.reaches(&self.deletes)
+    }
+}
+
+/// The closed gaps whose times fall in one second, in the order in which they were closed.
+///
+/// Most close within moments, but later edits and deletes of the second's documents add a trickle for ever. The
+/// marks let a reader skip, and pruning drop, the bulk that came before.
+#[derive(Default)]
+struct Second {
+    reach: Reach,
+    gaps: VecDeque<Closed>,
+    /// For each whole run of [`MARK_SPACING`] gaps, the reach of all up to its end.
+    marks: VecDeque<Reach>,
 }
 
 impl Second {
-    fn is_closed_in(&self, view: &View) -> bool {
-        view.at.reaches(&self.puts) && view.seals.reaches(&self.deletes)
+    fn add(&mut self, gap: Closed) {
+        self.reach.add(gap.by);
+        self.gaps.push_back(gap);
+        if self.gaps.len().is_multiple_of(MARK_SPACING) {
+            self.marks.push_back(self.reach);
+        }
+    }
+
+    fn runs_closed_in(&self, view: &View) -> usize {
+        self.marks.partition_point(|reach| reach.is_in(view))
+    }
+
+    /// The gaps that may not be closed in `view`.
+    fn unsettled(&self, view: &View) -> impl Iterator<Item = &Closed> {
+        self.gaps.range(self.runs_closed_in(view) * MARK_SPACING..)
+    }
+
+    /// Returns whether any gap is left.
+    fn prune(&mut self, oldest: &View) -> bool {
+        if self.marks.front().is_some_and(|reach| reach.is_in(oldest)) {
+            let runs = self.runs_closed_in(oldest);
+            self.marks.drain(..runs);
+            self.gaps.drain(..runs * MARK_SPACING);
+            if self.gaps.len() < self.gaps.capacity() / 4 {
+                self.gaps.shrink_to_fit();
+                self.marks.shrink_to_fit();
+            }
+        }
+        !self.reach.is_in(oldest)
     }
 }
 
@@ -67,10 +117,8 @@ impl State {
         if by.is_in(&View { at: self.oldest, seals: self.oldest }) {
             return;
         }
-        let second = self.closed.entry(since.0 / 1000).or_default();
-        let bound = &mut (if by.is_delete { &mut second.deletes } else { &mut second.puts })[by.index];
-        *bound = by.commit.get().max(*bound);
-        second.gaps.push(Closed { ordinal, millisecond: (since.0 % 1000) as u16, by });
+        let gap = Closed { ordinal, millisecond: (since.0 % 1000) as u16, by };
+        self.closed.entry(since.0 / 1000).or_default().add(gap);
     }
 }
 
@@ -98,7 +146,7 @@ impl GapLog {
         if !state.oldest.reaches(&oldest) {
             state.oldest = state.oldest.merge(oldest);
             let view = View { at: state.oldest, seals: state.oldest };
-            state.closed.retain(|_, second| !second.is_closed_in(&view));
+            state.closed.retain(|_, second| second.prune(&view));
         }
     }
 
@@ -138,10 +186,10 @@ impl GapLog {
         while next <= until.0 / 1000 {
             let state = self.0.read();
             let mut seconds = state.closed.range(next..=until.0 / 1000);
-            let Some((&start, second)) = seconds.find(|(_, second)| !second.is_closed_in(view)) else {
+            let Some((&start, second)) = seconds.find(|(_, second)| !second.reach.is_in(view)) else {
                 break;
             };
-            let unclosed = second.gaps.iter().filter(|gap| !gap.by.is_in(view));
+            let unclosed = second.unsettled(view).filter(|gap| !gap.by.is_in(view));
             let gaps =
                 unclosed.map(|gap| (Timestamp(start * 1000 + i64::from(gap.millisecond)), gap.ordinal));
             batch.extend(gaps.filter(|gap| (from..=until).contains(&gap.0)));
@@ -150,5 +198,38 @@ impl GapLog {
             drain(&mut batch, &mut until);
             next = start + 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::PerIndex;
+
+    use super::*;
+
+    fn view(commit: u64) -> View {
+        let at = PerIndex::from_fn(|_| Commit(commit));
+        View { at, seals: at }
+    }
+
+    #[test]
+    fn late_events_keep_neither_a_seconds_bulk_in_memory_nor_a_reader_scanning_it() {
+        let (log, since) = (GapLog::default(), Timestamp(5000));
+        // Events come roughly in order, and one long after the rest.
+        let commit = |gap: u32| if gap == 9999 { 900 } else { u64::from(gap / 100 + gap % 3 + 1) };
+        (0..10_000).for_each(|gap| {
+            log.add_closed(since, Ordinal(gap), Event::put(Index::Dense, Commit(commit(gap))))
+        });
+        for at in (0..110).chain([899]) {
+            log.prune(view(at / 2).at);
+            let mut leads = Vec::new();
+            log.visit(&view(at), since, since, |_, ordinal| {
+                leads.push(ordinal.0);
+                since
+            });
+            assert_eq!(leads, Vec::from_iter((0..10_000).filter(|&gap| commit(gap) > at)));
+            assert!(log.0.read().closed[&5].unsettled(&view(at)).count() < leads.len() + 250);
+        }
+        assert!(log.0.read().closed[&5].gaps.capacity() <= 2 * MARK_SPACING);
     }
 }
