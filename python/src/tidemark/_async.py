@@ -1,43 +1,46 @@
-"""The asyncio client. `_sync.py` describes each method."""
+"""The asyncio client."""
 
 import asyncio
-import os
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
-from datetime import datetime, timedelta
-from typing import Self, Unpack
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from datetime import datetime
+from functools import wraps
+from typing import Any, Concatenate, Self, Unpack
 
 import httpx
 
-from ._calls import Call, Calls, Outcome, T, Wait, trust
+from ._base import BaseClient
+from ._calls import Call, Calls, Outcome, P, T
 from ._delivery import Delivery
 from ._requests import Op, Query
-from ._results import Document, Held, Hold, Json, Page, Saved
-from ._session import Commits, Index
+from ._results import Page
+from ._session import Index
 
 
-class AsyncClient:
+def _awaited(
+    call: Callable[Concatenate[Calls, P], Call[T]],
+) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
+    @wraps(call)
+    async def method(client: "AsyncClient", /, *args: P.args, **options: P.kwargs) -> T:
+        return await client._run(call(client._calls, *args, **options))
+
+    return method
+
+
+class AsyncClient(BaseClient[httpx.AsyncClient]):
     """`Client`, for asyncio. Tasks may share it."""
 
-    def __init__(
-        self,
-        urls: str | Sequence[str] | None = None,
-        *,
-        key: str | None = None,
-        ca: str | os.PathLike[str] | None = None,
-        models: Mapping[Index, str] | None = None,
-    ) -> None:
-        self._calls = Calls(urls, key, models)
-        self._http = httpx.AsyncClient(verify=trust(ca))
+    _http_class = httpx.AsyncClient
 
-    @property
-    def session(self) -> Commits:
-        return self._calls.session
-
-    def advance(self, session: Commits | str) -> None:
-        self._calls.advance(session)
-
-    async def search(self, text: str | None = None, **query: Unpack[Query]) -> Page:
-        return await self._run(self._calls.search(text, query))
+    search = _awaited(Calls.search)
+    document = _awaited(Calls.document)
+    read = _awaited(Calls.read)
+    write = _awaited(Calls.write)
+    remove_writer = _awaited(Calls.remove_writer)
+    missing = _awaited(Calls.missing)
+    hold = _awaited(Calls.hold)
+    holds = _awaited(Calls.holds)
+    end_hold = _awaited(Calls.end_hold)
+    status = _awaited(Calls.status)
 
     async def pages(self, text: str | None = None, **query: Unpack[Query]) -> AsyncIterator[Page]:
         while True:
@@ -46,35 +49,8 @@ class AsyncClient:
                 return
             query["cursor"] = page.cursor
 
-    async def document(self, id: str) -> Document | None:
-        return await self._run(self._calls.document(id))
-
-    async def read(self, index: Index, ids: Iterable[str], *, at: int | None = None) -> list[Held]:
-        return await self._run(self._calls.read(index, ids, at))
-
-    async def write(self, index: Index, ops: Iterable[Op], *, wait: Wait = "saved") -> Saved:
-        return await self._run(self._calls.write(index, ops, wait))
-
     def writer(self, index: Index, name: str | None = None, *, patience: float = 300.0) -> "AsyncWriter":
         return AsyncWriter(self, Delivery(self._calls, index, name, patience))
-
-    async def remove_writer(self, index: Index, name: str) -> None:
-        await self._run(self._calls.remove_writer(index, name))
-
-    async def missing(self, index: Index, *, limit: int = 1000) -> dict[str, datetime]:
-        return await self._run(self._calls.missing(index, limit))
-
-    async def hold(self, label: str, lasts: timedelta, *, at: Commits | None = None) -> Hold:
-        return await self._run(self._calls.hold(label, lasts, at))
-
-    async def holds(self) -> list[Hold]:
-        return await self._run(self._calls.holds())
-
-    async def end_hold(self, id: str) -> None:
-        await self._run(self._calls.end_hold(id))
-
-    async def status(self) -> Json:
-        return await self._run(self._calls.status())
 
     async def close(self) -> None:
         await self._http.aclose()

@@ -6,11 +6,10 @@ or the error that came instead.
 
 import os
 import random
-import ssl
 import threading
 from collections.abc import Generator, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, ParamSpec, TypeVar, Unpack
 from urllib.parse import quote
 
 import httpx
@@ -20,6 +19,7 @@ from ._requests import Op, Query, encode, encode_op, encode_write
 from ._results import Document, Held, Hold, Json, Page, Saved
 from ._session import Commits, Index
 
+P = ParamSpec("P")
 T = TypeVar("T")
 Outcome = httpx.Response | httpx.TransportError | None
 Call = Generator[httpx.Request | float, Outcome, T]
@@ -29,11 +29,6 @@ CONNECT_SECONDS = 2.0
 # Longer than a gateway takes over anything but a search: 10 s to save, and 30 s until searchable.
 ANSWER_SECONDS = 45.0
 SEARCH_GRACE_SECONDS = 1.0
-
-
-def trust(ca: str | os.PathLike[str] | None) -> ssl.SSLContext | bool:
-    ca = ca or os.environ.get("TIDEMARK_CA")
-    return ssl.create_default_context(cafile=ca) if ca else True
 
 
 def path_part(text: str) -> str:
@@ -97,26 +92,28 @@ class Calls:
                 break
         raise errors[-1]
 
-    def search(self, text: str | None, query: Query) -> Call[Page]:
+    def search(self, text: str | None = None, **query: Unpack[Query]) -> Call[Page]:
         # Naming old commits is a choice to look back, which the session would forbid.
         session = None if query.get("at") or query.get("cursor") else str(self.session)
         seconds = (query.get("timeout_ms") or 2000) / 1000 + SEARCH_GRACE_SECONDS
         body = encode({"text": text, "session": session, "models": self._models, **query})
         return Page.from_json((yield from self.send("POST", "/v1/search", body, seconds=seconds)))
 
-    def write(self, index: Index, ops: Iterable[Op], wait: Wait) -> Call[Saved]:
+    def write(self, index: Index, ops: Iterable[Op], *, wait: Wait = "saved") -> Call[Saved]:
+        """One batch, which lands whole or not at all. `writer` takes any number of ops, and retries."""
         return self.write_encoded(index, [encode_op(op) for op in ops], wait=wait)
 
     def write_encoded(self, index: Index, ops: list[bytes], **options: Any) -> Call[Saved]:
         body = encode_write(ops, {"models": self._models, **options})
         return Saved.from_json((yield from self.send("POST", f"/v1/indexes/{index}/write", body)))
 
-    def read(self, index: Index, ids: Iterable[str], at: int | None) -> Call[list[Held]]:
+    def read(self, index: Index, ids: Iterable[str], *, at: int | None = None) -> Call[list[Held]]:
         body = encode({"ids": list(ids), "at": at, "session": str(self.session) if at is None else None})
         answer = yield from self.send("POST", f"/v1/indexes/{index}/read", body)
         return [Held.from_json(held) for held in answer["documents"]]
 
     def document(self, id: str) -> Call[Document | None]:
+        """`None` if it is unknown, sealed, or not yet in all three indexes."""
         try:
             answer = yield from self.send("GET", f"/v1/documents/{path_part(id)}?session={self.session}")
         except ApiError as error:
@@ -125,7 +122,8 @@ class Calls:
             raise
         return Document.from_json(answer)
 
-    def missing(self, index: Index, limit: int) -> Call[dict[str, datetime]]:
+    def missing(self, index: Index, *, limit: int = 1000) -> Call[dict[str, datetime]]:
+        """The oldest ids that another index holds and this one lacks, each with since when."""
         found: list[Json] = []
         after = ""
         while len(found) < limit:
@@ -136,7 +134,7 @@ class Calls:
             after = f"?cursor={path_part(page['cursor'])}"
         return {document["id"]: datetime.fromisoformat(document["since"]) for document in found[:limit]}
 
-    def hold(self, label: str, lasts: timedelta, at: Commits | None) -> Call[Hold]:
+    def hold(self, label: str, lasts: timedelta, *, at: Commits | None = None) -> Call[Hold]:
         body = encode({"label": label, "ttl_seconds": int(lasts.total_seconds()), "at": at})
         return Hold.from_json((yield from self.send("POST", "/v1/holds", body, repeatable=False)))
 
@@ -147,6 +145,7 @@ class Calls:
         yield from self.send("DELETE", f"/v1/holds/{path_part(id)}")
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:
+        """Stops counting the watermark of a writer that has stopped for good."""
         yield from self.send("DELETE", f"/v1/indexes/{index}/writers/{path_part(name)}")
 
     def status(self) -> Call[Json]:
