@@ -110,6 +110,8 @@ fn faults_name_the_file_the_line_and_the_cause() {
         ("f.csv", b"id;text;fee\na;x;1,5\n", "`fee` is \"1,5\", a number with a comma"),
         ("f.csv", b"id;text;fee\na;x;1.250\n", "whose point may part thousands"),
         ("f.csv", long_id.as_bytes(), "the id has 513 bytes"),
+        ("f.csv", b"id,text,pages\na,x,3\nTotal,,3\n", "line 3: the row is a spreadsheet's total"),
+        ("f.csv", b"id;text\na;x\nGrand total:;1\n", "line 3: the row is a spreadsheet's total"),
         ("f.csv", b"id,text\n", "holds no filings"),
         ("f.jsonl", b"{\"id\": 1, \"text\": \"x\"}\n\n{\"id\": 2,}\n", "f.jsonl, line 3: not valid JSON"),
         ("f.jsonl", b"{\"id\": 1, \"body\": \"x\"}\n", "no text, `vector` or `tokens` among [\"body\"]"),
@@ -124,6 +126,12 @@ fn faults_name_the_file_the_line_and_the_cause() {
         let message = read(name, content, &[]).unwrap_err();
         assert!(message.contains(cause), "{message:?} should name {cause:?}");
     }
+}
+
+#[test]
+fn a_filing_may_be_named_total_or_have_no_text() {
+    let filings = read("f.csv", "id,text\nDoe v. Total,Affirmed.\nscan-7,\n", &[]).unwrap();
+    assert_eq!((&filings[0]["text"], &filings[1]["text"]), (&json!("Affirmed."), &json!("")));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use super::{MAX_ROW_BYTES, Rows, cell, decode, open};
 use crate::{BadInput, Input, Place, error::excerpt, filing::Row, options::column_name};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
+const SUM_LABELS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
 /// Read after the file. A quote that is never closed swallows it, and would otherwise go unnoticed.
 const LAST_LINE: &str = "\n\u{1}end\u{1}";
 
@@ -54,9 +55,24 @@ fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Re
     {
         return Err("the row repeats the header; remove it".into());
     }
+    if is_sum(names, &cells, input) {
+        return Err("the row is a spreadsheet's total, not a filing; remove it".into());
+    }
     // A column with no name is padding, or a data frame's row numbers.
     let wanted = names.iter().zip(cells).filter(|(name, _)| !name.is_empty() && !input.is_ignored(name));
     wanted.map(|(name, cell)| Ok((name.clone(), cell::value(name, &cell, delimiter, input)?))).collect()
+}
+
+/// Whether the id is a label such as `Total` or `ca1 Total`, with at most a count where the text should be.
+fn is_sum(names: &[String], cells: &[String], input: &Input) -> bool {
+    let columns = || names.iter().zip(cells.iter().map(|cell| cell.trim()));
+    let is_label = |cell: &str| {
+        let word = cell.trim_end_matches(':').rsplit(' ').next().unwrap_or_default();
+        SUM_LABELS.iter().any(|label| word.eq_ignore_ascii_case(label))
+    };
+    let is_content = |name: &str| input.is_text(name) || ["vector", "tokens"].contains(&name);
+    columns().any(|(name, cell)| input.is_id(name) && is_label(cell))
+        && columns().all(|(name, cell)| !is_content(name) || cell.bytes().all(|byte| byte.is_ascii_digit()))
 }
 
 /// The rows that are not blank.
