@@ -57,16 +57,16 @@ impl<'a> Binding<'a> {
     }
 
     /// Rows may come in any order, though ascending is quickest.
-    pub fn matches(&mut self, row: u32) -> bool {
-        self.candidates[row as usize]
-            && match &mut self.check {
-                Check::Certain => true,
-                Check::Positions(condition, places) => {
-                    places.row = row;
-                    condition.holds(places)
-                }
-                Check::Text(query, segment) => query.matches(&segment.text(row)),
+    pub fn matches(&mut self, row: u32, stop: Stop<'_>) -> Result<bool, Stopped> {
+        match &mut self.check {
+            _ if !self.candidates[row as usize] => Ok(false),
+            Check::Certain => Ok(true),
+            Check::Positions(condition, places) => {
+                places.row = row;
+                condition.holds(places, stop)
             }
+            Check::Text(query, segment) => query.try_matches(&segment.text(row), stop),
+        }
     }
 
     /// From now on, rows outside `filter` do not match.

@@ -12,6 +12,48 @@ pub trait Places {
     fn starts(&mut self, unit: Unit) -> &[u32];
 }
 
+/// A pass over fewer positions takes microseconds, and is not worth a look at the clock.
+const LONG_LIST: usize = 4096;
+
+/// Places that run dry once the search is told to stop, so that one huge document cannot keep it going.
+pub(crate) struct Stoppable<'a, P, E> {
+    places: &'a mut P,
+    stop: &'a mut dyn FnMut() -> Result<(), E>,
+    outcome: Result<(), E>,
+}
+
+/// Whatever `work` makes of places that have run dry is wrong, so it never gets out of here.
+pub(crate) fn unless_stopped<P: Places, T, E>(
+    places: &mut P,
+    stop: &mut dyn FnMut() -> Result<(), E>,
+    work: impl FnOnce(&mut Stoppable<'_, P, E>) -> T,
+) -> Result<T, E> {
+    let mut stoppable = Stoppable { places, stop, outcome: Ok(()) };
+    let found = work(&mut stoppable);
+    stoppable.outcome.map(|()| found)
+}
+
+impl<P: Places, E> Places for Stoppable<'_, P, E> {
+    fn has(&mut self, term: TermId) -> bool {
+        self.places.has(term)
+    }
+
+    fn positions(&mut self, term: TermId) -> &[u32] {
+        if self.outcome.is_err() {
+            return &[];
+        }
+        let positions = self.places.positions(term);
+        if positions.len() >= LONG_LIST {
+            self.outcome = (self.stop)();
+        }
+        positions
+    }
+
+    fn starts(&mut self, unit: Unit) -> &[u32] {
+        self.places.starts(unit)
+    }
+}
+
 /// The positions of the first and last word of a place where a pattern is found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Span {
@@ -20,12 +62,21 @@ pub(crate) struct Span {
 }
 
 impl Condition {
-    pub fn holds(&self, places: &mut impl Places) -> bool {
+    /// Gives up with the first error from `stop`, which it asks between passes over a long document.
+    pub fn holds<E>(
+        &self,
+        places: &mut impl Places,
+        stop: &mut dyn FnMut() -> Result<(), E>,
+    ) -> Result<bool, E> {
+        unless_stopped(places, stop, |places| self.is_met(places))
+    }
+
+    fn is_met(&self, places: &mut impl Places) -> bool {
         match self {
             Self::Has(pattern) => pattern.occurs(places),
-            Self::All(parts) => parts.iter().all(|part| part.holds(places)),
-            Self::Any(parts) => parts.iter().any(|part| part.holds(places)),
-            Self::Not(inner) => !inner.holds(places),
+            Self::All(parts) => parts.iter().all(|part| part.is_met(places)),
+            Self::Any(parts) => parts.iter().any(|part| part.is_met(places)),
+            Self::Not(inner) => !inner.is_met(places),
         }
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Condition, Pattern, Places, Query, TermId, Unit,
-    matching::{Span, distinct},
+    matching::{Span, distinct, unless_stopped},
     scan::Scan,
 };
 
@@ -32,9 +32,11 @@ struct Match {
 }
 
 /// The passage of `text` with the most telling matches, or its beginning if there are none.
-pub fn snippet(query: &Query, text: &str) -> Snippet {
+/// It gives up as [`Condition::holds`] does.
+pub fn snippet<E>(query: &Query, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<Snippet, E> {
     let mut scan = Scan::new(query, text);
-    let (matches, weights) = find_matches(query, &mut scan);
+    let (mut matches, weights) = unless_stopped(&mut scan, stop, |places| find_matches(query, places))?;
+    matches.sort_by_key(|found| found.span);
     let (first, last) = match best_window(&matches, &weights) {
         Some(window) => {
             let earliest = window.first.saturating_sub(LEAD_WORDS);
@@ -48,7 +50,7 @@ pub fn snippet(query: &Query, text: &str) -> Snippet {
         }
         None => (0, WORDS - 1),
     };
-    let Some(&(mut start, _)) = scan.offsets.get(first as usize) else { return Snippet::default() };
+    let Some(&(mut start, _)) = scan.offsets.get(first as usize) else { return Ok(Snippet::default()) };
     let mut end = scan.offsets[(last as usize).min(scan.offsets.len() - 1)].1;
     let is_edge = |character: char| !character.is_whitespace() && !character.is_alphanumeric();
     let before = &text[text.ceil_char_boundary(start.saturating_sub(EDGE_BYTES))..start];
@@ -70,11 +72,11 @@ pub fn snippet(query: &Query, text: &str) -> Snippet {
             _ => {}
         }
     }
-    Snippet { text: text[start..end].to_owned(), highlights }
+    Ok(Snippet { text: text[start..end].to_owned(), highlights })
 }
 
-/// Every match in order, and the weight of each part of the query.
-fn find_matches(query: &Query, scan: &mut Scan) -> (Vec<Match>, Vec<u32>) {
+/// Every match, and the weight of each part of the query.
+fn find_matches(query: &Query, places: &mut impl Places) -> (Vec<Match>, Vec<u32>) {
     let mut patterns = Vec::new();
     // What is left of a term's repeats once the patterns have had theirs is its use as a plain word.
     let mut plain_uses: Vec<u32> = query.terms().iter().map(|term| term.repeats).collect();
@@ -89,14 +91,13 @@ fn find_matches(query: &Query, scan: &mut Scan) -> (Vec<Match>, Vec<u32>) {
 
     let (mut matches, mut weights) = (Vec::new(), Vec::new());
     for (part, pattern) in distinct(&patterns).copied().chain(&plain).enumerate() {
-        let spans = pattern.spans(scan);
+        let spans = pattern.spans(places);
         // With no corpus at hand, long words and those that this text uses little count as the telling ones.
         let mut letters = 0;
         for_each_term(pattern, &mut |term| letters += query.terms()[term].text.len().min(10) as u32);
         weights.push(letters * 64 / (spans.len() as u32 + 3).ilog2());
         matches.extend(spans.into_iter().map(|span| Match { span, part }));
     }
-    matches.sort_by_key(|found| found.span);
     (matches, weights)
 }
 

@@ -4,7 +4,7 @@ use tidemark_text::{Query, Syntax, snippet};
 
 /// The snippet, with its highlights in brackets.
 fn marked(query: &str, text: &str) -> String {
-    let found = snippet(&Query::parse(query, Syntax::Legal).unwrap(), text);
+    let found = snippet(&Query::parse(query, Syntax::Legal).unwrap(), text, &mut || Ok::<_, ()>(())).unwrap();
     let mut characters: Vec<char> = found.text.chars().collect();
     for &[start, end] in found.highlights.iter().rev() {
         characters.insert(end as usize, ']');

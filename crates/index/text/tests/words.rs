@@ -86,7 +86,7 @@ proptest! {
             Query::parse(&query, Syntax::Plain).unwrap()
         });
         for text in [&text, &query] {
-            let found = snippet(&parsed, text);
+            let found = snippet(&parsed, text, &mut || Ok::<_, ()>(())).unwrap();
             prop_assert!(text.contains(&found.text));
             prop_assert!(!parsed.matches(text) || !found.highlights.is_empty());
             prop_assert!(found.highlights.as_flattened().is_sorted());

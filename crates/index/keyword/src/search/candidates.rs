@@ -169,7 +169,7 @@ impl Run<'_> {
             }
             if let Some(binding) = &mut plan.binding {
                 self.spend(plan.lengths.of(row) as usize)?;
-                if !binding.matches(row) {
+                if !binding.matches(row, &mut || self.collector.check())? {
                     continue;
                 }
             }

@@ -55,7 +55,12 @@ fn random_queries_agree_with_the_naive_matcher() {
                 rows.shuffle(random);
                 for row in rows {
                     let document = part.documents[row as usize];
-                    assert_eq!(binding.matches(row), verdicts[document], "{source} on {}", written[document]);
+                    assert_eq!(
+                        binding.matches(row, &mut || Ok(())),
+                        Ok(verdicts[document]),
+                        "{source} on {}",
+                        written[document]
+                    );
                     assert_eq!(query.matches(&written[document]), verdicts[document], "{source}");
                 }
             }

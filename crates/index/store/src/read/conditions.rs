@@ -71,7 +71,9 @@ impl<'a> Conditions<'a> {
         if self.filters.is_some_and(|filters| !filters.matches(location)) {
             return Ok(false);
         }
-        Ok(self.binding(location.segment)?.is_none_or(|binding| binding.matches(location.row)))
+        let stop = self.stop;
+        let binding = self.binding(location.segment)?;
+        binding.map_or(Ok(true), |binding| binding.matches(location.row, &mut || check(stop)))
     }
 
     fn binding(&mut self, segment: usize) -> Result<Option<&mut Binding<'a>>, Stopped> {

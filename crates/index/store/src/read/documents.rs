@@ -1,7 +1,7 @@
 //! Requests that name their documents.
 
 use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision};
-use tidemark_text::Query;
+use tidemark_text::{Snippet, snippet};
 use tidemark_wire::{
     Refusal,
     shard::{Content, DocumentReply, Fetch, Fetched, GetDocument, Held, Read, ReadReply},
@@ -32,12 +32,12 @@ impl Found<'_> {
         self.segment.format.text.text(self.row)
     }
 
-    fn fetched(&self, snippets: Option<&Query>) -> Fetched {
+    fn fetched(&self, snippet: Option<Snippet>) -> Fetched {
         Fetched {
             id: self.segment.catalog.id(self.row).into(),
             revisions: self.revisions,
             fields: self.segment.format.text.fields(self.row).into(),
-            snippet: snippets.map(|query| tidemark_text::snippet(query, &self.text())),
+            snippet,
         }
     }
 }
@@ -64,10 +64,10 @@ impl Store {
     pub fn fetch(&self, request: &Fetch, stop: &dyn Fn() -> bool) -> Result<Vec<Option<Fetched>>, Refusal> {
         self.with_view(request.view, |reader| {
             let fetch = |&key| {
-                if request.snippets.is_some() {
-                    check(stop)?;
-                }
-                Ok(reader.find_eligible(key)?.map(|found| found.fetched(request.snippets.as_deref())))
+                let Some(found) = reader.find_eligible(key)? else { return Ok(None) };
+                let Some(query) = &request.snippets else { return Ok(Some(found.fetched(None))) };
+                check(stop)?;
+                Ok(Some(found.fetched(Some(snippet(query, &found.text(), &mut || check(stop))?))))
             };
             request.keys.iter().map(fetch).collect()
         })

@@ -4,6 +4,8 @@ mod error;
 mod lexer;
 mod parser;
 
+use std::convert::Infallible;
+
 use serde::{Deserialize, Serialize};
 
 pub use error::{Problem, QueryError};
@@ -108,10 +110,16 @@ impl Query {
 
     /// Whether a document with this text matches.
     pub fn matches(&self, text: &str) -> bool {
+        let Ok(verdict) = self.try_matches::<Infallible>(text, &mut || Ok(()));
+        verdict
+    }
+
+    /// As [`Self::matches`], but gives up as [`Condition::holds`] does.
+    pub fn try_matches<E>(&self, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<bool, E> {
         let mut scan = Scan::new(self, text);
         match &self.condition {
-            Some(condition) => condition.holds(&mut scan),
-            None => scan.found_any(),
+            Some(condition) => condition.holds(&mut scan, stop),
+            None => Ok(scan.found_any()),
         }
     }
 }
