@@ -1,9 +1,17 @@
 //! The place where a backup's files lie. Each file is written whole, with a version, its name and a checksum.
 
-use std::{fmt, fs::DirBuilder, os::unix::fs::DirBuilderExt, path::Path as FolderPath};
+use std::{
+    fmt,
+    fs::{DirBuilder, File},
+    io,
+    os::unix::fs::DirBuilderExt,
+    path::Path as FolderPath,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use object_store::{
-    ObjectStore, ObjectStoreExt,
+    ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -11,6 +19,7 @@ use object_store::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_env::state_file;
+use tokio::time::{Instant, sleep};
 
 use crate::error::{Error, Result};
 
@@ -26,14 +35,23 @@ const CREDENTIAL_SOURCES: [AmazonS3ConfigKey; 5] = [
     AmazonS3ConfigKey::MetadataEndpoint,
 ];
 
+/// The S3 client's own retries end within seconds, and never renew a request's credentials. So it gets few, and
+/// an outage is sat out here.
+const CLIENT_RETRIES: usize = 2;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
 pub struct Archive {
     location: String,
     store: Box<dyn ObjectStore>,
+    patience: Duration,
+    /// Until then, a failure more likely means a wrong setting than an outage, and is reported at once.
+    has_answered: AtomicBool,
 }
 
 impl Archive {
-    /// `location` is a folder or `s3://BUCKET/PREFIX`. S3 is set up by the usual `AWS_` variables.
-    pub fn open(location: &str) -> Result<Self> {
+    /// `location` is a folder or `s3://BUCKET/PREFIX`. S3 is set up by the usual `AWS_` variables, and may be
+    /// out of service for as long as `patience`.
+    pub fn open(location: &str, patience: Duration) -> Result<Self> {
         let store: Box<dyn ObjectStore> = match location.split_once("://") {
             None if !FolderPath::new(location).is_dir() => return Err(Error::Location(location.into())),
             None => Box::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true)),
@@ -45,38 +63,68 @@ impl Archive {
                 if CREDENTIAL_SOURCES.iter().all(|source| builder.get_config_value(source).is_none()) {
                     return Err(Error::NoCredentials);
                 }
-                Box::new(PrefixStore::new(builder.build()?, prefix))
+                let retries = RetryConfig { max_retries: CLIENT_RETRIES, ..RetryConfig::default() };
+                Box::new(PrefixStore::new(builder.with_retry(retries).build()?, prefix))
             }
             Some(_) => return Err(Error::Location(location.into())),
         };
-        Ok(Self { location: location.trim_end_matches('/').into(), store })
+        let patience = if location.contains("://") { patience } else { Duration::ZERO };
+        Ok(Self {
+            location: location.trim_end_matches('/').into(),
+            store,
+            patience,
+            has_answered: false.into(),
+        })
     }
 
     /// Like [`Self::open`], but makes a missing folder, which only its owner can read.
-    pub fn create(location: &str) -> Result<Self> {
+    pub fn create(location: &str, patience: Duration) -> Result<Self> {
         if !location.contains("://") {
-            let made = DirBuilder::new().recursive(true).mode(0o700).create(location);
-            made.map_err(|error| Error::Folder(location.into(), error))?;
+            make_folder(FolderPath::new(location)).map_err(|error| Error::Folder(location.into(), error))?;
         }
-        Self::open(location)
+        Self::open(location, patience)
     }
 
     /// Replaces the file in one step, durably.
     pub(crate) async fn write<T: Serialize>(&self, name: &str, value: &T) -> Result<()> {
-        self.store.put(&name.into(), state_file::encode(FORMAT_VERSION, &(name, value)).into()).await?;
+        let bytes = PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value)));
+        self.patiently(async || self.store.put(&name.into(), bytes.clone()).await).await?;
         Ok(())
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
         let shown = format!("{self}/{name}");
-        let bytes = match self.store.get(&name.into()).await {
+        let bytes = match self.patiently(async || self.store.get(&name.into()).await?.bytes().await).await {
             Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(shown)),
-            found => found?.bytes().await?,
+            found => found?,
         };
         let (written_as, value): (String, T) =
             state_file::decode(&shown, FORMAT_VERSION, &bytes).map_err(Error::Unreadable)?;
         if written_as == name { Ok(value) } else { Err(Error::Misplaced(shown)) }
     }
+
+    async fn patiently<T>(&self, call: impl AsyncFn() -> object_store::Result<T>) -> object_store::Result<T> {
+        let started = Instant::now();
+        loop {
+            match call().await {
+                Err(object_store::Error::Generic { .. })
+                    if self.has_answered.load(Relaxed) && started.elapsed() < self.patience => {}
+                outcome => {
+                    self.has_answered.store(true, Relaxed);
+                    return outcome;
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// The store syncs what lies below the folder, but not the names that lead to it.
+fn make_folder(folder: &FolderPath) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 impl fmt::Display for Archive {

@@ -25,9 +25,7 @@ const RELEASE_TIME: Duration = Duration::from_secs(5);
 
 /// Backs up the newest commits, which cover every write that has been acknowledged.
 pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar) -> Result<Backup> {
-    if Backup::manifest(&archive).await?.is_some() {
-        return Err(Error::AlreadyExists(archive.to_string()));
-    }
+    check_unused(&archive).await?;
     progress.set_message("copying");
     progress.set_length(0);
     for partition in 0..cluster.settings.partitions {
@@ -42,8 +40,14 @@ pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar)
         seals: Seals { through: at, followed: false, deletes, recent: PerIndex::default() },
     };
     backup.save_seals().await?;
+    // Another run may have finished here meanwhile, and be followed. Not every store has conditional writes.
+    check_unused(&backup.archive).await?;
     backup.save_manifest().await?;
     Ok(backup)
+}
+
+async fn check_unused(archive: &Archive) -> Result<()> {
+    Backup::manifest(archive).await?.map_or(Ok(()), |_| Err(Error::AlreadyExists(archive.to_string())))
 }
 
 pub(crate) struct Copier<'a> {

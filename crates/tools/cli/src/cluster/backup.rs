@@ -14,6 +14,8 @@ use crate::client::{
 
 /// Seals that end longer ago than this may be those of a follower that died unnoticed.
 const OLDEST_UNQUESTIONED_SEALS: Duration = Duration::from_secs(3600);
+/// As the other commands' `--timeout` is by default.
+const VERIFY_PATIENCE: Duration = Duration::from_secs(300);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -69,7 +71,7 @@ pub struct RestoreArgs {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { place, follow, caller } => {
-            let archive = Archive::create(&place.location)?;
+            let archive = Archive::create(&place.location, caller.timeout)?;
             let cluster = connect(&caller).await?;
             let backup = tidemark_backup::create(&cluster, archive, &progress()).await?;
             print(contents(&backup))?;
@@ -79,7 +81,7 @@ pub async fn run(command: Command) -> Result<()> {
             print(format_args!("{} `tidemark backup follow` adds later ones.", reach(&backup)))
         }
         Command::Follow { place, once, caller } => {
-            let backup = place.open().await?;
+            let backup = place.open(caller.timeout).await?;
             let cluster = connect(&caller).await?;
             match once {
                 true => print(reach(Follower::start(&cluster, backup).await?.backup())),
@@ -87,7 +89,7 @@ pub async fn run(command: Command) -> Result<()> {
             }
         }
         Command::Verify(place) => {
-            let backup = place.open().await?;
+            let backup = place.open(VERIFY_PATIENCE).await?;
             backup.verify(&progress()).await?;
             print(format_args!("{}\n{}\nEvery file is sound.", contents(&backup), reach(&backup)))
         }
@@ -105,7 +107,7 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
-    let backup = args.place.open().await?;
+    let backup = args.place.open(args.caller.timeout).await?;
     print(format_args!("{}\n{}", contents(&backup), reach(&backup)))?;
     let doubt = match backup.seals.followed {
         false => Some("nothing followed this backup"),
@@ -129,8 +131,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
 }
 
 impl Place {
-    async fn open(&self) -> Result<Backup> {
-        Ok(Backup::open(Archive::open(&self.location)?).await?)
+    async fn open(&self, patience: Duration) -> Result<Backup> {
+        Ok(Backup::open(Archive::open(&self.location, patience)?).await?)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Backups and restores, by the commands that an operator uses.
 
+mod outages;
 mod refusals;
 mod s3;
 
@@ -31,6 +32,16 @@ struct Place {
 impl Place {
     fn folder(path: &std::path::Path) -> Self {
         Self { location: path.to_str().unwrap().into(), environment: Vec::new() }
+    }
+
+    fn s3(address: &str) -> Self {
+        let environment = vec![
+            ("AWS_ENDPOINT", format!("http://{address}")),
+            ("AWS_ALLOW_HTTP", "true".into()),
+            ("AWS_ACCESS_KEY_ID", "test".into()),
+            ("AWS_SECRET_ACCESS_KEY", "test-secret".into()),
+        ];
+        Self { location: "s3://backups/of/tidemark".into(), environment }
     }
 
     fn command(&self, words: &str, cluster: Option<&Cluster>) -> Command {

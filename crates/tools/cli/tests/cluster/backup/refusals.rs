@@ -16,13 +16,13 @@ const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
 const RESTORE: &str = "restore --accept-missing-seals";
 
 #[track_caller]
-fn refused(outcome: Result<String, String>, cause: &str) {
+pub fn refused(outcome: Result<String, String>, cause: &str) {
     let complaint = outcome.expect_err(cause);
     assert!(complaint.contains(cause), "{complaint:?} should say {cause:?}");
 }
 
 /// A cluster of 50 filings, of which the best is sealed, with a backup that nothing has followed.
-async fn backed_up(place: &Place) -> Cluster {
+pub async fn backed_up(place: &Place) -> Cluster {
     let source = Cluster::start_with(SMALL, |_| {}).await;
     source.load(&ranked(0..50)).await;
     source.write("token", deletes([0], 1)).await;
@@ -87,7 +87,7 @@ async fn restore_in_part(folder: &Path, target: &Cluster) {
     let seeds = target.local.layout.seeds().split(',').map(Into::into).collect();
     let cluster =
         tidemark_backup::Cluster::connect(env.clone(), Rpc::new(env), seeds, PATIENCE).await.unwrap();
-    let backup = Backup::open(Archive::open(folder.to_str().unwrap()).unwrap()).await.unwrap();
+    let backup = Backup::open(Archive::open(folder.to_str().unwrap(), PATIENCE).unwrap()).await.unwrap();
     let progress = ProgressBar::hidden();
     let restore = Restore::prepare(&cluster, &backup, &ProgressBar::hidden()).await.unwrap();
     let mut running = pin!(restore.run(&progress));

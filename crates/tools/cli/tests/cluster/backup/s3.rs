@@ -66,14 +66,8 @@ impl Server {
         };
         eventually("SeaweedFS listens", listening).await;
 
-        let environment = vec![
-            ("AWS_ENDPOINT", format!("http://{}", addresses[0])),
-            ("AWS_ALLOW_HTTP", "true".into()),
-            ("AWS_ACCESS_KEY_ID", "test".into()),
-            ("AWS_SECRET_ACCESS_KEY", "test-secret".into()),
-        ];
         // The server makes a bucket at its first write.
-        let place = Place { location: "s3://backups/of/tidemark".into(), environment };
+        let place = Place::s3(&addresses[0]);
         Some(Self { place, sockets, _process: process, _folder: folder })
     }
 }
