@@ -78,15 +78,15 @@ async fn holds_show_their_owner_and_cost_and_their_space_comes_back() {
     let mut cluster = Cluster::start_with(BRIEF, |_| {}).await;
     let mut placed = Vec::new();
     for (revision, label) in (1..).zip(["ann", "bo", "cy"]) {
-        let ttl_seconds = if label == "cy" { 20 } else { 3600 };
         let session = cluster.load(&bulky(revision)).await;
-        let at = commits(&cluster.search(json!({"session": session})).await);
-        placed.push(
-            cluster
-                .post("/v1/holds", json!({"ttl_seconds": ttl_seconds, "label": label, "at": at}))
-                .await
-                .unwrap(),
-        );
+        // A slow machine may outlast the retention between the two calls. Later commits hold the same filings.
+        let place = async || {
+            let at = commits(&cluster.search(json!({"session": session})).await);
+            let hold =
+                cluster.post("/v1/holds", json!({"ttl_seconds": 3600, "label": label, "at": at})).await;
+            hold.map_err(|refused| refused.assert(410, "view_expired", "")).ok()
+        };
+        placed.push(eventually("the hold is placed", place).await);
     }
     cluster.load(&bulky(4)).await;
     let listed = async |cluster: &Cluster| {
@@ -106,7 +106,9 @@ async fn holds_show_their_owner_and_cost_and_their_space_comes_back() {
     // A revision takes about 2 MB here: half of the filings, each with its noise stored and also indexed.
     let held = wait_for_disk(&mut cluster, "all four revisions are on disk", |bytes| bytes > 7_000_000).await;
 
-    for hold in &placed[..2] {
+    let brief = json!({"ttl_seconds": 5, "label": "di", "at": placed[2]["at"]});
+    cluster.post("/v1/holds", brief).await.unwrap();
+    for hold in &placed {
         cluster.delete(&format!("/v1/holds/{}", hold["id"].as_str().unwrap())).await.unwrap();
     }
     eventually("the last hold expires by itself", async || listed(&cluster).await.is_empty().then_some(()))
