@@ -97,6 +97,23 @@ class View:
                         stage["staleness_ms"] >= age - CLOCK_SLACK_MS,
                         (index, age),
                     )
+        yield from self.missing_beyond_the_pins()
+
+    def missing_beyond_the_pins(self) -> Iterator[Verdict]:
+        """A document that no pinned view has yet is in no `missing_since`, but ages the whole answer."""
+        stages = self.answer["stages"]
+        unwatched = [self.states[index] for index in stages if stages[index]["source_time"] is None]
+        times = [
+            time
+            for (_, doc), time in self.model.first_put.items()
+            if self.record["end"] - ORPHAN_SECONDS < time < self.record["start"]
+            and any(doc not in state for state in unwatched)
+            and not deleted(self.may_seal, doc)
+        ]
+        if times:
+            age = (self.record["start"] - min(times)) * 1000
+            staleness_ms = max(stage["staleness_ms"] for stage in stages.values())
+            yield "staleness.covers_unpinned", staleness_ms >= age - CLOCK_SLACK_MS, (staleness_ms, age)
 
     def lacking(self, index: str) -> set[str]:
         """Documents, surely unsealed, that another pinned view holds and this one has never heard of."""

@@ -83,6 +83,7 @@ LIES: dict[str, Lie] = {
     "staleness.limit": in_request("max_staleness_ms", 1),
     "staleness.not_understated": in_stages(staleness_ms=0),
     "staleness.covers_missing": in_stages(staleness_ms=0, source_time=None),
+    "staleness.covers_unpinned": in_stages(staleness_ms=0, source_time=None),
     "staleness.missing_since": in_stages(missing_since=None),
     "staleness.left_out": in_stages(left_out=0),
     "staleness.summary": in_answer("search", oldest_commit_time=OLD),
