@@ -1,32 +1,40 @@
 //! The JSON form of a filter.
 
-use std::ops::Bound;
+use std::{fmt, ops::Bound};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use serde_json::{Map, Number, Value};
-use tidemark_core::{Condition, Filter, Scalar};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{self, Error, Visitor},
+};
+use serde_json::{Number, Value};
+use tidemark_core::{Condition, Filter, Scalar, limits::MAX_FILTER_VALUES};
 use utoipa::ToSchema;
+
+use crate::parse::past_limit;
 
 /// Every field must match: a value, any of a list, or a range of `gt`, `gte`, `lt` and `lte`.
 #[derive(Clone, Debug, Default, PartialEq, ToSchema)]
 #[schema(value_type = Object)]
 pub struct SearchFilter(pub Filter);
 
-/// Reads a map entry by entry, so that a field named twice must match both times.
+/// Reads a map entry by entry, so that a field named twice must match both times. It builds no tree of JSON and
+/// stops at the limit, so that no filter takes more memory than a valid one.
 struct FilterVisitor;
 
-impl<'de> de::Visitor<'de> for FilterVisitor {
+impl<'de> Visitor<'de> for FilterVisitor {
     type Value = SearchFilter;
 
-    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("an object of field names and conditions")
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, mut entries: A) -> Result<SearchFilter, A::Error> {
-        let mut conditions = Vec::new();
-        while let Some((field, value)) = entries.next_entry::<String, Value>()? {
-            let condition = condition(value)
-                .map_err(|problem| de::Error::custom(format_args!("field {field:?}: {problem}")))?;
+        let (mut conditions, mut room) = (Vec::new(), MAX_FILTER_VALUES);
+        while let Some(field) = entries.next_key::<String>()? {
+            let condition = entries.next_value_seed(ConditionVisitor { room });
+            let condition =
+                condition.map_err(|error| Error::custom(format_args!("field {field:?}: {error}")))?;
+            room = room.checked_sub(condition.values()).ok_or_else(too_many)?;
             conditions.push((field, condition));
         }
         Ok(SearchFilter(Filter(conditions)))
@@ -39,48 +47,103 @@ impl<'de> Deserialize<'de> for SearchFilter {
     }
 }
 
-fn condition(value: Value) -> Result<Condition, String> {
-    match value {
-        Value::Object(bounds) => range(bounds),
-        Value::Array(values) => {
-            values.into_iter().map(scalar).collect::<Result<_, _>>().map(Condition::AnyOf)
-        }
-        value => Ok(Condition::AnyOf(vec![scalar(value)?])),
+fn too_many<E: Error>() -> E {
+    past_limit(MAX_FILTER_VALUES, "values")
+}
+
+struct ConditionVisitor {
+    /// How many more values the filter may have.
+    room: usize,
+}
+
+impl<'de> de::DeserializeSeed<'de> for ConditionVisitor {
+    type Value = Condition;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Condition, D::Error> {
+        deserializer.deserialize_any(self)
     }
 }
 
-fn range(bounds: Map<String, Value>) -> Result<Condition, String> {
-    let (mut low, mut high) = (Bound::Unbounded, Bound::Unbounded);
-    if bounds.is_empty() {
-        return Err("a range needs at least one of gt, gte, lt and lte".into());
-    }
-    if bounds.values().any(Value::is_string) && !bounds.values().all(Value::is_string) {
-        return Err("the ends of a range must both be strings or both be numbers".into());
-    }
-    for (key, value) in bounds {
-        let (end, bound): (_, fn(Scalar) -> Bound<Scalar>) = match key.as_str() {
-            "gt" => (&mut low, Bound::Excluded),
-            "gte" => (&mut low, Bound::Included),
-            "lt" => (&mut high, Bound::Excluded),
-            "lte" => (&mut high, Bound::Included),
-            _ => return Err(format!("unknown key {key:?} in a range; use gt, gte, lt or lte")),
-        };
-        if *end != Bound::Unbounded {
-            return Err("a range takes one of gt and gte, and one of lt and lte".into());
-        }
-        *end = bound(scalar(value)?);
-    }
-    Ok(Condition::Range(low, high))
-}
-
-fn scalar(value: Value) -> Result<Scalar, String> {
-    let scalar = match value {
-        Value::Bool(value) => Some(Scalar::Bool(value)),
-        Value::String(text) => Some(Scalar::Text(text)),
-        Value::Number(number) => number.as_i128().map(Scalar::Integer).or(number.as_f64().map(Scalar::Float)),
-        Value::Null | Value::Array(_) | Value::Object(_) => None,
+/// The methods by which a visitor takes each kind of scalar, and gives it to `$wrap`.
+macro_rules! visit_scalars {
+    ($wrap:expr) => {
+        visit_scalars!($wrap; visit_bool: bool => Bool, visit_i64: i64 => Integer, visit_u64: u64 => Integer,
+            visit_f64: f64 => Float, visit_str: &str => Text);
     };
-    scalar.ok_or_else(|| "a value to match must be a string, a number or a boolean".into())
+    ($wrap:expr; $($visit:ident: $kind:ty => $variant:ident),*) => {$(
+        fn $visit<E: Error>(self, value: $kind) -> Result<Self::Value, E> {
+            Ok($wrap(Scalar::$variant(value.into())))
+        }
+    )*};
+}
+
+impl<'de> Visitor<'de> for ConditionVisitor {
+    type Value = Condition;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a string, a number, a boolean, a list of those or a range")
+    }
+
+    visit_scalars!(|value| Condition::AnyOf(vec![value]));
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut elements: A) -> Result<Condition, A::Error> {
+        let mut values = Vec::new();
+        while let Some(value) = elements.next_element_seed(ScalarVisitor)? {
+            if values.len() == self.room {
+                return Err(too_many());
+            }
+            values.push(value);
+        }
+        Ok(Condition::AnyOf(values))
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, mut bounds: A) -> Result<Condition, A::Error> {
+        let (mut low, mut high, mut is_text) = (Bound::Unbounded, Bound::Unbounded, None);
+        while let Some(key) = bounds.next_key::<String>()? {
+            let (end, bound): (_, fn(Scalar) -> Bound<Scalar>) = match key.as_str() {
+                "gt" => (&mut low, Bound::Excluded),
+                "gte" => (&mut low, Bound::Included),
+                "lt" => (&mut high, Bound::Excluded),
+                "lte" => (&mut high, Bound::Included),
+                _ => {
+                    return Err(Error::custom(format_args!(
+                        "unknown key {key:?} in a range; use gt, gte, lt or lte"
+                    )));
+                }
+            };
+            if *end != Bound::Unbounded {
+                return Err(Error::custom("a range takes one of gt and gte, and one of lt and lte"));
+            }
+            let value = bounds.next_value_seed(ScalarVisitor)?;
+            let this_is_text = matches!(value, Scalar::Text(_));
+            if *is_text.get_or_insert(this_is_text) != this_is_text {
+                return Err(Error::custom("the ends of a range must both be strings or both be numbers"));
+            }
+            *end = bound(value);
+        }
+        is_text.ok_or_else(|| Error::custom("a range needs at least one of gt, gte, lt and lte"))?;
+        Ok(Condition::Range(low, high))
+    }
+}
+
+struct ScalarVisitor;
+
+impl<'de> de::DeserializeSeed<'de> for ScalarVisitor {
+    type Value = Scalar;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Scalar, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl Visitor<'_> for ScalarVisitor {
+    type Value = Scalar;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a string, a number or a boolean")
+    }
+
+    visit_scalars!(std::convert::identity);
 }
 
 impl Serialize for SearchFilter {

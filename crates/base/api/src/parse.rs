@@ -13,6 +13,8 @@ use crate::{ApiError, Op, WriteRequest};
 
 /// A parser's message may quote the input, which may be megabytes long.
 const MAX_MESSAGE_BYTES: usize = 600;
+/// Serde's errors carry only text, so this ending is what tells "too large" from "invalid".
+const PAST_LIMIT: &str = "which is the limit";
 
 pub fn parse_request<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     let body = object(body)?;
@@ -40,7 +42,13 @@ fn explain<T: DeserializeOwned>(json: &[u8], error: &serde_json::Error) -> ApiEr
     let located = serde_path_to_error::deserialize::<_, T>(&mut serde_json::Deserializer::from_slice(json));
     let path = located.err().filter(|located| located.path().iter().len() > 0);
     let place = path.map_or(String::new(), |located| format!("`{}`: ", located.path()));
-    ApiError::invalid(format!("{}{}", shortened(&place, MAX_MESSAGE_BYTES), json_problem(error)))
+    let message = format!("{}{}", shortened(&place, MAX_MESSAGE_BYTES), json_problem(error));
+    if message.ends_with(PAST_LIMIT) { ApiError::too_large(message) } else { ApiError::invalid(message) }
+}
+
+/// Stops a parse that has read more than any valid request has.
+pub(crate) fn past_limit<E: serde::de::Error>(limit: usize, unit: &str) -> E {
+    E::custom(format_args!("there are more than {limit} {unit} in all, {PAST_LIMIT}"))
 }
 
 /// A parser's error in a few lines at most, for a message that already names the place.

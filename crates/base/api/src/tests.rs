@@ -52,6 +52,12 @@ fn a_bad_search_names_its_cause() {
 }
 
 #[test]
+fn a_repeated_bound_is_refused_rather_than_dropped() {
+    let body = br#"{"text": "a", "filter": {"filed": {"gte": "2010", "gte": "1990"}}}"#;
+    assert!(parse_request::<SearchRequest>(body).unwrap_err().message.contains("one of gt and gte"));
+}
+
+#[test]
 fn filters_become_conditions_and_back() {
     let filter = json!({"court": ["ca1", true], "pages": {"gt": 9_007_199_254_740_993_u64, "lte": 1e20}});
     let request = search(json!({"filter": filter})).unwrap();

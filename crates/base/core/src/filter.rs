@@ -24,3 +24,13 @@ pub enum Condition {
 /// Field names with their conditions, all of which must match. An empty filter passes everything.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Filter(pub Vec<(String, Condition)>);
+
+impl Condition {
+    /// How much it counts towards the limit on a filter's values.
+    pub fn values(&self) -> usize {
+        match self {
+            Self::AnyOf(values) => values.len().max(1),
+            Self::Range(..) => 2,
+        }
+    }
+}

@@ -12,6 +12,8 @@ pub const MAX_BATCH_OPS: usize = 10_000;
 pub const MAX_BATCH_BYTES: usize = 64 << 20;
 pub const MAX_QUERY_WORDS: usize = 1024;
 pub const MAX_QUERY_TOKENS: usize = 256;
+/// Each is looked up in every segment of every partition.
+pub const MAX_FILTER_VALUES: usize = 10_000;
 pub const MAX_HITS: usize = 1000;
 pub const MAX_CANDIDATES: usize = 2000;
 pub const MAX_READ_IDS: usize = 1000;

@@ -19,7 +19,10 @@ use tidemark_wire::{
     Call,
     shard::{Content, Fetched, GetDocument, Held, Missing, Prepare, Read, View},
 };
-use tokio::{sync::Semaphore, time::timeout_at};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, timeout_at},
+};
 
 use crate::{
     cluster::Cluster,
@@ -37,6 +40,10 @@ const MAX_READ_BYTES: usize = 128 << 20;
 const MAX_GATHERED_BYTES: usize = 3 * MAX_READ_BYTES;
 /// Calls for content that one partition has at once. Each takes about a millisecond for a usual filing.
 const MAX_CONTENT_CALLS: usize = 8;
+/// The hits that long pages fetch at once: 512 MiB, if each has the largest fields.
+const MAX_FETCHED_HITS: usize = 8192;
+/// A page of no more hits takes no turn. The limit on running searches bounds those.
+const FEW_HITS: usize = 16;
 const MISSING_PAGE: usize = 1000;
 
 /// Bounds the memory that content takes on its way to an answer. A reply's size is unknown until a shard has
@@ -44,6 +51,7 @@ const MISSING_PAGE: usize = 1000;
 pub struct ContentRoom {
     calls: Vec<Semaphore>,
     gathered_bytes: Semaphore,
+    fetched_hits: Semaphore,
 }
 
 impl ContentRoom {
@@ -51,7 +59,21 @@ impl ContentRoom {
         Self {
             calls: (0..partitions).map(|_| Semaphore::new(MAX_CONTENT_CALLS)).collect(),
             gathered_bytes: Semaphore::new(MAX_GATHERED_BYTES),
+            fetched_hits: Semaphore::new(MAX_FETCHED_HITS),
         }
+    }
+
+    /// Waits until a page of this many hits may be fetched.
+    pub async fn for_page(
+        &self,
+        hits: usize,
+        deadline: Instant,
+    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+        if hits <= FEW_HITS {
+            return Ok(None);
+        }
+        let room = timeout_at(deadline, self.fetched_hits.acquire_many(hits as u32)).await;
+        Ok(room.map_err(|_| overloaded("too many long pages of hits are waiting"))?.ok())
     }
 }
 

@@ -29,7 +29,8 @@ pub const STOP_GRACE: Duration = Duration::from_secs(3);
 /// Also how long an HTTP/1.1 connection may be idle. The usual clients' own limits are lower, so they close
 /// first.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
-/// Also the most that a request's headers may take.
+/// Every connection may hold this much before any key is checked.
+const HEADER_BYTES: usize = 32 << 10;
 const BUFFER_BYTES: usize = 128 << 10;
 /// A client that takes nothing of its answer for this long is cut off.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -122,6 +123,7 @@ async fn converse(
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
+            .max_header_size(HEADER_BYTES)
             .max_buf_size(BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
         return run(connection, &stopping).await;

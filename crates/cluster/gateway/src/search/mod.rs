@@ -195,7 +195,9 @@ impl Attempt<'_> {
         mut offset: usize,
     ) -> Result<(Vec<Hit>, usize), Failure> {
         let limit = self.plan.limit;
-        let mut hits = Vec::with_capacity(limit.min(ranking.len()));
+        let most = limit.min(ranking.len());
+        let _room = self.cluster.content.for_page(most, self.plan.wanted.deadline).await?;
+        let mut hits = Vec::with_capacity(most);
         let mut count = limit;
         while hits.len() < limit && offset < ranking.len() {
             let wanted = &ranking[offset..ranking.len().min(offset + count)];

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tidemark_api::{ApiError, SearchRequest, Syntax};
 use tidemark_core::{
-    Condition, Filter,
+    Filter,
     limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS},
 };
 use tidemark_text::Query;
@@ -17,8 +17,6 @@ use super::{
 };
 use crate::{error::check_at_most, shards::Pace, view::Wanted};
 
-/// Each is looked up in every segment of every partition.
-const MAX_FILTER_VALUES: usize = 10_000;
 /// A filter is sent to every partition.
 const MAX_FILTER_BYTES: usize = 1 << 20;
 
@@ -77,12 +75,7 @@ fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, Api
 
 /// The filter with its fields in order, and the number of values that it names.
 pub fn checked_filter(mut filter: Filter) -> Result<(Filter, usize), ApiError> {
-    let values = filter.0.iter().map(|(_, condition)| match condition {
-        Condition::AnyOf(values) => values.len().max(1),
-        Condition::Range(..) => 2,
-    });
-    let values = values.sum();
-    check_at_most("`filter`", values, MAX_FILTER_VALUES, "values")?;
+    let values = filter.0.iter().map(|(_, condition)| condition.values()).sum();
     let bytes = postcard::serialize_with_flavor(&filter, postcard::ser_flavors::Size::default());
     check_at_most("`filter`", bytes.expect("a filter is plain data"), MAX_FILTER_BYTES, "bytes")?;
     // A cursor must not depend on the order in which a client writes an object's keys.

@@ -81,6 +81,14 @@ impl Cluster {
         self.local.nodes.iter().filter(holds).map(|node| node.plan.name.clone()).collect()
     }
 
+    /// The most memory that a node has ever had, its program and mapped files included.
+    pub fn peak_bytes(&mut self, node: &str) -> usize {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", self.node(node).pid().unwrap())).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+    }
+
     pub async fn kill_all(&mut self) {
         futures::future::join_all(self.local.nodes.iter_mut().map(Node::kill)).await;
     }

@@ -11,6 +11,7 @@ mod failover;
 mod faults;
 mod harness;
 mod lag;
+mod limits;
 mod memory;
 #[cfg(feature = "encoder")]
 mod models;

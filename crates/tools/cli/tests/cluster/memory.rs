@@ -1,6 +1,8 @@
 //! A rush of large answers waits or is refused. It does not fill the nodes' memory.
 
 use futures::future::join_all;
+use serde_json::json;
+use tidemark_wire::map::Settings;
 
 use crate::harness::*;
 
@@ -25,4 +27,26 @@ async fn a_rush_for_one_large_filing_does_not_fill_its_replicas() {
         assert!(node["anonymous_bytes"].as_u64().unwrap() < (READERS * TEXT_BYTES / 4) as u64, "{node}");
     }
     assert_eq!(read().await.unwrap(), TEXT_BYTES);
+}
+
+#[tokio::test]
+async fn a_rush_for_long_pages_of_large_fields_does_not_fill_the_shards() {
+    const FIELD_BYTES: usize = 20_000;
+    const HITS: usize = 400;
+    const SEARCHERS: usize = 200;
+    let mut cluster = Cluster::start_with(Settings { partitions: 1, replicas: 1, ..SETTINGS }, |_| {}).await;
+    let fields = json!({"summary": "a".repeat(FIELD_BYTES)});
+    let filings: Vec<_> =
+        (0..HITS).map(|rank| Filing { fields: fields.clone(), ..Filing::ranked(rank) }).collect();
+    let query = json!({"session": cluster.load(&filings).await, "limit": HITS});
+    let search = async || cluster.try_search(query.clone()).await.map(|found| ids(&found).len());
+    assert_eq!(search().await.unwrap(), HITS);
+    for answer in join_all((0..SEARCHERS).map(|_| search())).await {
+        match answer {
+            Ok(hits) => assert_eq!(hits, HITS),
+            Err(refused) => assert!([429, 503].contains(&refused.status), "{refused:?}"),
+        }
+    }
+    let peak = cluster.peak_bytes("shard-1");
+    assert!(peak < SEARCHERS * HITS * FIELD_BYTES / 2, "{peak}");
 }

@@ -1,0 +1,128 @@
+//! Each limit is tried at its value and far above it, and with clients that stall or hang up.
+
+use std::fs;
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::harness::*;
+
+const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
+const MIB: usize = 1 << 20;
+
+/// A body with something of the given size in it.
+type BodyOfSize = fn(usize) -> Value;
+
+fn put(index: &str, change: Value) -> Value {
+    json!({"ops": [with(Filing::ranked(1).put(index), change)]})
+}
+
+/// Deletes, padded with spaces to a size in bytes.
+fn padded_batch(bytes: usize) -> String {
+    let batch = json!({"ops": deletes([9], 1)}).to_string();
+    " ".repeat(bytes - batch.len()) + &batch
+}
+
+/// Sends the start of a request, or all of it, and leaves the connection open.
+async fn send(cluster: &Cluster, path: &str, announced: usize, body: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(cluster.url.trim_start_matches("http://")).await.unwrap();
+    let head = format!("POST {path} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {announced}\r\n\r\n");
+    socket.write_all((head + body).as_bytes()).await.unwrap();
+    socket
+}
+
+async fn status(mut socket: TcpStream) -> u16 {
+    let mut line = *b"HTTP/1.1 000";
+    socket.read_exact(&mut line).await.unwrap();
+    str::from_utf8(&line[9..]).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn each_limit_takes_its_value_and_refuses_more() {
+    let cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.load(&ranked(0..2)).await;
+    let (keyword, token, search) = ("/v1/indexes/keyword/write", "/v1/indexes/token/write", "/v1/search");
+    let limits: [(&str, usize, usize, BodyOfSize); _] = [
+        (keyword, 512, MIB, |n| put("keyword", json!({"id": "i".repeat(n)}))),
+        (keyword, 8 * MIB, 32 * MIB, |n| put("keyword", json!({"text": &"word ".repeat(n / 4)[..n]}))),
+        (keyword, 64 << 10, 8 * MIB, |n| put("keyword", json!({"fields": {"f": "v".repeat(n - 8)}}))),
+        (token, 4096, 400_000, |n| put("token", json!({"tokens": vec![[1, 0, 0, 0]; n]}))),
+        (token, 10_000, 200_000, |n| json!({"ops": deletes(100..100 + n, 1)})),
+        (search, 1024, MIB, |n| json!({"text": "immunity".to_owned() + &" a".repeat(n - 1)})),
+        (search, 256, 400_000, |n| json!({"text": "immunity", "tokens": vec![[1, 0, 0, 0]; n]})),
+        (search, 1000, usize::MAX, |n| json!({"text": "immunity", "limit": n})),
+        (search, 2000, usize::MAX, |n| json!({"text": "immunity", "candidates": n})),
+        (search, 10_000, MIB, |n| json!({"text": "immunity", "filter": {"rank": vec![0; n]}})),
+        ("/v1/indexes/dense/read", 1000, MIB, |n| json!({"ids": vec!["a"; n]})),
+    ];
+    for (path, limit, far_above, body) in limits {
+        let patience = if path == search { json!({"timeout_ms": 60_000}) } else { json!({}) };
+        cluster.post(path, with(body(limit), patience)).await.unwrap();
+        for size in [limit + 1, far_above] {
+            cluster.post(path, body(size)).await.unwrap_err().assert(413, "too_large", &limit.to_string());
+        }
+    }
+    for (bytes, expected) in [(64 * MIB, 200), (64 * MIB + 1, 413)] {
+        assert_eq!(status(send(&cluster, keyword, bytes, &padded_batch(bytes)).await).await, expected);
+    }
+    assert_eq!(status(send(&cluster, keyword, 1 << 40, "{").await).await, 413);
+    let mut endless_header = TcpStream::connect(cluster.url.trim_start_matches("http://")).await.unwrap();
+    endless_header
+        .write_all(format!("GET / HTTP/1.1\r\nX: {}", "x".repeat(33 << 10)).as_bytes())
+        .await
+        .unwrap();
+    assert_eq!(status(endless_header).await, 431);
+    assert_eq!(ids(&cluster.search(json!({"session": cluster.load(&[]).await})).await), names(0..2));
+}
+
+#[tokio::test]
+async fn a_huge_filter_takes_no_more_memory_than_its_body() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let before = cluster.peak_bytes("gateway-1");
+    for (element, expected) in [(r#"{"":0},"#, 400), ("0,", 413)] {
+        let body =
+            format!(r#"{{"text": "a", "filter": {{"f": [{}0]}}}}"#, element.repeat(7 * MIB / element.len()));
+        assert_eq!(status(send(&cluster, "/v1/search", body.len(), &body).await).await, expected);
+    }
+    // As trees of JSON values, they take 700 and 250 MB.
+    assert!(cluster.peak_bytes("gateway-1") < before + 100 * MIB);
+}
+
+#[tokio::test]
+async fn clients_that_stall_or_hang_up_delay_nobody_and_leave_nothing_open() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    let large = Filing { text: "word ".repeat(MIB), ..Filing::ranked(50) };
+    let session = cluster.load(&[ranked(0..10), vec![large]].concat()).await;
+    let pid = cluster.node("gateway-1").pid().unwrap();
+    let descriptors = || fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count();
+    let before = descriptors();
+
+    let read = json!({"ids": [name(50)], "session": session}).to_string();
+    let search = json!({"text": "word /s word", "snippets": true, "timeout_ms": 60_000}).to_string();
+    let mut stalled = Vec::new();
+    for _ in 0..100 {
+        stalled.push(send(&cluster, "/v1/indexes/keyword/write", 64 * MIB, r#"{"ops": ["#).await);
+        stalled.push(send(&cluster, "/v1/search", 100, "{").await);
+        // Nobody takes this answer, or waits for the next.
+        stalled.push(send(&cluster, "/v1/indexes/keyword/read", read.len(), &read).await);
+        drop(send(&cluster, "/v1/search", search.len(), &search).await);
+    }
+    let session = cluster.write("keyword", deletes([0], 1)).await["session"].take();
+    assert_eq!(ids(&cluster.search(json!({"session": session, "limit": 9})).await), names(1..10));
+
+    // The gateway ends a body that has stopped arriving.
+    assert_eq!(status(stalled.swap_remove(0)).await, 400);
+    drop(stalled);
+    // It may have opened another link to each node.
+    let spare = 2 * cluster.local.nodes.len();
+    eventually("the connections are closed", async || (descriptors() <= before + spare).then_some(())).await;
+    let reads = (0..4).map(|_| cluster.read("keyword", json!({"ids": [name(50)]})));
+    for read in join_all(reads).await {
+        assert_eq!(read["documents"][0]["text"].as_str().unwrap().len(), 5 * MIB);
+    }
+}
