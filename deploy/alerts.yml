@@ -1,7 +1,17 @@
-# Prometheus alerts. Scrape /metrics on every gateway.
+# Prometheus alerts. prometheus.yml shows how to scrape the gateways.
 groups:
   - name: tidemark
     rules:
+      - alert: TidemarkGatewayDown
+        expr: up{job="tidemark"} == 0
+        for: 30s
+        annotations:
+          summary: Gateway {{ $labels.instance }} cannot be scraped. The other alerts need at least one.
+      - alert: TidemarkNodeDown
+        expr: max by (role) (tidemark_nodes{state="down"}) > 0
+        for: 5m
+        annotations:
+          summary: A {{ $labels.role }} node is down. Start it again, or `tidemark admin forget` it.
       - alert: TidemarkNotServing
         expr: tidemark_ready == 0
         for: 30s
@@ -42,8 +52,8 @@ groups:
         annotations:
           summary: More than 1% of requests are refused.
       - alert: TidemarkHoldsKeepMuch
-        expr: max(tidemark_held_bytes) / max(tidemark_shard_disk_bytes) > 0.4
-        for: 1h
+        expr: max(tidemark_hold_budget_used) > 0.7
+        for: 10m
         annotations:
           summary: Holds are near their budget. `tidemark hold list` shows what each costs.
       - alert: TidemarkLogBacklog

@@ -27,8 +27,17 @@ const MAX_TTL_SECONDS: u64 = 3653 * 24 * 3600;
 const LEAST_BUDGET_BYTES: u64 = 1 << 30;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
+fn budget_bytes(shard: &Progress) -> u64 {
+    shard.disk_bytes.saturating_sub(shard.held_bytes).max(LEAST_BUDGET_BYTES)
+}
+
+/// Past 1, new holds are refused.
+pub fn budget_used(shard: &Progress) -> f64 {
+    shard.held_bytes as f64 / budget_bytes(shard) as f64
+}
+
 fn check_budget(shard: &Progress) -> Result<(), ApiError> {
-    let budget = shard.disk_bytes.saturating_sub(shard.held_bytes).max(LEAST_BUDGET_BYTES);
+    let budget = budget_bytes(shard);
     let cause = if shard.room < Room::Holds {
         "a shard's disk is filling".into()
     } else if shard.held_bytes > budget {

@@ -238,4 +238,6 @@ fn register_nodes(registry: &mut Registry, readings: &Readings) {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
+    let help = "The part of its budget that holds use, on the fullest shard";
+    registry.register("hold_budget_used", help, ConstGauge::new(readings.hold_budget_used));
 }

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use crate::{
     cluster::Cluster,
     error::{not_found, unavailable},
+    holds,
     shards::Survey,
     write::SUBMIT_TIMEOUT,
 };
@@ -39,6 +40,8 @@ pub struct Readings {
     pub queued_bytes: PerIndex<usize>,
     /// Summed over the partitions, in one copy.
     pub held_bytes: u64,
+    /// On the shard where it is highest.
+    pub hold_budget_used: f64,
     pub search_limit: u32,
     pub ready: bool,
 }
@@ -169,6 +172,7 @@ impl Cluster {
             copies,
             queued_bytes: self.writes.map(|queues| queues.queued_bytes()),
             held_bytes: wave.survey.furthest(Index::Keyword).flatten().map(|report| report.held_bytes).sum(),
+            hold_budget_used: wave.survey.reports().map(holds::budget_used).fold(0.0, f64::max),
             search_limit: self.admission.limit(),
             ready: self.ready().is_ok(),
         }

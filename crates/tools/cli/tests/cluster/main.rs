@@ -1,6 +1,7 @@
 //! Real clusters of processes, driven over HTTP as any client would. Requests are written as plain JSON, so
 //! that these tests also pin the API's names.
 
+mod alerts;
 mod analyst;
 mod backup;
 mod bad_input;
