@@ -59,7 +59,7 @@ impl Cluster {
             id: first.cluster,
             settings: first.settings.clone(),
             waves: Waves::start(env.clone(), shards.clone(), barrier.clone()),
-            writes: PerIndex::from_fn(|index| Queues::start(&env, &log, index)),
+            writes: PerIndex::from_fn(|index| Queues::start(&env, &log, &metrics, index)),
             admission: Admission::new(Instant::now()),
             heavy_searches: Semaphore::new(MAX_HEAVY_SEARCHES),
             open_requests: Semaphore::new(MAX_OPEN_REQUESTS),

@@ -27,6 +27,7 @@ pub struct Metrics {
     latency: Histograms<Labels<1>>,
     errors: Family<Labels<2>, Counter>,
     steps: Histograms<FixedLabels<1>>,
+    write_steps: Histograms<FixedLabels<2>>,
     staleness: Histograms<FixedLabels<1>>,
     left_out: Family<FixedLabels<1>, Counter>,
     saved_ops: Family<FixedLabels<2>, Counter>,
@@ -43,6 +44,7 @@ impl Default for Metrics {
             latency: Family::new_with_constructor(seconds),
             errors: Family::default(),
             steps: Family::new_with_constructor(seconds),
+            write_steps: Family::new_with_constructor(seconds),
             staleness: Family::new_with_constructor(seconds),
             left_out: Family::default(),
             saved_ops: Family::default(),
@@ -66,12 +68,13 @@ impl Metrics {
     }
 
     /// Each call of the result times one step of a search: since the last call, or since `arrived`.
-    pub fn search_steps(&self, mut arrived: Instant) -> impl FnMut(&'static str) {
-        move |step| {
-            let now = Instant::now();
-            let took = now - std::mem::replace(&mut arrived, now);
-            self.steps.get_or_create(&[("step", step)]).observe(took.as_secs_f64());
-        }
+    pub fn search_steps(&self, arrived: Instant) -> impl FnMut(&'static str) {
+        time_steps(&self.steps, arrived, |step| [("step", step)])
+    }
+
+    /// The same for a write.
+    pub fn write_steps(&self, index: Index, arrived: Instant) -> impl FnMut(&'static str) {
+        time_steps(&self.write_steps, arrived, move |step| [("index", index.name()), ("step", step)])
     }
 
     pub fn note_stages(&self, stages: &Stages) {
@@ -104,6 +107,7 @@ impl Metrics {
         registry.register("request_seconds", "Time to answer requests that succeeded", self.latency.clone());
         registry.register("errors", "Requests refused or failed", self.errors.clone());
         registry.register("search_step_seconds", "Time in each step of searches", self.steps.clone());
+        registry.register("write_step_seconds", "Time in each step of writes", self.write_steps.clone());
         registry.register("staleness_seconds", "Staleness of the stages of searches", self.staleness.clone());
         registry.register(
             "left_out",
@@ -127,6 +131,18 @@ impl Metrics {
         let mut text = String::new();
         encode(&mut text, &root).expect("writing to a string cannot fail");
         text
+    }
+}
+
+fn time_steps<const N: usize>(
+    histograms: &Histograms<FixedLabels<N>>,
+    mut since: Instant,
+    labels: impl Fn(&'static str) -> FixedLabels<N>,
+) -> impl FnMut(&'static str) {
+    move |step| {
+        let now = Instant::now();
+        let took = now - std::mem::replace(&mut since, now);
+        histograms.get_or_create(&labels(step)).observe(took.as_secs_f64());
     }
 }
 

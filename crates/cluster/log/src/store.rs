@@ -2,22 +2,28 @@
 //!
 //! One task appends all waiting batches to the newest file and syncs them together. Nothing on disk says which
 //! batches are still wanted: a start takes in all that are sound, and the caretaker releases them again.
+//!
+//! All log nodes trim at the same moment, and often gigabytes at once, which can take a file system seconds.
+//! So another task removes the files, and leaves the disk to the appends most of the time.
 
 mod catalog;
 mod files;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Index, SlotRange};
-use tidemark_env::{Env, Lane};
+use tidemark_env::{Env, Lane, warn_if_slow};
 use tidemark_wire::{
     Refusal,
     batch::{self, Layout, Slice},
     record::BatchId,
 };
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    time::{Instant, sleep},
+};
 
 pub use self::files::OpenError;
 use self::{
@@ -34,6 +40,14 @@ const GROUP_BATCHES: usize = 256;
 /// A reply stops once it has this much, so that it holds its link for tens of milliseconds at most.
 pub const REPLY_BYTES: usize = 4 << 20;
 
+/// Half of the lane's threads, so that an append never waits behind readers that are catching up.
+const READS_AT_ONCE: usize = 4;
+
+/// After removing a file, the disk is left alone for this many times as long, unless it is filling.
+const REST_PER_REMOVAL: u32 = 8;
+/// Even so, files go faster than the busiest index makes them.
+const LONGEST_REST: Duration = Duration::from_millis(100);
+
 #[derive(Clone)]
 pub struct BatchStore {
     env: Env,
@@ -48,6 +62,7 @@ struct Shared {
     catalog: Mutex<Catalog>,
     /// Tells the writer that a file may have become empty.
     released: Notify,
+    reads: Semaphore,
 }
 
 struct Waiting {
@@ -66,12 +81,19 @@ impl BatchStore {
         let store = Self {
             env: env.clone(),
             folder,
-            shared: Arc::new(Shared { catalog: Mutex::new(catalog), released: Notify::new() }),
+            shared: Arc::new(Shared {
+                catalog: Mutex::new(catalog),
+                released: Notify::new(),
+                reads: Semaphore::new(READS_AT_ONCE),
+            }),
             queue,
             queue_room: Arc::new(Semaphore::new(QUEUE_BYTES)),
         };
         store.shared.released.notify_one();
-        env.spawn(store.clone().write_groups(appender, waiting));
+        // Bounded by the number of files on the disk.
+        let (emptied, to_remove) = mpsc::unbounded_channel();
+        env.spawn(store.clone().write_groups(appender, waiting, emptied));
+        env.spawn(store.clone().remove_files(to_remove));
         Ok(store)
     }
 
@@ -84,7 +106,12 @@ impl BatchStore {
         outcome.await.unwrap_or_else(|_| Err(Refusal::NotReady("the node is stopping".into())))
     }
 
-    async fn write_groups(self, mut appender: Appender, mut waiting: mpsc::UnboundedReceiver<Waiting>) {
+    async fn write_groups(
+        self,
+        mut appender: Appender,
+        mut waiting: mpsc::UnboundedReceiver<Waiting>,
+        emptied: mpsc::UnboundedSender<u64>,
+    ) {
         loop {
             let mut group = Vec::new();
             tokio::select! {
@@ -92,15 +119,41 @@ impl BatchStore {
                 () = self.shared.released.notified() => {}
                 _ = waiting.recv_many(&mut group, GROUP_BATCHES) => {}
             }
+            for file in self.shared.catalog.lock().take_empty_files() {
+                appender.abandon(file);
+                let _ = emptied.send(file);
+            }
+            if group.is_empty() {
+                continue;
+            }
             let shared = self.shared.clone();
             let job = move || {
-                let empty_files = shared.catalog.lock().take_empty_files();
-                appender.remove(&empty_files);
                 write_group(&mut appender, &shared.catalog, group);
                 appender
             };
-            appender = self.env.run(self.folder.lane(), job).await;
+            appender = self.timed("sync batches", job).await;
         }
+    }
+
+    async fn remove_files(self, mut files: mpsc::UnboundedReceiver<u64>) {
+        while let Some(file) = files.recv().await {
+            let (folder, started) = (self.folder.clone(), Instant::now());
+            let job = move || {
+                folder.remove(file);
+                folder.is_filling()
+            };
+            if !self.timed("remove a file", job).await {
+                sleep((started.elapsed() * REST_PER_REMOVAL).min(LONGEST_REST)).await;
+            }
+        }
+    }
+
+    async fn timed<T: Send + 'static>(
+        &self,
+        step: &'static str,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        warn_if_slow(step, self.folder.index, self.env.run(self.folder.lane(), job)).await
     }
 
     /// Cuts `slots` out of each batch in turn, until the reply is large enough.
@@ -119,7 +172,11 @@ impl BatchStore {
         let on_disk = entries.iter().flatten().any(|entry| entry.cached.is_none());
         let store = self.clone();
         let cut = move || entries.into_iter().map(|entry| store.cut(&entry?, slots)).collect();
-        if on_disk { self.env.run(self.folder.lane(), cut).await } else { cut() }
+        if !on_disk {
+            return cut();
+        }
+        let _turn = self.shared.reads.acquire().await;
+        self.env.run(self.folder.lane(), cut).await
     }
 
     fn cut(&self, entry: &Entry, slots: SlotRange) -> Option<Slice> {

@@ -108,7 +108,7 @@ struct Segment {
 
 pub(super) struct Segments {
     disk: Arc<dyn Disk>,
-    folder: String,
+    pub folder: String,
     segment_bytes: u64,
     /// Consecutive, oldest first.
     segments: VecDeque<Segment>,

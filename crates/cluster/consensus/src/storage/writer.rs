@@ -15,7 +15,7 @@ use std::{
 use openraft::{LogIdOptionExt, storage::IOFlushed};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidemark_env::{Env, Lane};
+use tidemark_env::{Env, Lane, warn_if_slow};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -77,6 +77,7 @@ pub(super) async fn run(
     mut queue: mpsc::Receiver<Job>,
     stalled: Arc<AtomicBool>,
 ) {
+    let folder = segments.folder.clone();
     let segments = Arc::new(Mutex::new(segments));
     let mut jobs = Vec::new();
     while queue.recv_many(&mut jobs, JOBS_PER_FRAME).await > 0 {
@@ -100,7 +101,8 @@ pub(super) async fn run(
         }
         if let Some(frame) = frame {
             let segments = segments.clone();
-            persist(&env, &stalled, move || frame.write_to(&mut segments.lock())).await;
+            let writing = persist(&env, &stalled, move || frame.write_to(&mut segments.lock()));
+            warn_if_slow("sync Raft's log", &folder, writing).await;
         }
         for done in waiting {
             match done {

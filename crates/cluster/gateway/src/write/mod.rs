@@ -90,11 +90,13 @@ impl Cluster {
             models: self.settings.models.clone(),
             codebooks: self.shards.codebooks(),
         };
-        let throttle = self.throttle(index);
+        let (throttle, mut finished) =
+            (self.throttle(index), self.metrics.write_steps(index, Instant::now()));
         let Prepared { submission, session, wait, deletes } = match batch.lane(index) {
             Some(lane) => self.env.run(lane, move || batch.prepare(&target, throttle)).await?,
             None => batch.prepare(&target, throttle)?,
         };
+        finished("prepare");
         self.check_session(session).await?;
 
         let counts = (submission.puts.len(), submission.deletes.len());

@@ -15,7 +15,10 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::error::{from_log, overloaded, unavailable};
+use crate::{
+    error::{from_log, overloaded, unavailable},
+    metrics::Metrics,
+};
 
 /// The least time between two submissions that are not full. Each costs three syncs on log nodes, and a
 /// commit is rarely nearer than this anyway.
@@ -45,15 +48,15 @@ struct Queue {
 struct Entry {
     submission: Submission,
     room: OwnedSemaphorePermit,
-    deadline: Instant,
+    queued: Instant,
     answer: oneshot::Sender<Result<CommitStamp, ApiError>>,
 }
 
 impl Queues {
-    pub fn start(env: &Env, log: &LogClient, index: Index) -> Self {
+    pub fn start(env: &Env, log: &LogClient, metrics: &Arc<Metrics>, index: Index) -> Self {
         let start = || {
             let (sender, receiver) = mpsc::unbounded_channel();
-            env.spawn(coalesce(env.clone(), log.clone(), index, receiver));
+            env.spawn(coalesce(env.clone(), log.clone(), metrics.clone(), index, receiver));
             Queue { sender, room: Arc::new(Semaphore::new(QUEUE_BYTES)) }
         };
         Self { puts: start(), deletes: start() }
@@ -72,13 +75,18 @@ impl Queues {
         let room =
             room.map_err(|_| overloaded("writes arrive faster than the log saves them; nothing was saved"))?;
         let (answer, answered) = oneshot::channel();
-        let _ =
-            queue.sender.send(Entry { submission, room, deadline: Instant::now() + SUBMIT_TIMEOUT, answer });
+        let _ = queue.sender.send(Entry { submission, room, queued: Instant::now(), answer });
         answered.await.unwrap_or_else(|_| Err(unavailable("the gateway is stopping; send the batch again")))
     }
 }
 
-async fn coalesce(env: Env, log: LogClient, index: Index, mut receiver: mpsc::UnboundedReceiver<Entry>) {
+async fn coalesce(
+    env: Env,
+    log: LogClient,
+    metrics: Arc<Metrics>,
+    index: Index,
+    mut receiver: mpsc::UnboundedReceiver<Entry>,
+) {
     let submitting = Arc::new(Semaphore::new(MAX_SUBMITTING));
     let mut next_submission = Instant::now();
     let mut left_over = None;
@@ -105,9 +113,9 @@ async fn coalesce(env: Env, log: LogClient, index: Index, mut receiver: mpsc::Un
             entries.push(entry);
         }
         next_submission = Instant::now() + PACE;
-        let log = log.clone();
+        let (log, metrics) = (log.clone(), metrics.clone());
         env.spawn(async move {
-            submit(&log, index, entries).await;
+            submit(&log, &metrics, index, entries).await;
             drop(turn);
         });
     }
@@ -126,14 +134,16 @@ fn join<'a>(
     })
 }
 
-async fn submit(log: &LogClient, index: Index, mut entries: Vec<Entry>) {
+async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: Vec<Entry>) {
     entries.retain(|entry| !entry.answer.is_closed());
-    let Some(deadline) = entries.iter().map(|entry| entry.deadline).max() else { return };
+    let Some((first, last)) = entries.first().zip(entries.last()) else { return };
+    let (mut finished, deadline) = (metrics.write_steps(index, first.queued), last.queued + SUBMIT_TIMEOUT);
+    finished("queue");
     // One new writer too many fails the whole submission. Its neighbours must then be sent again.
     let keep = entries.len() > 1 && entries.iter().any(|entry| !entry.submission.watermarks.is_empty());
     let parts = entries.iter_mut().map(|entry| &mut entry.submission);
     let submission = join(parts, if keep { |part| part.clone() } else { std::mem::take });
-    match log.submit(index, submission, deadline).await {
+    match log.submit_in_steps(index, submission, deadline, finished).await {
         Err(LogError::Rejected(Rejection::TooManyWriters { .. })) if keep => {
             futures::future::join_all(entries.into_iter().map(async |entry| {
                 let _ =

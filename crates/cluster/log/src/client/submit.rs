@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidemark_core::{CommitStamp, Index, Timestamp};
+use tidemark_env::warn_if_slow;
 use tidemark_wire::{
     Address, Refusal,
     batch::{self, BatchError},
@@ -49,6 +50,17 @@ impl LogClient {
         submission: Submission,
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
+        self.submit_in_steps(index, submission, deadline, |_| {}).await
+    }
+
+    /// As [`Self::submit`], and names each step to `finished` as it ends.
+    pub async fn submit_in_steps(
+        &self,
+        index: Index,
+        submission: Submission,
+        deadline: Instant,
+        mut finished: impl FnMut(&'static str),
+    ) -> Result<CommitStamp, LogError> {
         let Submission { puts, directives, deletes, watermarks, leads } = submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
         let mut write = Write { deletes, watermarks, ..Write::default() };
@@ -61,11 +73,15 @@ impl LogClient {
                 other => LogError::NotSaved(Refusal::Invalid(other.to_string())),
             })?;
             let bytes = batch.len() as u32;
-            let (synced, pending) = self.store(StoreBatch { index, batch }, id, deadline).await?;
+            let storing = self.store(StoreBatch { index, batch }, id, deadline);
+            let (synced, pending) = warn_if_slow("store a batch", index, storing).await?;
+            finished("store");
             write.copies = synced.len() as u8;
             write.batch = Some(BatchRef { id, holders: synced.into_iter().chain(pending).collect(), bytes });
         }
-        self.send_order(index, Order { id, expires, action: Action::Write(write) }, leads, deadline).await
+        let ordering =
+            self.send_order(index, Order { id, expires, action: Action::Write(write) }, leads, deadline);
+        warn_if_slow("order a write", index, ordering).await.inspect(|_| finished("order"))
     }
 
     /// Returns the nodes that have synced the batch, and those that are still at it.

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use tidemark_consensus::{Group, Position, Voter};
 use tidemark_core::{Commit, Index, Timestamp};
-use tidemark_env::Env;
+use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
     Address, Refusal,
     map::{ClusterMap, TrimPoint},
@@ -78,7 +78,8 @@ impl Driver {
                 leads: waiting.iter().flat_map(|waiting| waiting.leads.clone()).collect(),
                 readings: Readings { monotonic_ms: (proposed - started).as_millis() as u64, voters },
             };
-            match self.group.commit(&tick, proposed + PROPOSAL_TIME).await {
+            let committing = self.group.commit(&tick, proposed + PROPOSAL_TIME);
+            match warn_if_slow("commit a tick", self.index, committing).await {
                 Ok((ticked, position)) => {
                     let commit = ticked.stamp.commit;
                     // Whole milliseconds, so that the rest is counted next time. If the tick counted

@@ -34,7 +34,7 @@ pub enum OpenError {
 #[derive(Clone)]
 pub struct Folder {
     disk: Arc<dyn Disk>,
-    index: Index,
+    pub index: Index,
 }
 
 impl Folder {
@@ -84,6 +84,14 @@ impl Folder {
             next_file = next_file.max(file + 1);
         }
         Ok((catalog, Appender { folder: self, open: None, next_file }))
+    }
+
+    /// Not synced: a file that a power loss brings back is released again.
+    pub fn remove(&self, file: u64) {
+        let path = self.path(file);
+        if let Err(error) = self.disk.remove(&path) {
+            tracing::warn!(%error, path, "cannot remove a file of trimmed batches");
+        }
     }
 
     /// Reads a slice and checks it, so that damage is noticed by the node that can mend it.
@@ -168,7 +176,7 @@ impl Appender {
             tracing::warn!(%error, path = self.folder.path(open.number), "cannot append batches");
             // The catalog has never heard of a file whose first group failed, so it would never free it.
             if open.bytes == 0 {
-                self.remove(&[open.number]);
+                self.folder.remove(open.number);
             }
             return Err(error);
         }
@@ -186,13 +194,8 @@ impl Appender {
         Ok(OpenFile { number, file, bytes: 0 })
     }
 
-    /// Not synced: a file that a power loss brings back is released again.
-    pub fn remove(&mut self, files: &[u64]) {
-        self.open.take_if(|open| files.contains(&open.number));
-        for path in files.iter().map(|file| self.folder.path(*file)) {
-            if let Err(error) = self.folder.disk.remove(&path) {
-                tracing::warn!(%error, path, "cannot remove a file of trimmed batches");
-            }
-        }
+    /// Appends no more to the file, if it is the open one.
+    pub fn abandon(&mut self, file: u64) {
+        self.open.take_if(|open| open.number == file);
     }
 }

@@ -180,3 +180,20 @@ async fn random_fault(cluster: &Cluster) {
     sleep(seconds(3)).await;
     cluster.until_ready().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_disk_that_hangs_costs_writes_no_more_than_an_election() {
+    for hanging in 0..3 {
+        let cluster = Cluster::start(1, 3, 0).await;
+        cluster.bed.speed(&cluster.logs[hanging]).set_disk_time(seconds(120));
+        let mut slowest = Duration::ZERO;
+        for number in 0..400 {
+            let started = Instant::now();
+            let commit = cluster.submit(puts([number], 100)).await.commit;
+            let reply = cluster.client.records(INDEX, Commit(commit.0 - 1), soon()).await.unwrap();
+            cluster.client.changes(INDEX, &reply.records, SlotRange::ALL, soon()).await.unwrap();
+            slowest = slowest.max(started.elapsed());
+        }
+        assert!(slowest < seconds(2), "node {hanging}: {slowest:?}");
+    }
+}
