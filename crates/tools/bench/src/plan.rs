@@ -19,6 +19,7 @@ use crate::{
 pub type Seconds = f64;
 
 pub const WINDOW_SECONDS: u32 = 10;
+pub const SEARCH_GOAL_MS: f64 = 200.0;
 pub const STALENESS_LIMIT_MS: u64 = 5000;
 const BURST_SECONDS: Seconds = 15.0;
 const SKEW_SECONDS: Seconds = 60.0;

@@ -11,7 +11,7 @@ use tidemark_workload::Block;
 use crate::{
     latency::Latency,
     options::Part,
-    plan::{Plan, Seconds},
+    plan::{Plan, SEARCH_GOAL_MS, Seconds},
     requests::Question,
 };
 
@@ -99,6 +99,9 @@ pub struct Batch {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Searches {
     pub windows: Vec<Window>,
+    /// For each measured second, by when the searches were due.
+    #[serde(default)]
+    pub seconds: Vec<Tally>,
     /// The pages of slow readers, who come on top of the rate.
     pub pages: Latency,
     /// How late the generator sent its searches. It is part of their latency.
@@ -112,6 +115,23 @@ pub struct Searches {
     pub peak_paged_commits: usize,
     pub samples: Vec<Sample>,
     pub observations: Vec<Observation>,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub searches: u64,
+    /// Missed, or answered no sooner than the goal.
+    pub slow: u64,
+}
+
+impl Searches {
+    /// Counts a search that was due so long after the warm-up. A miss has no latency.
+    pub fn tally(&mut self, due: Seconds, latency: Option<Seconds>) {
+        self.seconds.resize(self.seconds.len().max(due as usize + 1), Tally::default());
+        let second = &mut self.seconds[due as usize];
+        second.searches += 1;
+        second.slow += u64::from(latency.is_none_or(|latency| latency * 1000.0 >= SEARCH_GOAL_MS));
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

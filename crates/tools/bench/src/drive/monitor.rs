@@ -16,12 +16,13 @@ use crate::record::Snapshot;
 
 /// A later answer would be filed under the wrong time.
 const TIMEOUT: Duration = Duration::from_secs(2);
-/// Each calls every shard. The CPU time of any more gateways goes uncounted.
-const MAX_GATEWAYS: usize = 8;
+/// Each gateway that is asked calls every node. Past this many calls, more gateways' CPU time goes uncounted.
+const MAX_USAGE_CALLS: usize = 400;
 
 pub(super) async fn watch(driver: &Driver, connection: &ClientOptions) -> Result<Vec<Snapshot>> {
     let only = |url: &String| Client::new(&ClientOptions { urls: vec![url.clone()], ..connection.clone() });
-    let gateways = connection.urls.iter().take(MAX_GATEWAYS).map(only).collect::<Result<Vec<_>, _>>()?;
+    let asked = (MAX_USAGE_CALLS / driver.client.status().await?.nodes.len().max(1)).max(1);
+    let gateways = connection.urls.iter().take(asked).map(only).collect::<Result<Vec<_>, _>>()?;
     let (client, end) = (driver.client.with_timeout(TIMEOUT), driver.plan.measured().end as u64);
     let style =
         ProgressStyle::with_template("running {wide_bar} {pos}/{len} s").expect("the template is valid");

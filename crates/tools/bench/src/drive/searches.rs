@@ -121,6 +121,7 @@ impl Analysts {
         match outcome {
             Ok(response) => {
                 let seen = &mut *self.seen.lock();
+                seen.tally(due - plan.measured().start, Some(latency));
                 let window = &mut seen.windows[window];
                 window.latency.record(latency);
                 window.max_staleness_ms = window.max_staleness_ms.max(response.staleness_ms);
@@ -139,6 +140,7 @@ impl Analysts {
         if let Some(window) = self.driver.plan.window_of(due) {
             let mut seen = self.seen.lock();
             seen.windows[window].latency.miss();
+            seen.tally(due - self.driver.plan.measured().start, None);
             seen.misses.add(cause, example);
         }
     }

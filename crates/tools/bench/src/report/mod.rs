@@ -32,6 +32,8 @@ pub struct Report {
     /// One for each offered rate.
     steps: Vec<Period>,
     windows: Vec<Period>,
+    /// The runs of seconds, since the end of the warm-up, in each of which p99 missed the goal.
+    slow_spells: Vec<Range<usize>>,
     pages: Summary,
     peak_paged_commits: usize,
     generator_lateness: Summary,
@@ -90,6 +92,20 @@ impl Period {
     }
 }
 
+fn slow_spells(parts: &[Searches]) -> Vec<Range<usize>> {
+    let mut spells: Vec<Range<usize>> = Vec::new();
+    for second in 0..parts.iter().map(|part| part.seconds.len()).max().unwrap_or(0) {
+        let tallies = || parts.iter().filter_map(|part| part.seconds.get(second));
+        if 100 * tallies().map(|it| it.slow).sum::<u64>() > tallies().map(|it| it.searches).sum() {
+            match spells.last_mut().filter(|spell| spell.end == second) {
+                Some(spell) => spell.end += 1,
+                None => spells.push(second..second + 1),
+            }
+        }
+    }
+    spells
+}
+
 impl Report {
     /// Takes a while: it verifies the answers.
     pub fn new(run: &Run) -> Self {
@@ -105,6 +121,7 @@ impl Report {
             plan: plan.clone(),
             steps: (0..plan.traffic.searches.len()).map(|step| Period::new(run, plan.step(step))).collect(),
             windows: plan.windows().map(|window| Period::new(run, window)).collect(),
+            slow_spells: slow_spells(&run.searches),
             pages,
             peak_paged_commits: parts().map(|part| part.peak_paged_commits).max().unwrap_or(0),
             generator_lateness: merged(|part| &part.lateness),

@@ -77,6 +77,15 @@ impl Report {
         writeln!(f, "Searches")?;
         writeln!(f, "  {} timed: {}", searches.count, spread(searches))?;
         writeln!(f, "  {} missed, {too_stale} refused as their staleness limit required", searches.misses)?;
+        if let Some(longest) = self.slow_spells.iter().max_by_key(|spell| spell.len()) {
+            let (all, start) =
+                (self.slow_spells.iter().map(|spell| spell.len()).sum::<usize>(), longest.start);
+            writeln!(
+                f,
+                "  p99 missed the goal in {all} single seconds, at most {} in a row, from {start} s",
+                longest.len()
+            )?;
+        }
         writeln!(
             f,
             "  {} short hit lists, {} answers with documents left out",

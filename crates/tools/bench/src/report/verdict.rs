@@ -4,8 +4,8 @@ use serde::Serialize;
 use tidemark_core::Index;
 
 use super::{Period, Report, writes::WRITE_LIMIT_MS};
+use crate::plan::SEARCH_GOAL_MS;
 
-const SEARCH_LIMIT_MS: f64 = 200.0;
 const LEAST_QUALITY: f64 = 0.95;
 const DRAIN_LIMIT_SECONDS: f64 = 120.0;
 /// Less than this is within the jitter of commits and merges.
@@ -36,7 +36,7 @@ impl Report {
     }
 
     pub(super) fn keeps_up(&self, period: &Period) -> bool {
-        period.searches.p99_under(SEARCH_LIMIT_MS) && self.writes_are_prompt(period)
+        period.searches.p99_under(SEARCH_GOAL_MS) && self.writes_are_prompt(period)
     }
 
     /// What keeps the run from counting, apart from being too short for compaction to settle.
@@ -54,7 +54,7 @@ pub fn conditions(report: &Report) -> Vec<Condition> {
     let mut quality = verification.quality;
     let keyword_exact = quality.keyword_exact.value() == Some(1.0);
     let mut conditions = vec![
-        ("search p99 is under 200 ms", report.overall.searches.p99_under(SEARCH_LIMIT_MS)),
+        ("search p99 is under 200 ms", report.overall.searches.p99_under(SEARCH_GOAL_MS)),
         (
             "no promise is broken in the checked answers",
             verification.violations.total() == 0 && verification.answers_checked > 0,
