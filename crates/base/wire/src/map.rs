@@ -86,6 +86,14 @@ impl ClusterMap {
     pub fn replicas(&self, partition: u16) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| member.partition == Some(partition))
     }
+
+    /// The ready ones, in an order that is the same on every node. It is not that of their addresses, because
+    /// machines with neighbouring addresses tend to fail together.
+    pub fn scattered_ready(&self, partition: u16) -> impl ExactSizeIterator<Item = &Member> {
+        let mut ready = Vec::from_iter(self.replicas(partition).filter(|it| it.state == NodeState::Ready));
+        ready.sort_by_cached_key(|member| crc32fast::hash(member.address.as_bytes()));
+        ready.into_iter()
+    }
 }
 
 /// What a node was started as.

@@ -1,6 +1,6 @@
 //! A gateway's hold on a cluster that exists. Each route adds its methods in its own module.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tidemark_consensus::Barrier;
 use tidemark_core::PerIndex;
@@ -11,7 +11,7 @@ use tidemark_rpc::Rpc;
 use tidemark_wire::map::{ClusterMap, Report, Settings};
 use tokio::{
     sync::{Semaphore, watch},
-    time::Instant,
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -22,6 +22,9 @@ use crate::{
     view::{MAX_OPEN_REQUESTS, Waves},
     write::Queues,
 };
+
+/// How often a gateway looks whether it can let go of replicas that the map has taken from it.
+const STAND_IN_CHECK: Duration = Duration::from_millis(500);
 
 pub struct Cluster {
     pub id: u128,
@@ -82,9 +85,13 @@ impl Cluster {
         loop {
             let current = map.borrow_and_update().clone();
             barrier.set_seeds(self.keeper.log_nodes());
-            self.shards.follow(&current, &self.keeper.identity().address);
-            if map.changed().await.is_err() {
-                return;
+            let has_stand_ins = self.shards.follow(&current, &self.keeper.identity().address);
+            tokio::select! {
+                biased;
+                changed = map.changed() => if changed.is_err() {
+                    return;
+                },
+                () = sleep(STAND_IN_CHECK), if has_stand_ins => {}
             }
         }
     }

@@ -10,13 +10,17 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{follow::Relay, recovery::Loans};
+use crate::{
+    follow::{Relay, tree::Parents},
+    recovery::Loans,
+};
 
 pub(crate) struct Replica {
     pub store: Arc<Store>,
     pub partition: u16,
     pub slots: SlotRange,
     pub relays: PerIndex<Relay>,
+    pub parents: Parents,
     pub loans: Loans,
     state: watch::Sender<State>,
 }
@@ -36,6 +40,8 @@ pub(crate) struct State {
 pub(crate) enum Ended {
     #[error("the log no longer holds the {0} commits that this shard lacks")]
     LeftBehind(Index),
+    #[error("the shard is empty, and will copy a peer's files")]
+    Empty,
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("the shard was given another partition")]
@@ -48,12 +54,12 @@ pub(crate) enum Ended {
 }
 
 impl Replica {
-    pub fn new(store: Store, partition: u16, slots: SlotRange) -> Self {
+    pub fn new(store: Store, partition: u16, slots: SlotRange, parents: Parents) -> Self {
         let (sealed, applied) = (store.sealed(), store.applied());
         let state =
             watch::Sender::new(State { sealed, applied, ready: false, room: Room::default(), closed: false });
         let relays = PerIndex::from_fn(|index| Relay::new(index, applied[index]));
-        Self { store: Arc::new(store), partition, slots, relays, loans: Loans::default(), state }
+        Self { store: Arc::new(store), partition, slots, relays, parents, loans: Loans::default(), state }
     }
 
     pub fn state(&self) -> State {

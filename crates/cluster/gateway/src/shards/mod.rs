@@ -95,7 +95,10 @@ impl Shards {
     }
 
     /// Starts following the replicas that `map` gives to the gateway at `me`, and stops following others.
-    pub fn follow(self: &Arc<Self>, map: &ClusterMap, me: &Address) {
+    ///
+    /// A change to the map can replace all of a partition's at once, so one that is leaving stands in for each
+    /// that has not answered yet. Returns whether any does, in which case this should soon be called again.
+    pub fn follow(self: &Arc<Self>, map: &ClusterMap, me: &Address) -> bool {
         let mut followers = self.followers.lock();
         let mut previous = std::mem::take(&mut *followers);
         let mut replicas = vec![Vec::new(); self.partitions.into()];
@@ -107,7 +110,23 @@ impl Shards {
             replicas[usize::from(partition)].push(follower.replica.clone());
             followers.insert((partition, address), follower);
         }
+        let now = Instant::now();
+        let is_ready = |replica: &Replica| replica.standing(now).is_ready();
+        let unready = |chosen: &Vec<Arc<Replica>>| chosen.iter().filter(|replica| !is_ready(replica)).count();
+        let (mut gaps, chosen) = (Vec::from_iter(replicas.iter().map(unready)), followers.len());
+        for ((partition, address), follower) in previous {
+            let (gaps, listed) = (&mut gaps[usize::from(partition)], map.member(&address));
+            if *gaps > 0
+                && is_ready(&follower.replica)
+                && listed.is_some_and(|it| it.partition == Some(partition))
+            {
+                *gaps -= 1;
+                replicas[usize::from(partition)].push(follower.replica.clone());
+                followers.insert((partition, address), follower);
+            }
+        }
         self.replicas.store(Arc::new(replicas));
+        followers.len() > chosen
     }
 
     async fn poll(self: Arc<Self>, replica: Arc<Replica>) {
@@ -160,14 +179,15 @@ fn choose(map: &ClusterMap, me: &Address) -> Vec<(u16, Address)> {
     let (place, gateways) = (others().filter(|other| other.address < *me).count(), others().count() + 1);
     let mut chosen = Vec::new();
     for partition in 0..map.settings.partitions {
-        let (ready, rest): (Vec<_>, Vec<_>) =
-            map.replicas(partition).partition(|shard| shard.state == NodeState::Ready);
+        let ready = Vec::from_iter(map.scattered_ready(partition));
+        let rest = map.replicas(partition).filter(|shard| shard.state != NodeState::Ready);
         let places = rotation::followed(ready.len(), place, gateways);
         // The map may be out of date, so a partition with few ready replicas has its others followed too.
         let spare = rotation::MIN_FOLLOWED.saturating_sub(places.len());
-        let followed = places.map(|place| ready[place % ready.len()]).chain(rest.into_iter().take(spare));
+        let followed = places.map(|place| ready[place % ready.len()]).chain(rest.take(spare));
         chosen.extend(followed.map(|shard| (partition, shard.address.clone())));
     }
+    chosen.sort();
     chosen
 }
 

@@ -7,6 +7,7 @@
 mod relay;
 mod source;
 mod steps;
+pub(crate) mod tree;
 
 use std::{sync::Arc, time::Duration};
 

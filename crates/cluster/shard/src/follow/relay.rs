@@ -1,4 +1,4 @@
-//! The last few seconds of one index's commits, kept for the replicas that follow this one.
+//! The last minute of one index's commits, kept for the replicas that follow this one.
 
 use std::{
     collections::VecDeque,
@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use tidemark_core::{Commit, Index};
@@ -13,14 +14,19 @@ use tidemark_wire::{
     Refusal,
     record::{Changes, Record},
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, time::timeout};
 
-/// About five seconds under load. A child that is further behind reads the log.
-const MAX_COMMITS: usize = 256;
-const MAX_BYTES: usize = 32 << 20;
+/// A minute under load, which covers a peer's restart or the end of its copy. One that is further behind reads
+/// the log.
+const MAX_COMMITS: usize = 3072;
+const MAX_BYTES: usize = 64 << 20;
+/// Keeps a reply to about a megabyte under load.
+const MAX_REPLY_RECORDS: usize = 256;
+/// A child is told after this long that its commit is not here yet. An idle index commits twice as often.
+pub(super) const LONGEST_WAIT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Relay {
-    /// Without children nothing is kept.
+    /// In a partition with no tree, nothing is kept.
     wanted: AtomicBool,
     records: Recent<Record>,
     changes: Recent<Changes>,
@@ -50,22 +56,19 @@ impl Relay {
                 changes
                     .puts
                     .iter()
-                    .map(|put| &put.content)
-                    .chain(&changes.directives)
-                    .map(|bytes| bytes.len())
+                    .map(|put| size_of_val(put) + put.id.len() + put.content.len())
+                    .chain(changes.directives.iter().map(|bytes| bytes.len()))
             };
             self.changes.push(self.wanted.load(Relaxed).then(|| (Arc::new(changes.clone()), bytes().sum())));
         }
     }
 
     pub async fn records(&self, after: Commit) -> Result<Vec<Arc<Record>>, Refusal> {
-        self.records.after(after, after.next()).await
+        self.records.after(after, after.next(), MAX_REPLY_RECORDS).await
     }
 
     pub async fn changes(&self, after: Commit, through: Commit) -> Result<Vec<Arc<Changes>>, Refusal> {
-        let mut changes = self.changes.after(after, through).await?;
-        changes.truncate(through.0.saturating_sub(after.0) as usize);
-        Ok(changes)
+        self.changes.after(after, through, through.0.saturating_sub(after.0) as usize).await
     }
 }
 
@@ -100,16 +103,19 @@ impl<T> Recent<T> {
         });
     }
 
-    /// Waits for the commit `least`, then returns everything after `after`.
-    async fn after(&self, after: Commit, least: Commit) -> Result<Vec<Arc<T>>, Refusal> {
-        let mut receiver = self.window.subscribe();
-        let window =
-            receiver.wait_for(|window| window.last >= least.max(after)).await.expect("the sender is here");
+    /// Waits for the commit `least`, then returns up to `most` items after `after`.
+    async fn after(&self, after: Commit, least: Commit, most: usize) -> Result<Vec<Arc<T>>, Refusal> {
+        let (mut receiver, wanted) = (self.window.subscribe(), least.max(after));
+        let _ = timeout(LONGEST_WAIT, receiver.wait_for(|window| window.last >= wanted)).await;
+        let window = self.window.borrow();
+        if window.last < wanted {
+            return Err(Refusal::Behind { index: self.index, wanted, reached: window.last });
+        }
         let before_first = window.last.0 - window.items.len() as u64;
         let expired =
             Refusal::Expired { index: self.index, wanted: after.next(), oldest: Commit(before_first + 1) };
         let skipped = after.0.checked_sub(before_first).ok_or(expired)?;
-        Ok(window.items.range(skipped as usize..).map(|(item, _)| item.clone()).collect())
+        Ok(window.items.range(skipped as usize..).take(most).map(|(item, _)| item.clone()).collect())
     }
 }
 
@@ -117,17 +123,18 @@ impl<T> Recent<T> {
 mod tests {
     use super::*;
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_child_gets_an_unbroken_run_or_is_sent_to_the_log() {
         let recent = Recent::new(Index::Dense, Commit(10));
         for commit in 11..=15 {
             recent.push((commit != 12).then(|| (Arc::new(commit), 1)));
         }
-        assert_eq!(recent.after(Commit(12), Commit(13)).await.unwrap(), [13, 14, 15].map(Arc::new));
-        assert!(matches!(recent.after(Commit(11), Commit(12)).await, Err(Refusal::Expired { .. })));
+        assert_eq!(recent.after(Commit(12), Commit(13), 9).await.unwrap(), [13, 14, 15].map(Arc::new));
+        assert!(matches!(recent.after(Commit(11), Commit(12), 9).await, Err(Refusal::Expired { .. })));
+        assert!(matches!(recent.after(Commit(15), Commit(16), 9).await, Err(Refusal::Behind { .. })));
 
         recent.push(Some((Arc::new(16), MAX_BYTES)));
-        assert_eq!(recent.after(Commit(15), Commit(16)).await.unwrap(), [Arc::new(16)]);
-        assert!(recent.after(Commit(14), Commit(15)).await.is_err());
+        assert_eq!(recent.after(Commit(15), Commit(16), 9).await.unwrap(), [Arc::new(16)]);
+        assert!(recent.after(Commit(14), Commit(15), 9).await.is_err());
     }
 }

@@ -1,59 +1,44 @@
-//! Where a replica gets commits from.
+//! Where a replica gets commits from: its [parents](super::tree), or else the log.
 //!
-//! The first few replicas of a partition read the log. The rest hang from them in a tree, so that the log
-//! nodes' work does not grow with the number of replicas. The tree is only a short cut: a replica whose
-//! parent fails it, or whose map is out of date, reads the log for a while.
+//! Parents are only a short cut, but every replica leaving it at once would swamp the log. So a parent that lacks
+//! what was asked for says so, and its child waits with it: the cause is further up, an election say, and the
+//! replica nearest to it finds the way round.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use tidemark_core::{Commit, Index};
 use tidemark_rpc::CallError;
 use tidemark_wire::{
-    Address, Call, Refusal,
+    Call, Refusal,
     record::{Changes, Record},
     replica::{RelayChanges, RelayRecords},
 };
 use tokio::time::{Instant, sleep};
 
+use super::relay::LONGEST_WAIT;
 use crate::{
     Shard,
     replica::{Ended, Replica},
 };
 
-/// As many as the copies, so that a cluster of the usual size has no tree.
-const ROOTS: usize = 3;
-/// Gives 125 replicas a depth of three.
-const CHILDREN: usize = 4;
-/// An idle index commits every 250 ms at most, so a parent that is silent for longer is in trouble.
-const PARENT_PATIENCE: Duration = Duration::from_millis(400);
-const PARENT_REST: Duration = Duration::from_secs(5);
+/// A parent that is silent for longer is in trouble.
+const PARENT_PATIENCE: Duration = LONGEST_WAIT.saturating_mul(2);
+/// No search waits for a replica that is catching up, and its calls are large and on new connections.
+const CATCHING_UP_PATIENCE: Duration = Duration::from_secs(2);
+/// Longer than an election. Past it, one call goes to the log although the parents are well.
+const UPSTREAM_PATIENCE: Duration = Duration::from_secs(4);
 const LOG_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
-
-/// The place of a replica's parent among the ready replicas, or `None` for a root.
-fn parent_of(place: usize) -> Option<usize> {
-    place.checked_sub(ROOTS).map(|place| place / CHILDREN)
-}
 
 pub(super) struct Source<'a> {
     shard: &'a Shard,
     replica: &'a Replica,
     index: Index,
-    tree: Mutex<Tree>,
-}
-
-/// This replica's place in the tree, as of one version of the map.
-#[derive(Default)]
-struct Tree {
-    map_version: Option<u64>,
-    parent: Option<Address>,
-    avoid_parent_until: Option<Instant>,
 }
 
 impl<'a> Source<'a> {
     pub fn new(shard: &'a Shard, replica: &'a Replica, index: Index) -> Self {
-        Self { shard, replica, index, tree: Mutex::default() }
+        Self { shard, replica, index }
     }
 
     /// At least one record, from the commit after `after`.
@@ -62,7 +47,7 @@ impl<'a> Source<'a> {
         let sound = |records: &Vec<Arc<Record>>| {
             !records.is_empty() && records.iter().all(|record| record.digest() == record.stamp.hash)
         };
-        if let Some(records) = self.ask_parent(RelayRecords { index, after }).await.filter(sound) {
+        if let Some(records) = self.ask_parents(RelayRecords { index, after }).await.filter(sound) {
             return Ok(records);
         }
         Ok(self.ask_log(|deadline| self.shard.log.records(index, after, deadline)).await?.records)
@@ -77,7 +62,7 @@ impl<'a> Source<'a> {
             vec![Changes::default(); records.len()]
         } else {
             let request = RelayChanges { index, slots, after, through: last.commit, hash: last.hash };
-            match self.ask_parent(request).await.filter(|changes| changes.len() == records.len()) {
+            match self.ask_parents(request).await.filter(|changes| changes.len() == records.len()) {
                 Some(changes) => changes.into_iter().map(Arc::unwrap_or_clone).collect(),
                 None => {
                     self.ask_log(|deadline| self.shard.log.changes(index, records, slots, deadline)).await?
@@ -102,43 +87,23 @@ impl<'a> Source<'a> {
         }
     }
 
-    async fn ask_parent<C: Call>(&self, request: C) -> Option<C::Reply> {
-        let parent = self.parent()?;
-        match self.shard.rpc.call(&parent, &request, Instant::now() + PARENT_PATIENCE).await {
-            Ok(reply) => return Some(reply),
-            // The parent is well; this replica is behind what it keeps.
-            Err(CallError::Refused(Refusal::Expired { .. })) => {}
-            Err(_) => self.tree.lock().avoid_parent_until = Some(Instant::now() + PARENT_REST),
+    async fn ask_parents<C: Call>(&self, request: C) -> Option<C::Reply> {
+        let parents = &self.replica.parents;
+        let patience = if self.replica.is_ready() { PARENT_PATIENCE } else { CATCHING_UP_PATIENCE };
+        let (mut line, give_up) = (VecDeque::from_iter(parents.usable()), Instant::now() + UPSTREAM_PATIENCE);
+        while let Some(parent) = line.pop_front().filter(|_| Instant::now() < give_up) {
+            match self.shard.rpc.call(&parent, &request, Instant::now() + patience).await {
+                Ok(reply) => return Some(reply),
+                Err(CallError::Refused(Refusal::Behind { .. })) => {
+                    parents.note_behind(&parent);
+                    // Looking again lets go of a parent that the map has taken away meanwhile.
+                    line = parents.usable().collect();
+                }
+                // This replica is behind what the parent keeps.
+                Err(CallError::Refused(Refusal::Expired { .. })) => {}
+                Err(_) => parents.note_failed(&parent),
+            }
         }
         None
-    }
-
-    fn parent(&self) -> Option<Address> {
-        let mut tree = self.tree.lock();
-        let version = self.shard.map.borrow().version;
-        if tree.map_version.replace(version) != Some(version) {
-            let ready = self.shard.ready_replicas(self.replica.partition);
-            let place = ready.iter().position(|address| *address == self.shard.address);
-            tree.parent = place.and_then(parent_of).map(|parent| ready[parent].clone());
-            let has_children = place.is_some_and(|place| ROOTS + place * CHILDREN < ready.len());
-            self.replica.relays[self.index].set_wanted(has_children);
-        }
-        tree.parent.clone().filter(|_| tree.avoid_parent_until.is_none_or(|until| until <= Instant::now()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_roots_read_the_log_and_no_parent_has_many_children() {
-        let parents: Vec<_> = (0..125).map(parent_of).collect();
-        assert_eq!(parents.iter().filter(|parent| parent.is_none()).count(), ROOTS);
-        for place in 0..125 {
-            assert!(parents[place].is_none_or(|parent| parent < place));
-            assert!(parents.iter().filter(|&&parent| parent == Some(place)).count() <= CHILDREN);
-            assert!(std::iter::successors(Some(place), |&place| parents[place]).count() <= 4);
-        }
     }
 }

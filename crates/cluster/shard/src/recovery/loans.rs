@@ -24,18 +24,24 @@ struct Loan {
 }
 
 impl Loans {
-    pub fn lend(&self, loan: u128, files: Vec<(String, Bytes)>) -> Result<Vec<LentFile>, Refusal> {
-        let listing = files.iter().map(|(name, bytes)| describe(name, bytes)).collect();
+    /// Cheap, since a crowd may be asking.
+    pub fn reserve(&self, loan: u128) -> Result<(), Refusal> {
         let mut loans = self.0.lock();
         if loans.len() >= MAX_LOANS && !loans.contains_key(&loan) {
             return Err(Refusal::Overloaded);
         }
-        loans.insert(loan, Loan { files, used: Instant::now() });
+        loans.insert(loan, Loan { files: Vec::new(), used: Instant::now() });
+        Ok(())
+    }
+
+    /// Fills a loan that has been reserved.
+    pub fn lend(&self, loan: u128, files: Vec<(String, Bytes)>) -> Result<Vec<LentFile>, Refusal> {
+        let listing = files.iter().map(|(name, bytes)| describe(name, bytes)).collect();
+        self.0.lock().get_mut(&loan).ok_or_else(ended)?.files = files;
         Ok(listing)
     }
 
     pub fn read(&self, request: &ReadLentFile) -> Result<Bytes, Refusal> {
-        let ended = || Refusal::NotReady("the loan of these files has ended".into());
         let mut loans = self.0.lock();
         let loan = loans.get_mut(&request.loan).ok_or_else(ended)?;
         loan.used = Instant::now();
@@ -51,6 +57,10 @@ impl Loans {
     pub fn expire(&self) {
         self.0.lock().retain(|_, loan| loan.used.elapsed() < IDLE_LIMIT);
     }
+}
+
+fn ended() -> Refusal {
+    Refusal::NotReady("the loan of these files has ended".into())
 }
 
 fn describe(name: &str, bytes: &[u8]) -> LentFile {

@@ -18,7 +18,11 @@ use tidemark_wire::map::Report;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Shard, follow,
+    Shard,
+    follow::{
+        self,
+        tree::{self, Parents},
+    },
     replica::{Ended, Replica},
     training, upkeep,
 };
@@ -27,6 +31,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) async fn keep_open(shard: &Shard) -> StoreError {
+    let mut lender = None;
     loop {
         let partition = wait_for_partition(shard).await;
         let settings = shard.map().settings.clone();
@@ -37,16 +42,25 @@ pub(crate) async fn keep_open(shard: &Shard) -> StoreError {
                 .staggered(shard.env.random()),
         );
         let ended = match shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await {
-            Ok(store) => run_replica(shard, Replica::new(store, partition, slots)).await,
+            Ok(store) if lender.is_none() && refill::spares_the_log(shard, &store, partition).await => {
+                Ended::Empty
+            }
+            Ok(store) => {
+                run_replica(shard, Replica::new(store, partition, slots, Parents::new(lender.take()))).await
+            }
             Err(error) => error.into(),
         };
-        tracing::warn!(reason = %ended, "the shard has stopped serving");
+        if !matches!(ended, Ended::Empty) {
+            tracing::warn!(reason = %ended, "the shard has stopped serving");
+        }
         stand_down(shard, ended.to_string());
         match ended {
             Ended::Reassigned => {}
             Ended::Store(error @ StoreError::Newer { .. }) => return error,
             Ended::Store(StoreError::Io { .. }) => sleep(RETRY_PAUSE).await,
-            Ended::Store(_) | Ended::LeftBehind(_) => refill::refill(shard, partition, slots).await,
+            Ended::Store(_) | Ended::LeftBehind(_) | Ended::Empty => {
+                lender = refill::refill(shard, partition, slots).await
+            }
             // These files may be the last copy of saved writes, so only an operator may discard them.
             Ended::Diverged(..) => std::future::pending().await,
         }
@@ -75,6 +89,8 @@ async fn run_replica(shard: &Shard, replica: Replica) -> Ended {
     let replica = Arc::new(replica);
     *shard.replica.write() = Ok(replica.clone());
     let mut tasks = vec![
+        // First, so that the replica has parents before it asks for anything.
+        tree::keep_place(shard, &replica).boxed(),
         catch_up(shard, &replica).boxed(),
         upkeep::report(shard, &replica).boxed(),
         upkeep::scrub(shard, &replica).boxed(),

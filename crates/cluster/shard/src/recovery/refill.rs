@@ -2,22 +2,23 @@
 //!
 //! The old files go only once there is a source: a peer, or a log that still starts at commit 1. The log waits
 //! for a copy while it has room, but a large one can outlast that, so it runs in passes. Each fetches only the
-//! files that the peer has written since the last, until the log covers a whole pass.
+//! files that the peer has written since the last, until little is left to replay.
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::try_join_all, stream};
 use tidemark_core::{Commits, Index, SlotRange};
 use tidemark_env::{Disk, Lane};
 use tidemark_rpc::CallError;
 use tidemark_store::{Store, StoreError};
 use tidemark_wire::{
-    Address,
+    Address, Refusal,
+    log::SequencerStatus,
     replica::{LendFiles, LentFile, ReadLentFile, ReturnFiles},
 };
 use tokio::time::{Instant, sleep};
 
-use crate::Shard;
+use crate::{Shard, follow::tree};
 
 /// The kernel gives a file huge pages only if it is written in whole ones.
 const CHUNK_BYTES: u32 = 2 << 20;
@@ -27,6 +28,8 @@ const SHORT_PASS: Duration = Duration::from_secs(8);
 /// After this many the copy is opened as it is. If the log has moved on by then, it starts again.
 const MAX_PASSES: usize = 12;
 const RETRY_PAUSE_MS: u64 = 500;
+/// A log that holds less than this can be replayed by any number of replicas.
+const SMALL_LOG_BYTES: u64 = 4 << 20;
 
 #[derive(Debug, thiserror::Error)]
 enum CopyError {
@@ -38,8 +41,20 @@ enum CopyError {
     Disk(#[from] std::io::Error),
 }
 
-/// Returns once the store is worth opening again, or the shard has been given another partition.
-pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) {
+/// Whether an empty store should be copied even if the log is whole: in a crowd, each would read all of it.
+pub(super) async fn spares_the_log(shard: &Shard, store: &Store, partition: u16) -> bool {
+    let has_peers = || shard.ready_replicas(partition).iter().any(|peer| *peer != shard.address);
+    let is_large =
+        |logs: [SequencerStatus; 3]| logs.iter().map(|log| log.backlog_bytes).sum::<u64>() > SMALL_LOG_BYTES;
+    store.applied() == Commits::default()
+        && tree::is_crowded(&shard.map(), partition)
+        && has_peers()
+        && logs(shard).await.is_none_or(is_large)
+}
+
+/// Returns once the store is worth opening again, with the peer that it came from, or once the shard has been
+/// given another partition.
+pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) -> Option<Address> {
     while shard.partition() == Some(partition) {
         let mut peers = shard.ready_replicas(partition);
         peers.retain(|peer| *peer != shard.address);
@@ -47,33 +62,39 @@ pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) {
             let peer = peers.swap_remove(shard.env.random() as usize % peers.len());
             let copy = PeerCopy { shard, peer, loan: shard.env.random_id() };
             let outcome = copy.run(slots).await;
-            let _ = shard
-                .rpc
-                .call(&copy.peer, &ReturnFiles { loan: copy.loan }, Instant::now() + CALL_PATIENCE / 10)
-                .await;
-            Some(outcome)
+            if matches!(outcome, Err(CopyError::Call(CallError::Refused(Refusal::Overloaded)))) {
+                *shard.replica.write() = Err("the shard is waiting for its turn to copy from a peer".into());
+                None
+            } else {
+                let deadline = Instant::now() + CALL_PATIENCE / 10;
+                let _ = shard.rpc.call(&copy.peer, &ReturnFiles { loan: copy.loan }, deadline).await;
+                Some(outcome.map(|()| Some(copy.peer)))
+            }
         } else if trimmed(shard).await == Some(Commits::default()) {
-            Some(on_disk(shard, Store::wipe).await.map_err(CopyError::from))
+            Some(on_disk(shard, Store::wipe).await.map(|()| None).map_err(CopyError::from))
         } else {
             *shard.replica.write() = Err("the shard is waiting for a peer to copy its partition from".into());
             None
         };
         match outcome {
-            Some(Ok(())) => return,
+            Some(Ok(lender)) => return lender,
             Some(Err(error)) => tracing::info!(%error, "the copy did not finish; trying again"),
             None => {}
         }
         sleep(Duration::from_millis(RETRY_PAUSE_MS + shard.env.random() % RETRY_PAUSE_MS)).await;
     }
+    None
 }
 
-/// How far each index's log has been trimmed, if its leader answers.
+/// What each index's leader says of its log, if all three answer.
+async fn logs(shard: &Shard) -> Option<[SequencerStatus; 3]> {
+    let deadline = Instant::now() + CALL_PATIENCE / 10;
+    try_join_all(Index::ALL.map(|index| shard.log.status(index, deadline))).await.ok()?.try_into().ok()
+}
+
 async fn trimmed(shard: &Shard) -> Option<Commits> {
-    let mut trimmed = Commits::default();
-    for index in Index::ALL {
-        trimmed[index] = shard.log.status(index, Instant::now() + CALL_PATIENCE / 10).await.ok()?.trimmed;
-    }
-    Some(trimmed)
+    let [keyword, dense, token] = logs(shard).await?.map(|log| log.trimmed);
+    Some(Commits { keyword, dense, token })
 }
 
 async fn on_disk<T: Send + 'static>(shard: &Shard, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {
@@ -91,10 +112,12 @@ impl PeerCopy<'_> {
     async fn run(&self, slots: SlotRange) -> Result<(), CopyError> {
         let Self { shard, peer, loan } = self;
         let mut have: Vec<LentFile> = Vec::new();
+        let mut last_took = None;
         for pass in 0..MAX_PASSES {
-            let (trimmed_before, started) = (trimmed(shard).await, Instant::now());
+            let started = Instant::now();
             let files =
                 shard.rpc.call(peer, &LendFiles { loan: *loan, slots }, started + CALL_PATIENCE).await?;
+            let trimmed_before = trimmed(shard).await;
             if pass == 0 {
                 tracing::info!(%peer, bytes = files.iter().map(|file| file.bytes).sum::<u64>(), "copying from a peer");
                 on_disk(shard, Store::wipe).await?;
@@ -107,8 +130,13 @@ impl PeerCopy<'_> {
                 self.copy_file(file).await?;
             }
             have = files;
+            let took = started.elapsed();
             let log_waited = trimmed_before.is_some() && trimmed(shard).await == trimmed_before;
-            if log_waited || started.elapsed() < SHORT_PASS {
+            // In a crowd the peer relays the rest, and keeps less than the log: go on while passes get shorter.
+            let gains = last_took.replace(took).is_none_or(|last| took < last / 2);
+            let is_crowded =
+                shard.partition().is_some_and(|partition| tree::is_crowded(&shard.map(), partition));
+            if took < SHORT_PASS || (log_waited && !(is_crowded && gains)) {
                 break;
             }
         }

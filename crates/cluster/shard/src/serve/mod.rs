@@ -31,6 +31,7 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
 
     route(router, shard, async |shard, request: LendFiles, _| {
         let replica = holding(&shard, request.slots)?;
+        replica.loans.reserve(request.loan)?;
         let lend = move || {
             let files = replica.store.export().map_err(|error| Refusal::NotReady(error.to_string()))?;
             replica.loans.lend(request.loan, files)

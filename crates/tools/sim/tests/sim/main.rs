@@ -1,6 +1,7 @@
 //! Whole clusters on simulated time.
 
 mod beyond_the_copies;
+mod crowds;
 mod drains;
 mod failover;
 mod full_disks;
