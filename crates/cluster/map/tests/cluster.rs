@@ -251,6 +251,16 @@ async fn a_folder_from_another_cluster_or_role_is_refused_but_a_damaged_one_rejo
     cluster.start("shard1:1").await.unwrap();
     assert_eq!(cluster.joined("shard1:1").await.unwrap().member("shard1:1").unwrap().partition, Some(0));
     assert_eq!(cluster.bed.disk("shard1:1").read("membership").unwrap(), folder["membership"]);
+
+    // Damage must not pass a foreign folder off as a new one.
+    let disk = other.bed.disk("shard2:1");
+    disk.restore(&folder);
+    disk.flip_bit("membership", 100).unwrap();
+    other.start("shard2:1").await.unwrap();
+    assert!(matches!(other.joined("shard2:1").await, Err(JoinError::ForeignFolder(_))));
+    other.bed.crash("shard2:1");
+    ["membership", "membership.copy"].iter().for_each(|path| disk.flip_bit(path, 100).unwrap());
+    assert!(matches!(other.start("shard2:1").await, Err(JoinError::UnknownFolder)));
 }
 
 #[tokio::test(start_paused = true)]

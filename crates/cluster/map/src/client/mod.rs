@@ -32,6 +32,11 @@ pub enum JoinError {
     ForeignFolder(Address),
     #[error("the data folder belongs to a {0} node; start it in that role, or use an empty folder")]
     OtherRole(Role),
+    #[error(
+        "the data folder's `membership` is damaged and has no sound copy, so its cluster is unknown; use an empty \
+         folder, or delete `membership` and `membership.copy` if you are sure of this node's cluster and role"
+    )]
+    UnknownFolder,
     #[error("cannot join through {0}: {1}")]
     Rejected(Address, LinkError),
     #[error(transparent)]
