@@ -33,7 +33,9 @@ machine. The dense index has no codebook there, so it scans every row.
 | 100,000 | 100 | 15 ms |
 
 So an ineligible row costs about 70 ns in each stage. The same pass yields `left_out`. The weak case is an index that has almost
-nothing, as in a very uneven load: no threshold forms, and a search visits every match until its deadline.
+nothing, as in a very uneven load: no threshold forms, and one pass would visit every match. Stopping early would make
+`left_out` wrong, and a list of the eligible rows alone would not give it. So such a search takes two passes
+([`scarce.rs`](../crates/index/store/src/read/scarce.rs)): one over a list of the rare documents, and one whose threshold comes from those left out.
 
 ## Saying what is missing
 

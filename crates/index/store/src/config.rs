@@ -25,6 +25,9 @@ pub struct StoreConfig {
     pub max_garbage_percent: u64,
     /// A dense segment gets a copy of the common fields at this size. Smaller ones are soon merged away.
     pub min_projected_rows: u32,
+    /// An index of up to this many documents is scarce, and searches look each of them up: a few milliseconds.
+    /// Every replica must have the same value, as it can change how many are reported left out.
+    pub scarce_documents: usize,
 }
 
 impl StoreConfig {
@@ -39,6 +42,7 @@ impl StoreConfig {
             file_cap_permille: 100,
             max_garbage_percent: 15,
             min_projected_rows: 4096,
+            scarce_documents: 16_384,
         }
     }
 

@@ -62,6 +62,10 @@ impl Vectors {
         self.scales.is_empty()
     }
 
+    pub fn is_zero(&self) -> bool {
+        self.rows().all(|(values, _)| values.iter().all(|value| value.get() == 0))
+    }
+
     pub fn dims(&self) -> usize {
         (self.values.len() / 2).checked_div(self.len()).unwrap_or(0)
     }

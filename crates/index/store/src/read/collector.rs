@@ -9,7 +9,7 @@ use tidemark_core::{Commit, DocKey, Index, PerIndex};
 use tidemark_segment::{Collector, Scored, Stopped};
 use tidemark_wire::shard::{Gather, LeftOut};
 
-use super::{Reader, check, conditions::Conditions};
+use super::{Reader, check, conditions::Conditions, scarce::Pass};
 use crate::{
     formats::IndexFormat,
     segment::{self, Segment},
@@ -87,6 +87,7 @@ pub struct StageCollector<'a, F> {
     stop: &'a dyn Fn() -> bool,
     /// A test was cut short, so the list may be wrong.
     pub is_stopped: bool,
+    pub pass: Pass,
     threshold: f32,
     best: Best,
     /// By an index that lacks them.
@@ -108,16 +109,20 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             same_revision: request.same_revision,
             stop,
             is_stopped: false,
+            pass: Pass::All,
             threshold: if request.depth == 0 { f32::INFINITY } else { f32::NEG_INFINITY },
             best: Best::new(request.depth),
             left_out: PerIndex::from_fn(|_| Best::new(request.candidates)),
         }
     }
 
+    /// Whether the row is of the kind that this pass is after.
     pub fn is_eligible(&mut self, segment: usize, row: u32) -> bool {
         let segment = &self.segments[segment];
         segment.is_visible(row, self.reader.view.at[F::INDEX])
-            && self.judge(segment.ordinal(row), 0.0).is_some_and(|ranked| ranked.is_eligible())
+            && self
+                .judge(segment.ordinal(row), 0.0)
+                .is_some_and(|ranked| ranked.is_eligible() || matches!(self.pass, Pass::Plentiful(_)))
     }
 
     /// Takes a document that this stage's view holds. Returns it if it is eligible, or would be had the
@@ -133,6 +138,9 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         // Adding zero turns -0.0 into 0.0, so that scores which compare equal also tie.
         let ranked = Ranked { score: score + 0.0, key: document.key, ordinal, born };
         drop(document);
+        if !self.pass.takes(&born) {
+            return None;
+        }
 
         let Some(conditions) = &mut self.conditions else { return Some(ranked) };
         // With no keyword row, nobody can say that it would have passed.
@@ -145,11 +153,21 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
     fn keep(&mut self, ranked: Ranked) {
         if ranked.is_eligible() {
             self.best.push(ranked);
-            self.threshold = self.best.last_if_full().map_or(self.threshold, |last| last.score);
         }
         for index in Index::ALL.into_iter().filter(|&index| ranked.born[index].is_none()) {
             self.left_out[index].push(ranked);
         }
+        self.threshold = self.last_wanted().map_or(self.threshold, |last| last.score);
+    }
+
+    /// Nothing that ranks after this can matter to the pass.
+    pub fn last_wanted(&self) -> Option<&Ranked> {
+        let last = self.best.last_if_full();
+        let Pass::Plentiful(lacks_plenty) = self.pass else { return last };
+        let mut filling = Index::ALL.into_iter().filter(|&index| lacks_plenty[index]);
+        let last_left_out = filling
+            .try_fold(None, |worst, index| Some(worst.max(Some(self.left_out[index].last_if_full()?))));
+        last.into_iter().chain(last_left_out.flatten()).min()
     }
 
     /// The candidates, and the documents left out that rank before the last of them; both best first.

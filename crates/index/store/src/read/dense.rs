@@ -6,7 +6,10 @@ use tidemark_segment::{Collector, Scored, Stopped};
 use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment};
 use tidemark_wire::shard::DenseStage;
 
-use super::collector::StageCollector;
+use super::{
+    collector::StageCollector,
+    scarce::{Pass, Scarcity},
+};
 use crate::{
     Store,
     projection::{BATCH, Projected},
@@ -23,12 +26,15 @@ const POSITIONS_COST: usize = 10;
 const TEST_COST: usize = 60;
 /// About how many rows pass that test in a scan.
 const USUAL_PASSES: usize = 300;
+/// Some tens of microseconds of comparing keys.
+const KEYS_AT_ONCE: usize = 8192;
 
 pub fn search(
     store: &Store,
     stage: &DenseStage,
     candidates: u32,
     filter: &Filter,
+    scarcity: Option<&Scarcity>,
     collector: &mut StageCollector<'_, DenseSegment>,
 ) -> Result<(), Stopped> {
     let (dense, at) = (&collector.reader.dense, collector.reader.view.at);
@@ -42,8 +48,15 @@ pub fn search(
         filing: &dense.snapshot.filings.at(dense.stamp.commit),
         codebooks: &dense.snapshot.filings.codebooks,
     };
+    if let Some(scarcity) = scarcity
+        && let Some(rare) = scarcity.rare_rows(collector.reader, collector.segments)
+    {
+        collector.pass = Pass::Rare(scarcity.lacks_plenty);
+        Dense { collector, listing: Some(Listing::of(rare)) }.run(&search, &segments)?;
+        collector.pass = Pass::Plentiful(scarcity.lacks_plenty);
+    }
     let Some(conditions) = &mut collector.conditions else {
-        return search.run(&segments, &mut Dense { collector, listing: None });
+        return Dense { collector, listing: None }.run(&search, &segments);
     };
 
     let matches = conditions.at_most()?;
@@ -53,8 +66,8 @@ pub fn search(
         let rows: usize = segments.iter().map(|segment| segment.rows() as usize).sum();
         let tested = rows * USUAL_PASSES / passes.max(USUAL_PASSES);
         if matches * POSITIONS_COST + passes * LOOK_UP_COST < tested * TEST_COST {
-            let listing = Some(Listing { cost: 0, projected: None, look_up_after: Commit::ZERO });
-            return search.run(&segments, &mut Dense { collector, listing });
+            let listing = Some(Listing::by_look_up(0));
+            return Dense { collector, listing }.run(&search, &segments);
         }
     }
     let projections = store.projector.current();
@@ -68,11 +81,11 @@ pub fn search(
     // Rows that the copies name in vain have to be scanned, if they lie in the chosen cells.
     let cost = rows / BITMAP_SPEED + named.saturating_sub(matches) / 2;
     let listing = if cost < matches * LOOK_UP_COST {
-        Listing { cost, projected: Some(projected), look_up_after: projections.keyword_through }
+        Listing { cost, projected: Some(projected), look_up_after: projections.keyword_through, known: None }
     } else {
-        Listing { cost: matches * LOOK_UP_COST, projected: None, look_up_after: Commit::ZERO }
+        Listing::by_look_up(matches * LOOK_UP_COST)
     };
-    search.run(&segments, &mut Dense { collector, listing: Some(listing) })
+    Dense { collector, listing: Some(listing) }.run(&search, &segments)
 }
 
 /// How the rows that pass a search's conditions will be found, if they are asked for.
@@ -82,11 +95,50 @@ struct Listing<'p> {
     projected: Option<Vec<Option<Projected<'p>>>>,
     /// Matching keyword rows born after this are looked up one by one.
     look_up_after: Commit,
+    /// The rows themselves, if they have been listed already.
+    known: Option<Vec<FixedBitSet>>,
+}
+
+impl Listing<'_> {
+    fn by_look_up(cost: usize) -> Self {
+        Self { cost, projected: None, look_up_after: Commit::ZERO, known: None }
+    }
+
+    fn of(rows: Vec<FixedBitSet>) -> Self {
+        Self { known: Some(rows), ..Self::by_look_up(0) }
+    }
 }
 
 struct Dense<'c, 'a> {
     collector: &'c mut StageCollector<'a, DenseSegment>,
     listing: Option<Listing<'c>>,
+}
+
+impl Dense<'_, '_> {
+    fn run(mut self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
+        if search.query.is_zero() { self.offer_lowest_keys() } else { search.run(segments, &mut self) }
+    }
+
+    /// A zero vector scores 0 with every row and favours no cell. Ties go by key, so only keys need be read.
+    fn offer_lowest_keys(&mut self) -> Result<(), Stopped> {
+        let masks = self.listing.is_some().then(|| self.matching_rows());
+        let mut rows = Vec::new();
+        for (place, segment) in self.collector.segments.iter().enumerate() {
+            for (first, keys) in (0..).step_by(KEYS_AT_ONCE).zip(segment.catalog.keys().chunks(KEYS_AT_ONCE))
+            {
+                self.collector.check()?;
+                let limit =
+                    self.collector.last_wanted().map_or(u128::MAX, |last| u128::from_be_bytes(last.key.0));
+                let low = (first..).zip(keys).filter(|&(_, &key)| u128::from_be_bytes(key) <= limit);
+                let listed =
+                    low.filter(|&(row, _)| masks.as_ref().is_none_or(|masks| masks[place][row as usize]));
+                rows.clear();
+                rows.extend(listed.map(|(row, _)| Scored { row, score: 0.0 }));
+                self.collector.offer(place, &rows);
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Collector for Dense<'_, '_> {
@@ -115,6 +167,9 @@ impl DenseCollector for Dense<'_, '_> {
 
     fn matching_rows(&mut self) -> Vec<FixedBitSet> {
         let listing = self.listing.as_ref().expect("only a search with conditions lists rows");
+        if let Some(known) = &listing.known {
+            return known.clone();
+        }
         let mut matching = Vec::new();
         for (place, segment) in self.collector.segments.iter().enumerate() {
             matching.push(match listing.projected.as_ref().map(|projected| &projected[place]) {

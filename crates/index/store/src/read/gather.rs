@@ -1,5 +1,6 @@
 //! The first two rounds of a search: statistics, then candidates with their token scores.
 
+use fixedbitset::FixedBitSet;
 use tidemark_core::Index;
 use tidemark_keyword::Source;
 use tidemark_segment::Stopped;
@@ -14,6 +15,7 @@ use super::{
     collector::{Ranked, StageCollector},
     conditions::{Conditions, SegmentFilters},
     dense,
+    scarce::{Pass, Scarcity},
 };
 use crate::{Store, segment};
 
@@ -50,9 +52,10 @@ impl Store {
         self.with_view(request.view, |reader| {
             let missing_since = reader.missing_since();
             let filters = SegmentFilters::new(&reader.keyword, &request.filter);
+            let scarcity = reader.scarcity(self.config.scarce_documents);
             let (mut keyword, mut dense) = (Stage::default(), Stage::default());
             if let Some(stage) = &request.keyword {
-                keyword = search_keyword(reader, request, stage, filters.as_ref(), stop)?;
+                keyword = search_keyword(reader, request, stage, filters.as_ref(), scarcity.as_ref(), stop)?;
                 lap(Index::Keyword);
             }
             if let Some(stage) = &request.dense {
@@ -60,7 +63,14 @@ impl Store {
                 let conditions = Conditions::new(&reader.keyword, filters.as_ref(), query, stop);
                 let segments = &reader.dense.snapshot.segments;
                 let mut collector = StageCollector::new(reader, segments, request, conditions, stop);
-                dense::search(self, stage, request.candidates, &request.filter, &mut collector)?;
+                dense::search(
+                    self,
+                    stage,
+                    request.candidates,
+                    &request.filter,
+                    scarcity.as_ref(),
+                    &mut collector,
+                )?;
                 dense = collector.finish()?;
                 lap(Index::Dense);
             }
@@ -109,15 +119,34 @@ fn search_keyword(
     request: &Gather,
     stage: &KeywordStage,
     filters: Option<&SegmentFilters<'_>>,
+    scarcity: Option<&Scarcity>,
     stop: &dyn Fn() -> bool,
 ) -> Result<Stage, Stopped> {
     let segments = &reader.keyword.snapshot.segments;
-    let sources = segments.iter().enumerate().map(|(place, segment)| Source {
-        segment: &segment.format.text,
-        filter: filters.map(|filters| &filters.rows()[place]),
-    });
     let mut collector = StageCollector::new(reader, segments, request, None, stop);
-    tidemark_keyword::search(&sources.collect::<Vec<_>>(), &stage.query, &stage.statistics, &mut collector)?;
+    let mut search = |pass, rows: Option<&[FixedBitSet]>| {
+        let sources = segments.iter().enumerate().map(|(place, segment)| Source {
+            segment: &segment.format.text,
+            filter: rows.map(|rows| &rows[place]),
+        });
+        collector.pass = pass;
+        tidemark_keyword::search(
+            &sources.collect::<Vec<_>>(),
+            &stage.query,
+            &stage.statistics,
+            &mut collector,
+        )
+    };
+    let filtered = filters.map(SegmentFilters::rows);
+    if let Some(scarcity) = scarcity
+        && let Some(mut rare) = scarcity.rare_rows(reader, segments)
+    {
+        rare.iter_mut().zip(filtered.into_iter().flatten()).for_each(|(rare, filtered)| *rare &= filtered);
+        search(Pass::Rare(scarcity.lacks_plenty), Some(&rare))?;
+        search(Pass::Plentiful(scarcity.lacks_plenty), filtered)?;
+    } else {
+        search(Pass::All, filtered)?;
+    }
     collector.finish()
 }
 

@@ -39,7 +39,7 @@ impl RecentViews {
 }
 
 impl Reader<'_> {
-    fn times(&self) -> PerIndex<Timestamp> {
+    pub(super) fn times(&self) -> PerIndex<Timestamp> {
         self.stamps().map(|stamp| stamp.time)
     }
 

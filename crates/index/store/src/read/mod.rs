@@ -12,6 +12,7 @@ mod export;
 mod gather;
 mod listing;
 mod missing;
+mod scarce;
 mod upkeep;
 
 use std::sync::Arc;

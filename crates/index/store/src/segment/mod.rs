@@ -230,6 +230,10 @@ impl<F> Segment<F> {
         self.deaths.lock().rows[in_order..].sort_by_cached_key(|&row| self.died(row));
     }
 
+    pub fn live_rows(&self) -> usize {
+        self.lives.len() - self.death_count()
+    }
+
     fn death_count(&self) -> usize {
         self.deaths.lock().rows.len()
     }

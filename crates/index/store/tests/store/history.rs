@@ -168,6 +168,7 @@ pub fn eager_config() -> StoreConfig {
     StoreConfig {
         max_garbage_percent: 0,
         min_projected_rows: 1,
+        scarce_documents: 3,
         ..StoreConfig::new(SlotRange::ALL, DENSE_DIMS, TOKEN_DIMS)
     }
 }

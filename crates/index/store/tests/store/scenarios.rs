@@ -1,6 +1,6 @@
 //! Faults that users of other search engines have met, as stories.
 
-use std::cell::Cell;
+use std::{cell::Cell, sync::Arc};
 
 use tidemark_core::{Index, PerIndex, Revision, SlotRange};
 use tidemark_env::MemoryDisk;
@@ -12,7 +12,9 @@ use tidemark_wire::{
 };
 
 use crate::{
-    history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, id, key, open, put, restart},
+    history::{
+        DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, eager_config, id, key, open, put, restart,
+    },
     queries::{Search, finds, keys, read},
 };
 
@@ -246,5 +248,51 @@ fn an_export_of_a_commit_fills_another_store_with_the_same_documents() {
     assert_eq!(Search::default().run(&copy, restored.view()), Search::default().run(&store, backup));
     for index in Index::ALL {
         assert_eq!(read(&copy, restored.view(), index, 0..40), read(&store, backup, index, 0..40));
+    }
+}
+
+#[test]
+fn a_search_tests_few_rows_while_an_index_is_nearly_empty() {
+    const DOCUMENTS: u32 = 40_000;
+    let loaded = |document| put(document, 1);
+    let mut history = History::new();
+    history.commit(Index::Keyword, (2..DOCUMENTS).map(loaded));
+    history.commit(Index::Dense, (0..DOCUMENTS - 2).map(loaded));
+    history.commit(Index::Token, (0..5).map(loaded));
+    // A scan asks whether to stop after a fixed amount of work.
+    let [(one_pass, its_work), (two_passes, their_work)] = [0, 5].map(|scarce_documents| {
+        let config = StoreConfig { scarce_documents, ..eager_config() };
+        let store = Store::open(Arc::new(MemoryDisk::new(1)), config).unwrap();
+        history.feed(&store);
+        let search = Search { candidates: 10, depth: 10, ..Search::default() };
+        let request = search.request(history.view(), search.statistics(&store, history.view()).unwrap());
+        let checks = Cell::new(0);
+        let stop = || checks.replace(checks.get() + 1) == u32::MAX;
+        (store.gather(&request, &stop, &mut |_| ()).unwrap(), checks.get())
+    });
+    assert_eq!(two_passes, one_pass);
+    assert_eq!((two_passes.dense.candidates.len(), two_passes.dense.left_out.len()), (3, 12));
+    assert!(their_work * 4 < its_work, "{their_work} checks against {its_work}");
+}
+
+#[test]
+fn a_zero_vector_finds_the_lowest_keys_without_scoring() {
+    let (history, _, store) = loaded(20_000);
+    for court in [None, Some(2)] {
+        let search = Search { vector: vec![0.0; DENSE_DIMS], court, depth: 10, ..Search::default() };
+        let mut request = search.request(history.view(), search.statistics(&store, history.view()).unwrap());
+        (request.keyword, request.tokens) = (None, None);
+        let checks = Cell::new(0);
+        let stop = || checks.replace(checks.get() + 1) == u32::MAX;
+        let found = keys(&store.gather(&request, &stop, &mut |_| ()).unwrap().dense);
+
+        let passes = |document: &u32| match put(*document, 1) {
+            Op::Put(.., filing) => court.is_none_or(|court| court == filing.court),
+            Op::Delete(..) => unreachable!(),
+        };
+        let mut expected: Vec<_> = (0..20_000).filter(passes).map(key).collect();
+        expected.sort_unstable();
+        assert_eq!(found, expected[..10]);
+        assert!(court.is_some() || checks.get() < 5, "{} checks", checks.get());
     }
 }

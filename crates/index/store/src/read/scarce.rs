@@ -1,0 +1,145 @@
+//! Searching while one index holds next to nothing, as when its writers have not begun.
+//!
+//! Too few documents are then eligible for a threshold to form, and a stage would test every row. So it runs
+//! twice. The first pass scores only the *rare* documents, which are listed beforehand: the eligible ones, and
+//! those lacking from an index that lacks few. The second is for all the others, which can only be left out.
+//! There are plenty of them, so the lists of those left out fill up, and give it a threshold.
+//!
+//! The candidates are those of a single pass, but an approximate dense search may find other rows left out. So the
+//! choice rests on exact counts at the view, never on how rows happen to be stored.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use fixedbitset::FixedBitSet;
+use tidemark_core::{Commit, Index, PerIndex, Timestamp};
+
+use super::{Pinned, Reader};
+use crate::{
+    formats::IndexFormat,
+    segment::{self, Segment},
+    store::with_index,
+    table::Ordinal,
+};
+
+/// A stage whose own index holds no more than this many times the limit does as well in one pass.
+const PLENTY: usize = 4;
+
+/// Which documents a pass of a stage collects. Each names the indexes that lack plenty.
+#[derive(Clone, Copy)]
+pub enum Pass {
+    All,
+    Rare(PerIndex<bool>),
+    Plentiful(PerIndex<bool>),
+}
+
+impl Pass {
+    /// `born` says which indexes have the document.
+    #[inline]
+    pub fn takes(self, born: &PerIndex<Option<Commit>>) -> bool {
+        let is_rare = |lacks_plenty: PerIndex<bool>| {
+            let mut lacking = Index::ALL.into_iter().filter(|&index| born[index].is_none()).peekable();
+            lacking.peek().is_none() || lacking.any(|index| !lacks_plenty[index])
+        };
+        match self {
+            Self::All => true,
+            Self::Rare(lacks_plenty) => is_rare(lacks_plenty),
+            Self::Plentiful(lacks_plenty) => !is_rare(lacks_plenty),
+        }
+    }
+}
+
+pub struct Scarcity {
+    pub lacks_plenty: PerIndex<bool>,
+    /// The indexes whose stages take two passes.
+    is_large: PerIndex<bool>,
+    /// Includes every rare document.
+    rare: Vec<Ordinal>,
+}
+
+fn sum_up_to(enough: usize, mut counts: impl Iterator<Item = usize>) -> usize {
+    counts.try_fold(0, |sum, count| Some(sum + count).filter(|&sum| sum < enough)).unwrap_or(enough)
+}
+
+impl<F> Pinned<F> {
+    /// The documents that the index holds, or `enough` if it holds more.
+    fn count_up_to(&self, enough: usize) -> usize {
+        let (segments, commit) = (&self.snapshot.segments, self.stamp.commit);
+        // Nearly always this settles it: a row that is still alive has been ever since its segment ended.
+        let earlier = segments.iter().take_while(|segment| segment.span().last <= commit);
+        if sum_up_to(enough, earlier.map(|segment| segment.live_rows())) == enough {
+            return enough;
+        }
+        let begun = segments.iter().take_while(|segment| segment.span().first <= commit);
+        sum_up_to(enough, begun.map(|segment| segment.visible_set(commit).count_ones(..)))
+    }
+
+    fn ordinals(&self) -> Vec<Ordinal> {
+        let visible = |segment: &Arc<Segment<F>>| -> Vec<_> {
+            segment.visible_rows(self.stamp.commit).map(|row| segment.ordinal(row)).collect()
+        };
+        self.snapshot.segments.iter().flat_map(visible).collect()
+    }
+}
+
+impl Reader<'_> {
+    /// Nothing, unless one index holds at most `few` documents and another far more.
+    pub(super) fn scarcity(&self, few: usize) -> Option<Scarcity> {
+        let enough = PLENTY * few + 1;
+        let rows = |index| -> usize {
+            with_index!(self, index, |pinned| pinned
+                .snapshot
+                .segments
+                .iter()
+                .map(|s| s.rows() as usize)
+                .sum())
+        };
+        if rows(Index::Keyword).max(rows(Index::Dense)) < enough {
+            return None;
+        }
+        let counts = PerIndex::from_fn(|index| with_index!(self, index, |pinned| pinned.count_up_to(enough)));
+        let smallest = Index::ALL.into_iter().min_by_key(|&index| counts[index])?;
+        if counts[smallest] > few || counts.keyword.max(counts.dense) < enough {
+            return None;
+        }
+        let mut rare = with_index!(self, smallest, |pinned| pinned.ordinals());
+        let lacks_plenty = PerIndex::from_fn(|index| {
+            let lacked = (counts[index] + few >= enough).then(|| self.lacked_by(index, few)).flatten();
+            lacked.map(|lacked| rare.extend(lacked)).is_none()
+        });
+        Some(Scarcity { lacks_plenty, is_large: counts.map(|&count| count == enough), rare })
+    }
+
+    /// The documents that another index has and this one lacks, unless there are more than `most`.
+    fn lacked_by(&self, index: Index, most: usize) -> Option<BTreeSet<Ordinal>> {
+        let mut lacked = BTreeSet::new();
+        self.documents.gaps.visit(index, &self.view, self.times(), Timestamp(0), |_, ordinal| {
+            if self.documents.table.lock(ordinal).missing_since(index, &self.view).is_some() {
+                lacked.insert(ordinal);
+            }
+            (lacked.len() > most).then_some(Timestamp(-1))
+        });
+        (lacked.len() <= most).then_some(lacked)
+    }
+}
+
+impl Scarcity {
+    /// For each segment of a stage that takes two passes, the rows of the first.
+    pub(super) fn rare_rows<F: IndexFormat>(
+        &self,
+        reader: &Reader<'_>,
+        segments: &[Arc<Segment<F>>],
+    ) -> Option<Vec<FixedBitSet>> {
+        if !self.is_large[F::INDEX] {
+            return None;
+        }
+        let (table, at) = (&reader.documents.table, reader.view.at[F::INDEX]);
+        let held = |&ordinal: &Ordinal| Some((ordinal, table.lock(ordinal).held(F::INDEX, at)?.born()));
+        let versions: Vec<_> = self.rare.iter().filter_map(held).collect();
+        let mut rows: Vec<_> =
+            segments.iter().map(|segment| FixedBitSet::with_capacity(segment.rows() as usize)).collect();
+        for location in segment::locate_all(segments, &versions).into_iter().flatten() {
+            rows[location.segment].insert(location.row as usize);
+        }
+        Some(rows)
+    }
+}
