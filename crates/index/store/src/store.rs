@@ -130,18 +130,6 @@ impl Store {
         Ok(files)
     }
 
-    /// Writes the next piece of an exported file, on a disk with no open store. Files must come in the order of
-    /// [`Self::export`]. The last piece verifies the file and makes it durable.
-    pub fn install(
-        disk: &dyn Disk,
-        path: &str,
-        offset: u64,
-        chunk: &[u8],
-        is_last: bool,
-    ) -> Result<(), StoreError> {
-        index::install(disk, path, offset, chunk, is_last)
-    }
-
     /// How far each index's deletes have been noted.
     pub fn sealed(&self) -> Commits {
         PerIndex::from_fn(|index| with_index!(self, index, |store| store.sealed()))

@@ -11,7 +11,7 @@ use tidemark_env::{Disk, File, disk::folder_of};
 use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
 use tidemark_vector::{Filing, Generation};
 
-use crate::{StoreError, config::Shape, retention::Retention, timeline::Timeline};
+use crate::{Store, StoreError, config::Shape, retention::Retention, timeline::Timeline};
 
 pub const FOLDER: &str = "store";
 /// Of manifests and codebook files. Segments carry their own.
@@ -123,30 +123,33 @@ pub fn map_segment(guard: &Arc<Guard>, path: &str) -> Result<Sections, StoreErro
     file.ok_or(Damaged::Checksum).and_then(Sections::of_file).map_err(StoreError::damaged(path))
 }
 
-/// Writes a piece of a peer's file. The file gets its name only once it is whole, verified and durable.
-pub fn install(
-    disk: &dyn Disk,
-    path: &str,
-    offset: u64,
-    chunk: &[u8],
-    is_last: bool,
-) -> Result<(), StoreError> {
-    if !Index::ALL.into_iter().any(|index| folder_of(path) == folder(index)) {
-        return Err(StoreError::Mismatch(format!("{path:?} is not a file of a store")));
-    }
-    let draft = format!("{path}.draft");
-    let append = || {
-        let file = if offset == 0 { disk.create(&draft)? } else { disk.open(&draft)? };
-        if file.size()? != offset {
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, "its pieces came out of order"));
+impl Store {
+    /// Writes the next piece of an exported file, on a disk with no open store. Files must come in the order of
+    /// [`Self::export`]. A file gets its name only once it is whole, verified and durable.
+    pub fn install(
+        disk: &dyn Disk,
+        path: &str,
+        offset: u64,
+        chunk: &[u8],
+        is_last: bool,
+    ) -> Result<(), StoreError> {
+        if !Index::ALL.into_iter().any(|index| folder_of(path) == folder(index)) {
+            return Err(StoreError::Mismatch(format!("{path:?} is not a file of a store")));
         }
-        file.append(chunk).map(|()| file)
-    };
-    let file = append().map_err(StoreError::io(path))?;
-    if is_last {
-        verify(path, &*file)?;
-        let named = file.sync().and_then(|()| disk.rename(&draft, path));
-        named.and_then(|()| disk.sync_dir(folder_of(path))).map_err(StoreError::io(path))?;
+        let draft = format!("{path}.draft");
+        let append = || {
+            let file = if offset == 0 { disk.create(&draft)? } else { disk.open(&draft)? };
+            if file.size()? != offset {
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, "its pieces came out of order"));
+            }
+            file.append(chunk).map(|()| file)
+        };
+        let file = append().map_err(StoreError::io(path))?;
+        if is_last {
+            verify(path, &*file)?;
+            let named = file.sync().and_then(|()| disk.rename(&draft, path));
+            named.and_then(|()| disk.sync_dir(folder_of(path))).map_err(StoreError::io(path))?;
+        }
+        Ok(())
     }
-    Ok(())
 }

@@ -30,7 +30,7 @@ use std::sync::{
 pub use apply::{Delta, Step};
 use arc_swap::ArcSwap;
 use checkpoint::Saved;
-pub use files::{FOLDER, install, is_manifest, verify};
+pub use files::{FOLDER, is_manifest, verify};
 use parking_lot::{Mutex, RwLock};
 use pruner::Pruner;
 pub use soundness::checked;
