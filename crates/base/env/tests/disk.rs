@@ -152,8 +152,10 @@ fn another_programs_use_of_a_mapped_file_changes_its_epoch() {
     let disk = RealDisk::open(folder.path()).unwrap();
     disk.replace("f", b"contents").unwrap();
     let (_mapped, watch) = (disk.map("f").unwrap(), disk.watch("f").unwrap());
-    // Other tests in this process may page things in.
-    let epoch = || watch.epoch(tidemark_env::disk::Activity { page_ins: 0, ..disk.activity() });
+    let epoch = || {
+        disk.foreign_writes();
+        watch.epoch(0)
+    };
     let before = epoch().unwrap();
     assert_eq!(epoch(), Some(before));
 
@@ -163,7 +165,7 @@ fn another_programs_use_of_a_mapped_file_changes_its_epoch() {
     assert!(epoch().unwrap() > before && !watch.was_written());
 
     std::fs::write(folder.path().join("f"), b"Contents").unwrap();
-    assert!(disk.activity().writes > 0 && watch.was_written());
+    assert!(disk.foreign_writes() > 0 && watch.was_written());
 }
 
 #[cfg(target_os = "linux")]
@@ -178,7 +180,7 @@ fn reading_an_evicted_page_counts_as_a_page_in() {
     disk.replace("f", &[7; 1 << 16]).unwrap();
     let file = std::fs::File::open(folder.path().join("f")).unwrap();
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
-    let (mapped, before) = (disk.map("f").unwrap(), disk.activity().page_ins);
+    let (mapped, before) = (disk.map("f").unwrap(), disk.page_ins());
     assert_eq!(mapped[30_000], 7);
-    assert!(disk.activity().page_ins > before);
+    assert!(disk.page_ins() > before);
 }

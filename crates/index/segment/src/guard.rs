@@ -23,16 +23,15 @@ use std::{
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
-use tidemark_env::{
-    Disk,
-    disk::{Activity, Watch},
-};
+use tidemark_env::{Disk, disk::Watch};
 
 /// One page, so that verifying pages in nothing that was not read.
 pub(crate) const CHUNK_BYTES: usize = 4096;
 /// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in
 /// memory: read again, it might come back right.
 const READS_BETWEEN_CHECKS: usize = 1 << 14;
+/// A thread keeps lists of up to this many notes for its next job.
+const SPARE_NOTES: usize = 512;
 const NEVER: u64 = u64::MAX;
 
 /// Knows whether any of a store's files has been found damaged.
@@ -49,6 +48,12 @@ impl Guard {
     /// The path of the first such file.
     pub fn damaged(&self) -> Option<&str> {
         self.damaged.get().map(String::as_str)
+    }
+
+    /// Brings the files' watches up to date too, which makes it all that their epochs need.
+    fn page_ins(&self) -> u64 {
+        self.disk.foreign_writes();
+        self.disk.page_ins()
     }
 
     pub fn condemn(&self, path: &str) {
@@ -74,7 +79,7 @@ impl GuardedFile {
     /// Maps a file and reads it through. Nothing, if its checksum does not match.
     pub fn open(guard: &Arc<Guard>, path: &str) -> std::io::Result<Option<Arc<Self>>> {
         let (bytes, watch) = (guard.disk.map(path)?, guard.disk.watch(path)?);
-        let epoch = watch.epoch(guard.disk.activity()).unwrap_or(NEVER);
+        let epoch = watch.epoch(guard.page_ins()).unwrap_or(NEVER);
         let Some((body, stored)) = bytes.split_last_chunk() else { return Ok(None) };
         let running = body.chunks(CHUNK_BYTES).scan(0, |checksum, chunk| {
             *checksum = extend(*checksum, chunk);
@@ -98,14 +103,14 @@ impl GuardedFile {
         &self.bytes
     }
 
-    /// Whether somebody has written to the file, as of the disk's last `activity`.
+    /// Whether somebody has written to the file, as of the disk's last `foreign_writes`.
     pub fn was_written(&self) -> bool {
         self.watch.was_written()
     }
 
     /// Verifies the whole file as it is in memory, which spares later jobs that work.
     pub fn verify_all(&self) {
-        let epoch = self.watch.epoch(self.guard.disk.activity());
+        let epoch = self.watch.epoch(self.guard.page_ins());
         self.verify(0..self.verified.len(), epoch);
         self.all_verified.store(epoch.unwrap_or(NEVER), Relaxed);
     }
@@ -153,6 +158,8 @@ struct Reads {
     /// The place in `files` of the last read.
     last: usize,
     since_check: usize,
+    /// Emptied lists, which spare the next job their allocation.
+    spare: Vec<Vec<Range<u32>>>,
 }
 
 struct FileReads {
@@ -164,7 +171,7 @@ struct FileReads {
 
 thread_local! {
     static READS: RefCell<Reads> =
-        const { RefCell::new(Reads { jobs: 0, files: Vec::new(), last: 0, since_check: 0 }) };
+        const { RefCell::new(Reads { jobs: 0, files: Vec::new(), last: 0, since_check: 0, spare: Vec::new() }) };
 }
 
 impl Reads {
@@ -173,7 +180,7 @@ impl Reads {
         let is_own = |reads: &FileReads| Arc::ptr_eq(&reads.file, file);
         if !self.files.get(self.last).is_some_and(is_own) {
             self.last = self.files.iter().rposition(is_own).unwrap_or_else(|| {
-                let (recent, earlier) = (Vec::with_capacity(64), FixedBitSet::new());
+                let (recent, earlier) = (self.spare.pop().unwrap_or_default(), FixedBitSet::new());
                 self.files.push(FileReads { file: file.clone(), recent, earlier });
                 self.files.len() - 1
             });
@@ -204,12 +211,12 @@ impl Reads {
     }
 
     fn verify(&self, with_earlier: bool) {
-        let mut known: Option<(&Arc<Guard>, Activity)> = None;
+        let mut known: Option<(&Arc<Guard>, u64)> = None;
         for FileReads { file, recent, earlier } in &self.files {
             let same_disk = known.filter(|(guard, _)| Arc::ptr_eq(guard, &file.guard));
-            let (_, activity) =
-                *known.insert(same_disk.unwrap_or_else(|| (&file.guard, file.guard.disk.activity())));
-            let epoch = file.watch.epoch(activity);
+            let (_, page_ins) =
+                *known.insert(same_disk.unwrap_or_else(|| (&file.guard, file.guard.page_ins())));
+            let epoch = file.watch.epoch(page_ins);
             file.verify(recent.iter().cloned().flatten().map(|chunk| chunk as usize), epoch);
             if with_earlier {
                 file.verify(earlier.ones(), epoch);
@@ -227,7 +234,9 @@ pub fn checked<T>(job: impl FnOnce() -> T) -> T {
                 reads.verify(true);
                 reads.jobs -= 1;
                 if reads.jobs == 0 {
-                    reads.files.clear();
+                    let lists = reads.files.drain(..).map(|file| file.recent);
+                    reads.spare.extend(lists.filter(|list| list.capacity() <= SPARE_NOTES));
+                    reads.spare.iter_mut().for_each(Vec::clear);
                     reads.since_check = 0;
                 }
             });

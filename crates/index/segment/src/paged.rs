@@ -73,18 +73,27 @@ impl Paged {
 
     /// The whole section, for a kernel that reads only these rows of `width` bytes.
     pub fn with_rows(&self, rows: &[u32], width: usize) -> &[u8] {
-        /// Enough that finding a group's extent takes a few SIMD steps, and its note is a small part of its scan.
-        const GROUP: usize = 32;
-        for group in rows.chunks(GROUP).filter(|_| self.file.is_some()) {
-            let (least, most) =
-                group.iter().fold((u32::MAX, 0), |(least, most), &row| (least.min(row), most.max(row)));
-            let extent = least as usize * width..(most as usize + 1) * width;
-            if extent.len() <= group.len() * width.max(CHUNK_BYTES / 2) {
-                self.read(extent);
-            } else {
-                group.iter().for_each(|&row| self.note(&self.bytes[row as usize * width..][..width]));
+        /// Rows that are tested together, in a few SIMD steps.
+        const GROUP: usize = 16;
+        let Some(&first) = rows.first().filter(|_| self.file.is_some()) else { return &self.bytes };
+        // Rows less than a page apart are noted as one stretch, since there is no page between them.
+        let (mut stretch, near) = (first..first, (CHUNK_BYTES / width.max(1)).max(1) as u32);
+        let note = |rows: &Range<u32>| self.read(rows.start as usize * width..rows.end as usize * width);
+        for group in rows.chunks(GROUP) {
+            let strays = (stretch.end..).zip(group).fold(0, |strays, (next, row)| strays | (next ^ row));
+            if strays == 0 {
+                stretch.end += group.len() as u32;
+                continue;
+            }
+            for &row in group {
+                if row.wrapping_sub(stretch.end) >= near {
+                    note(&stretch);
+                    stretch.start = row;
+                }
+                stretch.end = row + 1;
             }
         }
+        note(&stretch);
         &self.bytes
     }
 

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use super::{Activity, Disk, File, Space, Watch, check_path, folder_of};
+use super::{Disk, File, Space, Watch, check_path, folder_of};
 
 const ALIGNMENT: usize = 64;
 
@@ -38,7 +38,8 @@ struct State {
     /// Files opened before the last crash no longer work.
     crashes: u64,
     random: StdRng,
-    activity: Activity,
+    foreign_writes: u64,
+    page_ins: u64,
 }
 
 /// A create, a remove, or (with both parts) a rename. It survives a crash whole or not at all.
@@ -97,7 +98,8 @@ impl MemoryDisk {
             changes: 0,
             crashes: 0,
             random: StdRng::seed_from_u64(seed),
-            activity: Activity::default(),
+            foreign_writes: 0,
+            page_ins: 0,
         })))
     }
 
@@ -150,14 +152,14 @@ impl MemoryDisk {
         let inode = state.find(path)?;
         let mut contents = inode.lock();
         contents.watch.note_write();
-        state.activity.writes += 1;
+        state.foreign_writes += 1;
         contents.flip_bit(bit)
     }
 
     /// Damages a file as a bad disk would: the only sign is that a page was read in.
     pub fn rot_bit(&self, path: &str, bit: u64) -> io::Result<()> {
         let mut state = self.0.lock();
-        state.activity.page_ins += 1;
+        state.page_ins += 1;
         state.find(path)?.lock().flip_bit(bit)
     }
 
@@ -278,8 +280,12 @@ impl Disk for MemoryDisk {
         Ok(self.0.lock().find(path)?.lock().watch.clone())
     }
 
-    fn activity(&self) -> Activity {
-        self.0.lock().activity
+    fn foreign_writes(&self) -> u64 {
+        self.0.lock().foreign_writes
+    }
+
+    fn page_ins(&self) -> u64 {
+        self.0.lock().page_ins
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

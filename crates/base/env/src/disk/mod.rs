@@ -17,7 +17,7 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 pub use memory::{DiskImage, MemoryDisk};
 pub use real::RealDisk;
-pub use watch::{Activity, Watch};
+pub use watch::Watch;
 
 pub trait Disk: Send + Sync {
     /// Makes an empty file, and any missing folders above it. A file of that name is replaced, but those who
@@ -35,8 +35,11 @@ pub trait Disk: Send + Sync {
     /// Starts to follow who else uses a file that has just been mapped.
     fn watch(&self, path: &str) -> io::Result<Arc<Watch>>;
 
-    /// Also brings every [`Watch`] up to date. It takes a few microseconds, and does not block.
-    fn activity(&self) -> Activity;
+    /// Rises when a watched file is written to. Asking brings every [`Watch`] up to date, and does not block.
+    fn foreign_writes(&self) -> u64;
+
+    /// Rises before anything that this process reads from a device can be seen. It takes a few microseconds.
+    fn page_ins(&self) -> u64;
 
     /// Atomically renames a file, replacing any file at `to` and making any missing folders above it.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

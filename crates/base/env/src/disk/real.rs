@@ -11,7 +11,10 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{Activity, Disk, File, Space, Watch, check_path, folder_of, watch::Watcher};
+use super::{
+    Disk, File, Space, Watch, check_path, folder_of,
+    watch::{self, Watcher},
+};
 
 const LOCK_FILE: &str = "LOCK";
 
@@ -87,8 +90,12 @@ impl Disk for RealDisk {
         self.at(path, |path| Ok(self.watcher.watch(path)))
     }
 
-    fn activity(&self) -> Activity {
-        self.watcher.activity()
+    fn foreign_writes(&self) -> u64 {
+        self.watcher.foreign_writes()
+    }
+
+    fn page_ins(&self) -> u64 {
+        watch::page_ins()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -6,16 +6,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
-/// What has happened on a disk so far. Neither count ever falls.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Activity {
-    /// Rises before anything that this process reads from the device can be seen.
-    pub page_ins: u64,
-    /// Rises when a watched file is written to.
-    pub writes: u64,
-}
-
-/// Who else has used one file, as of the last [`super::Disk::activity`].
+/// Who else has used one file, as of the last [`super::Disk::foreign_writes`].
 #[derive(Default)]
 pub struct Watch {
     uses: AtomicU64,
@@ -25,9 +16,9 @@ pub struct Watch {
 
 impl Watch {
     /// While this stays the same, so does the file's memory. Nothing, if it may change at any moment.
-    pub fn epoch(&self, activity: Activity) -> Option<u64> {
+    pub fn epoch(&self, page_ins: u64) -> Option<u64> {
         let uses = self.uses.load(SeqCst);
-        (!self.is_exposed.load(SeqCst)).then_some(activity.page_ins + uses)
+        (!self.is_exposed.load(SeqCst)).then_some(page_ins + uses)
     }
 
     pub fn was_written(&self) -> bool {
@@ -46,7 +37,7 @@ impl Watch {
 }
 
 /// Blocks count from the moment that they are asked for. Faults cover file systems that count no blocks.
-fn page_ins() -> u64 {
+pub(super) fn page_ins() -> u64 {
     // SAFETY: the structure is plain numbers, and the call only fills it in.
     let usage = unsafe {
         let mut usage: libc::rusage = std::mem::zeroed();
@@ -110,13 +101,13 @@ mod system {
         }
 
         /// Takes no lock unless there is news, so that searches never wait for one another here.
-        pub fn activity(&self) -> Activity {
+        pub fn foreign_writes(&self) -> u64 {
             if let Some(queue) = self.queue.get()
                 && (rustix::io::ioctl_fionread(queue) != Ok(0) || self.is_draining.load(SeqCst))
             {
                 self.drain(queue, &mut self.watches.lock());
             }
-            Activity { page_ins: page_ins(), writes: self.writes.load(SeqCst) }
+            self.writes.load(SeqCst)
         }
 
         fn drain(&self, queue: &OwnedFd, watches: &mut BTreeMap<i32, Weak<Watch>>) {
@@ -164,8 +155,8 @@ mod system {
             Arc::new(Watch::exposed())
         }
 
-        pub fn activity(&self) -> Activity {
-            Activity { page_ins: page_ins(), writes: 0 }
+        pub fn foreign_writes(&self) -> u64 {
+            0
         }
     }
 }

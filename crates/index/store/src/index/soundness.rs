@@ -38,7 +38,7 @@ impl Store {
 
     /// A job would notice a write at its end, but nonsense or a shortened file might stop the process first.
     fn verify_written_files(&self) {
-        let writes = self.disk.activity().writes;
+        let writes = self.disk.foreign_writes();
         if self.verified_writes.load(SeqCst) < writes {
             let _verifying = self.verifying_writes.lock();
             if self.verified_writes.load(SeqCst) < writes {

@@ -141,8 +141,12 @@ impl Disk for InterruptingDisk {
         self.0.watch(path)
     }
 
-    fn activity(&self) -> tidemark_env::disk::Activity {
-        self.0.activity()
+    fn foreign_writes(&self) -> u64 {
+        self.0.foreign_writes()
+    }
+
+    fn page_ins(&self) -> u64 {
+        self.0.page_ins()
     }
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
