@@ -1,19 +1,30 @@
-//! Searches of twelve segments that halve in size, with 7% of the rows hidden, as one partition of eight.
+//! Searches of one partition of two, laid out as a shard under writes has it, with 7% of the rows hidden.
 
-use std::{cmp::Reverse, collections::BinaryHeap, fs::File, io::BufWriter, path::PathBuf, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    fs::File,
+    io::{BufWriter, Write},
+    path::PathBuf,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::Commit;
+use rayon::prelude::*;
+use tidemark_core::{Commit, Filter};
+use tidemark_fields::FieldsSegment;
 use tidemark_keyword::{Instructions, KeywordSegment, Source, Tally, search_with};
-use tidemark_segment::{Collector, Scored, Stopped};
+use tidemark_segment::{Collector, Scored, Sections, Stopped};
 use tidemark_text::{Query, Statistics, Syntax};
-use tidemark_workload::{Corpus, QueryShape, spell};
+use tidemark_workload::{Corpus, QueryShape, Restriction, spell};
 
-use crate::{open, timed, write_documents};
+use crate::{open, timed, write_documents, write_to};
 
-const SEGMENTS: u32 = 12;
+/// Each segment's share of 10,000 rows: files near the cap, those still growing, and the latest commits.
+const SEGMENTS: [u64; 22] =
+    [1900, 1750, 1600, 1500, 1300, 1000, 400, 300, 60, 60, 60, 24, 20, 7, 7, 6, 1, 1, 1, 1, 1, 1];
 const COMMIT: Commit = Commit(1);
 
 #[derive(clap::Args)]
@@ -22,7 +33,7 @@ pub struct Options {
     #[arg(long)]
     folder: PathBuf,
     /// The best rows that a search keeps
-    #[arg(long, default_value_t = 30)]
+    #[arg(long, default_value_t = 70)]
     depth: usize,
     /// Run only these kinds of query
     #[arg(long, value_delimiter = ',')]
@@ -34,24 +45,39 @@ pub struct Options {
     queries: u64,
 }
 
-/// Each kind of query, with how many times fewer of it are run, and the share of rows that its filter passes.
-const KINDS: &[(&str, u64, Option<f64>)] = &[
-    ("standard", 1, None),
-    ("2-8", 1, None),
-    ("9-24", 4, None),
-    ("50", 16, None),
-    ("200", 40, None),
-    ("1024", 200, None),
-    ("common", 16, None),
-    ("filter-20%", 2, Some(0.2)),
-    ("filter-1%", 2, Some(0.01)),
-    ("filter-0.01%", 2, Some(0.0001)),
-    ("phrase", 4, None),
-    ("near", 4, None),
-    ("and-not", 4, None),
-    ("root", 16, None),
-    ("root-near", 16, None),
+/// Each kind of query, with how many times fewer of it are run.
+const KINDS: &[(&str, u64)] = &[
+    ("standard", 1),
+    ("2-8", 2),
+    ("9-24", 8),
+    ("50", 32),
+    ("200", 80),
+    ("1024", 400),
+    ("common", 32),
+    ("court", 4),
+    ("filed-50%", 4),
+    ("filed-10%", 4),
+    ("filed-1%", 4),
+    ("filed-0.01%", 4),
+    ("phrase", 4),
+    ("near", 4),
+    ("and-not", 4),
+    ("root", 32),
+    ("root-near", 32),
 ];
+
+fn query_filter(corpus: &Corpus, kind: &str, number: u64) -> Filter {
+    let percent = kind.strip_prefix("filed-").and_then(|share| share.trim_end_matches('%').parse().ok());
+    let shape =
+        QueryShape { selectivity: percent.map(|percent: f64| percent / 100.0), ..QueryShape::default() };
+    let restriction = |number| corpus.query(&shape, number).restriction;
+    let chosen = match kind {
+        "court" => (100 * number..).filter_map(restriction).find(|one| matches!(one, Restriction::Court(_))),
+        _ if kind == "standard" || percent.is_some() => restriction(number),
+        _ => None,
+    };
+    chosen.map(|restriction| restriction.filter()).unwrap_or_default()
+}
 
 fn query_text(corpus: &Corpus, kind: &str, number: u64) -> String {
     let random = &mut StdRng::seed_from_u64(number);
@@ -80,24 +106,33 @@ fn query_text(corpus: &Corpus, kind: &str, number: u64) -> String {
     }
 }
 
-fn load(corpus: &Corpus, options: &Options) -> Vec<KeywordSegment> {
+/// Maps a file of the folder, which is written first if it is missing.
+fn mapped(path: PathBuf, write: impl FnOnce(&mut dyn Write)) -> Bytes {
+    if !path.exists() {
+        write(&mut BufWriter::with_capacity(2 << 20, File::create(&path).expect("the file can be made")));
+    }
+    // SAFETY: nothing changes the file while it is mapped.
+    let map = unsafe { memmap2::Mmap::map(&File::open(&path).expect("the file exists")) }.expect("it maps");
+    Bytes::from_owner(map)
+}
+
+fn load(corpus: &Corpus, options: &Options) -> Vec<(KeywordSegment, FieldsSegment)> {
     std::fs::create_dir_all(&options.folder).expect("the folder can be made");
-    let (documents, mut bytes) = (corpus.shape().documents, 0);
-    let start = |number: u32| if number == SEGMENTS { documents } else { documents - (documents >> number) };
-    let segments = Vec::from_iter((0..SEGMENTS).map(|number| {
-        let path = options.folder.join(format!("{number}.segment"));
-        if !path.exists() {
-            let file = &mut BufWriter::new(File::create(&path).expect("the file can be made"));
-            write_documents(corpus, start(number)..start(number + 1), file);
-        }
-        // SAFETY: nothing changes the file while it is mapped.
-        let map =
-            unsafe { memmap2::Mmap::map(&File::open(&path).expect("the file exists")) }.expect("it maps");
-        bytes += map.len() as u64;
-        open(Bytes::from_owner(map))
-    }));
-    println!("{} B a document", bytes / documents);
-    segments
+    let start = |place: usize| corpus.shape().documents * SEGMENTS[..place].iter().sum::<u64>() / 10_000;
+    let segment = |place: usize| {
+        let file = mapped(options.folder.join(format!("{place}.segment")), |file| {
+            write_documents(corpus, start(place)..start(place + 1), file)
+        });
+        let segment = open(file);
+        let fields = mapped(options.folder.join(format!("{place}.fields")), |file| {
+            write_to(file, |out| {
+                FieldsSegment::build((0..segment.rows()).map(|row| segment.fields(row)), out)
+            })
+        });
+        let fields = Sections::open(fields).and_then(|sections| FieldsSegment::open(&sections));
+        (segment, fields.expect("the fields are sound"))
+    };
+    (0..SEGMENTS.len()).into_par_iter().with_max_len(1).map(segment).collect()
 }
 
 /// Keeps the best scores. Like the store, it reads a large array for each row that it is offered.
@@ -135,8 +170,8 @@ impl Collector for Best<'_> {
 }
 
 pub fn run(corpus: &Corpus, options: &Options) {
-    let segments = load(corpus, options);
-    let segments: Vec<&KeywordSegment> = segments.iter().collect();
+    let loaded = load(corpus, options);
+    let segments: Vec<&KeywordSegment> = loaded.iter().map(|(segment, _)| segment).collect();
     let random = &mut StdRng::seed_from_u64(1);
     let mut hide = |segment: &&KeywordSegment| {
         Vec::from_iter((0..segment.rows()).map(|_| random.random_bool(0.07).into()))
@@ -154,18 +189,9 @@ pub fn run(corpus: &Corpus, options: &Options) {
     println!("statistics rebuilt in {rebuilding:.2?}; {instructions:?}; times in µs");
     println!("kind           mean     p50     p99     max  offered  statistics  recounted  score sum");
 
-    for &(kind, fewer, share) in
+    for &(kind, fewer) in
         KINDS.iter().filter(|kind| options.only.is_empty() || options.only.contains(&kind.0.into()))
     {
-        let filters = Vec::from_iter(segments.iter().map(|segment| {
-            let (share, random) = (share?, &mut StdRng::seed_from_u64(2));
-            let mut rows = FixedBitSet::with_capacity(segment.rows() as usize);
-            rows.extend((0..segment.rows() as usize).filter(|_| random.random_bool(share)));
-            Some(rows)
-        }));
-        let sources =
-            segments.iter().zip(&filters).map(|(segment, rows)| Source { segment, filter: rows.as_ref() });
-        let sources = Vec::from_iter(sources);
         let parse =
             |number| Query::parse(&query_text(corpus, kind, number), Syntax::Legal).expect("it parses");
         let queries = Vec::from_iter((0..options.queries.div_ceil(fewer)).map(parse));
@@ -174,15 +200,25 @@ pub fn run(corpus: &Corpus, options: &Options) {
             tally.statistics(query, at, &segments, visible, &mut || Ok(())).expect("nothing stops it")
         };
         let (mut times, mut offered, mut score_sum) = (vec![Duration::ZERO; queries.len()], 0, 0.0);
-        for (query, time) in queries.iter().zip(&mut times) {
+        for ((number, query), time) in (0..).zip(&queries).zip(&mut times) {
             let (share, mut statistics) =
                 (timed(&mut counting, || share_at(query, COMMIT)), Statistics::default());
-            (0..8).for_each(|_| statistics.add(&share));
+            (0..2).for_each(|_| statistics.add(&share));
             statistics.total_length += statistics.total_length / 50;
             let mut best =
                 Best { hidden: &hidden, depth: options.depth, scores: BinaryHeap::new(), offered: 0 };
-            timed(time, || search_with(instructions, &sources, query, &statistics, &mut best))
-                .expect("nothing stops it");
+            let filter = query_filter(corpus, kind, number);
+            let search = || {
+                let rows =
+                    |fields: &FieldsSegment| (!filter.0.is_empty()).then(|| fields.matcher(&filter).rows());
+                let filters = Vec::from_iter(loaded.iter().map(|(_, fields)| rows(fields)));
+                let sources = segments
+                    .iter()
+                    .zip(&filters)
+                    .map(|(segment, rows)| Source { segment, filter: rows.as_ref() });
+                search_with(instructions, &Vec::from_iter(sources), query, &statistics, &mut best)
+            };
+            timed(time, search).expect("nothing stops it");
             offered += best.offered;
             score_sum += best.scores.iter().map(|score| f64::from(f32::from_bits(score.0))).sum::<f64>();
         }
