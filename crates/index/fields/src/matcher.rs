@@ -1,12 +1,18 @@
 //! A filter compiled against one segment.
 
-use std::ops::{Bound, Range};
+use std::{
+    cell::OnceCell,
+    ops::{Bound, Range},
+    sync::Arc,
+};
 
-use fixedbitset::FixedBitSet;
+use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::{Condition, Filter, Scalar};
+use tidemark_segment::{RowFilter, list_bits};
 
 use crate::{
     FieldsSegment,
+    known::Rows,
     segment::{Field, Layout},
     sweep::{self, Code, CodeRange},
     term,
@@ -16,17 +22,30 @@ use crate::{
 const MOST_RANGE_PASSES: usize = 12;
 /// A condition on up to this many values of a column is answered from the rows kept for each.
 const MOST_KNOWN_VALUES: usize = 8;
+const TESTED_AT_ONCE: usize = 256;
+/// About how long sweeping a column from memory takes.
+const SWEPT_ROW_NANOS: f32 = 0.1;
 
 /// Says which rows of one segment pass a filter.
 pub struct Matcher<'a> {
-    segment: &'a FieldsSegment,
+    rows: usize,
     at_most: usize,
+    /// The most selective first.
     tests: Vec<Test<'a>>,
 }
 
 enum Test<'a> {
-    Column { field: usize, column: Column<'a>, codes: Codes },
+    Column(ColumnTest<'a>),
     Rows(FixedBitSet),
+}
+
+struct ColumnTest<'a> {
+    segment: &'a FieldsSegment,
+    field: usize,
+    column: Column<'a>,
+    codes: Codes,
+    /// The rows of each of the codes, if those are few.
+    known: OnceCell<Vec<Arc<Rows>>>,
 }
 
 #[derive(Clone, Copy)]
@@ -44,45 +63,46 @@ enum Codes {
 impl FieldsSegment {
     /// Takes a few dictionary searches for a column, and a step for each matching row of any other field.
     pub fn matcher(&self, filter: &Filter) -> Matcher<'_> {
-        let mut matcher = Matcher { segment: self, at_most: self.rows(), tests: Vec::new() };
-        let mut listed: Option<FixedBitSet> = None;
+        let (rows, mut tests) = (self.rows(), Vec::new());
+        let mut listed: Option<(usize, FixedBitSet)> = None;
         for (name, condition) in &filter.0 {
             let wanted = self.field(name).map(|field| (field, terms_matching(&field, condition)));
             let Some((field, terms)) = wanted.filter(|(_, terms)| !terms.is_empty()) else {
-                return Matcher { at_most: 0, tests: vec![Test::Rows(FixedBitSet::new())], ..matcher };
+                return Matcher { rows, at_most: 0, tests: vec![Test::Rows(FixedBitSet::new())] };
             };
-            matcher.at_most = matcher.at_most.min(terms.iter().map(|terms| field.span(terms).len()).sum());
-            let test = |column| Test::Column { field: field.place, column, codes: Codes::new(&terms) };
+            let at_most: usize = terms.iter().map(|terms| field.span(terms).len()).sum();
+            let test = |column| {
+                let (codes, known) = (Codes::new(&terms), OnceCell::new());
+                (
+                    at_most,
+                    Test::Column(ColumnTest { segment: self, field: field.place, column, codes, known }),
+                )
+            };
             match field.layout {
-                Layout::Narrow(column) => matcher.tests.push(test(Column::Narrow(column))),
-                Layout::Wide(column) => {
-                    matcher.tests.push(test(Column::Wide(zerocopy::transmute_ref!(column))))
-                }
+                Layout::Narrow(column) => tests.push(test(Column::Narrow(column))),
+                Layout::Wide(column) => tests.push(test(Column::Wide(zerocopy::transmute_ref!(column)))),
                 Layout::Lists(lists) => {
-                    let mut rows = FixedBitSet::with_capacity(self.rows());
+                    let mut own = FixedBitSet::with_capacity(rows);
                     let found = terms.iter().flat_map(|terms| &lists[field.span(terms)]);
-                    found.for_each(|row| rows.insert(row.get() as usize));
-                    if let Some(earlier) = &listed {
-                        rows &= earlier;
+                    found.for_each(|row| own.insert(row.get() as usize));
+                    if let Some((_, earlier)) = &listed {
+                        own &= earlier;
                     }
-                    listed = Some(rows);
+                    listed = Some((listed.map_or(at_most, |(earlier, _)| earlier.min(at_most)), own));
                 }
             }
         }
-        matcher.tests.extend(listed.map(Test::Rows));
-        matcher
+        tests.extend(listed.map(|(at_most, rows)| (at_most, Test::Rows(rows))));
+        tests.sort_by_key(|&(at_most, _)| at_most);
+        let at_most = tests.first().map_or(rows, |&(at_most, _)| at_most.min(rows));
+        Matcher { rows, at_most, tests: tests.into_iter().map(|(_, test)| test).collect() }
     }
 }
 
 impl Matcher<'_> {
     #[inline]
     pub fn matches(&self, row: u32) -> bool {
-        let row = row as usize;
-        self.tests.iter().all(|test| match test {
-            Test::Column { column: Column::Narrow(column), codes, .. } => codes.contains(column[row].get()),
-            Test::Column { column: Column::Wide(column), codes, .. } => codes.contains(column[row].get()),
-            Test::Rows(rows) => rows.contains(row),
-        })
+        self.tests.iter().all(|test| test.matches(row as usize))
     }
 
     /// No more rows than this match. It is exact for one condition on a field that is not a list.
@@ -92,34 +112,108 @@ impl Matcher<'_> {
 
     /// All matching rows, as a set with room for every row of the segment.
     pub fn rows(&self) -> FixedBitSet {
-        let rows = self.segment.rows();
         if self.at_most == 0 {
-            return FixedBitSet::with_capacity(rows);
+            return FixedBitSet::with_capacity(self.rows);
         }
         let all = self.tests.iter().map(|test| match test {
             Test::Rows(listed) => listed.clone(),
-            Test::Column { field, column, codes } => {
+            Test::Column(test) => {
                 let mut found = None;
-                for code in codes.few() {
-                    let one = Codes::Ranges(vec![CodeRange { first: code, extent: 0 }]);
-                    self.segment.known.add((*field, code), rows, &mut found, || column.sweep(&one));
-                }
-                found.unwrap_or_else(|| column.sweep(codes))
+                test.known().iter().for_each(|known| known.add_to(&mut found, self.rows));
+                found.unwrap_or_else(|| test.column.sweep(&test.codes, 0..self.rows))
             }
         });
         let both = |mut rows: FixedBitSet, others: FixedBitSet| {
             rows.intersect_with(&others);
             rows
         };
-        all.reduce(both).unwrap_or_else(|| FixedBitSet::with_capacity_and_blocks(rows, std::iter::repeat(!0)))
+        let every_row = || FixedBitSet::with_capacity_and_blocks(self.rows, std::iter::repeat(Block::MAX));
+        all.reduce(both).unwrap_or_else(every_row)
+    }
+}
+
+impl RowFilter for Matcher<'_> {
+    fn share(&self) -> f32 {
+        self.at_most as f32 / self.rows.max(1) as f32
+    }
+
+    fn listing_cost(&self) -> f32 {
+        match self.tests.first() {
+            Some(Test::Rows(rows)) => rows.listing_cost(),
+            Some(Test::Column(test)) if test.codes.few().is_empty() => SWEPT_ROW_NANOS,
+            _ => 0.0,
+        }
+    }
+
+    fn list(&self, rows: Range<u32>, passing: &mut Vec<u32>) {
+        let Some((first, others)) = self.tests.split_first() else { return passing.extend(rows) };
+        let start = passing.len();
+        match first {
+            Test::Rows(listed) => listed.list(rows, passing),
+            Test::Column(test) if test.known().is_empty() => {
+                let found = test.column.sweep(&test.codes, rows.start as usize..rows.end as usize);
+                list_bits(found.as_slice(), rows, passing);
+            }
+            Test::Column(test) => {
+                test.known().iter().for_each(|known| known.list(rows.clone(), passing));
+                // The stable sort merges the values' runs.
+                passing[start..].sort();
+            }
+        }
+        if !others.is_empty() {
+            let fails = |row: &mut u32| !others.iter().all(|test| test.matches(*row as usize));
+            passing.extract_if(start.., fails).for_each(drop);
+        }
+    }
+
+    fn test(&self, rows: &[u32], passed: &mut [bool]) {
+        for test in &self.tests {
+            match test {
+                Test::Rows(listed) => listed.test(rows, passed),
+                Test::Column(test) => match (test.known(), test.column) {
+                    // A bit for each row is likelier to be in the cache than a code is.
+                    ([only], _) if let Rows::Many(set) = &**only => set.test(rows, passed),
+                    (_, Column::Narrow(column)) => test.codes.test(column, rows, passed),
+                    (_, Column::Wide(column)) => test.codes.test(column, rows, passed),
+                },
+            }
+        }
+    }
+}
+
+impl Test<'_> {
+    #[inline]
+    fn matches(&self, row: usize) -> bool {
+        match self {
+            Self::Column(ColumnTest { column: Column::Narrow(column), codes, .. }) => {
+                codes.contains(column[row].get())
+            }
+            Self::Column(ColumnTest { column: Column::Wide(column), codes, .. }) => {
+                codes.contains(column[row].get())
+            }
+            Self::Rows(rows) => rows.contains(row),
+        }
+    }
+}
+
+impl ColumnTest<'_> {
+    fn known(&self) -> &[Arc<Rows>] {
+        let rows = self.segment.rows();
+        let rows_of = |code| {
+            let sweep =
+                || self.column.sweep(&Codes::Ranges(vec![CodeRange { first: code, extent: 0 }]), 0..rows);
+            self.segment.known.get((self.field, code), rows, sweep)
+        };
+        self.known.get_or_init(|| self.codes.few().into_iter().map(rows_of).collect())
     }
 }
 
 impl Column<'_> {
-    fn sweep(self, codes: &Codes) -> FixedBitSet {
+    /// A bit for each of these rows.
+    fn sweep(self, codes: &Codes, rows: Range<usize>) -> FixedBitSet {
         match self {
-            Self::Narrow(column) => codes.sweep(column),
-            Self::Wide(column) => codes.sweep(column),
+            Self::Narrow(column) => codes.sweep(&column[rows]),
+            Self::Wide(column) => codes.sweep(&column[rows]),
         }
     }
 }
@@ -149,12 +243,27 @@ impl Codes {
     fn sweep(&self, column: &[impl Code]) -> FixedBitSet {
         let mut rows = FixedBitSet::with_capacity(column.len());
         match self {
-            Self::Ranges(ranges) => sweep::mark_ranges(&mut rows, column, ranges),
+            Self::Ranges(ranges) => sweep::mark_ranges(rows.as_mut_slice(), column, ranges),
             Self::Set(set) => {
                 sweep::mark_where(rows.as_mut_slice(), column, |code| set.contains(code.into()))
             }
         }
         rows
+    }
+
+    fn test(&self, column: &[impl Code], rows: &[u32], passed: &mut [bool]) {
+        for (rows, passed) in rows.chunks(TESTED_AT_ONCE).zip(passed.chunks_mut(TESTED_AT_ONCE)) {
+            // With no branch between the loads, their cache misses overlap.
+            let mut codes = [0; TESTED_AT_ONCE];
+            codes.iter_mut().zip(rows).for_each(|(code, &row)| *code = column[row as usize].get());
+            let tested = passed.iter_mut().zip(codes);
+            match self {
+                Self::Ranges(ranges) if let [only] = ranges[..] => {
+                    tested.for_each(|(passed, code)| *passed &= only.contains(code))
+                }
+                _ => tested.for_each(|(passed, code)| *passed &= self.contains(code)),
+            }
+        }
     }
 
     #[inline]

@@ -37,8 +37,8 @@ pub(crate) fn mark_where<C: Code>(blocks: &mut [Block], column: &[C], passes: im
 }
 
 /// Marks the rows whose codes lie in any of these ranges.
-pub(crate) fn mark_ranges<C: Code>(rows: &mut FixedBitSet, column: &[C], ranges: &[CodeRange]) {
-    let (blocks, done) = (rows.as_mut_slice(), 0);
+pub(crate) fn mark_ranges<C: Code>(blocks: &mut [Block], column: &[C], ranges: &[CodeRange]) {
+    let done = 0;
     #[cfg(target_arch = "x86_64")]
     let done = match is_x86_feature_detected!("avx2") {
         // SAFETY: the processor has AVX2.
@@ -52,7 +52,11 @@ pub(crate) fn mark_ranges<C: Code>(rows: &mut FixedBitSet, column: &[C], ranges:
 /// The places of the bytes from `first` to `last`, both included.
 pub fn bytes_within(bytes: &[u8], first: u8, last: u8) -> FixedBitSet {
     let mut places = FixedBitSet::with_capacity(bytes.len());
-    mark_ranges(&mut places, bytes, &[CodeRange { first: first.into(), extent: (last - first).into() }]);
+    mark_ranges(
+        places.as_mut_slice(),
+        bytes,
+        &[CodeRange { first: first.into(), extent: (last - first).into() }],
+    );
     places
 }
 

@@ -6,7 +6,7 @@ use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 use tidemark_core::{Condition, Filter, Scalar};
 use tidemark_fields::FieldsSegment;
-use tidemark_segment::{Origin, SectionWriter, Sections};
+use tidemark_segment::{Origin, RowFilter, SectionWriter, Sections};
 
 fn written(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<()>) -> (FieldsSegment, Vec<u8>) {
     let mut file = Vec::new();
@@ -64,6 +64,13 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
     assert_eq!((0..rows.len()).filter(|&row| matcher.matches(row as u32)).collect::<Vec<_>>(), expected);
     assert_eq!(segment.matcher(filter).rows(), matcher.rows(), "rows kept from the first time differ");
     assert!(matcher.at_most() >= expected.len());
+
+    let (end, mut listed) = (rows.len() as u32, Vec::new());
+    (0..end).step_by(128).for_each(|start| matcher.list(start..end.min(start + 128), &mut listed));
+    assert!(listed.iter().map(|&row| row as usize).eq(expected), "{filter:?}");
+    let (backwards, mut passed) = (Vec::from_iter((0..end).rev()), vec![true; rows.len()]);
+    matcher.test(&backwards, &mut passed);
+    assert!(passed.into_iter().eq(rows.iter().rev().map(passes)), "{filter:?}");
 }
 
 fn scalar() -> impl Strategy<Value = Scalar> {

@@ -68,11 +68,6 @@ impl<'a> Binding<'a> {
             Check::Text(query, segment) => query.try_matches(&segment.text(row), stop),
         }
     }
-
-    /// From now on, rows outside `filter` do not match.
-    pub(crate) fn restrict(&mut self, filter: &FixedBitSet) {
-        self.candidates.intersect_with(filter);
-    }
 }
 
 /// The rows that hold a word, or any word of a root.

@@ -15,7 +15,7 @@ mod word_key;
 
 pub use binding::Binding;
 pub use content::{encode, fields_of};
-pub use search::{Instructions, Source, search, search_with};
+pub use search::{Instructions, Ranking, Source, search, search_with};
 pub use segment::KeywordSegment;
 pub use tally::Tally;
 

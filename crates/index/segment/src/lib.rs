@@ -5,6 +5,7 @@ mod format;
 mod guard;
 mod paged;
 mod prefetch;
+mod row_filter;
 mod sections;
 
 pub use collector::{Collector, Scored, Stopped};
@@ -12,4 +13,5 @@ pub use format::{Format, Origin};
 pub use guard::{Guard, GuardedFile, checked, undecodable, verify_reads};
 pub use paged::Paged;
 pub use prefetch::prefetch;
+pub use row_filter::{RowFilter, list_bits};
 pub use sections::{Damaged, SectionWriter, Sections};

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 use tidemark_core::{Commit, Filter};
 use tidemark_fields::FieldsSegment;
-use tidemark_keyword::{Instructions, KeywordSegment, Source, Tally, search_with};
+use tidemark_keyword::{Instructions, KeywordSegment, Ranking, Source, Tally, search_with};
 use tidemark_segment::{Collector, Scored, Sections, Stopped};
 use tidemark_text::{Query, Statistics, Syntax};
 use tidemark_workload::{Corpus, QueryShape, Restriction, spell};
@@ -169,6 +169,17 @@ impl Collector for Best<'_> {
     }
 }
 
+impl Ranking for Best<'_> {
+    fn places(&self) -> usize {
+        self.depth
+    }
+
+    fn score_after(&self, ahead: usize) -> Option<f32> {
+        let mut scores = Vec::from_iter(self.scores.iter().copied());
+        (ahead < scores.len()).then(|| f32::from_bits(scores.select_nth_unstable(ahead).1.0))
+    }
+}
+
 pub fn run(corpus: &Corpus, options: &Options) {
     let loaded = load(corpus, options);
     let segments: Vec<&KeywordSegment> = loaded.iter().map(|(segment, _)| segment).collect();
@@ -209,13 +220,13 @@ pub fn run(corpus: &Corpus, options: &Options) {
                 Best { hidden: &hidden, depth: options.depth, scores: BinaryHeap::new(), offered: 0 };
             let filter = query_filter(corpus, kind, number);
             let search = || {
-                let rows =
-                    |fields: &FieldsSegment| (!filter.0.is_empty()).then(|| fields.matcher(&filter).rows());
-                let filters = Vec::from_iter(loaded.iter().map(|(_, fields)| rows(fields)));
-                let sources = segments
-                    .iter()
-                    .zip(&filters)
-                    .map(|(segment, rows)| Source { segment, filter: rows.as_ref() });
+                let matchers =
+                    loaded.iter().map(|(_, fields)| (!filter.0.is_empty()).then(|| fields.matcher(&filter)));
+                let matchers = Vec::from_iter(matchers);
+                let sources = segments.iter().zip(&matchers).map(|(segment, matcher)| Source {
+                    segment,
+                    filter: matcher.as_ref().map(|matcher| matcher as _),
+                });
                 search_with(instructions, &Vec::from_iter(sources), query, &statistics, &mut best)
             };
             timed(time, search).expect("nothing stops it");

@@ -16,8 +16,6 @@ pub(crate) struct Blocks<'a> {
     /// For each block but the last, its last row and where it ends in `packed`.
     last_rows: &'a [U32],
     ends: &'a [U32],
-    /// Each block's greatest impact; empty if there is only one.
-    pub impacts: &'a [u8],
     /// Runs on past the list's own bytes.
     packed: &'a [u8],
 }
@@ -49,13 +47,6 @@ impl Decoded {
         self.block * BLOCK
     }
 
-    /// How many of the block's rows come before `row`.
-    #[inline(always)]
-    pub fn rank(&self, row: u32) -> usize {
-        // Comparing them all takes a few SIMD instructions, and no step waits for another.
-        self.rows.iter().map(|&other| u32::from(other < row)).sum::<u32>() as usize
-    }
-
     /// The last of every 16 rows.
     #[inline(always)]
     pub fn pivots(&self) -> [u32; 8] {
@@ -67,6 +58,13 @@ impl Decoded {
     pub fn covers(&self, row: u32) -> bool {
         (self.low..=self.high).contains(&row)
     }
+}
+
+/// How many of a block's rows come before `row`.
+#[inline(always)]
+pub(crate) fn rank_in_block(rows: &[u32; BLOCK], row: u32) -> usize {
+    // Comparing them all takes a few SIMD instructions, and no step waits for another.
+    rows.iter().map(|&other| u32::from(other < row)).sum::<u32>() as usize
 }
 
 impl<'a> Blocks<'a> {
@@ -102,12 +100,13 @@ impl<'a> Blocks<'a> {
     pub(super) fn read(reader: &mut Reader<'a>, count: usize) -> Self {
         let entries = (count - 1) / BLOCK;
         let (last_rows, ends): (_, &[U32]) = (reader.array(entries), reader.array(entries));
-        let impacts = reader.array(if entries > 0 { entries + 1 } else { 0 });
+        // Each block's greatest impact. Searches go by those of the zones.
+        reader.array::<u8>(if entries > 0 { entries + 1 } else { 0 });
         let packed = reader.0;
         let last_block = ends.last().map_or(0, |end| end.get() as usize);
         let at_most = last_block + 1 + (count - entries * BLOCK) * size_of::<u32>();
         reader.array::<u8>(at_most.min(packed.len()));
-        Self { count, last_rows, ends, impacts, packed }
+        Self { count, last_rows, ends, packed }
     }
 
     pub(super) fn prefetch(&self) {
@@ -120,25 +119,9 @@ impl<'a> Blocks<'a> {
         self.last_rows.len() + 1
     }
 
-    /// The least and the greatest row that a block can hold.
+    /// Pads a short block with `u32::MAX`. Returns the number of its rows.
     #[inline(always)]
-    pub fn reach(&self, block: usize) -> (u32, u32) {
-        let low = block.checked_sub(1).map_or(0, |before| self.last_rows[before].get() + 1);
-        (low, self.last_rows.get(block).map_or(u32::MAX, |last| last.get()))
-    }
-
-    /// Returns the number of rows in the block.
-    #[inline(always)]
-    pub fn decode(&self, block: usize, into: &mut Decoded) -> usize {
-        (into.low, into.high) = self.reach(block);
-        into.block = block;
-        let count = self.unpack(block, &mut into.rows);
-        into.rows[count..].fill(u32::MAX);
-        count
-    }
-
-    #[inline(always)]
-    fn unpack(&self, block: usize, rows: &mut [u32; BLOCK]) -> usize {
+    pub fn unpack(&self, block: usize, rows: &mut [u32; BLOCK]) -> usize {
         let (previous, start) = match block.checked_sub(1) {
             Some(before) => (self.last_rows[before].get(), self.ends[before].get() as usize),
             None => (0, 0),
@@ -150,25 +133,36 @@ impl<'a> Blocks<'a> {
         if count == BLOCK {
             BitPacker4x::new().decompress_sorted(previous, packed, rows, width);
         } else {
+            *rows = [u32::MAX; BLOCK];
             read_short_block(previous, packed, width, count, |index, row| rows[index] = row);
         }
         count
     }
 
+    /// The only block that could hold `row`. It is quickest to find a little after `near`.
+    #[inline(always)]
+    pub fn covering(&self, row: u32, near: usize) -> usize {
+        let is_before = |last: &U32| last.get() < row;
+        let (earlier, later) = self.last_rows.split_at(near);
+        if !earlier.last().is_none_or(is_before) {
+            return earlier.partition_point(is_before);
+        }
+        match later.first_chunk::<16>() {
+            Some(next) if !is_before(&next[15]) => near + next.iter().filter(|last| is_before(last)).count(),
+            _ => near + later.partition_point(is_before),
+        }
+    }
+
     /// Leaves in `decoded` the block that covers `row`.
     #[inline(always)]
     pub fn seek(&self, row: u32, decoded: &mut Decoded) {
-        if decoded.covers(row) {
-            return;
+        if !decoded.covers(row) {
+            let block = self.covering(row, decoded.block);
+            decoded.block = block;
+            decoded.low = block.checked_sub(1).map_or(0, |before| self.last_rows[before].get() + 1);
+            decoded.high = self.last_rows.get(block).map_or(u32::MAX, |last| last.get());
+            self.unpack(block, &mut decoded.rows);
         }
-        // Probes mostly move forward, and not far.
-        let next = decoded.block + 1;
-        let near = self.last_rows.get(next..).and_then(<[U32]>::first_chunk::<8>);
-        let block = match near.filter(|near| self.last_rows[next - 1].get() < row && row <= near[7].get()) {
-            Some(near) => next + near.iter().filter(|last| last.get() < row).count(),
-            None => self.last_rows.partition_point(|last| last.get() < row),
-        };
-        self.decode(block, decoded);
     }
 
     #[inline(always)]

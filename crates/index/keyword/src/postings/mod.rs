@@ -25,7 +25,7 @@ use tidemark_segment::Paged;
 use zerocopy::little_endian::U32;
 
 pub(crate) use bitmap::Bitmap;
-pub(crate) use blocks::{BLOCK, Blocks, Decoded};
+pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
 pub(crate) use writer::ListWriter;
 
 use crate::{
@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// The stored tf of a posting whose real one is among the large tfs.
-const LARGE_TF: u8 = u8::MAX;
+pub(crate) const LARGE_TF: u8 = u8::MAX;
 /// Postings between two stored counts of positions.
 const MARK_SPACING: usize = 64;
 
@@ -57,9 +57,9 @@ pub(crate) enum Rows<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Postings<'a> {
     pub rows: Rows<'a>,
-    pub impact: u8,
-    /// Empty for a list of one block.
-    pub zone_impacts: &'a [u8],
+    impact: u8,
+    /// Empty for a list of one block. Otherwise it runs on past its own, as the tfs do.
+    zone_impacts: &'a [u8],
     count: usize,
     /// Capped at 255. Runs on for at least 64 bytes past the list's own.
     pub small_tfs: &'a [u8],
@@ -82,7 +82,8 @@ impl<'a> Postings<'a> {
         let large = reader.varint();
         let positions_at = reader.varint();
         let (one_byte_positions, two_byte_positions) = (reader.varint(), reader.varint());
-        let zone_impacts = reader.array(if count > BLOCK { lengths.zones() } else { 0 });
+        let zone_impacts = if count > BLOCK { reader.0 } else { &[] };
+        reader.array::<u8>(if count > BLOCK { lengths.zones() } else { 0 });
         let marks = reader.array((count - 1) / MARK_SPACING);
         let small_tfs = reader.0;
         reader.array::<u8>(count);
@@ -116,6 +117,22 @@ impl<'a> Postings<'a> {
         }
     }
 
+    /// Starts loading about as many tfs from `posting` on as were last read.
+    #[inline(always)]
+    pub fn prefetch_tfs(&self, posting: usize, count: usize) {
+        (0..=count.min(512) / 64).for_each(|line| prefetch(self.small_tfs, posting + 64 * (line + 1)));
+    }
+
+    /// The greatest impact in each zone from `first` on.
+    #[inline(always)]
+    pub fn zone_impacts<const N: usize>(&self, first: usize) -> [u8; N] {
+        match self.zone_impacts {
+            [] => [self.impact; N],
+            impacts => *impacts[first..].first_chunk().expect("the record goes on"),
+        }
+    }
+
+    #[inline(always)]
     pub fn count(&self) -> usize {
         self.count
     }

@@ -1,186 +1,123 @@
-//! Completes the scores of a batch of rows, one list at a time, dropping rows as they fall out of reach.
-//!
-//! The loops have no branches that depend on the data, so the cache misses of a batch overlap.
+//! Looks a window's candidates up in the lists that were not added, dropping rows as they fall out of reach.
 
-use tidemark_segment::{Scored, Stopped};
+use tidemark_segment::Stopped;
 
 use super::{
     Run,
     kernels::Kernels,
-    plan::{List, Plan},
+    plan::Plan,
+    probe::BATCH,
+    window::{ByZone, ZONES},
 };
-use crate::{
-    bm25::{self, Damping},
-    encoding::prefetch,
-    postings::{Decoded, Rows},
-    segment::Lengths,
-};
+use crate::bm25;
 
-/// A batch is scored once it has this many rows. A block's worth more still fits.
-pub(super) const BATCH: usize = 128;
-/// Indices are bytes, which spares every bounds check.
-const CAPACITY: usize = 256;
+/// A filter that passes less than this share is tested before any list, as it drops more rows than one does.
+const SELECTIVE_SHARE: f32 = 1.0 / 16.0;
 
-/// Rows of one segment, ascending, as parallel arrays.
-pub(super) struct Candidates {
-    pub count: usize,
-    rows: [u32; CAPACITY],
-    /// The sum over the lists probed so far.
-    scores: [f32; CAPACITY],
-    dampings: [f32; CAPACITY],
-    /// The candidates that the list being probed has, and their postings in it.
-    hits: [u8; CAPACITY],
-    /// Before the first probe, each row's tf in the leading list instead.
-    postings: [u32; CAPACITY],
-    finished: Vec<Scored>,
-}
+/// A row, counted from the window's base, and in the low byte a bound on its score so far.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(transparent)]
+pub(super) struct Candidate(pub u32);
 
-impl Default for Candidates {
-    fn default() -> Self {
-        Self {
-            count: 0,
-            rows: [0; CAPACITY],
-            scores: [0.0; CAPACITY],
-            dampings: [0.0; CAPACITY],
-            hits: [0; CAPACITY],
-            postings: [0; CAPACITY],
-            finished: Vec::with_capacity(CAPACITY),
-        }
-    }
-}
-
-impl Candidates {
-    /// Takes each row, its tf in the leading list (0 if there is none), and whether it is wanted at all.
+impl Candidate {
     #[inline(always)]
-    pub fn extend(&mut self, rows: impl Iterator<Item = (u32, u32, bool)>) {
-        let mut count = self.count;
-        for (row, tf, wanted) in rows {
-            (self.rows[count % CAPACITY], self.postings[count % CAPACITY]) = (row, tf);
-            count += usize::from(wanted);
-        }
-        self.count = count;
+    pub fn new(offset: u32, bound: u8) -> Self {
+        Self(offset << 8 | u32::from(bound))
     }
 
-    /// Looks up the rows' lengths, and scores the leading list.
+    /// The least whole number above a scaled score, or 255.
     #[inline(always)]
-    fn begin(&mut self, lengths: &Lengths, damping: Damping, lead_weight: f32) {
-        let (mut exact, mut unsure) = ([0; CAPACITY], 0);
-        for (at, (&row, length)) in self.rows[..self.count].iter().zip(&mut exact).enumerate() {
-            let sure;
-            (*length, sure) = lengths.guess(row);
-            self.hits[unsure % CAPACITY] = at as u8;
-            unsure += usize::from(!sure);
-        }
-        for &at in &self.hits[..unsure] {
-            exact[usize::from(at)] = lengths.read(self.rows[usize::from(at)]);
-        }
-        for (at, &length) in exact[..self.count.next_multiple_of(16)].iter().enumerate() {
-            self.dampings[at] = damping.of(length);
-            self.scores[at] = bm25::score(lead_weight, self.postings[at], self.dampings[at]);
-        }
-    }
-
-    /// Keeps the rows that could reach `cut` if they gained all of their zone's `rest`.
-    #[inline(always)]
-    fn prune(&mut self, rest: &[f32], lengths: &Lengths, cut: f32) {
-        let mut kept = 0;
-        for at in 0..self.count.min(CAPACITY) {
-            let (row, score, to) = (self.rows[at], self.scores[at], kept % CAPACITY);
-            (self.rows[to], self.scores[to], self.dampings[to]) = (row, score, self.dampings[at]);
-            kept += usize::from(score + rest[lengths.zone_of(row)] >= cut);
-        }
-        self.count = kept;
+    pub fn bound_of(scaled: f32) -> u8 {
+        // Adding 2^23 rounds to the nearest whole number, and leaves it in the low bits.
+        (if scaled < 254.0 { scaled + 0.501 } else { 255.0 } + 8_388_608.0).to_bits() as u8
     }
 
     #[inline(always)]
-    fn probe(&mut self, kernels: impl Kernels, list: &List<'_>, decoded: &mut Decoded) {
-        let mut found = 0;
-        let rows = &self.rows[..self.count];
-        match &list.postings.rows {
-            Rows::Dense(bitmap) => {
-                for (at, &row) in rows.iter().enumerate() {
-                    self.hits[found % CAPACITY] = at as u8;
-                    found += usize::from(bitmap.contains(row));
-                }
-                for (posting, &at) in self.postings.iter_mut().zip(&self.hits[..found]) {
-                    *posting = bitmap.rank(self.rows[usize::from(at)]) as u32;
-                    prefetch(list.postings.small_tfs, *posting as usize);
-                }
-            }
-            Rows::Sparse(blocks) => {
-                let mut pivots = decoded.pivots();
-                for (at, &row) in rows.iter().enumerate() {
-                    if !decoded.covers(row) {
-                        blocks.seek(row, decoded);
-                        pivots = decoded.pivots();
-                    }
-                    let (place, present) = kernels.find(&decoded.rows, &pivots, row);
-                    self.hits[found % CAPACITY] = at as u8;
-                    self.postings[found % CAPACITY] = (decoded.first_posting() + place) as u32;
-                    found += usize::from(present);
-                }
-            }
-        }
-        for (&posting, &at) in self.postings.iter().zip(&self.hits[..found]) {
-            let tf = list.postings.tf(posting as usize);
-            self.scores[usize::from(at)] += bm25::score(list.weight, tf, self.dampings[usize::from(at)]);
-        }
+    pub fn offset(self) -> u32 {
+        self.0 >> 8
+    }
+
+    #[inline(always)]
+    pub fn bound(self) -> u8 {
+        self.0 as u8
+    }
+
+    #[inline(always)]
+    pub fn zone(self, zone_shift: u32) -> usize {
+        (self.offset() >> zone_shift) as usize % ZONES
     }
 }
 
 impl Run<'_> {
-    /// Adds the lists from `first` on to the candidates' scores, offers those that are left, and empties the batch.
+    /// Leaves the finalists, ascending and each once.
     #[inline(always)]
-    pub(super) fn finish_batch(
-        &mut self,
-        kernels: impl Kernels,
-        plan: &mut Plan<'_>,
-        first: usize,
-    ) -> Result<(), Stopped> {
-        let cut = self.cut();
-        self.candidates.begin(plan.lengths, self.damping, plan.lists[plan.done].weight);
-        if first > plan.done {
-            self.candidates.prune(plan.rest(first), plan.lengths, cut);
+    pub(super) fn narrow(&mut self, kernels: impl Kernels, plan: &Plan<'_>) -> Result<(), Stopped> {
+        let (added, is_selective) = (self.window.added, plan.share < SELECTIVE_SHARE);
+        let first_dense = added.max(plan.sparse);
+        if is_selective {
+            self.apply_filters(plan);
         }
-        for index in first..plan.lists.len() {
-            if self.candidates.count == 0 {
+        // A bitmap is far quicker to probe than blocks are, so the dense lists go first.
+        for index in first_dense..plan.lists.len() {
+            if !self.probe(kernels, plan, index, self.window.rest_from(added, index + 1))? {
                 return Ok(());
             }
-            self.spend(8 * self.candidates.count)?;
-            if let Some(Rows::Dense(next)) = plan.lists.get(index + 1).map(|list| &list.postings.rows) {
-                let rows = &self.candidates.rows[..self.candidates.count];
-                rows.iter().for_each(|&row| prefetch(next.words, row as usize / 64));
-            }
-            self.candidates.probe(kernels, &plan.lists[index], &mut self.decoded[index]);
-            self.candidates.prune(plan.rest(index + 1), plan.lengths, cut);
         }
-        // Only the rows of a lead can come up again.
-        self.offer(plan, first > plan.done)
+        if !is_selective {
+            self.apply_filters(plan);
+        }
+        self.candidates.sort_unstable();
+        for index in added..first_dense {
+            if !self.probe(kernels, plan, index, self.window.rest_from(index + 1, plan.lists.len()))? {
+                return Ok(());
+            }
+        }
+        self.candidates.dedup_by_key(|candidate| candidate.offset());
+        Ok(())
     }
 
-    fn offer(&mut self, plan: &mut Plan<'_>, remember: bool) -> Result<(), Stopped> {
-        let threshold = self.collector.threshold();
-        self.candidates.finished.clear();
-        for at in 0..std::mem::take(&mut self.candidates.count) {
-            let (row, score) = (self.candidates.rows[at], self.candidates.scores[at]);
-            let name = (plan.place as u32, row);
-            if score < threshold || score == 0.0 || (plan.done > 0 && self.offered.contains(&name)) {
-                continue;
-            }
-            if let Some(binding) = &mut plan.binding {
-                self.spend(plan.lengths.of(row) as usize)?;
-                if !binding.matches(row, &mut || self.collector.check())? {
-                    continue;
+    /// Adds a list to the bounds, and keeps the rows that could reach the threshold with `rest`. Returns whether
+    /// there are any.
+    #[inline(always)]
+    fn probe(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &Plan<'_>,
+        index: usize,
+        rest: ByZone<f32>,
+    ) -> Result<bool, Stopped> {
+        self.spend(8 * self.candidates.len())?;
+        let window = &self.window;
+        let (base, weight) = (window.base(), plan.lists[index].weight * window.scale);
+        for batch in self.candidates.chunks_mut(BATCH) {
+            let row_of = |candidate: Candidate| base + candidate.offset();
+            self.probes.find(kernels, &plan.lists, index, batch, row_of, |candidate, tf| {
+                let score = bm25::score(weight, tf, window.dampings[candidate.zone(window.zone_shift)]);
+                let bound = candidate.bound().saturating_add(Candidate::bound_of(score));
+                *candidate = Candidate::new(candidate.offset(), bound);
+            });
+        }
+        kernels.retain(&mut self.candidates, &window.needs(&rest), window.zone_shift);
+        Ok(!self.candidates.is_empty())
+    }
+
+    #[inline(always)]
+    fn apply_filters(&mut self, plan: &Plan<'_>) {
+        for filter in plan.filters().skip(usize::from(self.window.starts_from_filter)) {
+            let (mut rows, mut kept) = ([0; BATCH], 0);
+            for start in (0..self.candidates.len()).step_by(BATCH) {
+                let count = BATCH.min(self.candidates.len() - start);
+                for (row, candidate) in rows.iter_mut().zip(&self.candidates[start..]) {
+                    *row = self.window.base() + candidate.offset();
+                }
+                let mut passed = [true; BATCH];
+                filter.test(&rows[..count], &mut passed[..count]);
+                for (at, passed) in (start..start + count).zip(passed) {
+                    self.candidates[kept] = self.candidates[at];
+                    kept += usize::from(passed);
                 }
             }
-            if remember {
-                self.offered.insert(name);
-            }
-            self.candidates.finished.push(Scored { row, score });
+            self.candidates.truncate(kept);
         }
-        if !self.candidates.finished.is_empty() {
-            self.collector.offer(plan.place, &self.candidates.finished);
-        }
-        self.spend(32 * self.candidates.finished.len())
     }
 }

@@ -1,56 +1,67 @@
 //! Finds the rows with the best BM25 scores, skipping only what provably scores below the collector's threshold.
 //!
-//! Terms are taken heaviest first, which is nearly always rarest first. Once a segment's rows that hold one term
-//! have been dealt with, that term is out of play there: what remains can score no more than the later terms'
-//! bounds. There are two ways to deal with rows:
+//! A segment is searched a [window] of rows at a time. There, the longest lists together cannot lift a row to
+//! the threshold, so a row needs one of the others. A row goes through three steps, each dearer than the last
+//! and taken by far fewer:
 //!
-//! - A short list [leads](lead): each of its rows is a candidate. Leading in every segment before going on to
-//!   the next term finds good rows early, and often the threshold then puts the common terms out of reach.
-//! - All the remaining lists are [swept](sweep) together, adding up a one-byte bound for every row.
+//! 1. The [sweep] adds up the shorter lists, as a one-byte bound for each row that has a posting.
+//! 2. The [candidates], which could reach the threshold if they had all the longer lists, are looked up in those.
+//! 3. The [finalists], which are still in reach after that, get their exact scores.
 //!
-//! Either way, [candidates] get their exact score from probes of the later lists. A row that holds an earlier
-//! term comes up again with part of its score. If it was offered, it is recognised; if it was dropped, the part
-//! is no more than the whole was, and it is dropped again.
+//! All of it is cheaper the higher the threshold is, so segments are searched under a [guess] of where it will
+//! end. One whose guess turns out too high is searched again.
 
 mod candidates;
+mod finalists;
+mod guess;
 mod kernels;
-mod lead;
 mod plan;
+mod probe;
+mod stream;
 mod sweep;
+mod window;
 
-use fixedbitset::FixedBitSet;
-use foldhash::{HashSet, HashSetExt};
-use tidemark_segment::{Collector, Stopped};
+use tidemark_segment::{Collector, RowFilter, Stopped};
 use tidemark_text::{Query, Statistics};
 
-use candidates::Candidates;
+use finalists::Finalists;
+use guess::Guess;
 pub use kernels::Instructions;
 use kernels::Kernels;
 use plan::Plan;
-use sweep::Window;
+use probe::Probes;
+use sweep::Sweep;
+use window::Window;
 
 use crate::{
     KeywordSegment,
     bm25::{self, Damping},
-    postings::Decoded,
 };
 
 /// A segment to search.
 #[derive(Clone, Copy)]
 pub struct Source<'a> {
     pub segment: &'a KeywordSegment,
-    /// If given, only these rows are offered. It has a bit for each row.
-    pub filter: Option<&'a FixedBitSet>,
+    /// If given, only these rows are offered.
+    pub filter: Option<&'a dyn RowFilter>,
 }
 
-/// Offers the collector every row that matches the query and could reach its threshold, with its BM25 score.
+/// A collector whose threshold is the last score of a list with a fixed number of places.
+pub trait Ranking: Collector {
+    fn places(&self) -> usize;
+
+    /// The score that has `ahead` others before it in the list so far, if there are that many.
+    fn score_after(&self, ahead: usize) -> Option<f32>;
+}
+
+/// Offers the ranking every row that matches the query and reaches its final threshold, with its BM25 score.
 pub fn search(
     sources: &[Source<'_>],
     query: &Query,
     statistics: &Statistics,
-    collector: &mut impl Collector,
+    ranking: &mut impl Ranking,
 ) -> Result<(), Stopped> {
-    search_with(Instructions::best(), sources, query, statistics, collector)
+    search_with(Instructions::best(), sources, query, statistics, ranking)
 }
 
 /// [`search`], with a choice of instructions. All choices give the same scores.
@@ -59,22 +70,24 @@ pub fn search_with(
     sources: &[Source<'_>],
     query: &Query,
     statistics: &Statistics,
-    collector: &mut dyn Collector,
+    ranking: &mut dyn Ranking,
 ) -> Result<(), Stopped> {
     let weights = bm25::weigh(query, statistics);
     let damping = Damping::new(statistics.documents, statistics.total_length);
-    let stop = &mut || collector.check();
+    let stop = &mut || ranking.check();
     let roots = plan::merge_roots(sources, query, &weights, stop)?;
     let mut plans = plan::plan(sources, query, &weights, damping, &roots, stop)?;
     let mut run = Run {
         damping,
         // Each addition, in a score or in a sum of bounds, may be off by half an epsilon.
         safety: 1.0 - (weights.len() + 32) as f32 * f32::EPSILON,
-        collector,
-        offered: HashSet::with_capacity(256),
-        candidates: Candidates::default(),
-        decoded: vec![Decoded::default(); weights.len()],
-        window: Window::FIRST,
+        guess: Guess::new(&plans, weights.len(), ranking.places()),
+        ranking,
+        window: Window::default(),
+        sweep: Sweep::new(weights.len()),
+        candidates: Vec::with_capacity(1024),
+        probes: Probes::new(weights.len()),
+        finalists: Finalists::default(),
         work: 0,
     };
     instructions.run(&mut run, &mut plans)
@@ -84,38 +97,65 @@ pub fn search_with(
 struct Run<'a> {
     damping: Damping,
     safety: f32,
-    collector: &'a mut dyn Collector,
-    /// The rows that leads have offered, each with its segment's place.
-    offered: HashSet<(u32, u32)>,
-    candidates: Candidates,
-    /// For each list of the current segment, the block last probed.
-    decoded: Vec<Decoded>,
+    ranking: &'a mut dyn Ranking,
+    guess: Guess,
     window: Window,
-    /// Roughly the nanoseconds spent since the collector was last asked whether to stop.
+    sweep: Sweep,
+    candidates: Vec<candidates::Candidate>,
+    probes: Probes,
+    finalists: Finalists,
+    /// Roughly the nanoseconds spent since the ranking was last asked whether to stop.
     work: usize,
 }
 
 impl Run<'_> {
     #[inline(always)]
     fn all(&mut self, kernels: impl Kernels, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
-        for rank in 0..self.decoded.len() {
-            for plan in plans.iter_mut() {
-                if plan.lists.get(plan.done).is_some_and(|list| list.rank == rank) && plan.should_lead() {
-                    self.lead(kernels, plan)?;
-                    plan.done += 1;
+        for is_first_pass in [true, false] {
+            for place in 0..plans.len() {
+                if is_first_pass {
+                    self.guess.enter(&plans[place], self.ranking);
+                    plans.get(place + 1).inspect(|next| next.prefetch());
+                } else if plans[place].guess > self.ranking.threshold() {
+                    self.guess = Guess::NONE;
+                } else {
+                    continue;
                 }
+                self.segment(kernels, &mut plans[place])?;
+                plans[place].guess = self.guess.score();
             }
-        }
-        for plan in plans {
-            self.sweep(kernels, plan)?;
         }
         Ok(())
     }
 
-    /// Whatever has a computed bound below this has a score below the threshold, rounding included.
     #[inline(always)]
-    fn cut(&self) -> f32 {
-        self.collector.threshold().max(0.0) * self.safety
+    fn segment(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<(), Stopped> {
+        self.sweep.forget(plan.lists.len());
+        self.probes.forget(plan.lists.len());
+        plan.offered_before = plan.offered.len();
+        let mut next_row = 0;
+        loop {
+            // Whatever has a computed bound below this has a score below the threshold, rounding included.
+            let cut = self.threshold() * self.safety;
+            if !self.window.advance(plan, next_row, self.damping, cut) {
+                return self.score_finalists(kernels, plan);
+            }
+            next_row = self.window.rows.end;
+            let work = self.sweep.run(kernels, plan, &self.window, &mut self.candidates);
+            self.spend(work)?;
+            self.narrow(kernels, plan)?;
+            self.window.adapt(self.candidates.len());
+            self.finalists.take(&mut self.candidates, &self.window);
+            if self.finalists.are_due(&self.window) {
+                self.score_finalists(kernels, plan)?;
+            }
+        }
+    }
+
+    /// A row that scores less is passed over.
+    #[inline(always)]
+    fn threshold(&self) -> f32 {
+        self.ranking.threshold().max(self.guess.score()).max(0.0)
     }
 
     #[inline(always)]
@@ -125,10 +165,6 @@ impl Run<'_> {
             return Ok(());
         }
         self.work = 0;
-        self.collector.check()
-    }
-
-    fn enter(&mut self, plan: &Plan<'_>) {
-        self.decoded[plan.done..plan.lists.len()].iter_mut().for_each(Decoded::forget);
+        self.ranking.check()
     }
 }

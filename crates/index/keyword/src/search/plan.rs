@@ -1,21 +1,17 @@
 //! Looks a query's terms up in each segment, and bounds what they can add to a score there.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
-use fixedbitset::FixedBitSet;
-use tidemark_segment::Stopped;
+use tidemark_segment::{RowFilter, Stopped};
 use tidemark_text::{Query, Term, TermId};
 
-use super::Source;
+use super::{Source, window::ByZone};
 use crate::{
     Binding, KeywordSegment, Stop,
     bm25::Damping,
     postings::{ListWriter, Postings, Rows},
     segment::{Lengths, WordHash},
 };
-
-/// About how many rows a sweep passes in the time of one probe. Search times are flat from 16 to 64.
-const SWEPT_ROWS_PER_PROBE: usize = 32;
 
 /// A term that a segment has.
 pub(super) struct List<'a> {
@@ -35,7 +31,13 @@ impl List<'_> {
 
     #[inline(always)]
     pub fn zone_bound(&self, zone: usize) -> f32 {
-        self.bound(*self.postings.zone_impacts.get(zone).unwrap_or(&self.postings.impact))
+        self.bound(self.postings.zone_impacts::<1>(zone)[0])
+    }
+
+    /// The most that it scores in the zones from `first` on. Past the last zone, they mean nothing.
+    #[inline(always)]
+    pub fn bounds(&self, first: usize) -> ByZone<f32> {
+        self.postings.zone_impacts(first).map(|impact| self.bound(impact))
     }
 }
 
@@ -44,64 +46,64 @@ pub(super) struct Plan<'a> {
     /// Its place among the sources.
     pub place: usize,
     pub lengths: &'a Lengths,
-    /// Heaviest first.
+    /// Shortest first.
     pub lists: Vec<List<'a>>,
-    /// The rows of this many lists have been dealt with.
-    pub done: usize,
-    filter: Option<&'a FixedBitSet>,
-    /// If there is one, its candidates have had the filter applied.
+    /// How many of them are sparse. Those come first.
+    pub sparse: usize,
+    /// Their places, in the order in which a score adds them.
+    pub by_rank: Vec<usize>,
+    filter: Option<&'a dyn RowFilter>,
     pub binding: Option<Binding<'a>>,
-    /// See [`Self::rest`]. Empty until [`Self::prepare`].
-    rest: Vec<f32>,
+    /// The binding's candidates are fewer than the filter's rows.
+    is_binding_first: bool,
+    /// Of the first of [`Self::filters`].
+    pub share: f32,
+    pub listing_cost: f32,
+    /// The highest guess that it was searched under. Every row that reaches both that and the threshold has
+    /// been offered, so if the threshold ends below it, the segment has to be searched again.
+    pub guess: f32,
+    /// The rows that have been offered, and how many by the first search if this is the second. Those ascend.
+    pub offered: Vec<u32>,
+    pub offered_before: usize,
 }
 
-impl Plan<'_> {
-    /// The rows that may be offered, if not all may.
-    #[inline(always)]
-    pub fn allowed(&self) -> Option<&FixedBitSet> {
-        self.binding.as_ref().map(Binding::candidates).or(self.filter)
-    }
-
-    /// Whether a row that has not been dealt with could reach `cut`. If so, readies [`Self::rest`].
-    #[inline(always)]
-    pub fn prepare(&mut self, cut: f32) -> bool {
-        let remaining = &self.lists[self.done..];
-        if remaining.is_empty()
-            || remaining.iter().map(|list| list.bound(list.postings.impact)).sum::<f32>() < cut
-        {
-            return false;
+impl<'a> Plan<'a> {
+    fn new(place: usize, source: Source<'a>, mut lists: Vec<List<'a>>, binding: Option<Binding<'a>>) -> Self {
+        let is_sparse = |list: &List<'_>| matches!(list.postings.rows, Rows::Sparse(_));
+        lists.sort_by_key(|list| (!is_sparse(list), list.postings.count()));
+        let mut by_rank = Vec::from_iter(0..lists.len());
+        by_rank.sort_unstable_by_key(|&index| lists[index].rank);
+        let [by_filter, by_binding] =
+            [source.filter, binding.as_ref().map(|binding| binding.candidates() as _)]
+                .map(|rows| rows.map_or((1.0, f32::INFINITY), |rows| (rows.share(), rows.listing_cost())));
+        let is_binding_first = by_binding < by_filter;
+        let (share, listing_cost) = if is_binding_first { by_binding } else { by_filter };
+        Self {
+            place,
+            lengths: &source.segment.lengths,
+            sparse: lists.partition_point(is_sparse),
+            lists,
+            by_rank,
+            filter: source.filter,
+            binding,
+            is_binding_first,
+            share,
+            listing_cost,
+            guess: f32::NEG_INFINITY,
+            offered: Vec::new(),
+            offered_before: 0,
         }
-        if self.rest.is_empty() {
-            let zones = self.lengths.zones();
-            self.rest = vec![0.0; (self.lists.len() + 1) * zones];
-            for (index, list) in self.lists.iter().enumerate().skip(self.done).rev() {
-                let (own, later) = self.rest[index * zones..].split_at_mut(zones);
-                let sums = own.iter_mut().zip(later);
-                match list.postings.zone_impacts {
-                    [] => sums.for_each(|(own, later)| *own = *later + list.bound(list.postings.impact)),
-                    impacts => sums
-                        .zip(impacts)
-                        .for_each(|((own, later), &impact)| *own = *later + list.bound(impact)),
-                }
-            }
-        }
-        true
     }
 
-    /// For each zone, the most that the lists from `first` on can add to one row.
+    /// What a row has to pass, the more selective first.
     #[inline(always)]
-    pub fn rest(&self, first: usize) -> &[f32] {
-        &self.rest[first * self.lengths.zones()..][..self.lengths.zones()]
+    pub fn filters(&self) -> impl Iterator<Item = &dyn RowFilter> {
+        let bound = self.binding.as_ref().map(|binding| binding.candidates() as _);
+        if self.is_binding_first { [bound, self.filter] } else { [self.filter, bound] }.into_iter().flatten()
     }
 
-    /// Whether the next list is short enough that probing for its rows beats sweeping it with the others. The
-    /// more lists come later, the more probes a row needs and the less likely that leads can spare the sweep.
-    #[inline(always)]
-    pub fn should_lead(&self) -> bool {
-        let postings = &self.lists[self.done].postings;
-        let later = self.lists.len() - self.done - 1;
-        matches!(postings.rows, Rows::Sparse(_))
-            && postings.count() * later * later <= self.lengths.rows() as usize / SWEPT_ROWS_PER_PROBE
+    pub fn prefetch(&self) {
+        self.lists.iter().for_each(|list| list.postings.prefetch());
     }
 }
 
@@ -156,7 +158,8 @@ fn merge_root(segment: &KeywordSegment, root: &Term, stop: Stop<'_>) -> Result<O
     }))
 }
 
-/// The plans of the segments that have something to offer, largest first.
+/// The plans of the segments that have something to offer, smallest first: those are quick to search under a
+/// low threshold, and give the large ones a good guess.
 pub(super) fn plan<'a>(
     sources: &[Source<'a>],
     query: &'a Query,
@@ -174,12 +177,8 @@ pub(super) fn plan<'a>(
         hashes.iter().for_each(|&hash| segment.dictionary.prefetch_entry(hash));
     }
     let mut plans = Vec::with_capacity(sources.len());
-    for (place, &Source { segment, filter }) in sources.iter().enumerate() {
-        let lengths = &segment.lengths;
-        assert!(
-            filter.is_none_or(|filter| filter.len() >= lengths.rows() as usize),
-            "a filter covers its segment"
-        );
+    for (place, &source) in sources.iter().enumerate() {
+        let (segment, lengths) = (source.segment, &source.segment.lengths);
         let per_impact = damping.per_impact(lengths.damping());
         let mut lists = Vec::with_capacity(weights.len());
         for (rank, (&(id, weight), &hash)) in weights.iter().zip(&hashes).enumerate() {
@@ -196,19 +195,14 @@ pub(super) fn plan<'a>(
                 postings,
             }));
         }
-        lists.iter().for_each(|list| list.postings.prefetch());
         if lists.is_empty() {
             continue;
         }
-        let mut binding = query.condition().map(|_| Binding::new(segment, query, stop)).transpose()?;
-        if let (Some(binding), Some(filter)) = (&mut binding, filter) {
-            binding.restrict(filter);
-        }
-        let plan = Plan { place, lengths, lists, done: 0, filter, binding, rest: Vec::new() };
-        if !plan.allowed().is_some_and(FixedBitSet::is_clear) {
-            plans.push(plan);
+        let binding = query.condition().map(|_| Binding::new(segment, query, stop)).transpose()?;
+        if !binding.as_ref().is_some_and(|binding| binding.candidates().is_clear()) {
+            plans.push(Plan::new(place, source, lists, binding));
         }
     }
-    plans.sort_by_key(|plan| Reverse(plan.lengths.rows()));
+    plans.sort_by_key(|plan| plan.lengths.rows());
     Ok(plans)
 }

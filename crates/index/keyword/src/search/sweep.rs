@@ -1,215 +1,158 @@
-//! Deals with all the remaining lists of a segment together, a window of one zone at a time.
+//! Adds up a window's first lists, and makes candidates of the rows whose sums are high enough.
 //!
-//! Each row of the window has a byte, and each posting adds its score to it, rounded up on a scale where
-//! [`MARK`] is what a row needs. The rows of a zone have nearly one length, so the score follows from the tf
-//! by a table of 16 entries, and a dense list is added 64 rows at a time. Rows that reach the mark become
-//! candidates. The cost is linear in the postings, however many terms there are.
+//! Each row has a byte, and each posting adds its score to it, rounded up. The rows of a zone have nearly one
+//! length, so the score follows from the tf. If all the lists are sparse, only the bytes of their own rows are
+//! visited. A dense list is added 64 rows at a time, and then every byte is read. Either way the cost is linear
+//! in the postings, however many terms there are.
 
 use std::ops::Range;
 
-use tidemark_segment::Stopped;
-
 use super::{
-    Run,
-    candidates::BATCH,
-    kernels::{Dense, Kernels, LINE, Table},
+    candidates::Candidate,
+    kernels::{Dense, Kernels, LINE_ROWS, Table},
     plan::{List, Plan},
+    stream::Stream,
+    window::Window,
 };
-use crate::{
-    bm25,
-    encoding::ones,
-    postings::{BLOCK, Blocks, Decoded, Rows},
-    segment::MAX_ZONE_ROWS,
-};
+use crate::{bm25, postings::Rows, segment::MAX_ZONE_ROWS};
 
-/// Near the top of a byte, for precision; sums saturate at 255.
-pub(super) const MARK: u8 = 250;
-/// The lightest lists are left to the probes while together they bound less than this share of the threshold.
-/// They are the longest, and tell least about which rows are good.
-const UNSWEPT_SHARE: f32 = 0.25;
-/// If a filter allows no more than one row in this many, probing for them all is quicker than a sweep.
-const PROBED_ONE_IN: u32 = 512;
+/// The rows that are added up at a time. Their sums fit the first-level cache.
+const STEP: usize = 2 * MAX_ZONE_ROWS;
 
-const LINE_ROWS: u32 = 64 * LINE as u32;
-
-/// How many rows to sweep at once. The mark is set before each window, so while the threshold is low or rising
-/// fast, a large one would make candidates of far too many rows.
-pub(super) struct Window(u32);
-
-impl Window {
-    pub const FIRST: Self = Self(LINE_ROWS);
-    /// Windows grow while they yield fewer candidates than this, and shrink at four times as many.
-    const CANDIDATES: u32 = 32;
-
-    fn adapt(&mut self, candidates: u32) {
-        if candidates < Self::CANDIDATES {
-            self.0 = (self.0 * 2).min(MAX_ZONE_ROWS as u32);
-        } else if candidates > 4 * Self::CANDIDATES {
-            self.0 = (self.0 / 2).max(Self::FIRST.0);
-        }
-    }
-}
-
-/// A byte for each row of a window. All are 0 between windows.
+/// A byte for each row of a step, at the row's remainder. All are 0 between steps.
 #[repr(C, align(64))]
-pub(super) struct Sums {
-    pub rows: [[u8; 64]; MAX_ZONE_ROWS / 64],
-    /// Whether a sparse list has been added in this window.
-    pub touched: bool,
-}
+struct Sums([[u8; 64]; STEP / 64]);
 
 impl Sums {
     #[inline(always)]
-    pub fn add(&mut self, row_in_window: u32, tf: u8, table: &Table) {
-        let sum = &mut self.rows.as_flattened_mut()[row_in_window as usize % MAX_ZONE_ROWS];
-        *sum = sum.saturating_add(table[usize::from(tf.min(15))]);
+    fn of(&mut self, row: u32) -> &mut u8 {
+        &mut self.0.as_flattened_mut()[row as usize % STEP]
     }
 
     #[inline(always)]
-    fn add_sparse(
-        &mut self,
-        blocks: &Blocks<'_>,
-        tfs: &[u8],
-        rows: &Range<u32>,
-        table: &Table,
-        decoded: &mut Decoded,
-    ) {
-        blocks.seek(rows.start, decoded);
-        let mut start = decoded.rank(rows.start);
-        loop {
-            // The padding of the last block is in no window.
-            let (first, end) = (decoded.first_posting(), decoded.rank(rows.end));
-            self.touched |= start < end;
-            for (&row, &tf) in decoded.rows[start..end].iter().zip(&tfs[first + start..]) {
-                self.add(row - rows.start, tf, table);
-            }
-            let next = first / BLOCK + 1;
-            if end < BLOCK || next == blocks.blocks() {
-                return;
-            }
-            blocks.decode(next, decoded);
-            start = 0;
-        }
+    fn add(&mut self, row: u32, bound: u8) {
+        let sum = self.of(row);
+        *sum = sum.saturating_add(bound);
     }
 }
 
-/// For each tf up to 15, which stands for all higher ones too, at least its score times `scale`.
+pub(super) struct Sweep {
+    sums: Box<Sums>,
+    /// The filter's, and then one for each sparse list.
+    streams: Vec<Stream>,
+    /// The places in each stream that the current step covers.
+    places: Vec<Range<usize>>,
+}
+
+/// For each tf up to 15, which stands for all higher ones too, at least its score on the window's scale.
 #[inline(always)]
-fn table(list: &List<'_>, bound: f32, least_damping: f32, scale: f32) -> Table {
+fn table(list: &List<'_>, zone: usize, window: &Window) -> Table {
+    let (most, damping) = (list.zone_bound(zone), window.dampings[zone - window.zones.start]);
     let mut table = [0; 16];
     for (tf, entry) in (0..).zip(&mut table) {
-        let score = if tf == 15 { bound } else { bm25::score(list.weight, tf, least_damping) };
-        let scaled = score * scale + 1.0;
-        // Adding 2^23 rounds to the nearest whole number, and leaves it in the low bits.
-        *entry = (if scaled < 255.0 { scaled - 0.499 } else { 255.0 } + 8_388_608.0).to_bits() as u8;
+        let score = if tf == 15 { most } else { bm25::score(list.weight, tf, damping) };
+        *entry = Candidate::bound_of(score * window.scale);
     }
     table
 }
 
-impl Run<'_> {
-    #[inline(always)]
-    pub(super) fn sweep(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<(), Stopped> {
-        if !plan.prepare(self.cut()) {
-            return Ok(());
-        }
-        self.enter(plan);
-        let mut sums = Sums { rows: [[0; 64]; _], touched: false };
-        let mut dense = Vec::with_capacity(plan.lists.len());
-        let mut swept = vec![Decoded::default(); plan.lists.len()];
-        let mut chosen = [0; MAX_ZONE_ROWS / 64];
-        let mut next_row = 0;
-        while next_row < plan.lengths.rows() {
-            let zone = plan.lengths.zone_of(next_row);
-            let zone_end = plan.lengths.zone_rows(zone).end;
-            if plan.rest(plan.done)[zone] < self.cut() {
-                next_row = zone_end;
-                continue;
-            }
-            let length = self.window.0.min(zone_end - next_row);
-            // The end of a segment is a window of its own, so that the others are whole lines.
-            let odd = if length > LINE_ROWS { length % LINE_ROWS } else { 0 };
-            let rows = next_row..next_row + length - odd;
-            next_row = rows.end;
-            let words = rows.start as usize / 64..(rows.end as usize).div_ceil(64);
-            let allowed = plan.allowed().map(|allowed| &allowed.as_slice()[words.clone()]);
-            let chosen = &mut chosen[..words.len()];
-            let allowed_rows = allowed.map(|words| words.iter().map(|word| word.count_ones()).sum::<u32>());
-            if allowed_rows.is_some_and(|allowed| allowed <= rows.len() as u32 / PROBED_ONE_IN) {
-                chosen.fill(u64::MAX);
-            } else {
-                let lists = self.add_up(plan, &rows, &mut sums, &mut swept, &mut dense);
-                kernels.choose(&mut sums, &dense, words.start, chosen);
-                self.spend(lists * words.len())?;
-            }
-            for (chosen, &allowed) in chosen.iter_mut().zip(allowed.unwrap_or(&[])) {
-                *chosen &= allowed as u64;
-            }
-            let count = chosen.iter().map(|word| word.count_ones()).sum();
-            self.window.adapt(count);
-            if count > 0 {
-                self.take_chosen(kernels, plan, rows, chosen)?;
-            }
-        }
-        self.finish_batch(kernels, plan, plan.done)
+impl Sweep {
+    pub fn new(terms: usize) -> Self {
+        let streams = (0..=terms).map(|_| Stream::default()).collect();
+        Self { sums: Box::new(Sums([[0; 64]; _])), streams, places: vec![0..0; terms + 1] }
     }
 
-    /// Adds the sparse lists' postings in some rows of one zone to their sums, and readies the dense lists.
-    /// Returns the number of lists that take part.
-    #[inline(always)]
-    fn add_up<'a>(
-        &self,
-        plan: &Plan<'a>,
-        rows: &Range<u32>,
-        sums: &mut Sums,
-        swept: &mut [Decoded],
-        dense: &mut Vec<Dense<'a>>,
-    ) -> usize {
-        dense.clear();
-        sums.touched = false;
-        let (cut, zone) = (self.cut(), plan.lengths.zone_of(rows.start));
-        let unswept = |first: usize| plan.rest(first)[zone];
-        let mut end = plan.lists.len();
-        while end > plan.done && unswept(end - 1) < cut * UNSWEPT_SHARE {
-            end -= 1;
-        }
-        // With no threshold yet the scale is infinite, and any posting reaches the mark.
-        let scale = f32::from(MARK) / (cut - unswept(end));
-        let least_damping = self.damping.of(plan.lengths.of(rows.start));
-        for (list, decoded) in plan.lists[..end].iter().zip(swept).skip(plan.done) {
-            let (bound, tfs) = (list.zone_bound(zone), list.postings.small_tfs);
-            if bound == 0.0 {
-                continue;
-            }
-            let table = table(list, bound, least_damping, scale);
-            match &list.postings.rows {
-                Rows::Dense(bitmap) => dense.push(Dense { bitmap: *bitmap, tfs, table }),
-                Rows::Sparse(blocks) => sums.add_sparse(blocks, tfs, rows, &table, decoded),
-            }
-        }
-        end - plan.done
+    pub fn forget(&mut self, lists: usize) {
+        self.streams[..=lists].iter_mut().for_each(Stream::forget);
     }
 
-    /// Makes candidates of the `rows` whose bits are set.
+    /// Returns roughly the nanoseconds that it took.
     #[inline(always)]
-    fn take_chosen(
+    pub fn run(
         &mut self,
         kernels: impl Kernels,
-        plan: &mut Plan<'_>,
-        rows: Range<u32>,
-        chosen: &[u64],
-    ) -> Result<(), Stopped> {
-        for (first_row, words) in rows.clone().step_by(64 * 64).zip(chosen.chunks(64)) {
-            let occupied =
-                words.iter().enumerate().fold(0, |bits, (at, &word)| bits | u64::from(word != 0) << at);
-            for word in ones(occupied) {
-                let found = ones(words[word as usize]).map(|bit| first_row + 64 * word + bit);
-                self.candidates.extend(found.map(|row| (row, 0, row < rows.end)));
-                if self.candidates.count >= BATCH {
-                    self.finish_batch(kernels, plan, plan.done)?;
-                }
+        plan: &Plan<'_>,
+        window: &Window,
+        candidates: &mut Vec<Candidate>,
+    ) -> usize {
+        let sparse = window.added.min(plan.sparse);
+        for (list, stream) in plan.lists[..sparse].iter().zip(&mut self.streams[1..]) {
+            let Rows::Sparse(blocks) = &list.postings.rows else { unreachable!("sparse lists come first") };
+            stream.load(kernels, list, blocks, window);
+        }
+        if let Some(filter) = plan.filters().next().filter(|_| window.starts_from_filter) {
+            self.streams[0].load_rows(|rows| filter.list(window.rows.clone(), rows));
+        }
+        let streams = usize::from(!window.starts_from_filter)..sparse + 1;
+        let postings: usize = self.streams[streams.clone()].iter().map(Stream::len).sum();
+        if window.added > sparse {
+            self.add_with_bitmaps(kernels, plan, window, candidates);
+        } else {
+            let essential = streams.start..window.essential + 1;
+            self.add_sparse(window, streams, essential.len());
+            let needs = window.needs(&window.rest(window.added)).map(|need| need.max(1));
+            for stream in &self.streams[essential] {
+                let (rows, bounds) = stream.padded();
+                kernels.choose_rows(rows, bounds, stream.len(), &needs, window, candidates);
             }
         }
-        // A small batch is less efficient, but raises the threshold sooner.
-        if self.candidates.count >= BATCH / 8 { self.finish_batch(kernels, plan, plan.done) } else { Ok(()) }
+        100 * plan.lists.len() + postings + (window.added - sparse) * window.rows.len() / 32
+    }
+
+    /// Leaves each row's sum as its bound in the first essential stream that has it.
+    #[inline(always)]
+    fn add_sparse(&mut self, window: &Window, streams: Range<usize>, essential: usize) {
+        // The last stream's own bounds are the sums of the rows that it alone has, so it need not leave any.
+        let leaving = essential.min(streams.len() - 1);
+        if leaving == 0 {
+            return;
+        }
+        let (leaving, others) = self.streams[streams].split_at_mut(leaving);
+        for start in window.rows.clone().step_by(STEP) {
+            let end = start + STEP as u32;
+            for (stream, places) in leaving.iter_mut().zip(&mut self.places) {
+                *places = stream.advance(end, |row, bound| self.sums.add(row, bound));
+            }
+            for stream in others.iter_mut() {
+                stream.advance(end, |row, bound| {
+                    if *self.sums.of(row) != 0 {
+                        std::hint::cold_path();
+                        self.sums.add(row, bound);
+                    }
+                });
+            }
+            for (stream, places) in leaving.iter_mut().zip(&self.places) {
+                stream.replace(places.clone(), |row| std::mem::take(self.sums.of(row)));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_with_bitmaps(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &Plan<'_>,
+        window: &Window,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        let needs = window.needs(&window.rest(window.added));
+        let mut dense = Vec::with_capacity(window.added - plan.sparse);
+        for (zone, need) in window.zones.clone().zip(needs) {
+            let rows = plan.lengths.zone_rows(zone);
+            let rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
+            let mut has_sums = false;
+            for stream in &mut self.streams[1..=plan.sparse] {
+                has_sums |= !stream.advance(rows.end, |row, bound| self.sums.add(row, bound)).is_empty();
+            }
+            dense.clear();
+            for list in &plan.lists[plan.sparse..window.added] {
+                let Rows::Dense(bitmap) = list.postings.rows else { unreachable!("dense lists come last") };
+                dense.push(Dense { bitmap, tfs: list.postings.small_tfs, table: table(list, zone, window) });
+            }
+            let sums = &mut self.sums.0[rows.start as usize % STEP / 64..][..rows.len().div_ceil(64)];
+            debug_assert!(rows.start.is_multiple_of(LINE_ROWS));
+            let first = Candidate::new(rows.start - window.base(), need.max(1) as u8);
+            kernels.choose_sums(sums, has_sums, &dense, rows.start as usize / 64, first, candidates);
+        }
     }
 }

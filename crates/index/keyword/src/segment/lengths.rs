@@ -16,6 +16,8 @@ pub(crate) const MAX_ZONE_ROWS: usize = 1 << 14;
 const MIN_ZONE_ROWS: u32 = 1 << 9;
 /// A segment has at least this many zones if it can, to keep each zone's lengths alike.
 const WANTED_ZONES: u32 = 16;
+/// A value for each of this many zones fills one vector register.
+pub(crate) const ZONES_AT_ONCE: usize = 16;
 /// Rows for each entry of the small table.
 const RUN: usize = 256;
 
@@ -35,7 +37,7 @@ impl Run {
 pub(crate) struct Lengths {
     stored: Bytes,
     runs: Vec<Run>,
-    /// The least length in each zone.
+    /// The least length in each zone, and padding.
     shortest: Vec<u32>,
     zone_shift: u32,
     total: u64,
@@ -50,7 +52,11 @@ impl Lengths {
         let zone_shift = zone_rows.ilog2();
         Self {
             runs: all.chunks(RUN).map(Run::new).collect(),
-            shortest: all.chunks(1 << zone_shift).map(|zone| zone[0].get()).collect(),
+            shortest: all
+                .chunks(1 << zone_shift)
+                .map(|zone| zone[0].get())
+                .chain([0; ZONES_AT_ONCE])
+                .collect(),
             zone_shift,
             total,
             damping: Damping::new(all.len() as u64, total),
@@ -104,7 +110,7 @@ impl Lengths {
 
     #[inline(always)]
     pub fn zones(&self) -> usize {
-        self.shortest.len()
+        self.shortest.len() - ZONES_AT_ONCE
     }
 
     #[inline(always)]
@@ -119,7 +125,13 @@ impl Lengths {
     }
 
     #[inline(always)]
-    pub fn shortest_in(&self, zone: usize) -> u32 {
-        self.shortest[zone]
+    pub fn zone_shift(&self) -> u32 {
+        self.zone_shift
+    }
+
+    /// The least length in each zone from `first` on. Past the last zone it is 0.
+    #[inline(always)]
+    pub fn shortest_from(&self, first: usize) -> [u32; ZONES_AT_ONCE] {
+        *self.shortest[first..].first_chunk().expect("the zones are padded")
     }
 }

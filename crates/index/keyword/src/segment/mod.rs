@@ -14,7 +14,7 @@ use tidemark_text::{Term, Unit};
 
 use column::{Column, Names};
 pub(crate) use dictionary::{Dictionary, Entry, WordHash};
-pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS};
+pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
 
 use crate::{content, encoding::prefetch, postings::Postings, tally::VisibleRows};
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tidemark_keyword::{Instructions, Source, search};
+use tidemark_keyword::{Instructions, Ranking, Source, search};
 use tidemark_segment::{Collector, Scored, Stopped};
 use tidemark_text::{Query, Statistics, Syntax, Term, words};
 
@@ -165,6 +165,14 @@ fn a_search_ends_when_its_collector_says_so() {
             Err(Stopped)
         }
     }
+    impl Ranking for Impatient {
+        fn places(&self) -> usize {
+            usize::MAX
+        }
+        fn score_after(&self, _: usize) -> Option<f32> {
+            None
+        }
+    }
     let (parts, query) = (one_segment(&vec!["word".to_owned(); 20_000]), plain("word"));
     let statistics = Statistics { documents: 20_000, total_length: 20_000, frequencies: vec![20_000] };
     let mut collector = Impatient(0);
@@ -190,5 +198,45 @@ fn no_tie_is_lost_where_bounds_have_no_slack() {
         for instructions in Instructions::available() {
             assert_eq!(searcher.best_with(instructions, &query, &statistics, None, 20), all[..20]);
         }
+    }
+}
+
+/// Texts that favour the first segments, so that the threshold is guessed far too high from them.
+#[test]
+fn segments_that_are_no_fair_sample_lose_no_row() {
+    for seed in 0..8 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut texts = Vec::new();
+        let mut parts = Vec::new();
+        for (rows, favoured) in [(30, 12), (200, 6), (2000, 0), (9000, 0)] {
+            let first = texts.len();
+            for row in 0..rows {
+                let extra = if row < favoured { "w1 w2 w3 ".repeat(5 + row) } else { String::new() };
+                texts.push(random_text(random, 200, 20) + &extra);
+            }
+            parts.push(Part::build(&texts, &Vec::from_iter(first..texts.len())));
+        }
+        let (visible, query) = (random_flags(random, texts.len(), 0.9), plain("w1 w2 w3"));
+        let searcher = Searcher::new(&parts, &visible);
+        let (statistics, all) = (searcher.statistics(&query), searcher.best(&query, usize::MAX));
+        for instructions in Instructions::available() {
+            assert_eq!(searcher.best_with(instructions, &query, &statistics, None, 50), all[..50]);
+        }
+    }
+}
+
+/// Its weight is then too small to change a sum of the others' bounds.
+#[test]
+fn a_word_that_is_rare_here_and_in_all_other_documents_still_finds_its_rows() {
+    let text = |n: usize| if n.is_multiple_of(500) { "everywhere" } else { "local" }.to_owned();
+    let (texts, query) = (Vec::from_iter((0..4000).map(text)), plain("everywhere local"));
+    let frequencies = vec![4_000_000_000 - 3992, 3992];
+    let statistics = Statistics { documents: 4_000_000_000, total_length: 4_000_000_000, frequencies };
+    let (parts, visible) = (one_segment(&texts), vec![true; texts.len()]);
+    let passes = Vec::from_iter((0..texts.len()).map(|n| n % 1000 < 2));
+    for instructions in Instructions::available() {
+        let hits =
+            Searcher::new(&parts, &visible).best_with(instructions, &query, &statistics, Some(&passes), 9);
+        assert_eq!(Vec::from_iter(hits.iter().map(|hit| hit.0)), [1, 1001, 2001, 3001, 0, 1000, 2000, 3000]);
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use rand::{Rng, rngs::StdRng, seq::SliceRandom};
 use tidemark_core::Commit;
-use tidemark_keyword::{Instructions, KeywordSegment, Source, Tally, encode, search_with};
+use tidemark_keyword::{Instructions, KeywordSegment, Ranking, Source, Tally, encode, search_with};
 use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_text::{Query, Statistics};
 
@@ -113,8 +113,12 @@ impl<'a> Searcher<'a> {
         let filter = |part: &Part| passes.map(|passes| part.row_set(|document| passes[document]));
         let filters: Vec<_> = self.parts.iter().map(filter).collect();
         let sources = self.parts.iter().zip(&filters);
-        let sources: Vec<_> =
-            sources.map(|(part, rows)| Source { segment: &part.segment, filter: rows.as_ref() }).collect();
+        let sources: Vec<_> = sources
+            .map(|(part, rows)| Source {
+                segment: &part.segment,
+                filter: rows.as_ref().map(|rows| rows as _),
+            })
+            .collect();
         let mut best = Best { searcher: self, limit, hits: Vec::new(), offered: HashSet::new() };
         search_with(instructions, &sources, query, statistics, &mut best).unwrap();
         keep_best(&mut best.hits, limit);
@@ -155,6 +159,18 @@ impl Collector for Best<'_> {
 
     fn check(&mut self) -> Result<(), Stopped> {
         Ok(())
+    }
+}
+
+impl Ranking for Best<'_> {
+    fn places(&self) -> usize {
+        self.limit
+    }
+
+    fn score_after(&self, ahead: usize) -> Option<f32> {
+        let mut hits = self.hits.clone();
+        keep_best(&mut hits, self.limit);
+        hits.get(ahead).map(|hit| hit.1)
     }
 }
 

@@ -6,6 +6,7 @@
 use std::{cmp::Ordering, collections::BinaryHeap, sync::Arc};
 
 use tidemark_core::{Commit, DocKey, Index, PerIndex};
+use tidemark_keyword::Ranking;
 use tidemark_segment::{Collector, Scored, Stopped};
 use tidemark_wire::shard::{Gather, LeftOut};
 
@@ -222,5 +223,21 @@ impl<F: IndexFormat> Collector for StageCollector<'_, F> {
 
     fn check(&mut self) -> Result<(), Stopped> {
         if self.is_stopped { Err(Stopped) } else { check(self.stop) }
+    }
+}
+
+impl<F: IndexFormat> Ranking for StageCollector<'_, F> {
+    fn places(&self) -> usize {
+        self.best.capacity
+    }
+
+    fn score_after(&self, ahead: usize) -> Option<f32> {
+        // The second of two passes starts with the first one's list, which is no sample of anything.
+        if matches!(self.pass, Pass::Plentiful(_)) {
+            return None;
+        }
+        let behind = self.best.heap.len().checked_sub(ahead + 1)?;
+        let mut scores: Vec<f32> = self.best.heap.iter().map(|ranked| ranked.score).collect();
+        Some(*scores.select_nth_unstable_by(behind, f32::total_cmp).1)
     }
 }

@@ -6,7 +6,7 @@ use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::Filter;
 use tidemark_fields::Matcher;
 use tidemark_keyword::Binding;
-use tidemark_segment::Stopped;
+use tidemark_segment::{RowFilter, Stopped};
 use tidemark_text::Query;
 
 use super::{Pinned, check};
@@ -15,28 +15,35 @@ use crate::{formats::KeywordFormat, segment::Location};
 /// A filter, compiled for each keyword segment.
 pub struct SegmentFilters<'a> {
     matchers: Vec<Matcher<'a>>,
-    rows: OnceCell<Vec<FixedBitSet>>,
+    rows: Vec<OnceCell<FixedBitSet>>,
 }
 
 impl<'a> SegmentFilters<'a> {
     /// Nothing, if the filter passes everything.
     pub(super) fn new(keyword: &'a Pinned<KeywordFormat>, filter: &Filter) -> Option<Self> {
-        let matchers = keyword.snapshot.segments.iter().map(|segment| segment.format.fields.matcher(filter));
-        (!filter.0.is_empty()).then(|| Self { matchers: matchers.collect(), rows: OnceCell::new() })
+        let segments = keyword.snapshot.segments.iter();
+        (!filter.0.is_empty()).then(|| Self {
+            matchers: segments.clone().map(|segment| segment.format.fields.matcher(filter)).collect(),
+            rows: segments.map(|_| OnceCell::new()).collect(),
+        })
     }
 
     pub fn at_most(&self) -> usize {
         self.matchers.iter().map(Matcher::at_most).sum()
     }
 
-    /// Each segment's matching rows, dead ones too.
-    pub fn rows(&self) -> &[FixedBitSet] {
-        self.rows.get_or_init(|| self.matchers.iter().map(Matcher::rows).collect())
+    pub fn of_segment(&self, segment: usize) -> &dyn RowFilter {
+        &self.matchers[segment]
+    }
+
+    /// A segment's matching rows, dead ones too.
+    pub fn rows(&self, segment: usize) -> &FixedBitSet {
+        self.rows[segment].get_or_init(|| self.matchers[segment].rows())
     }
 
     fn matches(&self, Location { segment, row }: Location) -> bool {
-        match self.rows.get() {
-            Some(rows) => rows[segment].contains(row as usize),
+        match self.rows[segment].get() {
+            Some(rows) => rows.contains(row as usize),
             None => self.matchers[segment].matches(row),
         }
     }
@@ -121,7 +128,7 @@ impl<'a> Conditions<'a> {
 
     /// All rows of one keyword segment that pass, and perhaps others.
     pub fn superset(&mut self, segment: usize) -> Result<FixedBitSet, Stopped> {
-        let filtered = self.filters.map(|filters| &filters.rows()[segment]);
+        let filtered = self.filters.map(|filters| filters.rows(segment));
         Ok(match (filtered, self.binding(segment)?.map(|binding| binding.candidates())) {
             (Some(filtered), Some(bound)) => filtered & bound,
             (filtered, bound) => filtered.or(bound).expect("there is a condition").clone(),

@@ -127,7 +127,7 @@ fn search_keyword(
     let mut search = |pass, rows: Option<&[FixedBitSet]>| {
         let sources = segments.iter().enumerate().map(|(place, segment)| Source {
             segment: &segment.format.text,
-            filter: rows.map(|rows| &rows[place]),
+            filter: rows.map(|rows| &rows[place] as _).or(filters.map(|filters| filters.of_segment(place))),
         });
         collector.pass = pass;
         tidemark_keyword::search(
@@ -137,15 +137,16 @@ fn search_keyword(
             &mut collector,
         )
     };
-    let filtered = filters.map(SegmentFilters::rows);
     if let Some(scarcity) = scarcity
         && let Some(mut rare) = scarcity.rare_rows(reader, segments)
     {
-        rare.iter_mut().zip(filtered.into_iter().flatten()).for_each(|(rare, filtered)| *rare &= filtered);
+        if let Some(filters) = filters {
+            rare.iter_mut().enumerate().for_each(|(place, rare)| *rare &= filters.rows(place));
+        }
         search(Pass::Rare(scarcity.lacks_plenty), Some(&rare))?;
-        search(Pass::Plentiful(scarcity.lacks_plenty), filtered)?;
+        search(Pass::Plentiful(scarcity.lacks_plenty), None)?;
     } else {
-        search(Pass::All, filtered)?;
+        search(Pass::All, None)?;
     }
     collector.finish()
 }

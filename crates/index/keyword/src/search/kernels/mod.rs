@@ -6,25 +6,34 @@
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use std::ops::Range;
+use std::array;
 
 use tidemark_segment::Stopped;
 
 use super::{
     Run,
+    candidates::Candidate,
     plan::Plan,
-    sweep::{MARK, Sums},
+    window::{ByZone, Window, ZONES},
 };
-use crate::postings::{BLOCK, Bitmap};
+use crate::{
+    bm25,
+    encoding::ones,
+    postings::{BLOCK, Bitmap, LARGE_TF},
+};
+
+/// The rows that are dealt with at a time.
+pub(super) const LANES: usize = 16;
 
 /// What a posting adds to its row's sum, by its tf; the last entry is for 15 and above.
 pub(super) type Table = [u8; 16];
 
-/// The words that AVX-512 takes through all the lists at once, with their sums in registers. It is much slower
-/// on a window that is not a whole number of these.
-pub(super) const LINE: usize = 8;
+/// The words that AVX-512 takes through all the lists at once, with their sums in registers.
+const LINE: usize = 8;
+/// Windows start at a multiple of this.
+pub(super) const LINE_ROWS: u32 = 64 * LINE as u32;
 
-/// A dense list's part in the sweep of one window.
+/// A dense list's part in the sweep of one zone.
 pub(super) struct Dense<'a> {
     pub bitmap: Bitmap<'a>,
     pub tfs: &'a [u8],
@@ -32,24 +41,71 @@ pub(super) struct Dense<'a> {
 }
 
 pub(super) trait Kernels: Copy {
-    /// Adds the lists to the sums of the window that starts at word `first`, sets a bit in `chosen` for each
-    /// row that reaches [`MARK`], and clears the sums.
+    /// Bounds the scores of some postings in a window, for a weight on its scale.
     #[inline(always)]
-    fn choose(self, sums: &mut Sums, lists: &[Dense<'_>], first: usize, chosen: &mut [u64]) {
+    fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
+        let zones = rows.map(|row| (row.wrapping_sub(window.base()) >> window.zone_shift) as usize % ZONES);
+        let dampings = zones.map(|zone| window.dampings[zone]);
+        array::from_fn(|lane| {
+            let damping = if tfs[lane] == LARGE_TF { 0.0 } else { dampings[lane] };
+            Candidate::bound_of(bm25::score(weight, tfs[lane].into(), damping))
+        })
+    }
+
+    /// Makes candidates of those among the first `count` rows whose bounds are what their zones need. Both
+    /// slices go on for [`LANES`] more.
+    #[inline(always)]
+    fn choose_rows(
+        self,
+        rows: &[u32],
+        bounds: &[u8],
+        count: usize,
+        needs: &ByZone<u32>,
+        window: &Window,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        let start = candidates.len();
+        let all = rows[..count].iter().zip(bounds);
+        candidates.extend(all.map(|(&row, &bound)| Candidate::new(row - window.base(), bound)));
+        retain_from(start, candidates, needs, window.zone_shift);
+    }
+
+    /// Keeps the candidates whose bounds are what their zones need.
+    #[inline(always)]
+    fn retain(self, candidates: &mut Vec<Candidate>, needs: &ByZone<u32>, zone_shift: u32) {
+        retain_from(0, candidates, needs, zone_shift);
+    }
+
+    /// Adds the lists to the sums of the rows from word `first` on, makes candidates of those that reach the bound
+    /// of `least`, which names the first row, and clears the sums. Without `has_sums`, all are 0 to begin with.
+    #[inline(always)]
+    fn choose_sums(
+        self,
+        sums: &mut [[u8; 64]],
+        _has_sums: bool,
+        lists: &[Dense<'_>],
+        first: usize,
+        least: Candidate,
+        candidates: &mut Vec<Candidate>,
+    ) {
         for list in lists {
-            self.add_dense(sums, &list.bitmap, list.tfs, first..first + chosen.len(), &list.table);
+            self.add_dense(sums, list, first);
         }
-        for (sums, chosen) in sums.rows.iter_mut().zip(chosen) {
-            *chosen = self.at_least(sums, MARK);
+        for (offset, sums) in (least.offset()..).step_by(64).zip(sums) {
+            for bit in ones(self.at_least(sums, least.bound())) {
+                candidates.push(Candidate::new(offset + bit, sums[bit as usize]));
+            }
             *sums = [0; 64];
         }
     }
 
-    /// Adds the postings in a window, which is this range of the bitmap's words.
+    /// Adds a list's postings in the words from `first` on.
     #[inline(always)]
-    fn add_dense(self, sums: &mut Sums, bitmap: &Bitmap<'_>, tfs: &[u8], words: Range<usize>, table: &Table) {
-        let first_row = words.start as u32 * 64;
-        bitmap.for_each(words, |posting, row| sums.add(row - first_row, tfs[posting], table));
+    fn add_dense(self, sums: &mut [[u8; 64]], list: &Dense<'_>, first: usize) {
+        list.bitmap.for_each(first..first + sums.len(), |posting, row| {
+            let sum = &mut sums.as_flattened_mut()[row as usize - 64 * first];
+            *sum = sum.saturating_add(list.table[usize::from(list.tfs[posting].min(15))]);
+        });
     }
 
     /// A bit for each sum of at least `mark`.
@@ -67,6 +123,17 @@ pub(super) trait Kernels: Copy {
         let found = rows.binary_search(&row);
         (found.unwrap_or(0), found.is_ok())
     }
+}
+
+#[inline(always)]
+fn retain_from(start: usize, candidates: &mut Vec<Candidate>, needs: &ByZone<u32>, zone_shift: u32) {
+    let mut kept = start;
+    for at in start..candidates.len() {
+        let candidate = candidates[at];
+        candidates[kept] = candidate;
+        kept += usize::from(u32::from(candidate.bound()) >= needs[candidate.zone(zone_shift)]);
+    }
+    candidates.truncate(kept);
 }
 
 #[derive(Clone, Copy)]

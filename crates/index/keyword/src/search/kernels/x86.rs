@@ -1,17 +1,19 @@
 //! The kernels for AVX2 and AVX-512.
 
-use std::{arch::x86_64::*, ops::Range};
+use std::arch::x86_64::*;
 
 use tidemark_segment::Stopped;
+use zerocopy::transmute;
 
-use super::{Dense, Kernels, LINE, Table};
+use super::{Dense, Kernels, LANES, LINE, LINE_ROWS};
 use crate::{
     encoding::prefetch,
-    postings::{BLOCK, Bitmap},
+    postings::{BLOCK, Bitmap, LARGE_TF},
     search::{
         Run,
+        candidates::Candidate,
         plan::Plan,
-        sweep::{MARK, Sums},
+        window::{ByZone, Window},
     },
 };
 
@@ -51,14 +53,15 @@ struct Avx512;
 /// The words of a window, each with the 64 tfs from its first posting on, and the sums of its rows.
 #[inline(always)]
 fn dense_words<'a>(
-    sums: &'a mut Sums,
+    sums: &'a mut [[u8; 64]],
     bitmap: &Bitmap<'a>,
     tfs: &'a [u8],
-    window: Range<usize>,
+    first: usize,
 ) -> impl Iterator<Item = (u64, &'a [u8; 64], &'a mut [u8; 64])> {
+    let window = first..first + sums.len();
     let (mut posting, words) = (bitmap.rank(window.start as u32 * 64), bitmap.words);
     let last = tfs.len().checked_sub(64).expect("a bitmap follows the tfs");
-    (window.end..).zip(words[window].iter().zip(&mut sums.rows)).map(move |(ahead, (word, sums))| {
+    (window.end..).zip(words[window].iter().zip(sums)).map(move |(ahead, (word, sums))| {
         // Other lists come between this window and the next, so the processor would not fetch ahead itself.
         prefetch(words, ahead);
         prefetch(tfs, posting + 1024);
@@ -85,12 +88,12 @@ static SPREAD: [u64; 256] = {
 
 impl Kernels for Avx2 {
     #[inline(always)]
-    fn add_dense(self, sums: &mut Sums, bitmap: &Bitmap<'_>, tfs: &[u8], words: Range<usize>, table: &Table) {
+    fn add_dense(self, sums: &mut [[u8; 64]], list: &Dense<'_>, first: usize) {
         // SAFETY: the features are present. The bits before a group of 16 number at most 48, so its 16 tfs are
         // within the 64; the other loads and the store cover exactly an array.
         unsafe {
-            let table = _mm_loadu_si128(table.as_ptr().cast());
-            for (word, tfs, sums) in dense_words(sums, bitmap, tfs, words) {
+            let table = _mm_loadu_si128(list.table.as_ptr().cast());
+            for (word, tfs, sums) in dense_words(sums, &list.bitmap, list.tfs, first) {
                 for (group, sums) in sums.as_chunks_mut::<16>().0.iter_mut().enumerate() {
                     let before = (word & ((1 << (16 * group)) - 1)).count_ones() as usize;
                     let [low, high] = ((word >> (16 * group)) as u16).to_le_bytes();
@@ -142,31 +145,89 @@ impl Kernels for Avx2 {
 
 impl Kernels for Avx512 {
     #[inline(always)]
-    fn choose(self, sums: &mut Sums, lists: &[Dense<'_>], first: usize, chosen: &mut [u64]) {
-        if !chosen.len().is_multiple_of(LINE) {
-            return Avx2.choose(sums, lists, first, chosen);
+    fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
+        // SAFETY: the features are present.
+        unsafe {
+            let offsets = _mm512_sub_epi32(transmute!(*rows), _mm512_set1_epi32(window.base() as i32));
+            let zones = _mm512_srlv_epi32(offsets, _mm512_set1_epi32(window.zone_shift as i32));
+            let is_exact = _mm_cmpneq_epu8_mask(transmute!(*tfs), _mm_set1_epi8(LARGE_TF as i8));
+            let dampings = _mm512_maskz_permutexvar_ps(is_exact, zones, transmute!(window.dampings));
+            let tfs = _mm512_cvtepi32_ps(_mm512_cvtepu8_epi32(transmute!(*tfs)));
+            let shares = _mm512_mul_ps(tfs, _mm512_rcp14_ps(_mm512_add_ps(tfs, dampings)));
+            // The reciprocal may be low by one part in 2^14, which is under 0.016 of a byte's unit.
+            let scores = _mm512_fmadd_ps(shares, _mm512_set1_ps(weight), _mm512_set1_ps(1.02));
+            transmute!(_mm512_cvtusepi32_epi8(_mm512_cvttps_epu32(scores)))
         }
-        let lines = sums.rows.as_chunks_mut::<LINE>().0.iter_mut().zip(chosen.as_chunks_mut::<LINE>().0);
-        for (first, (stored, chosen)) in (first..).step_by(LINE).zip(lines) {
-            // SAFETY: the features are present, and each load covers exactly an array.
-            unsafe {
-                let mut line = [_mm512_setzero_si512(); LINE];
-                if sums.touched {
-                    for (sum, stored) in line.iter_mut().zip(stored) {
-                        *sum = _mm512_loadu_si512(stored.as_ptr().cast());
-                        *stored = [0; 64];
-                    }
-                }
-                for list in lists {
-                    self.add_line(&mut line, list, first);
-                }
-                *chosen = [0; LINE];
-                if self.any_at_least(&line, MARK) {
-                    for (chosen, sums) in chosen.iter_mut().zip(line) {
-                        *chosen = _mm512_cmpge_epu8_mask(sums, _mm512_set1_epi8(MARK as i8));
-                    }
-                }
+    }
+
+    #[inline(always)]
+    fn choose_rows(
+        self,
+        rows: &[u32],
+        bounds: &[u8],
+        count: usize,
+        needs: &ByZone<u32>,
+        window: &Window,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        candidates.reserve(count + LANES);
+        let groups = rows.as_chunks::<LANES>().0.iter().zip(bounds.as_chunks::<LANES>().0);
+        // SAFETY: the features are present. No more than `count` are kept, and a store reaches 16 past those.
+        unsafe {
+            let (mut kept, start) = (candidates.len(), candidates.as_mut_ptr());
+            let base = _mm512_set1_epi32(window.base() as i32);
+            for (done, (rows, bounds)) in (0..count).step_by(LANES).zip(groups) {
+                let offsets = _mm512_slli_epi32::<8>(_mm512_sub_epi32(transmute!(*rows), base));
+                let group = _mm512_or_si512(offsets, _mm512_cvtepu8_epi32(transmute!(*bounds)));
+                kept += self.store_in_reach(group, count - done, needs, window.zone_shift, start.add(kept));
             }
+            candidates.set_len(kept);
+        }
+    }
+
+    #[inline(always)]
+    fn retain(self, candidates: &mut Vec<Candidate>, needs: &ByZone<u32>, zone_shift: u32) {
+        let (count, mut kept) = (candidates.len(), 0);
+        candidates.extend([Candidate::default(); LANES]);
+        let start = candidates.as_mut_ptr();
+        for done in (0..count).step_by(LANES) {
+            // SAFETY: the features are present, and the padding covers the last load. A store ends no later
+            // than the load before it.
+            unsafe {
+                let group = _mm512_loadu_si512(start.add(done).cast());
+                kept += self.store_in_reach(group, count - done, needs, zone_shift, start.add(kept));
+            }
+        }
+        candidates.truncate(kept);
+    }
+
+    #[inline(always)]
+    fn choose_sums(
+        self,
+        sums: &mut [[u8; 64]],
+        has_sums: bool,
+        lists: &[Dense<'_>],
+        first: usize,
+        least: Candidate,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        let (lines, odd) = sums.as_chunks_mut::<LINE>();
+        let (odd_first, mut offset) = (first + lines.len() * LINE, least.offset());
+        for (first, stored) in (first..).step_by(LINE).zip(lines) {
+            let mut line: [__m512i; LINE] = transmute!([[0_u8; 64]; LINE]);
+            if has_sums {
+                line = transmute!(std::mem::replace(stored, [[0; 64]; LINE]));
+            }
+            for list in lists {
+                self.add_line(&mut line, list, first);
+            }
+            if self.any_at_least(&line, least.bound()) {
+                self.choose_in_line(&line, Candidate::new(offset, least.bound()), candidates);
+            }
+            offset += LINE_ROWS;
+        }
+        if !odd.is_empty() {
+            Avx2.choose_sums(odd, true, lists, odd_first, Candidate::new(offset, least.bound()), candidates);
         }
     }
 
@@ -177,6 +238,54 @@ impl Kernels for Avx512 {
 }
 
 impl Avx512 {
+    /// Of the first `count` candidates of a group, stores those that are in reach, and returns their number.
+    ///
+    /// # Safety
+    /// `to` must have room for a whole group.
+    #[inline(always)]
+    unsafe fn store_in_reach(
+        self,
+        group: __m512i,
+        count: usize,
+        needs: &ByZone<u32>,
+        zone_shift: u32,
+        to: *mut Candidate,
+    ) -> usize {
+        // SAFETY: the features are present, and the caller vouches for the room.
+        unsafe {
+            let zones = _mm512_srlv_epi32(group, _mm512_set1_epi32(8 + zone_shift as i32));
+            let (bounds, needs) = (
+                _mm512_and_si512(group, _mm512_set1_epi32(0xff)),
+                _mm512_permutexvar_epi32(zones, transmute!(*needs)),
+            );
+            let kept =
+                _mm512_mask_cmpge_epu32_mask(_bzhi_u32(!0, count.min(LANES) as u32) as u16, bounds, needs);
+            _mm512_storeu_si512(to.cast(), _mm512_maskz_compress_epi32(kept, group));
+            kept.count_ones() as usize
+        }
+    }
+
+    /// Makes candidates of the rows whose sums reach the bound of `least`, which names the first row.
+    #[inline(always)]
+    fn choose_in_line(self, line: &[__m512i; LINE], least: Candidate, candidates: &mut Vec<Candidate>) {
+        let mut chosen = [0; LINE];
+        let mut occupied = 0;
+        for (word, (chosen, &sums)) in chosen.iter_mut().zip(line).enumerate() {
+            // SAFETY: the features are present.
+            *chosen = unsafe { _mm512_cmpge_epu8_mask(sums, _mm512_set1_epi8(least.bound() as i8)) };
+            occupied |= u64::from(*chosen != 0) << word;
+        }
+        let sums: [[u8; 64]; LINE] = transmute!(*line);
+        while occupied != 0 {
+            let word = occupied.trailing_zeros() as usize % LINE;
+            let bit = chosen[word].trailing_zeros() % 64;
+            candidates
+                .push(Candidate::new(least.offset() + 64 * word as u32 + bit, sums[word][bit as usize]));
+            chosen[word] &= chosen[word].wrapping_sub(1);
+            occupied &= !(u64::from(chosen[word] == 0) << word);
+        }
+    }
+
     #[inline(always)]
     fn any_at_least(self, line: &[__m512i; LINE], least: u8) -> bool {
         // SAFETY: the features are present.

@@ -1,0 +1,82 @@
+//! Gives exact scores to the rows whose bounds reached the threshold, and offers them.
+
+use tidemark_segment::{Scored, Stopped};
+
+use super::{Run, candidates::Candidate, kernels::Kernels, plan::Plan, probe::BATCH, window::Window};
+use crate::bm25;
+
+/// Rows are gathered over windows up to this many. Fewer would raise the threshold sooner, but cost more each.
+const WORTH_SCORING: usize = 8;
+
+/// Rows of one segment, ascending.
+#[derive(Default)]
+pub(super) struct Finalists(Vec<Scored>);
+
+impl Finalists {
+    #[inline(always)]
+    pub fn take(&mut self, candidates: &mut Vec<Candidate>, window: &Window) {
+        let rows = candidates.drain(..).map(|candidate| window.base() + candidate.offset());
+        self.0.extend(rows.map(|row| Scored { row, score: 0.0 }));
+    }
+
+    #[inline(always)]
+    pub fn are_due(&self, window: &Window) -> bool {
+        self.0.len() >= WORTH_SCORING || window.is_growing()
+    }
+}
+
+impl Run<'_> {
+    #[inline(always)]
+    pub(super) fn score_finalists(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &mut Plan<'_>,
+    ) -> Result<(), Stopped> {
+        let mut finalists = std::mem::take(&mut self.finalists.0);
+        for batch in finalists.chunks_mut(BATCH) {
+            for &index in &plan.by_rank {
+                let weight = plan.lists[index].weight;
+                self.probes.find(
+                    kernels,
+                    &plan.lists,
+                    index,
+                    batch,
+                    |scored| scored.row,
+                    |scored, tf| {
+                        scored.score += bm25::score(weight, tf, self.damping.of(plan.lengths.of(scored.row)));
+                    },
+                );
+                self.spend(32 * batch.len())?;
+            }
+            self.offer(plan, batch)?;
+        }
+        finalists.clear();
+        self.finalists.0 = finalists;
+        Ok(())
+    }
+
+    fn offer(&mut self, plan: &mut Plan<'_>, batch: &mut [Scored]) -> Result<(), Stopped> {
+        let (threshold, mut count) = (self.threshold(), 0);
+        for at in 0..batch.len() {
+            let Scored { row, score } = batch[at];
+            let is_known = || plan.offered[..plan.offered_before].binary_search(&row).is_ok();
+            if score < threshold || score == 0.0 || is_known() {
+                continue;
+            }
+            if let Some(binding) = &mut plan.binding {
+                self.spend(plan.lengths.of(row) as usize)?;
+                if !binding.matches(row, &mut || self.ranking.check())? {
+                    continue;
+                }
+            }
+            plan.offered.push(row);
+            batch[count] = batch[at];
+            count += 1;
+        }
+        if count > 0 {
+            self.ranking.offer(plan.place, &batch[..count]);
+            self.guess.note_offers(count, self.ranking);
+        }
+        self.spend(64 * count)
+    }
+}

@@ -1,0 +1,57 @@
+//! The boundary between a search and whatever narrows it to some of a segment's rows.
+
+use std::ops::Range;
+
+use fixedbitset::{Block, FixedBitSet};
+
+const BLOCK_ROWS: usize = Block::BITS as usize;
+
+/// Some of one segment's rows. A search tests its few candidates if many rows pass, and otherwise starts from
+/// those that do. The estimates guide that choice, and never change an answer.
+pub trait RowFilter {
+    /// About what share of the rows pass.
+    fn share(&self) -> f32;
+
+    /// About how many nanoseconds [`Self::list`] takes for each row of its range.
+    fn listing_cost(&self) -> f32;
+
+    /// Appends the rows of a range that pass, ascending. It starts at a multiple of 64.
+    fn list(&self, rows: Range<u32>, passing: &mut Vec<u32>);
+
+    /// Clears the flag of each row that does not pass. Rows may come in any order.
+    fn test(&self, rows: &[u32], passed: &mut [bool]);
+}
+
+/// Appends the rows whose bits are set, where the first bit is for `rows.start`.
+pub fn list_bits(blocks: &[Block], rows: Range<u32>, passing: &mut Vec<u32>) {
+    for (first, &block) in rows.clone().step_by(BLOCK_ROWS).zip(blocks) {
+        let mut bits = block;
+        while bits != 0 && first + bits.trailing_zeros() < rows.end {
+            passing.push(first + bits.trailing_zeros());
+            bits &= bits - 1;
+        }
+    }
+}
+
+impl RowFilter for FixedBitSet {
+    fn share(&self) -> f32 {
+        const SAMPLED_BLOCKS: usize = 512;
+        let sample = self.as_slice().iter().step_by(self.as_slice().len() / SAMPLED_BLOCKS + 1);
+        let rows = (sample.len() * BLOCK_ROWS).min(self.len());
+        sample.map(|block| block.count_ones()).sum::<u32>().max(1) as f32 / rows.max(1) as f32
+    }
+
+    fn listing_cost(&self) -> f32 {
+        1.0 / BLOCK_ROWS as f32
+    }
+
+    fn list(&self, rows: Range<u32>, passing: &mut Vec<u32>) {
+        list_bits(self.as_slice().get(rows.start as usize / BLOCK_ROWS..).unwrap_or_default(), rows, passing);
+    }
+
+    fn test(&self, rows: &[u32], passed: &mut [bool]) {
+        for (&row, passed) in rows.iter().zip(passed) {
+            *passed &= self.contains(row as usize);
+        }
+    }
+}
