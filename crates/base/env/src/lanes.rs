@@ -45,6 +45,8 @@ pub enum Lane {
     Heavy,
     /// Turning one index's writes into stored form: encoding on a gateway, applying on a shard.
     Apply(Index),
+    /// Further threads for a shard that is behind with its writes, on cores that searches leave idle.
+    CatchUp,
     /// Merging one index's segments.
     Compact(Index),
     /// Training and scrubbing, a little behind searches.
@@ -58,7 +60,7 @@ pub enum Lane {
 impl Lane {
     pub fn all() -> impl Iterator<Item = Self> {
         let per_index = Index::ALL.map(|index| [Self::Apply(index), Self::Compact(index), Self::Io(index)]);
-        [Self::Search, Self::Heavy, Self::Background, Self::Raft]
+        [Self::Search, Self::Heavy, Self::CatchUp, Self::Background, Self::Raft]
             .into_iter()
             .chain(per_index.into_iter().flatten())
     }
@@ -66,7 +68,7 @@ impl Lane {
     fn threads(self, cores: usize) -> usize {
         match self {
             Self::Search => cores,
-            Self::Heavy | Self::Apply(_) => cores.div_ceil(2),
+            Self::Heavy | Self::Apply(_) | Self::CatchUp => cores.div_ceil(2),
             Self::Compact(_) | Self::Background => cores.div_ceil(4),
             // These mostly wait for the disk. Raft has four groups, and a thread to spare for each.
             Self::Io(_) | Self::Raft => 8,
@@ -78,7 +80,7 @@ impl Lane {
         match self {
             Self::Raft | Self::Io(_) | Self::Apply(_) => 0,
             Self::Search => 1,
-            Self::Heavy | Self::Compact(_) => 6,
+            Self::Heavy | Self::CatchUp | Self::Compact(_) => 6,
             // A new codebook relieves the very searches that would starve its training.
             Self::Background => 3,
         }
@@ -91,6 +93,7 @@ impl fmt::Display for Lane {
             Self::Search => f.write_str("search"),
             Self::Heavy => f.write_str("heavy"),
             Self::Apply(index) => write!(f, "apply-{index}"),
+            Self::CatchUp => f.write_str("catch-up"),
             Self::Compact(index) => write!(f, "compact-{index}"),
             Self::Background => f.write_str("background"),
             Self::Io(index) => write!(f, "io-{index}"),

@@ -17,7 +17,7 @@ pub use binding::Binding;
 pub use content::{encode, fields_of};
 pub use search::{Instructions, Ranking, Source, search, search_with};
 pub use segment::KeywordSegment;
-pub use tally::Tally;
+pub use tally::{Change, Tally};
 
 /// Asked now and then during long work, which ends if it fails.
 pub type Stop<'a> = &'a mut dyn FnMut() -> Result<(), tidemark_segment::Stopped>;

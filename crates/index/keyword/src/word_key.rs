@@ -31,6 +31,12 @@ impl WordKey {
         Self([bits as u32, (bits >> 32) as u32, (bits >> 64) as u32])
     }
 
+    /// Like `==`, but with no branch, for loops in which either answer is as likely.
+    #[inline]
+    pub fn is(self, other: Self) -> bool {
+        (self.0[0] ^ other.0[0]) | (self.0[1] ^ other.0[1]) | (self.0[2] ^ other.0[2]) == 0
+    }
+
     #[inline]
     pub fn table_hash(self) -> u64 {
         let [low, middle, high] = self.0.map(u64::from);

@@ -31,3 +31,4 @@ mod write;
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
 pub use store::{Layout, Store, Tier};
+pub use write::{Built, Decided};

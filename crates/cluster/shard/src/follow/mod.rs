@@ -4,6 +4,7 @@
 //! puts, and *apply* makes it readable. Sealing never waits for the other two, so a delete hides a filing
 //! however far applying has fallen behind.
 
+mod pipeline;
 mod relay;
 mod source;
 mod steps;
@@ -11,6 +12,7 @@ pub(crate) mod tree;
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream};
 pub(crate) use relay::Relay;
 use source::Source;
 use steps::{Steps, Waiting};
@@ -102,17 +104,29 @@ impl Follower<'_> {
         }
     }
 
-    async fn apply(&self, mut steps: mpsc::Receiver<Step>) -> Ended {
-        let Self { shard, replica, index, .. } = *self;
-        loop {
-            let step = steps.recv().await.expect("the steps end together");
+    async fn apply(&self, fetched: mpsc::Receiver<Step>) -> Ended {
+        let Self { replica, index, .. } = *self;
+        let mut steps = stream::unfold(fetched, move |mut fetched| async move {
+            let step = fetched.recv().await?;
             while replica.store.unsaved_bytes(index) > upkeep::MAX_UNSAVED_BYTES {
                 sleep(Duration::from_millis(20)).await;
             }
-            let store = replica.store.clone();
-            shard.meter.run(Lane::Apply(index), Work::Apply(index), move || store.apply(index, &step)).await;
-            replica.update(|state| state.applied[index] = replica.store.applied()[index]);
+            Some((step, fetched))
+        })
+        .boxed();
+        if index == Index::Keyword {
+            return self.apply_keyword(steps).await.expect_err("the steps end together").into();
         }
+        loop {
+            let step = steps.next().await.expect("the steps end together");
+            self.run(Lane::Apply(index), move |store| store.apply(index, &step)).await;
+            self.note_applied();
+        }
+    }
+
+    fn note_applied(&self) {
+        let Self { replica, index, .. } = *self;
+        replica.update(|state| state.applied[index] = replica.store.applied()[index]);
     }
 
     /// Beside applying, not between its steps: a replica that stalls for a merge falls out of the rotation.

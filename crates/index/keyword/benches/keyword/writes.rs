@@ -6,7 +6,7 @@ use std::time::Duration;
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::Commit;
-use tidemark_keyword::{KeywordSegment, Tally, encode};
+use tidemark_keyword::{Change, KeywordSegment, Tally, encode};
 use tidemark_segment::Format;
 use tidemark_workload::{Corpus, Version};
 
@@ -26,7 +26,7 @@ pub fn run(corpus: &Corpus) {
     let tally = Tally::rebuild(Commit::ZERO, &[&old], |_| FixedBitSet::from_iter(0..old.rows() as usize));
     let mut dying: Vec<u32> = (0..old.rows()).collect();
     let random = &mut StdRng::seed_from_u64(1);
-    let [mut encoding, mut building, mut counting] = [Duration::ZERO; 3];
+    let [mut encoding, mut building, mut births, mut deaths, mut counting] = [Duration::ZERO; 5];
     let mut merging = [Duration::ZERO; TIERS];
     let mut tiers: [Vec<KeywordSegment>; TIERS + 1] = Default::default();
     let (mut text_bytes, mut content_bytes) = (0, 0);
@@ -39,12 +39,13 @@ pub fn run(corpus: &Corpus) {
         text_bytes += puts.iter().map(|(text, fields)| text.len() + fields.len()).sum::<usize>();
         content_bytes += contents.iter().map(|content| content.len()).sum::<usize>();
         let segment = timed(&mut building, || build(&contents));
-        for commit in 0..COMMITS {
-            let born = Vec::from_iter((commit as u32..segment.rows()).step_by(COMMITS as usize));
-            let died =
-                Vec::from_iter(born.iter().map(|_| dying.swap_remove(random.random_range(0..dying.len()))));
-            let commit = Commit(step * COMMITS + commit + 1);
-            timed(&mut counting, || tally.apply(commit, &[(&segment, &born)], &[(&old, &died)]));
+        let commit_of = |row| row as usize % COMMITS as usize;
+        let changes = timed(&mut births, || Change::of_births(&segment, COMMITS as usize, commit_of));
+        for (commit, mut change) in (step * COMMITS + 1..).zip(changes) {
+            let mut victim = || dying.swap_remove(random.random_range(0..dying.len()));
+            let died = Vec::from_iter((0..PUTS / COMMITS).map(|_| (&old, victim())));
+            timed(&mut deaths, || change.add_deaths(&died));
+            timed(&mut counting, || tally.apply(Commit(commit), &change));
         }
         tiers[0].push(segment);
         for tier in 0..TIERS {
@@ -65,7 +66,8 @@ pub fn run(corpus: &Corpus) {
     let puts = (steps * PUTS) as usize;
     println!("a put: {} B of text and fields, {} B encoded", text_bytes / puts, content_bytes / puts);
     println!("encode {:.1} µs, build {:.1} µs", each(encoding), each(building));
-    println!("statistics {:.1} µs for a put and a death", each(counting));
+    let [births, deaths, counting] = [births, deaths, counting].map(each);
+    println!("statistics: a birth {births:.1} µs, a death {deaths:.1} µs, counting both {counting:.1} µs");
     for (tier, time) in (1..).zip(merging) {
         println!("merge into {} rows {:.1} µs", PUTS * (FAN_IN as u64).pow(tier), each(time));
     }

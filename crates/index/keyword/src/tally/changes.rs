@@ -1,57 +1,122 @@
-//! Works out what one commit does to the statistics.
+//! Works out what commits do to the statistics. This is most of the tally's work, and needs no lock and no order.
 
-use hashbrown::HashTable;
 use tidemark_text::Words;
 
 use super::Totals;
 use crate::{KeywordSegment, word_key::WordKey};
 
-/// Some rows of each of some segments.
-pub(super) type RowGroups<'a> = [(&'a KeywordSegment, &'a [u32])];
+/// Slots in which dying rows' words are summed: few enough to stay in the processor's cache.
+const SUM_SLOTS: usize = 4096;
 
-pub(super) fn totals(groups: &RowGroups<'_>) -> Totals {
-    let lengths =
-        groups.iter().flat_map(|(segment, rows)| rows.iter().map(|&row| u64::from(segment.length(row))));
-    Totals { documents: groups.iter().map(|(_, rows)| rows.len() as u64).sum(), length: lengths.sum() }
+/// What one commit does to the statistics.
+#[derive(Clone, Default)]
+pub struct Change {
+    pub(super) gained: Totals,
+    pub(super) lost: Totals,
+    /// Each word with the documents that it gains, and then those that it loses. A word may come more than once.
+    pub(super) words: Vec<(WordKey, i32)>,
 }
 
-/// The rows' words, each with a number of rows that have it. A word may come more than once.
-///
-/// A whole segment's dictionary tells this. Other rows are read again, which spares the index a list of words
-/// for each row.
-pub(super) fn words(groups: &RowGroups<'_>) -> impl Iterator<Item = (WordKey, i32)> {
-    let whole = |(segment, rows): &&(&KeywordSegment, &[u32])| rows.len() == segment.rows() as usize;
-    let listed = groups.iter().filter(whole).flat_map(|(segment, _)| segment.words());
-    let others = groups.iter().filter(|group| !whole(group));
-    let others: Vec<_> =
-        others.flat_map(|&(segment, rows)| rows.iter().map(move |&row| (segment, row))).collect();
-    let read = read_words(&others).into_iter().map(|seen| (seen.key, seen.rows));
-    listed.map(|(word, list)| (WordKey::of(word), list.count() as i32)).chain(read)
+impl Change {
+    /// The changes of `commits` commits that bring all of a segment's rows. `commit_of` gives a row's place among
+    /// them. The postings tell the words, so no text is read.
+    pub fn of_births(
+        segment: &KeywordSegment,
+        commits: usize,
+        commit_of: impl Fn(u32) -> usize,
+    ) -> Vec<Self> {
+        let mut changes = vec![Self::default(); commits];
+        let places: Vec<u32> = (0..segment.rows()).map(|row| commit_of(row) as u32).collect();
+        for (row, &place) in (0..).zip(&places) {
+            changes[place as usize].gained.add(segment.length(row));
+        }
+        // A word's rows in each commit, and the commits in which it has any.
+        let (mut rows, mut touched) = (vec![0; commits], vec![0; commits + 1]);
+        for (word, list) in segment.words() {
+            let (key, mut count) = (WordKey::of(word), 0);
+            list.for_each(|_, row| {
+                let place = places[row as usize] as usize;
+                touched[count] = place;
+                count += usize::from(rows[place] == 0);
+                rows[place] += 1;
+            });
+            for &place in &touched[..count] {
+                changes[place].words.push((key, std::mem::take(&mut rows[place])));
+            }
+        }
+        changes
+    }
+
+    /// Adds rows that the commit ends. Their text is read again, which spares the index a list of words for each.
+    pub fn add_deaths(&mut self, rows: &[(&KeywordSegment, u32)]) {
+        let lengths: Vec<u32> = rows.iter().map(|&(segment, row)| segment.length(row)).collect();
+        lengths.iter().for_each(|&length| self.lost.add(length));
+        let Some(&longest) = lengths.iter().max() else { return };
+        let words = lengths.iter().map(|&length| length as usize).sum::<usize>();
+        let mut sums = Sums::new((8 * words).min(SUM_SLOTS).max(2 * longest as usize + 1), &mut self.words);
+        let mut keys = Vec::new();
+        for (place, (&(segment, row), &length)) in rows.iter().zip(&lengths).enumerate() {
+            if let Some(&(segment, next)) = rows.get(place + 1) {
+                segment.prefetch_text(next);
+            }
+            let text = segment.text(row);
+            let mut words = Words::new(&text);
+            keys.clear();
+            while let Some(word) = words.next_word() {
+                keys.push(WordKey::of_read(&word));
+            }
+            // Only a damaged text, whose result is thrown away, can be longer.
+            keys.truncate(length as usize);
+            sums.subtract_row(&keys);
+        }
+        sums.finish();
+    }
 }
 
-struct Seen {
+#[derive(Clone, Copy, Default)]
+struct Sum {
     key: WordKey,
-    rows: i32,
-    /// The row that last counted, numbered from 1, so that it counts a repeated word once.
+    change: i32,
+    /// The row that last counted, numbered from 1.
     last_row: u32,
 }
 
-fn read_words(rows: &[(&KeywordSegment, u32)]) -> HashTable<Seen> {
-    let mut table = HashTable::with_capacity((rows.len() * 64).min(1 << 16));
-    for (number, &(segment, row)) in (1..).zip(rows) {
-        if let Some(&(segment, next)) = rows.get(number as usize) {
-            segment.prefetch_text(next);
-        }
-        let text = segment.text(row);
-        let mut words = Words::new(&text);
-        while let Some(word) = words.next_word() {
-            let key = WordKey::of_read(&word);
-            let entry =
-                table.entry(key.table_hash(), |seen: &Seen| seen.key == key, |seen| seen.key.table_hash());
-            let seen = entry.or_insert(Seen { key, rows: 0, last_row: 0 }).into_mut();
-            seen.rows += i32::from(seen.last_row != number);
-            seen.last_row = number;
-        }
+/// Counts each of a row's words once, and sums a word over rows for as long as no other wants its slot.
+///
+/// A slot that the present row has used is never given up, so a repeat always finds its word. Any other is simply
+/// taken over, which needs no branch that the processor could guess wrong.
+struct Sums<'a> {
+    /// A power of two, and more than any row has words.
+    slots: Vec<Sum>,
+    row: u32,
+    out: &'a mut Vec<(WordKey, i32)>,
+}
+
+impl<'a> Sums<'a> {
+    fn new(slots: usize, out: &'a mut Vec<(WordKey, i32)>) -> Self {
+        Self { slots: vec![Sum::default(); slots.next_power_of_two()], row: 0, out }
     }
-    table
+
+    fn subtract_row(&mut self, keys: &[WordKey]) {
+        self.row += 1;
+        let (mask, mut end) = (self.slots.len() - 1, self.out.len());
+        self.out.resize(end + keys.len(), Default::default());
+        for &key in keys {
+            let mut place = (key.table_hash() >> 32) as usize & mask;
+            while (self.slots[place].last_row == self.row) & !self.slots[place].key.is(key) {
+                place = (place + 1) & mask;
+            }
+            let Sum { key: old, change, last_row } = self.slots[place];
+            let is_same = old.is(key);
+            self.out[end] = (old, change);
+            end += usize::from(!is_same & (change != 0));
+            let change = change * i32::from(is_same) - i32::from(last_row != self.row);
+            self.slots[place] = Sum { key, change, last_row: self.row };
+        }
+        self.out.truncate(end);
+    }
+
+    fn finish(self) {
+        self.out.extend(self.slots.iter().filter(|sum| sum.change != 0).map(|sum| (sum.key, sum.change)));
+    }
 }

@@ -13,9 +13,10 @@ mod recount;
 use fixedbitset::FixedBitSet;
 use parking_lot::RwLock;
 use tidemark_core::Commit;
-use tidemark_segment::{Stopped, verify_reads};
+use tidemark_segment::Stopped;
 use tidemark_text::{Query, Statistics};
 
+pub use changes::Change;
 use recent::Recent;
 pub(crate) use recount::VisibleRows;
 use recount::{Recounts, length_of};
@@ -30,6 +31,13 @@ const WORDS_PER_LOCK: usize = 1024;
 struct Totals {
     documents: u64,
     length: u64,
+}
+
+impl Totals {
+    fn add(&mut self, length: u32) {
+        self.documents += 1;
+        self.length += u64::from(length);
+    }
 }
 
 /// One partition's statistics. One thread applies commits while any number read.
@@ -51,39 +59,30 @@ impl Tally {
             let rows = visible(place);
             totals.documents += rows.count_ones(..) as u64;
             totals.length += length_of(segment, &rows);
-            tally
-                .change(segment.words().map(|(word, list)| (WordKey::of(word), list.count_in(&rows) as i32)));
+            let words = segment.words().map(|(word, list)| (WordKey::of(word), list.count_in(&rows) as i32));
+            tally.change(&Vec::from_iter(words.filter(|&(_, rows)| rows > 0)));
         }
         tally.recent.write().end_commit(commit, totals);
         tally
     }
 
-    fn change(&self, words: impl Iterator<Item = (WordKey, i32)>) {
-        let mut words = words.filter(|&(_, change)| change != 0).peekable();
-        let mut some = Vec::with_capacity(WORDS_PER_LOCK);
-        while words.peek().is_some() {
-            some.clear();
-            some.extend(words.by_ref().take(WORDS_PER_LOCK));
+    fn change(&self, words: &[(WordKey, i32)]) {
+        for some in words.chunks(WORDS_PER_LOCK) {
             // Searches go on while the table is copied, and nobody else writes.
             let grown = self.recent.read().grown_counts(some.len());
             let _outgrown = grown.map(|grown| std::mem::replace(&mut self.recent.write().counts, grown));
-            self.recent.write().change(&some);
+            self.recent.write().change(some);
         }
     }
 
-    /// Notes the rows that began and ceased to be held at `commit`, before any search can name it.
+    /// Notes what `commit` changes, before any search can name it.
     /// Commits must ascend; one that changes nothing may be skipped.
-    pub fn apply(
-        &self,
-        commit: Commit,
-        born: &[(&KeywordSegment, &[u32])],
-        died: &[(&KeywordSegment, &[u32])],
-    ) {
-        self.change(changes::words(born));
-        let lost_words: Vec<_> = changes::words(died).collect();
-        verify_reads();
-        self.change(lost_words.into_iter().map(|(word, rows)| (word, -rows)));
-        let (gained, lost) = (changes::totals(born), changes::totals(died));
+    pub fn apply(&self, commit: Commit, change: &Change) {
+        let Change { gained, lost, words } = change;
+        if gained.documents + lost.documents == 0 {
+            return;
+        }
+        self.change(words);
         let mut recent = self.recent.write();
         let before = recent.newest_totals();
         let totals = Totals {

@@ -5,7 +5,7 @@ use std::{cell::Cell, ops::Range};
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::Commit;
-use tidemark_keyword::{KeywordSegment, Tally};
+use tidemark_keyword::{Change, Tally};
 use tidemark_text::{Query, Syntax};
 
 use crate::{ranking::Exact, support::*};
@@ -27,16 +27,14 @@ impl History {
         }
     }
 
+    /// The last part must hold just the rows that are born.
     fn apply(&self, tally: &Tally, commit: u64) {
-        let rows = |end: fn(&Range<u64>) -> u64| -> Vec<_> {
-            self.parts.iter().map(|part| part.rows(|n| end(&self.lives[n]) == commit)).collect()
-        };
-        let (born, died) = (rows(|life| life.start), rows(|life| life.end));
-        tally.apply(Commit(commit), &self.groups(&born), &self.groups(&died));
-    }
-
-    fn groups<'a>(&'a self, rows: &'a [Vec<u32>]) -> Vec<(&'a KeywordSegment, &'a [u32])> {
-        self.parts.iter().zip(rows).map(|(part, rows)| (&part.segment, &rows[..])).collect()
+        let mut change = Change::of_births(&self.parts.last().unwrap().segment, 1, |_| 0).remove(0);
+        let died = self.parts.iter().flat_map(|part| {
+            part.rows(|n| self.lives[n].end == commit).into_iter().map(|row| (&part.segment, row))
+        });
+        change.add_deaths(&Vec::from_iter(died));
+        tally.apply(Commit(commit), &change);
     }
 
     fn check(&self, tally: &Tally, exact: &Exact, query: &str, at: u64) {
@@ -65,12 +63,10 @@ fn replay(seed: u64, commits: u64, births: usize, words: usize, restarts: f64) -
     for commit in 1..=commits {
         let born = Vec::from_iter((0..history.lives.len()).filter(|&n| history.lives[n].start == commit));
         history.parts.push(Part::build(&history.texts, &born));
+        history.apply(&tally, commit);
         if history.parts.len() > 8 {
             let inputs = history.parts.split_off(random.random_range(1..6));
             history.parts.push(Part::merge(&inputs, |_| true));
-        }
-        if history.lives.iter().any(|life| life.start == commit || life.end == commit) {
-            history.apply(&tally, commit);
         }
         if random.random_bool(restarts) {
             tally = Tally::rebuild(Commit(commit), &segments(&history.parts), history.visible(commit));

@@ -1,19 +1,29 @@
-//! Turning commits into a segment in memory.
+//! Turning a run of commits into a segment in memory, in three stages.
 //!
-//! Everything here is stamped with a commit that is not yet published, so searches cannot see it half done.
+//! | Stage | Does | Order |
+//! | --- | --- | --- |
+//! | [`IndexStore::decide`] | Enters the puts in the table, and finds which win and which rows they end | Commit order |
+//! | [`Outcome::build`] | Makes the segment, which is most of the work | Any, and several at once |
+//! | [`IndexStore::publish`] | Ends the rows, and makes the commits readable | Commit order |
+//!
+//! Until the last stage, everything is stamped with a commit that no search can name, so none sees it half done.
+//! Nor does a merge or a checkpoint, which know only published segments.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{
+    cmp::Reverse,
+    sync::{Arc, atomic::Ordering},
+};
 
 use tidemark_core::Commit;
 use tidemark_wire::record::{Put, Record};
 
-use super::{IndexStore, Pruner, Snapshot};
+use super::{IndexStore, Snapshot};
 use crate::{
     documents::own_deletes,
     filings::Filings,
     formats::IndexFormat,
-    segment::{self, Location, NewRow, Segment, Span, StoredRow, StoredTombstone},
-    table::Ordinal,
+    segment::{self, NewRow, Segment, Span, StoredRow, StoredTombstone},
+    table::{Ordinal, Version},
 };
 
 /// One commit, with its puts in order.
@@ -23,66 +33,151 @@ pub struct Step<'a> {
     pub puts: &'a [Put],
 }
 
-/// The rows that one commit began and ended.
-pub struct Delta {
-    pub commit: Commit,
-    pub born: Vec<Location>,
-    pub died: Vec<Location>,
+/// A put that won.
+struct Winner {
+    ordinal: Ordinal,
+    version: Version,
+    /// Its place among its commit's puts.
+    put: usize,
 }
 
 /// What a run of commits changes, in commit order.
-#[derive(Default)]
-struct Outcome<'a> {
-    rows: Vec<NewRow<'a>>,
+pub struct Outcome {
+    pub span: Span,
+    winners: Vec<Winner>,
     tombstones: Vec<StoredTombstone>,
     /// Each version that ends, by its birth; and for each, the commit that ends it.
-    ended: Vec<(Ordinal, Commit)>,
-    ended_by: Vec<Commit>,
+    pub ended: Vec<(Ordinal, Commit)>,
+    pub ended_by: Vec<Commit>,
+    /// Documents that will have something to forget once a commit is the floor.
+    superseded: Vec<(Commit, Ordinal)>,
 }
 
-impl Outcome<'_> {
+impl Outcome {
     fn end(&mut self, ordinal: Ordinal, born: Commit, commit: Commit) {
         self.ended.push((ordinal, born));
         self.ended_by.push(commit);
     }
+
+    /// The place of one of its commits in the run.
+    pub fn place_of(&self, commit: Commit) -> usize {
+        (commit.0 - self.span.first.0) as usize
+    }
+
+    /// Nothing, if the commits change nothing.
+    pub fn build<F: IndexFormat>(&self, steps: &[Step<'_>]) -> Option<Arc<Segment<F>>> {
+        if self.winners.is_empty() && self.tombstones.is_empty() {
+            return None;
+        }
+        let row = |&Winner { ordinal, version, put }| {
+            let Put { key, id, content, .. } = &steps[self.place_of(version.born())].puts[put];
+            NewRow { ordinal, stored: StoredRow { key: *key, id, version }, content }
+        };
+        let segment =
+            segment::build(self.span, &Vec::from_iter(self.winners.iter().map(row)), &self.tombstones);
+        Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
+    }
 }
 
 impl<F: IndexFormat> IndexStore<F> {
-    /// Applies the next commits. `observe` sees each one's changes, in order, before any is published.
-    pub fn apply(
+    /// Takes the next commits through all three stages.
+    pub fn apply(&self, steps: &[Step<'_>], filings: Option<Arc<Filings>>) {
+        let outcome = self.decide(steps);
+        self.publish(steps, &outcome, outcome.build(steps), filings, |_| ());
+    }
+
+    /// There must be at least one commit.
+    pub fn decide(&self, steps: &[Step<'_>]) -> Outcome {
+        let commit = |place: usize| steps[place].record.stamp.commit;
+        let span = Span { first: commit(0), last: commit(steps.len() - 1) };
+        let (winners, tombstones, ended, ended_by, superseded) = Default::default();
+        let mut outcome = Outcome { span, winners, tombstones, ended, ended_by, superseded };
+        for &Step { record, puts } in steps {
+            let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
+            assert_eq!(record.stamp.commit, previous.next(), "{} commits apply in order", F::INDEX);
+            self.seal(record);
+            self.decide_deletes(record, &mut outcome);
+            self.decide_puts(record, puts, &mut outcome);
+        }
+        outcome
+    }
+
+    /// The tombstones are in the table already. This finds the rows that they end, and keeps them for the file.
+    fn decide_deletes(&self, record: &Record, outcome: &mut Outcome) {
+        let (commit, previous) = (record.stamp.commit, Commit(record.stamp.commit.0 - 1));
+        let deletes = own_deletes(record, self.config.shape.slots);
+        let ordinals = self.documents.table.find_or_add_all(deletes.iter().map(|delete| delete.key));
+        for (delete, ordinal) in deletes.iter().zip(ordinals) {
+            let document = self.documents.table.lock(ordinal);
+            if document.deleted(F::INDEX, previous) >= delete.revision {
+                continue;
+            }
+            let (key, revision) = (delete.key.0, delete.revision.into());
+            outcome.tombstones.push(StoredTombstone { key, commit: commit.into(), revision });
+            if document.tombstone_at(F::INDEX, previous).is_some() {
+                outcome.superseded.push((commit, ordinal));
+            }
+            if let Some(held) =
+                document.held(F::INDEX, previous).filter(|held| held.revision() <= delete.revision)
+            {
+                outcome.end(ordinal, held.born(), commit);
+            }
+        }
+    }
+
+    fn decide_puts(&self, record: &Record, puts: &[Put], outcome: &mut Outcome) {
+        // Only a commit's winning put for each document can ever be seen: the highest, and then the latest.
+        let mut best: Vec<(usize, &Put)> = puts.iter().enumerate().collect();
+        best.sort_unstable_by_key(|&(place, put)| {
+            (u128::from_be_bytes(put.key.0), Reverse((put.revision, place)))
+        });
+        best.dedup_by_key(|(_, put)| put.key);
+
+        let ordinals = self.documents.table.find_or_add_all(best.iter().map(|(_, put)| put.key));
+        for (&(place, put), ordinal) in best.iter().zip(ordinals) {
+            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put.revision) else {
+                continue;
+            };
+            outcome.winners.push(Winner { ordinal, version: born.version, put: place });
+            if let Some(replaced) = born.replaced {
+                outcome.end(ordinal, replaced, record.stamp.commit);
+            }
+            if born.has_predecessor {
+                outcome.superseded.push((record.stamp.commit, ordinal));
+            }
+        }
+    }
+
+    /// `observe` sees the segments, the new one among them, before any search can name the commits.
+    pub fn publish(
         &self,
         steps: &[Step<'_>],
+        outcome: &Outcome,
+        segment: Option<Arc<Segment<F>>>,
         filings: Option<Arc<Filings>>,
-        mut observe: impl FnMut(&[Arc<Segment<F>>], &Delta),
+        observe: impl FnOnce(&[Arc<Segment<F>>]),
     ) {
-        let (Some(first), Some(last)) = (steps.first(), steps.last()) else { return };
-        let span = Span { first: first.record.stamp.commit, last: last.record.stamp.commit };
         let mut pruner = self.writer.lock();
         let mut next = Snapshot::clone(&self.snapshot());
-
-        let mut outcome = Outcome::default();
-        for &Step { record, puts } in steps {
-            assert_eq!(
-                record.stamp.commit,
-                next.applied.commit.next(),
-                "{} commits apply in order",
-                F::INDEX
-            );
-            self.seal(record);
-            self.apply_deletes(record, &mut outcome, &mut pruner);
-            self.apply_puts(record, puts, &mut outcome, &mut pruner);
+        assert_eq!(
+            outcome.span.first,
+            next.applied.commit.next(),
+            "{} commits are published in order",
+            F::INDEX
+        );
+        for Step { record, .. } in steps {
             next.applied = record.stamp;
             next.retention.follow(record);
         }
-
-        if !(outcome.rows.is_empty() && outcome.tombstones.is_empty()) {
-            let segment = segment::build(span, &outcome.rows, &outcome.tombstones)
-                .expect("gateways check every put's content, and the log checksums it");
-            next.segments = next.segments.iter().cloned().chain([Arc::new(segment)]).collect();
-            next.documents = next.documents + outcome.rows.len() as u64 - outcome.ended.len() as u64;
-            for delta in stamp_deaths(&next.segments, &outcome) {
-                observe(&next.segments, &delta);
+        if let Some(segment) = segment {
+            next.segments = next.segments.iter().cloned().chain([segment]).collect();
+            next.documents = next.documents + outcome.winners.len() as u64 - outcome.ended.len() as u64;
+            let locations = segment::locate_all(&next.segments, &outcome.ended);
+            for (location, &commit) in locations.into_iter().zip(&outcome.ended_by) {
+                let location = location.expect("a version that is held has a row");
+                next.segments[location.segment].end(location.row, commit);
             }
+            observe(&next.segments);
         }
 
         next.retention = next.retention.keeping(next.applied.commit);
@@ -93,76 +188,7 @@ impl<F: IndexFormat> IndexStore<F> {
         tidemark_segment::verify_reads();
         self.snapshot.store(Arc::new(next));
         self.timeline.write().prune(&retention);
+        outcome.superseded.iter().for_each(|&(commit, ordinal)| pruner.note(commit, ordinal));
         pruner.prune(&self.documents.table, F::INDEX, &retention);
     }
-
-    /// The tombstones are in the table already. This finds the rows that they end, and keeps them for the file.
-    fn apply_deletes(&self, record: &Record, outcome: &mut Outcome<'_>, pruner: &mut Pruner) {
-        let (commit, previous) = (record.stamp.commit, Commit(record.stamp.commit.0 - 1));
-        for delete in own_deletes(record, self.config.shape.slots) {
-            let ordinal = self.documents.table.find_or_add(delete.key);
-            let document = self.documents.table.lock(ordinal);
-            if document.deleted(F::INDEX, previous) >= delete.revision {
-                continue;
-            }
-            let (key, revision) = (delete.key.0, delete.revision.into());
-            outcome.tombstones.push(StoredTombstone { key, commit: commit.into(), revision });
-            if document.tombstone_at(F::INDEX, previous).is_some() {
-                pruner.note(commit, ordinal);
-            }
-            if let Some(held) =
-                document.held(F::INDEX, previous).filter(|held| held.revision() <= delete.revision)
-            {
-                outcome.end(ordinal, held.born(), commit);
-            }
-        }
-    }
-
-    fn apply_puts<'a>(
-        &self,
-        record: &Record,
-        puts: &'a [Put],
-        outcome: &mut Outcome<'a>,
-        pruner: &mut Pruner,
-    ) {
-        // Only a commit's winning put for each document can ever be seen: the highest, and then the latest.
-        let mut winners: Vec<(usize, &Put)> = puts.iter().enumerate().collect();
-        winners.sort_unstable_by_key(|&(place, put)| (put.key, Reverse((put.revision, place))));
-        winners.dedup_by_key(|(_, put)| put.key);
-
-        for (_, put) in winners {
-            let ordinal = self.documents.table.find_or_add(put.key);
-            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put.revision) else {
-                continue;
-            };
-            let stored = StoredRow { key: put.key, id: &put.id, version: born.version };
-            outcome.rows.push(NewRow { ordinal, stored, content: &put.content });
-            if let Some(replaced) = born.replaced {
-                outcome.end(ordinal, replaced, record.stamp.commit);
-            }
-            if born.has_predecessor {
-                pruner.note(record.stamp.commit, ordinal);
-            }
-        }
-    }
-}
-
-/// Ends rows in `segments`, of which the last is the new one. Returns each commit's changes.
-fn stamp_deaths<F>(segments: &[Arc<Segment<F>>], outcome: &Outcome<'_>) -> Vec<Delta> {
-    let (place, new) = (segments.len() - 1, &segments[segments.len() - 1]);
-    let Span { first, last } = new.span();
-    let empty = |commit| Delta { commit: Commit(commit), born: Vec::new(), died: Vec::new() };
-    let mut deltas: Vec<Delta> = (first.0..=last.0).map(empty).collect();
-    for row in 0..new.rows() {
-        deltas[(new.born(row).0 - first.0) as usize].born.push(Location { segment: place, row });
-    }
-    for (location, &commit) in
-        segment::locate_all(segments, &outcome.ended).into_iter().zip(&outcome.ended_by)
-    {
-        let location = location.expect("a version that is held has a row");
-        segments[location.segment].end(location.row, commit);
-        deltas[(commit.0 - first.0) as usize].died.push(location);
-    }
-    deltas.retain(|delta| !(delta.born.is_empty() && delta.died.is_empty()));
-    deltas
 }

@@ -27,7 +27,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
-pub use apply::{Delta, Step};
+pub use apply::{Outcome, Step};
 use arc_swap::ArcSwap;
 use checkpoint::Saved;
 pub use files::{FOLDER, is_manifest, verify};
@@ -122,6 +122,8 @@ pub struct IndexStore<F> {
 
     snapshot: ArcSwap<Snapshot<F>>,
     sealed: AtomicU64,
+    /// The last commit whose puts are in the table. It may not be published yet.
+    decided: AtomicU64,
     checkpointed: AtomicU64,
     next_file: AtomicU64,
     held_bytes: AtomicU64,

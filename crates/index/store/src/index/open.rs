@@ -70,6 +70,7 @@ impl<F: IndexFormat> IndexStore<F> {
             timeline: RwLock::new(manifest.timeline.clone()),
             snapshot: ArcSwap::from_pointee(snapshot),
             sealed: AtomicU64::new(applied.commit.0),
+            decided: AtomicU64::new(applied.commit.0),
             checkpointed: AtomicU64::new(applied.commit.0),
             next_file: AtomicU64::new(manifest.segments.iter().max().map_or(1, |last| last + 1)),
             held_bytes: AtomicU64::new(0),

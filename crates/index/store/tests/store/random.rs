@@ -5,7 +5,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    Rng, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use tidemark_core::{Commit, Commits, Index, PerIndex, SlotRange, Timestamp};
 use tidemark_env::MemoryDisk;
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
@@ -13,7 +17,7 @@ use tidemark_text::Statistics;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 use tidemark_wire::{
     Refusal,
-    record::Record,
+    record::{Changes, Record},
     shard::{Candidate, Gathered, View},
 };
 
@@ -162,7 +166,29 @@ impl World {
         let run = &rest[..rest.len().min(self.random.random_range(1..6))];
         match seal_only {
             true => run.iter().for_each(|(record, _)| self.store.seal(index, record)),
+            false if index == Index::Keyword && self.random.random() => self.apply_in_stages(run.to_vec()),
             false => self.store.apply(index, run),
+        }
+    }
+
+    /// Has several runs in hand at once, and builds them in any order, among upkeep and searches.
+    fn apply_in_stages(&mut self, commits: Vec<(Record, Changes)>) {
+        let runs = commits.chunks(self.random.random_range(1..3));
+        let mut decided =
+            Vec::from_iter(runs.map(|run| self.store.decide_keyword(run.to_vec()).unwrap()).enumerate());
+        decided.shuffle(&mut self.random);
+        let (mut built, mut next) = (BTreeMap::new(), 0);
+        for (place, run) in decided {
+            built.insert(place, self.store.build_keyword(run).unwrap());
+            self.upkeep(Index::Keyword);
+            if place > next {
+                self.mark("a run built early");
+                self.check();
+            }
+            while let Some(run) = built.remove(&next) {
+                self.store.publish_keyword(run).unwrap();
+                next += 1;
+            }
         }
     }
 
@@ -287,7 +313,7 @@ fn random_histories_agree_with_the_model() {
         (0..500).for_each(|_| world.step());
         marks.extend(world.marks);
     }
-    assert_eq!(marks.len(), 9, "some path never ran: {marks:?}");
+    assert_eq!(marks.len(), 10, "some path never ran: {marks:?}");
 }
 
 #[test]

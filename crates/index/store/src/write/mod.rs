@@ -1,18 +1,18 @@
 //! Following the log, and what each index does besides making rows.
 
+mod keyword;
+
 use std::sync::Arc;
 
+pub use keyword::{Built, Decided};
 use tidemark_core::{Commit, Index};
-use tidemark_keyword::KeywordSegment;
 use tidemark_vector::{DenseSegment, Moved};
 use tidemark_wire::record::{Changes, Put, Record};
 
 use crate::{
     Store,
     filings::Filings,
-    formats::KeywordFormat,
-    index::{Delta, Snapshot, Step},
-    segment::{Location, Segment},
+    index::{Snapshot, Step},
     store::with_index,
     table::Table,
 };
@@ -27,41 +27,19 @@ impl Store {
     /// Applies the index's next commits, sealing any that are not yet sealed. It writes no file.
     /// Calls for one index must not overlap. A damaged store applies nothing: see [`Self::ensure_sound`].
     pub fn apply(&self, index: Index, commits: &[(Record, Changes)]) {
-        let _ = self.checked(|| self.apply_commits(index, commits));
-    }
-
-    fn apply_commits(&self, index: Index, commits: &[(Record, Changes)]) {
-        let steps = || {
-            commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts }).collect::<Vec<_>>()
-        };
-        match index {
-            Index::Keyword => {
-                self.keyword.apply(&steps(), None, |segments, delta| self.count(segments, delta))
-            }
-            Index::Token => self.token.apply(&steps(), None, |_, _| ()),
-            // A directive may move rows, and moves read them from published segments.
-            Index::Dense => {
-                commits
-                    .chunk_by(|_, next| next.1.directives.is_empty())
-                    .for_each(|run| self.apply_dense(run));
-            }
+        if commits.is_empty() {
+            return;
         }
-        self.prune_gaps();
-    }
-
-    /// Keeps the BM25 statistics in step with one keyword commit.
-    fn count(&self, segments: &[Arc<Segment<KeywordFormat>>], delta: &Delta) {
-        let by_segment = |locations: &[Location]| {
-            let mut rows = vec![Vec::new(); segments.len()];
-            locations.iter().for_each(|location| rows[location.segment].push(location.row));
-            rows
+        let _ = match index {
+            Index::Keyword => (self.decide_keyword(commits.to_vec()))
+                .and_then(|decided| self.publish_keyword(self.build_keyword(decided)?)),
+            Index::Token => self.checked(|| self.token.apply(&steps(commits), None)),
+            // A directive may move rows, and moves read them from published segments.
+            Index::Dense => self.checked(|| {
+                commits.chunk_by(|_, next| next.1.directives.is_empty()).for_each(|run| self.apply_dense(run))
+            }),
         };
-        let (born, died) = (by_segment(&delta.born), by_segment(&delta.died));
-        let [born, died] = [&born, &died].map(|rows| -> Vec<(&KeywordSegment, &[u32])> {
-            let touched = segments.iter().zip(rows).filter(|(_, rows)| !rows.is_empty());
-            touched.map(|(segment, rows)| (&segment.format.text, &rows[..])).collect()
-        });
-        self.tally.apply(delta.commit, &born, &died);
+        self.prune_gaps();
     }
 
     /// Applies commits of which only the first may have directives.
@@ -86,8 +64,12 @@ impl Store {
             })
             .collect();
         let steps: Vec<_> = run.iter().zip(&puts).map(|((record, _), puts)| Step { record, puts }).collect();
-        self.dense.apply(&steps, Some(filings), |_, _| ());
+        self.dense.apply(&steps, Some(filings));
     }
+}
+
+fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
+    commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts }).collect()
 }
 
 /// A row moves by being put again. That comes before its commit's own puts and loses to its deletes.

@@ -1,0 +1,100 @@
+//! Applying keyword commits, in stages that a shard can spread over threads.
+//!
+//! Building a segment and reading the dying rows' words are four fifths of the work, and need only the outcome
+//! that was decided for their commits. So several runs of commits can be built at once. A row that dies in one run
+//! may have been born in another that is not published yet; its words are read when its death is.
+
+use std::sync::Arc;
+
+use tidemark_keyword::Change;
+use tidemark_wire::record::{Changes, Record};
+
+use super::steps;
+use crate::{
+    Store, StoreError,
+    formats::KeywordFormat,
+    index::Outcome,
+    segment::{self, Segment},
+};
+
+type Keyword = Arc<Segment<KeywordFormat>>;
+
+/// A run of keyword commits whose winning puts are known.
+pub struct Decided {
+    commits: Vec<(Record, Changes)>,
+    outcome: Outcome,
+}
+
+/// A run of keyword commits that is ready to be published.
+pub struct Built {
+    decided: Decided,
+    segment: Option<Keyword>,
+    statistics: Statistics,
+}
+
+/// What a run of commits does to the BM25 statistics.
+struct Statistics {
+    /// One for each commit, unless none changes anything.
+    changes: Vec<Change>,
+    /// The places in [`Outcome::ended`] of the deaths that `changes` lacks, ascending.
+    uncounted: Vec<usize>,
+}
+
+impl Statistics {
+    /// Counts the deaths whose rows are in `segments`.
+    fn count_deaths(&mut self, outcome: &Outcome, segments: &[Keyword]) {
+        let versions = Vec::from_iter(self.uncounted.iter().map(|&death| outcome.ended[death]));
+        let locations = segment::locate_all(segments, &versions);
+        let deaths = Vec::from_iter(self.uncounted.drain(..).zip(locations));
+        for deaths in deaths.chunk_by(|a, b| outcome.ended_by[a.0] == outcome.ended_by[b.0]) {
+            let mut rows = Vec::with_capacity(deaths.len());
+            for &(death, location) in deaths {
+                match location {
+                    Some(found) => rows.push((&segments[found.segment].format.text, found.row)),
+                    None => self.uncounted.push(death),
+                }
+            }
+            self.changes[outcome.place_of(outcome.ended_by[deaths[0].0])].add_deaths(&rows);
+        }
+    }
+}
+
+impl Store {
+    /// The first stage of [`Self::apply`] for the next keyword commits, of which there must be one at least.
+    /// Calls must not overlap, but earlier runs need not have been published.
+    pub fn decide_keyword(&self, commits: Vec<(Record, Changes)>) -> Result<Decided, StoreError> {
+        self.checked(|| Decided { outcome: self.keyword.decide(&steps(&commits)), commits })
+    }
+
+    /// The second stage, for any number of runs at once and in any order.
+    pub fn build_keyword(&self, decided: Decided) -> Result<Built, StoreError> {
+        self.checked(|| {
+            let Decided { commits, outcome } = &decided;
+            let segment: Option<Keyword> = outcome.build(&steps(commits));
+            let mut statistics =
+                Statistics { changes: Vec::new(), uncounted: Vec::from_iter(0..outcome.ended.len()) };
+            if let Some(new) = &segment {
+                let commit_of = |row| outcome.place_of(new.born(row));
+                statistics.changes = Change::of_births(&new.format.text, commits.len(), commit_of);
+                let published = self.keyword.snapshot().segments.clone();
+                statistics.count_deaths(outcome, &Vec::from_iter(published.iter().chain([new]).cloned()));
+            }
+            Built { decided, segment, statistics }
+        })
+    }
+
+    /// The last stage, in the order of the first.
+    pub fn publish_keyword(&self, built: Built) -> Result<(), StoreError> {
+        let Built { decided: Decided { commits, outcome }, segment, mut statistics } = built;
+        self.checked(|| {
+            self.keyword.publish(&steps(&commits), &outcome, segment, None, |segments| {
+                statistics.count_deaths(&outcome, segments);
+                tidemark_segment::verify_reads();
+                for ((record, _), change) in commits.iter().zip(&statistics.changes) {
+                    self.tally.apply(record.stamp.commit, change);
+                }
+            });
+            self.prune_gaps();
+        })
+    }
+}
