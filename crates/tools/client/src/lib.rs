@@ -1,12 +1,13 @@
 //! A client for the HTTP API.
 //!
-//! A [`Client`] spreads requests over its gateways and tries the next when one fails. It keeps no session:
+//! A [`Client`] spreads requests over its gateways and tries the next when one fails or falls silent. It keeps no session:
 //! pass each response's `session` to the next request.
 
 mod clock;
 mod connections;
 mod deliver;
 mod error;
+mod liveness;
 mod options;
 mod routes;
 mod transport;

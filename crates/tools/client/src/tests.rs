@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tidemark_api::{ErrorCode, Op, WriteRequest};
 use tidemark_core::{Index, Revision, Timestamp};
+use tokio::sync::watch;
 
 use crate::{Client, ClientOptions};
 
@@ -16,25 +17,31 @@ async fn gateway(errors: &[Option<ErrorCode>]) -> (String, Seen) {
     let errors = Arc::new(Mutex::new(VecDeque::from(errors.to_vec())));
     let seen = Seen::default();
     let record = seen.clone();
-    let app = axum::Router::new().fallback(move |request: Request| async move {
-        let (head, body) = request.into_parts();
-        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
-        let key = head.headers.get("authorization").map_or("", |value| value.to_str().unwrap());
-        record.lock().push((
-            head.uri.to_string(),
-            key.into(),
-            serde_json::from_slice(&body).unwrap_or_default(),
-        ));
-        let (status, body) = match errors.lock().pop_front().flatten() {
-            Some(code) => (code.http_status(), json!({"error": {"code": code, "message": "no"}})),
-            None => (200, json!({"commit": 7, "commit_time": Timestamp(0), "session": "7.0.0"})),
-        };
-        (StatusCode::from_u16(status).unwrap(), body.to_string())
-    });
+    let app = axum::Router::new().route("/readyz", axum::routing::get(async || "")).fallback(
+        move |request: Request| async move {
+            let (head, body) = request.into_parts();
+            let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+            let key = head.headers.get("authorization").map_or("", |value| value.to_str().unwrap());
+            record.lock().push((
+                head.uri.to_string(),
+                key.into(),
+                serde_json::from_slice(&body).unwrap_or_default(),
+            ));
+            let (status, body) = match errors.lock().pop_front().flatten() {
+                Some(code) => (code.http_status(), json!({"error": {"code": code, "message": "no"}})),
+                None => (200, json!({"commit": 7, "commit_time": Timestamp(0), "session": "7.0.0"})),
+            };
+            (StatusCode::from_u16(status).unwrap(), body.to_string())
+        },
+    );
+    (serve(app).await, seen)
+}
+
+async fn serve(app: axum::Router) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async { axum::serve(listener, app).await });
-    (url, seen)
+    url
 }
 
 fn redaction() -> WriteRequest {
@@ -120,4 +127,49 @@ async fn a_watermark_goes_with_the_lead_of_this_machines_clock() {
     assert_eq!(seen[0].2, json!({"ops": []}));
     // The gateway's clock stands at 1970.
     assert!(seen[1].2["clock_lead_ms"].as_u64().unwrap() >= before);
+}
+
+/// A gateway that answers with `name`, but only while the watch is true. Its probes may ignore the watch.
+async fn gated_gateway(name: &'static str, answers_probes: bool) -> (String, watch::Sender<bool>) {
+    let (open, gate) = watch::channel(true);
+    let app = axum::Router::new().fallback(move |request: Request| {
+        let mut gate = gate.clone();
+        async move {
+            let is_let_through = answers_probes && request.uri() == "/readyz";
+            gate.wait_for(|open| *open || is_let_through).await.unwrap();
+            name
+        }
+    });
+    (serve(app).await, open)
+}
+
+#[tokio::test]
+async fn a_silent_gateway_is_left_until_it_speaks_again() {
+    let ((first, open), (second, _open)) = tokio::join!(gated_gateway("1", false), gated_gateway("2", false));
+    let client = Client::new(&ClientOptions::new([first, second])).unwrap();
+    let write = crate::Request::write(Index::Dense, &redaction());
+    open.send_replace(false);
+    let mut unknown = 0;
+    for _ in 0..10 {
+        let answer = client.call_counting::<u32>(&write, &mut unknown);
+        assert_eq!(tokio::time::timeout(Duration::from_secs(30), answer).await.unwrap().unwrap(), 2);
+    }
+    assert_eq!(unknown, 1);
+    open.send_replace(true);
+    let returns = async { while client.call::<u32>(&write).await.unwrap() != 1 {} };
+    tokio::time::timeout(Duration::from_secs(30), returns).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_slow_request_to_a_live_gateway_is_not_sent_again() {
+    let ((first, one), (second, two)) = tokio::join!(gated_gateway("1", true), gated_gateway("2", true));
+    let client = Client::new(&ClientOptions::new([first, second])).unwrap();
+    let set_open = |open| [&one, &two].map(|gate| gate.send_replace(open));
+    set_open(false);
+    let (write, mut unknown) = (crate::Request::write(Index::Dense, &redaction()), 0);
+    let (answer, _) = tokio::join!(client.call_counting::<u32>(&write, &mut unknown), async {
+        tokio::time::sleep(Duration::from_millis(2200)).await;
+        set_open(true)
+    });
+    assert_eq!((answer.is_ok(), unknown), (true, 0));
 }

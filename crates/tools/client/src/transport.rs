@@ -1,6 +1,7 @@
 //! Requests, and failover between gateways.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -11,7 +12,6 @@ use std::{
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Uri, header, header::HeaderValue};
-use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_api::ErrorBody;
 use tokio::time::Instant;
@@ -20,12 +20,17 @@ use crate::{
     ClientOptions, Error,
     clock::CommitTimes,
     connections::{Connections, tls_config},
+    liveness::Liveness,
 };
 
 /// Long enough for the largest batch on a slow link.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(70);
-/// How long a gateway that gave no answer goes to the back of the line.
-const AVOID_FOR: Duration = Duration::from_secs(3);
+/// Bounds the probes in flight.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A change that is sent twice may be saved twice, so its gateway gets longer to speak.
+const CHANGE_PATIENCE: Duration = Duration::from_millis(250);
+/// A probe may have to wait behind the request's body, on a link as slow as this.
+const SLOW_LINK_BYTES_PER_MS: usize = 5000;
 
 /// A request with its body encoded, so that sending it again costs nothing.
 #[derive(Clone, Debug)]
@@ -54,11 +59,11 @@ impl Request {
 struct Gateway {
     url: String,
     connections: Connections,
-    avoid_until: Mutex<Option<Instant>>,
+    liveness: Liveness,
 }
 
 struct Shared {
-    gateways: Vec<Gateway>,
+    gateways: Vec<Arc<Gateway>>,
     turn: AtomicUsize,
     authorization: Option<HeaderValue>,
     commit_times: CommitTimes,
@@ -80,7 +85,7 @@ impl Client {
     pub fn new(options: &ClientOptions) -> Result<Self, Error> {
         let tls = tls_config(options, options.urls.iter().any(|url| url.trim().starts_with("https:")))?;
         let gateways = options.urls.iter().map(|url| gateway(url, &tls, options.http1));
-        let gateways: Vec<Gateway> = gateways.collect::<Result<_, _>>()?;
+        let gateways: Vec<_> = gateways.map(|gateway| gateway.map(Arc::new)).collect::<Result<_, _>>()?;
         if gateways.is_empty() {
             return Err(Error::Options("name at least one gateway".into()));
         }
@@ -125,17 +130,27 @@ impl Client {
         Ok(self.fail_over(request, &mut 0).await?.1)
     }
 
-    /// Tries each gateway at most once. An attempt of unknown outcome is never hidden behind a later
+    /// Tries each gateway in turn. One that falls silent is left for the next, and waited for in full only once
+    /// the others have failed. An attempt of unknown outcome is never hidden behind a later
     /// refusal, which the caller would take to mean "not saved".
     async fn fail_over(&self, request: &Request, unknown: &mut u32) -> Result<(&Gateway, Bytes), Error> {
         let mut failure: Option<Error> = None;
-        for gateway in self.line() {
-            let error = match self.attempt(gateway, request).await {
-                Ok(body) => return Ok((gateway, body)),
-                Err(error) => error,
+        let (mut line, mut live) = self.line();
+        while let Some(gateway) = line.pop_front() {
+            live = live.saturating_sub(1);
+            let error = tokio::select! {
+                biased;
+                outcome = self.attempt(gateway, request) => match outcome {
+                    Ok(body) => return Ok((gateway, body)),
+                    Err(error) => error,
+                },
+                error = self.silence(gateway, request), if request.repeatable && live > 0 => {
+                    line.push_back(gateway);
+                    error
+                }
             };
             if matches!(error, Error::Unreachable { .. } | Error::NoAnswer { .. }) {
-                *gateway.avoid_until.lock() = Some(Instant::now() + AVOID_FOR);
+                gateway.liveness.avoid();
             }
             *unknown += u32::from(error.outcome_unknown());
             let go_on = error.is_local() && (request.repeatable || !error.outcome_unknown());
@@ -151,15 +166,29 @@ impl Client {
         Err(failure.expect("there is at least one gateway"))
     }
 
-    /// Every gateway: those that answered lately first, taking turns at the front.
-    fn line(&self) -> Vec<&Gateway> {
-        let now = Instant::now();
-        let (mut line, avoided): (Vec<_>, Vec<_>) = (self.shared.gateways.iter())
-            .partition(|gateway| gateway.avoid_until.lock().is_none_or(|until| until <= now));
+    /// Every gateway: those that answered lately first, taking turns at the front. Also how many those are.
+    fn line(&self) -> (VecDeque<&Arc<Gateway>>, usize) {
+        let (mut line, avoided): (Vec<_>, Vec<_>) = (self.shared.gateways.iter()).partition(|gateway| {
+            self.shared.gateways.len() == 1 || !gateway.liveness.is_avoided(|| self.probe(gateway))
+        });
         let first = self.shared.turn.fetch_add(1, Ordering::Relaxed) % line.len().max(1);
         line.rotate_left(first);
-        line.extend(avoided);
-        line
+        let live = line.len();
+        (line.into_iter().chain(avoided).collect(), live)
+    }
+
+    async fn silence(&self, gateway: &Arc<Gateway>, request: &Request) -> Error {
+        let sending = Duration::from_millis((request.body.len() / SLOW_LINK_BYTES_PER_MS) as u64);
+        let least = sending + if request.changes_state() { CHANGE_PATIENCE } else { Duration::ZERO };
+        gateway.liveness.silence(least, || self.probe(gateway)).await;
+        Error::NoAnswer { url: gateway.url.clone(), cause: "it fell silent".into() }
+    }
+
+    /// Any answer will do, and [`Self::exchange`] notes it.
+    fn probe(&self, gateway: &Arc<Gateway>) {
+        let (client, gateway) = (self.clone(), gateway.clone());
+        let request = Request { timeout: PROBE_TIMEOUT, ..Request::new(Method::GET, "/readyz") };
+        tokio::spawn(async move { client.attempt(&gateway, &request).await });
     }
 
     async fn attempt(&self, gateway: &Gateway, request: &Request) -> Result<Bytes, Error> {
@@ -180,11 +209,13 @@ impl Client {
         }
         let message = (head.body(Full::new(request.body.clone())))
             .map_err(|error| Error::Options(format!("cannot form the request: {error}")))?;
+        let asked = Instant::now();
         let response =
             gateway.connections.request(message).await.map_err(|error| match error.is_connect() {
                 true => Error::Unreachable { url: url(), cause: root_cause(&error) },
                 false => Error::NoAnswer { url: url(), cause: root_cause(&error) },
             })?;
+        gateway.liveness.note_answer(asked);
         let (head, body) = response.into_parts();
         let body =
             body.collect().await.map_err(|error| Error::NoAnswer { url: url(), cause: root_cause(&error) });
@@ -225,7 +256,7 @@ fn gateway(url: &str, tls: &rustls::ClientConfig, http1: bool) -> Result<Gateway
     match url.parse::<Uri>() {
         Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) => {
             let connections = Connections::new(tls.clone(), url.starts_with("https:") && !http1);
-            Ok(Gateway { url: url.into(), connections, avoid_until: Mutex::default() })
+            Ok(Gateway { url: url.into(), connections, liveness: Liveness::default() })
         }
         _ => Err(Error::Options(format!("{url:?} is not a gateway's URL, such as http://127.0.0.1:7400"))),
     }
