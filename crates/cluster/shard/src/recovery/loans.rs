@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_env::LaneLoad;
 use tidemark_wire::{
     Refusal,
     replica::{LentFile, ReadLentFile},
@@ -14,9 +15,23 @@ use tokio::time::Instant;
 const MAX_LOANS: usize = 2;
 /// A loan keeps merged files on disk, so one whose borrower has gone quiet ends.
 const IDLE_LIMIT: Duration = Duration::from_secs(20);
+/// The most that a source sends for each of its cores while it has searches. It takes about a quarter of them.
+const PACED_BYTES_PER_SECOND: f64 = 32e6;
+/// A source counts as having searches for this long after the last.
+const RECENT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Loans(Mutex<BTreeMap<u128, Loan>>);
+pub(crate) struct Loans {
+    open: Mutex<BTreeMap<u128, Loan>>,
+    pace: Mutex<Pace>,
+}
+
+#[derive(Default)]
+struct Pace {
+    /// The search threads' total time at the last look, and when it last rose.
+    searched: (Duration, Option<Instant>),
+    next_turn: Option<Instant>,
+}
 
 struct Loan {
     files: Vec<(String, Bytes)>,
@@ -24,10 +39,12 @@ struct Loan {
 }
 
 impl Loans {
-    /// Cheap, since a crowd may be asking.
+    /// Cheap, since a crowd may be asking. A paced source has one borrower: sharing the pace would only put off
+    /// the time when there is a second source.
     pub fn reserve(&self, loan: u128) -> Result<(), Refusal> {
-        let mut loans = self.0.lock();
-        if loans.len() >= MAX_LOANS && !loans.contains_key(&loan) {
+        let is_paced = self.pace.lock().next_turn.is_some_and(|turn| turn > Instant::now());
+        let mut loans = self.open.lock();
+        if (is_paced || loans.len() >= MAX_LOANS) && !loans.contains_key(&loan) {
             return Err(Refusal::Overloaded);
         }
         loans.insert(loan, Loan { files: Vec::new(), used: Instant::now() });
@@ -37,12 +54,27 @@ impl Loans {
     /// Fills a loan that has been reserved.
     pub fn lend(&self, loan: u128, files: Vec<(String, Bytes)>) -> Result<Vec<LentFile>, Refusal> {
         let listing = files.iter().map(|(name, bytes)| describe(name, bytes)).collect();
-        self.0.lock().get_mut(&loan).ok_or_else(ended)?.files = files;
+        self.open.lock().get_mut(&loan).ok_or_else(ended)?.files = files;
         Ok(listing)
     }
 
+    /// When so many bytes may be sent, given the load of this node's search threads.
+    pub fn turn(&self, bytes: usize, searches: LaneLoad) -> Instant {
+        let (mut pace, now) = (self.pace.lock(), Instant::now());
+        if searches.busy != pace.searched.0 {
+            pace.searched = (searches.busy, Some(now));
+        }
+        if pace.searched.1.is_none_or(|last| now - last > RECENT) {
+            return now;
+        }
+        let (turn, rate) =
+            (now.max(pace.next_turn.unwrap_or(now)), PACED_BYTES_PER_SECOND * searches.threads.max(1) as f64);
+        pace.next_turn = Some(turn + Duration::from_secs_f64(bytes as f64 / rate));
+        turn
+    }
+
     pub fn read(&self, request: &ReadLentFile) -> Result<Bytes, Refusal> {
-        let mut loans = self.0.lock();
+        let mut loans = self.open.lock();
         let loan = loans.get_mut(&request.loan).ok_or_else(ended)?;
         loan.used = Instant::now();
         let (_, bytes) = loan.files.iter().find(|(name, _)| *name == request.name).ok_or_else(ended)?;
@@ -51,11 +83,11 @@ impl Loans {
     }
 
     pub fn end(&self, loan: u128) {
-        self.0.lock().remove(&loan);
+        self.open.lock().remove(&loan);
     }
 
     pub fn expire(&self) {
-        self.0.lock().retain(|_, loan| loan.used.elapsed() < IDLE_LIMIT);
+        self.open.lock().retain(|_, loan| loan.used.elapsed() < IDLE_LIMIT);
     }
 }
 
@@ -68,4 +100,32 @@ fn describe(name: &str, bytes: &[u8]) -> LentFile {
     // The checksum of a file that ends in its own CRC is a constant, so the halves are swapped.
     let fingerprint = crc32fast::hash(&[&bytes[bytes.len() - end / 2..], &bytes[..end - end / 2]].concat());
     LentFile { name: name.into(), bytes: bytes.len() as u64, fingerprint }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_source_is_paced_and_has_one_borrower_only_while_it_has_searches() {
+        let loans = Loans::default();
+        let send = async |searches_ms: &dyn Fn(u64) -> u64| {
+            let started = Instant::now();
+            for chunk in 0..400 {
+                let busy = Duration::from_millis(searches_ms(chunk));
+                tokio::time::sleep_until(
+                    loans.turn(1_600_000, LaneLoad { threads: 2, busy, ..LaneLoad::default() }),
+                )
+                .await;
+            }
+            started.elapsed().as_secs_f64().round()
+        };
+        loans.reserve(1).unwrap();
+        assert_eq!(send(&|_| 0).await, 0.0);
+        assert_eq!(send(&|chunk| chunk + 1).await, 10.0);
+        assert_eq!((loans.reserve(1), loans.reserve(2)), (Ok(()), Err(Refusal::Overloaded)));
+        assert_eq!(send(&|_| 400).await, 2.0);
+        tokio::time::sleep(RECENT).await;
+        assert_eq!((loans.reserve(2), loans.reserve(3)), (Ok(()), Err(Refusal::Overloaded)));
+    }
 }

@@ -14,7 +14,7 @@ use tidemark_wire::{
     replica::{LendFiles, ReadLentFile, RelayChanges, RelayRecords, ReturnFiles},
     shard::{GetCodebook, GetProgress, GetUsage, Progress},
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{Shard, replica::Replica};
 
@@ -39,7 +39,9 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         shard.env.run(Lane::Heavy, lend).await
     });
     route(router, shard, async |shard, request: ReadLentFile, _| {
-        let chunk = shard.open_replica()?.loans.read(&request)?;
+        let replica = shard.open_replica()?;
+        let chunk = replica.loans.read(&request)?;
+        sleep_until(replica.loans.turn(chunk.len(), shard.env.load(Lane::Search))).await;
         // The copy pages the file in, away from the network's threads.
         Ok(shard.env.run(Lane::Heavy, move || chunk.to_vec().into()).await)
     });
