@@ -5,7 +5,7 @@
 //!
 //! Applying writes gets a share that is *guaranteed*, because its threads outrank the search threads and
 //! those are few, however many searches arrive. It is also *capped*: while searches are queueing, an apply
-//! lane rests after each job, so a burst of writes raises lag before it raises search latency. When no
+//! lane that has overspent rests, so a burst of writes raises lag before it raises search latency. When no
 //! search is waiting, as in a bulk load, the cap costs nothing.
 
 use std::{
@@ -33,6 +33,10 @@ const APPLY_SHARE: f64 = 0.15;
 /// A search that waits this long for a thread shows that the cores are short. It is several searches' work,
 /// so a chance clump of arrivals does not count.
 const SEARCH_QUEUEING: Duration = Duration::from_millis(5);
+
+/// A lane may run this far ahead of its share. Steady writes come in lumps, and a rest after each merge would
+/// make the replica lag although it is well within its share.
+const APPLY_CREDIT: Duration = Duration::from_millis(500);
 
 /// Keeps one very long job from adding as much lag again afterwards.
 const LONGEST_REST: Duration = Duration::from_millis(500);
@@ -79,10 +83,10 @@ impl Lane {
     fn nice(self) -> i32 {
         match self {
             Self::Raft | Self::Io(_) | Self::Apply(_) => 0,
-            Self::Search => 1,
-            Self::Heavy | Self::CatchUp | Self::Compact(_) => 6,
+            Self::Search => 5,
+            Self::Heavy | Self::CatchUp | Self::Compact(_) => 10,
             // A new codebook relieves the very searches that would starve its training.
-            Self::Background => 3,
+            Self::Background => 7,
         }
     }
 }
@@ -176,8 +180,8 @@ struct PoolState {
     started: usize,
     running: usize,
     busy: Duration,
-    /// No job starts before this.
-    rests_until: Option<Instant>,
+    /// When the lane's share will have paid for the work that it did while searches queued.
+    paid_at: Option<Instant>,
     closed: bool,
 }
 
@@ -201,8 +205,9 @@ impl Pool {
         lower_priority(self.lane.nice());
         let mut state = self.state.lock();
         while !state.closed {
-            if let Some(until) = state.rests_until.filter(|until| *until > Instant::now()) {
-                self.work.wait_until(&mut state, until);
+            let debt = state.paid_at.map_or(Duration::ZERO, |paid| paid.duration_since(Instant::now()));
+            if debt > APPLY_CREDIT {
+                self.work.wait_for(&mut state, debt - APPLY_CREDIT);
             } else if let Some((queued, job)) = state.queue.pop_front() {
                 self.execute(&mut state, queued, job);
             } else {
@@ -218,19 +223,15 @@ impl Pool {
         }
         let queued_before = self.queued_searches.load(Relaxed);
         state.running += 1;
-        let running = state.running;
         let cpu_before = matches!(self.lane, Lane::Apply(_)).then(thread_cpu_time);
         MutexGuard::unlocked(state, job);
         state.running -= 1;
-        let took = started.elapsed();
-        state.busy += took;
+        state.busy += started.elapsed();
         if let Some(cpu_before) = cpu_before.filter(|_| self.queued_searches.load(Relaxed) != queued_before) {
-            // The time in which `running` jobs like this one would use just the lane's share. Time that the
-            // job spent waiting for a core counts as rest, or overload would push the lane below its share.
-            let fair_time =
-                (thread_cpu_time() - cpu_before).mul_f64(running as f64 / (self.cores as f64 * APPLY_SHARE));
-            let rest = fair_time.saturating_sub(took).min(LONGEST_REST);
-            state.rests_until = state.rests_until.max(Some(Instant::now() + rest));
+            // The job's own time pays too, so waiting for a core can't push the lane below its share.
+            let price = (thread_cpu_time() - cpu_before).div_f64(self.cores as f64 * APPLY_SHARE);
+            let paid_at = state.paid_at.map_or(started, |paid| paid.max(started)) + price;
+            state.paid_at = Some(paid_at.min(Instant::now() + APPLY_CREDIT + LONGEST_REST));
         }
     }
 }

@@ -59,7 +59,7 @@ async fn applying_rests_after_a_job_during_which_searches_queued() {
         let began = Instant::now();
         started.send(()).unwrap();
         released.recv().unwrap();
-        let until = clock.thread_cpu_time() + Duration::from_millis(60);
+        let until = clock.thread_cpu_time() + Duration::from_millis(135);
         while clock.thread_cpu_time() < until {}
         began
     });
@@ -70,7 +70,7 @@ async fn applying_rests_after_a_job_during_which_searches_queued() {
         release.send(()).unwrap();
     };
     let (first_began, ()) = tokio::join!(first, crowd);
-    // The job used 60 ms of the one core, which is its share of 400 ms.
+    // The job used 135 ms of the one core: its share of 900 ms, of which 500 are on credit.
     assert!(env.run(apply, Instant::now).await - first_began >= Duration::from_millis(390));
 }
 

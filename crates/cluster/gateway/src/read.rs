@@ -100,7 +100,8 @@ impl Cluster {
                     evidence.stamps[index]
                 } else {
                     let partition = keys.first().map_or(0, |key| key.partition(self.settings.partitions));
-                    pin.ask(partition, Prepare { at: view.at, query: None }, Pace::Quick).await?.stamps[index]
+                    pin.ask(partition, Prepare { at: view.at, query: None }, Pace::Lookup).await?.stamps
+                        [index]
                 };
                 Ok((stamp, held))
             })

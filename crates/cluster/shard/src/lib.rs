@@ -56,7 +56,9 @@ pub async fn run(
     let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
     let replica = RwLock::new(Err("the shard is starting".into()));
     let meter = Meter::new(env.clone());
-    let shard = Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, replica });
+    let scheduler = serve::Scheduler::new(env.clone());
+    let shard =
+        Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, scheduler, replica });
     serve::add_routes(&router, &shard);
     Err(recovery::keep_open(&shard).await.into())
 }
@@ -71,6 +73,7 @@ struct Shard {
     log: LogClient,
     config: ShardConfig,
     meter: Meter,
+    scheduler: serve::Scheduler,
     /// The open store, or why there is none.
     replica: RwLock<Result<Arc<Replica>, String>>,
 }

@@ -129,11 +129,11 @@ impl Attempt<'_> {
         let Self { cluster, plan, pin } = self;
         let prepare = Prepare { at: pin.at, query: plan.query.clone() };
         let replies = match plan.query {
-            Some(_) => pin.ask_all(&prepare, plan.pace).await?,
+            Some(_) => pin.ask_all(&prepare, plan.pace.for_lookups()).await?,
             // Only statistics differ between partitions.
             None => {
                 let partition = (pin.at.dense.0 % u64::from(cluster.settings.partitions)) as u16;
-                vec![pin.ask(partition, prepare, plan.pace).await?]
+                vec![pin.ask(partition, prepare, plan.pace.for_lookups()).await?]
             }
         };
         let keyword = plan.query.clone().map(|query| {
@@ -213,7 +213,7 @@ impl Attempt<'_> {
     }
 
     async fn fetch(&self, view: View, wanted: &[Ranked]) -> Result<Vec<Option<Fetched>>, Failure> {
-        let pace = if self.plan.snippets.is_some() { Pace::Slow } else { self.plan.pace };
+        let pace = if self.plan.snippets.is_some() { Pace::Slow } else { self.plan.pace.for_lookups() };
         let keys = wanted.iter().map(|ranked| ranked.key);
         self.pin
             .ask_by_key(keys, |partition, keys| {

@@ -24,18 +24,31 @@ use super::{Replica, Shards};
 
 /// How often a waiting call looks at whether to ask another replica too.
 const CHECK_EVERY: Duration = Duration::from_millis(25);
-/// A call to a sound replica is hedged once it has taken this many times that replica's usual latency...
-const HEDGE_AFTER_LATENCIES: u32 = 4;
-/// ...or this long.
-const HEDGE_AFTER_AT_MOST: Duration = Duration::from_millis(75);
+/// A call is late once it has taken this many times what another replica usually needs. Under load that grows
+/// with the queues, where a second call would only lengthen them.
+const LATE_AFTER_LATENCIES: u32 = 4;
+/// A replica that has left the rotation since a call was sent can most likely answer it, and has this long.
+const LAGGARD_PATIENCE: Duration = Duration::from_millis(75);
+/// A wave's own replica is kept until it looks this much slower than another, since calls that go together
+/// share packets.
+const LOYALTY: f32 = 1.25;
 
 /// How soon a call should be answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pace {
-    /// Within milliseconds. It is timed, to compare replicas, and hedged when it is late.
+    /// At once, with no turn on a search thread. It is hedged when it is late.
+    Lookup,
+    /// Within milliseconds of its turn. It goes where the queue is shortest, and is hedged when it is late.
     Quick,
     /// Its own work may take long, so it is hedged only when its replica is seen to be unwell.
     Slow,
+}
+
+impl Pace {
+    /// The pace of the look-ups that go with work of this pace.
+    pub fn for_lookups(self) -> Self {
+        if self == Self::Slow { self } else { Self::Lookup }
+    }
 }
 
 /// Why one more replica should be asked.
@@ -85,7 +98,7 @@ fn weight(error: &CallError) -> u8 {
 }
 
 impl Shards {
-    /// Asks `first`, and further replicas of the partition if that one fails or is late.
+    /// Asks `first` or a less busy replica, and further ones if that fails or is late.
     pub async fn call<C: Call>(
         &self,
         partition: u16,
@@ -96,7 +109,10 @@ impl Shards {
     ) -> Result<C::Reply, CallError> {
         self.hedges.earn();
         let sent = Instant::now();
-        let sound = first.filter(|replica| replica.is_sound(sent)).cloned();
+        let sound = match pace {
+            Pace::Quick => self.least_busy(partition, first, sent),
+            Pace::Lookup | Pace::Slow => first.filter(|replica| replica.is_sound(sent)).cloned(),
+        };
         let Some(first) = sound.or_else(|| self.next_replica(partition, &[])) else {
             return Err(CallError::Unreachable(LinkError::Io("no replica is up and ready".into())));
         };
@@ -140,11 +156,13 @@ impl Shards {
                 Err(_) => {
                     let now = Instant::now();
                     next_check = now + CHECK_EVERY;
-                    let patience =
-                        (latest.standing(now).latency * HEDGE_AFTER_LATENCIES).min(HEDGE_AFTER_AT_MOST);
-                    if !latest.is_sound(now) {
+                    let Some(other) = self.next_replica(latest.partition, &asked) else { continue };
+                    let (standing, waited) = (latest.standing(now), now - sent);
+                    let late = waited >= other.standing(now).latency * LATE_AFTER_LATENCIES;
+                    let lags = !standing.in_rotation && (late || waited >= LAGGARD_PATIENCE);
+                    if !standing.is_ready() || standing.silent || lags {
                         Need::Replacement
-                    } else if pace == Pace::Quick && asked.len() == 1 && now - sent >= patience {
+                    } else if pace != Pace::Slow && asked.len() == 1 && late {
                         Need::Hedge
                     } else {
                         continue;
@@ -159,6 +177,17 @@ impl Shards {
                 attempts.push(async move { self.attempt(&next, request, pace, deadline).await }.boxed());
             }
         }
+    }
+
+    /// The sound replica that should answer soonest. Choosing for each call, not for each wave, keeps the queues
+    /// level, which is what lets the cores fill before the latency climbs.
+    fn least_busy(&self, partition: u16, usual: Option<&Arc<Replica>>, now: Instant) -> Option<Arc<Replica>> {
+        let replicas = self.replicas.load();
+        let costs = replicas[usize::from(partition)].iter().filter_map(|replica| {
+            let is_usual = usual.is_some_and(|usual| Arc::ptr_eq(usual, replica));
+            Some((replica, replica.cost_if_sound(now)? / if is_usual { LOYALTY } else { 1.0 }))
+        });
+        costs.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(replica, _)| replica.clone())
     }
 
     /// The most promising ready replica that has not been asked.
@@ -179,6 +208,9 @@ impl Shards {
         pace: Pace,
         deadline: Instant,
     ) -> Result<C::Reply, CallError> {
+        if pace != Pace::Slow {
+            replica.expect_answer();
+        }
         let _timed = (pace == Pace::Quick).then(|| replica.time_call());
         let answer = self.rpc.call(&replica.address, request, deadline).await;
         let answer = answer.inspect_err(|error| replica.note_error(error))?;

@@ -8,12 +8,15 @@ use tidemark_rpc::CallError;
 use tidemark_wire::{Address, Refusal, map::NodeState, shard::Progress};
 use tokio::time::Instant;
 
-/// A replica that has owed a quick answer for this long, and has said nothing at all, is passed over until
+/// A replica that has owed a prompt answer for this long, and has said nothing at all, is passed over until
 /// it speaks. A search can lose this much time and still end well within 200 ms.
 const SILENCE: Duration = Duration::from_millis(50);
 
 /// One slow call must not keep a replica unused for long.
 const LONGEST_SAMPLE: Duration = Duration::from_millis(200);
+
+/// About this many calls run at once on a shard, so fewer in flight say little about its queue.
+const UNQUEUED_CALLS: f32 = 8.0;
 
 pub struct Replica {
     pub address: Address,
@@ -31,17 +34,26 @@ struct State {
     /// Newer than `progress`, since every answer brings it up to date.
     applied: Commits,
     in_rotation: bool,
-    /// When the first quick call since it last spoke was sent.
+    /// When the first prompt call since it last spoke was sent.
     owing_since: Option<Instant>,
     answers: u64,
+    /// Its quick calls in flight, and a moving mean of their times.
     running: u32,
-    /// A moving mean of its quick calls.
     latency: Duration,
 }
 
 impl State {
     fn is_silent(&self, now: Instant) -> bool {
         self.owing_since.is_some_and(|since| now - since >= SILENCE)
+    }
+
+    fn is_sound(&self, now: Instant) -> bool {
+        self.health == Some(NodeState::Ready) && self.in_rotation && !self.is_silent(now)
+    }
+
+    /// Latency shows a slow or busy machine, and the calls in flight show it sooner.
+    fn cost(&self) -> f32 {
+        (self.latency.as_secs_f32() + 0.001) * (1.0 + self.running as f32 / UNQUEUED_CALLS)
     }
 }
 
@@ -91,9 +103,6 @@ impl Replica {
 
     pub fn standing(&self, now: Instant) -> Standing {
         let state = self.state.lock();
-        // Latency shows a slow or busy machine, and the calls in flight show it sooner. Squaring makes the
-        // shares settle where latencies are close.
-        let cost = (state.latency.as_secs_f32() + 0.001) * (1.0 + state.running as f32 / 32.0);
         Standing {
             health: state.health,
             progress: state.progress.clone(),
@@ -102,26 +111,34 @@ impl Replica {
             in_rotation: state.in_rotation,
             answers: state.answers,
             latency: state.latency,
-            weight: 1.0 / (cost * cost),
+            // Squaring makes the shares settle where latencies are close.
+            weight: state.cost().powi(-2),
         }
     }
 
     /// Whether it is ready, in the rotation and speaking.
     pub fn is_sound(&self, now: Instant) -> bool {
+        self.state.lock().is_sound(now)
+    }
+
+    /// Grows with the time that one more quick call would take.
+    pub fn cost_if_sound(&self, now: Instant) -> Option<f32> {
         let state = self.state.lock();
-        state.health == Some(NodeState::Ready) && state.in_rotation && !state.is_silent(now)
+        state.is_sound(now).then(|| state.cost())
     }
 
     pub fn set_in_rotation(&self, in_rotation: bool) {
         self.state.lock().in_rotation = in_rotation;
     }
 
+    /// Notes a call that should be answered promptly.
+    pub fn expect_answer(&self) {
+        self.state.lock().owing_since.get_or_insert_with(Instant::now);
+    }
+
     pub fn time_call(&self) -> Timed<'_> {
-        let started = Instant::now();
-        let mut state = self.state.lock();
-        state.running += 1;
-        state.owing_since.get_or_insert(started);
-        Timed { replica: self, started }
+        self.state.lock().running += 1;
+        Timed { replica: self, started: Instant::now() }
     }
 
     pub fn note_answer(&self, applied: Commits) {

@@ -3,13 +3,19 @@
 //! A replica is in the rotation while it has all that its partition had a moment ago. The watermark waits
 //! for every replica in the rotation, so a search may go to any of them, or be hedged to another, without
 //! waiting. One that falls behind holds the watermark back for at most two [`MARK_EVERY`].
+//!
+//! In a burst of writes all replicas fall behind the log, each at its machine's pace. Keeping only the fastest
+//! would cost most of the capacity and gain little freshness, so the others may then trail it by part of its lag.
 
 use std::{ops::Range, time::Duration};
 
-use tidemark_core::Commits;
+use tidemark_core::{Commit, Commits};
 use tokio::time::Instant;
 
 const MARK_EVERY: Duration = Duration::from_millis(75);
+
+/// In the ordinary way, the log is less than this far ahead of the older mark: half a second under load.
+const USUAL_LAG_COMMITS: u64 = 25;
 
 /// Enough that a partition can lose two of them and still have one to hedge to.
 pub const MIN_FOLLOWED: usize = 4;
@@ -58,6 +64,14 @@ fn commits_behind(applied: &Commits, wanted: &Commits) -> u64 {
     applied.iter().map(|(index, commit)| wanted[index].0.saturating_sub(commit.0)).sum()
 }
 
+/// What a replica needs to stay in the rotation: the mark, less half of any unusual lag of the mark itself.
+fn standard(mark: Commits, saved: Commits) -> Commits {
+    Commits::from_fn(|index| {
+        let backlog = saved[index].0.saturating_sub(mark[index].0 + USUAL_LAG_COMMITS);
+        Commit(mark[index].0.saturating_sub(backlog / 2))
+    })
+}
+
 impl Rotation {
     pub fn new(partitions: u16, now: Instant) -> Self {
         Self {
@@ -67,8 +81,8 @@ impl Rotation {
         }
     }
 
-    /// `applied` has each partition's replicas, with `None` for one that is not answering.
-    pub fn decide(&mut self, applied: &[Vec<Option<Commits>>], now: Instant) -> Decision {
+    /// `saved` is how far the log has come. `applied` has each partition's replicas, with `None` for one that is not answering.
+    pub fn decide(&mut self, applied: &[Vec<Option<Commits>>], saved: Commits, now: Instant) -> Decision {
         let marking = now - self.marked >= MARK_EVERY;
         if marking {
             self.marked = now;
@@ -79,7 +93,7 @@ impl Rotation {
             if marking {
                 *marks = [marks[1], replicas.iter().flatten().fold(marks[1], |most, &next| most.merge(next))];
             }
-            let (mark, previous) = (marks[0], self.watermark);
+            let (mark, previous) = (standard(marks[0], saved), self.watermark);
             let distance = |applied: &Commits| (!applied.reaches(&previous), commits_behind(applied, &mark));
             let Some(nearest) = replicas.iter().flatten().copied().min_by_key(distance) else {
                 in_rotation.push(vec![false; replicas.len()]);

@@ -25,14 +25,14 @@ pub struct Survey {
 }
 
 impl Shards {
-    pub fn survey(&self, rotation: &mut Rotation) -> Survey {
+    pub fn survey(&self, rotation: &mut Rotation, saved: Commits) -> Survey {
         let (replicas, now) = (self.replicas(), Instant::now());
         let mut standings: Vec<Vec<_>> = replicas
             .iter()
             .map(|partition| partition.iter().map(|replica| replica.standing(now)).collect())
             .collect();
         let applied: Vec<_> = standings.iter().map(|partition| usable(partition)).collect();
-        let decision = rotation.decide(&applied, now);
+        let decision = rotation.decide(&applied, saved, now);
         let decided = standings.iter_mut().flatten().zip(decision.in_rotation.into_iter().flatten());
         for (replica, (standing, in_rotation)) in replicas.iter().flatten().zip(decided) {
             if std::mem::replace(&mut standing.in_rotation, in_rotation) != in_rotation {

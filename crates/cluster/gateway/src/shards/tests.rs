@@ -85,7 +85,7 @@ impl Partition {
     }
 
     fn survey(&self) -> Survey {
-        self.shards.survey(&mut self.rotation.lock())
+        self.shards.survey(&mut self.rotation.lock(), Commits::default())
     }
 
     /// The replica that answered, and the milliseconds that it took.
@@ -170,4 +170,33 @@ async fn a_slower_replica_gets_fewer_searches() {
         }
     }
     assert!(answered[0] > 0 && 2 * answered[0] < answered[1].min(answered[2]), "{answered:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_wave_spreads_over_the_replicas_and_a_small_one_stays_together() {
+    let partition = Partition::start().await;
+    let wave = async |calls| {
+        let mut answered = [0; 3];
+        for outcome in join_all((0..calls).map(|_| partition.call_first(Pace::Quick))).await {
+            answered[outcome.unwrap().0 as usize] += 1;
+        }
+        answered
+    };
+    assert_eq!(wave(2).await, [2, 0, 0]);
+    let answered = wave(90).await;
+    assert!(answered.iter().all(|calls| (24..=36).contains(calls)), "{answered:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_are_not_repeated_just_because_their_replica_has_left_the_rotation() {
+    let partition = Partition::start().await;
+    partition.scripts.iter().for_each(|script| *script.delay.lock() = Duration::from_millis(40));
+    join_all((0..300).map(|_| partition.call_first(Pace::Quick))).await;
+    let before = partition.calls();
+    let leave = async {
+        sleep(Duration::from_millis(5)).await;
+        partition.shards.replicas()[0][0].set_in_rotation(false);
+    };
+    tokio::join!(join_all((0..300).map(|_| partition.call_first(Pace::Quick))), leave);
+    assert_eq!(partition.calls() - before, 300);
 }

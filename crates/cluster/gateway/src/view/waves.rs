@@ -121,8 +121,8 @@ impl Seen {
 impl Waves {
     pub fn start(env: Env, shards: Arc<Shards>, barrier: Barrier) -> Arc<Self> {
         let mut rotation = Rotation::new(shards.partitions(), Instant::now());
-        let before_any =
-            Wave { number: 0, requests: 0, survey: shards.survey(&mut rotation), routes: Vec::new() };
+        let survey = shards.survey(&mut rotation, Commits::default());
+        let before_any = Wave { number: 0, requests: 0, survey, routes: Vec::new() };
         let waves = Arc::new(Self {
             env,
             boarding: Mutex::new(Boarding { number: 1, requests: 0 }),
@@ -151,7 +151,8 @@ impl Waves {
                     Err(error) => waves.note_failed(error.to_string()),
                 }
             });
-            let survey = shards.survey(&mut rotation);
+            let saved = self.seen().map_or_else(Commits::default, |seen| seen.commits());
+            let survey = shards.survey(&mut rotation, saved);
             let routes = (0..requests.div_ceil(REQUESTS_PER_ROUTE).max(1))
                 .map(|_| survey.route(|| self.env.random() as u32))
                 .collect();

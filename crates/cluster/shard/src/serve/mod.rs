@@ -5,7 +5,7 @@ mod scheduling;
 
 use std::{sync::Arc, time::Duration};
 
-pub(crate) use scheduling::StopOnDrop;
+pub(crate) use scheduling::{Scheduler, StopOnDrop};
 use tidemark_core::SlotRange;
 use tidemark_env::Lane;
 use tidemark_rpc::Router;

@@ -14,10 +14,7 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use super::{
-    holding, route,
-    scheduling::{self, Weight},
-};
+use super::{holding, route, scheduling::Weight};
 use crate::{
     Shard,
     usage::{Meter, Work},
@@ -71,10 +68,10 @@ async fn answer<C: StoreCall>(
         }
     }
     let (store, meter) = (replica.store.clone(), shard.meter.clone());
-    let reply = scheduling::run(&shard.env, call.weight(replica.state().applied), move |stop| {
-        call.run(&store, &meter, stop)
-    })
-    .await?;
+    let reply = shard
+        .scheduler
+        .run(call.weight(replica.state().applied), move |stop| call.run(&store, &meter, stop))
+        .await?;
     Ok(Answer { applied: replica.state().applied, reply })
 }
 

@@ -1,10 +1,11 @@
 //! Shares the search threads so that no slow search holds up the quick ones.
 //!
 //! A search's cost can't be told from its query: two common words may take longer than twenty rare ones. So
-//! each starts on the search lane with a small allowance. One that overruns it is stopped and starts again on
-//! the heavy lane, where it competes only with its like. The answer is the same on either.
+//! each starts on the search lane with a small allowance. A few may overrun it where they are. Any further one is
+//! stopped and starts again on the heavy lane, where it competes only with its like. The answer is the same.
 
 use std::{
+    cell::OnceCell,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -14,12 +15,14 @@ use std::{
 
 use tidemark_env::{Env, Lane};
 use tidemark_wire::Refusal;
-use tokio::time::Instant;
+use tokio::{sync::Semaphore, time::Instant};
 
 /// Several times the slowest 1% of ordinary searches, and a tenth of the latency goal.
 const QUICK_ALLOWANCE: Duration = Duration::from_millis(20);
+/// Starting again throws the allowance away, so a quarter of the search threads may carry on for this long.
+const LONG_ALLOWANCE: Duration = Duration::from_millis(150);
 /// A search that would wait longer than this for a thread is refused, and may go to another replica.
-const LONGEST_QUICK_WAIT: Duration = Duration::from_millis(100);
+const LONGEST_QUICK_WAIT: Duration = Duration::from_millis(140);
 /// Heavy work waits until its own deadline, but each request in the queue holds memory.
 const MAX_HEAVY_QUEUE: usize = 256;
 
@@ -57,39 +60,61 @@ pub(super) enum Weight {
     Heavy,
 }
 
-/// Runs a job that gives up, with any refusal, once the function passed to it returns true.
-pub(super) async fn run<T: Send + 'static>(
-    env: &Env,
-    weight: Weight,
-    job: impl Fn(&dyn Fn() -> bool) -> Result<T, Refusal> + Send + Sync + 'static,
-) -> Result<T, Refusal> {
-    if weight == Weight::Trivial {
-        return job(&|| false);
+pub(crate) struct Scheduler {
+    env: Env,
+    /// The search threads that may be past [`QUICK_ALLOWANCE`] at once.
+    overruns: Arc<Semaphore>,
+}
+
+impl Scheduler {
+    pub fn new(env: Env) -> Self {
+        Self { overruns: Semaphore::new(env.load(Lane::Search).threads / 4).into(), env }
     }
-    let (job, guard) = (Arc::new(job), StopOnDrop::default());
-    if weight == Weight::Ordinary {
-        if env.load(Lane::Search).oldest_wait > LONGEST_QUICK_WAIT {
+
+    /// Runs a job that gives up, with any refusal, once the function passed to it returns true.
+    pub(super) async fn run<T: Send + 'static>(
+        &self,
+        weight: Weight,
+        job: impl Fn(&dyn Fn() -> bool) -> Result<T, Refusal> + Send + Sync + 'static,
+    ) -> Result<T, Refusal> {
+        if weight == Weight::Trivial {
+            return job(&|| false);
+        }
+        let env = &self.env;
+        let (job, guard) = (Arc::new(job), StopOnDrop::default());
+        if weight == Weight::Ordinary {
+            if env.load(Lane::Search).oldest_wait > LONGEST_QUICK_WAIT {
+                return Err(Refusal::Overloaded);
+            }
+            let (job, stop, clocks, overruns) =
+                (job.clone(), guard.flag(), env.clone(), self.overruns.clone());
+            let attempt = move || {
+                let (started, cpu_before) = (Instant::now(), clocks.thread_cpu_time());
+                // The wall clock is the cheaper to read, but counts time spent waiting for a core.
+                let has_used =
+                    |time| started.elapsed() > time && clocks.thread_cpu_time() - cpu_before > time;
+                let leave = OnceCell::new();
+                let overran = || match leave.get() {
+                    Some(Some(_)) => has_used(LONG_ALLOWANCE),
+                    Some(None) => true,
+                    None => {
+                        has_used(QUICK_ALLOWANCE)
+                            && leave.get_or_init(|| overruns.try_acquire().ok()).is_none()
+                    }
+                };
+                let outcome = job(&|| stop.is_set() || overran());
+                (outcome.is_ok() || !overran()).then_some(outcome)
+            };
+            if let Some(outcome) = env.run(Lane::Search, attempt).await {
+                return outcome;
+            }
+        }
+        if env.load(Lane::Heavy).queued >= MAX_HEAVY_QUEUE {
             return Err(Refusal::Overloaded);
         }
-        let (job, stop, clocks) = (job.clone(), guard.flag(), env.clone());
-        let attempt = move || {
-            let (started, cpu_before) = (Instant::now(), clocks.thread_cpu_time());
-            // The wall clock is the cheaper to read, but counts time spent waiting for a core.
-            let overran = || {
-                started.elapsed() > QUICK_ALLOWANCE && clocks.thread_cpu_time() - cpu_before > QUICK_ALLOWANCE
-            };
-            let outcome = job(&|| stop.is_set() || overran());
-            (outcome.is_ok() || !overran()).then_some(outcome)
-        };
-        if let Some(outcome) = env.run(Lane::Search, attempt).await {
-            return outcome;
-        }
+        let stop = guard.flag();
+        env.run(Lane::Heavy, move || job(&|| stop.is_set())).await
     }
-    if env.load(Lane::Heavy).queued >= MAX_HEAVY_QUEUE {
-        return Err(Refusal::Overloaded);
-    }
-    let stop = guard.flag();
-    env.run(Lane::Heavy, move || job(&|| stop.is_set())).await
 }
 
 #[cfg(test)]
@@ -99,33 +124,45 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_search_that_overruns_finishes_on_the_heavy_lane() {
-        let env = Env::real_with(Arc::new(MemoryDisk::new(0)), 1);
+    fn with_cores(cores: usize) -> Scheduler {
+        Scheduler::new(Env::real_with(Arc::new(MemoryDisk::new(0)), cores))
+    }
+
+    /// The lanes on which a job that needs this much CPU time was started.
+    async fn lanes_used(scheduler: &Scheduler, needed: Duration) -> Vec<String> {
         let lanes = Arc::new(Mutex::new(Vec::new()));
-        let seen = lanes.clone();
-        let outcome = run(&env, Weight::Ordinary, move |stop| {
-            let lane = std::thread::current().name().unwrap().to_owned();
-            seen.lock().push(lane.clone());
-            if lane == "search" {
-                while !stop() {}
-                return Err(Refusal::DeadlinePassed);
+        let (seen, env) = (lanes.clone(), scheduler.env.clone());
+        let outcome = scheduler.run(Weight::Ordinary, move |stop| {
+            seen.lock().push(std::thread::current().name().unwrap().to_owned());
+            let done = env.thread_cpu_time() + needed;
+            while env.thread_cpu_time() < done {
+                if stop() {
+                    return Err(Refusal::DeadlinePassed);
+                }
             }
             Ok(7)
         });
         assert_eq!(outcome.await, Ok(7));
-        assert_eq!(*lanes.lock(), ["search", "heavy"]);
+        lanes.lock().clone()
+    }
+
+    #[tokio::test]
+    async fn a_search_that_overruns_finishes_on_the_heavy_lane_unless_a_thread_can_be_spared() {
+        assert_eq!(lanes_used(&with_cores(1), 2 * QUICK_ALLOWANCE).await, ["search", "heavy"]);
+        let scheduler = with_cores(4);
+        assert_eq!(lanes_used(&scheduler, 2 * LONG_ALLOWANCE).await, ["search", "heavy"]);
+        assert_eq!(lanes_used(&scheduler, 2 * QUICK_ALLOWANCE).await, ["search"]);
     }
 
     #[tokio::test]
     async fn work_stops_when_its_caller_goes_away() {
-        let env = Env::real_with(Arc::new(MemoryDisk::new(0)), 1);
-        let endless = run(&env, Weight::Heavy, |stop| {
+        let scheduler = with_cores(1);
+        let endless = scheduler.run(Weight::Heavy, |stop| {
             while !stop() {}
             Err::<(), _>(Refusal::DeadlinePassed)
         });
         assert!(tokio::time::timeout(Duration::from_millis(20), endless).await.is_err());
         // The lane has one thread, so this runs only if the other job ended.
-        assert_eq!(run(&env, Weight::Heavy, |_| Ok(1)).await, Ok(1));
+        assert_eq!(scheduler.run(Weight::Heavy, |_| Ok(1)).await, Ok(1));
     }
 }

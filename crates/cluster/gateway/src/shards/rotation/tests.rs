@@ -5,11 +5,19 @@ use super::*;
 
 /// Decides once a mark for each step, and returns the last decision. "-" is a replica that is not answering.
 fn after(steps: &[&[&str]]) -> (String, Vec<bool>) {
+    after_with_log_at("0.0.0", steps)
+}
+
+fn after_with_log_at(saved: &str, steps: &[&[&str]]) -> (String, Vec<bool>) {
     let mut now = Instant::now();
     let mut rotation = Rotation::new(1, now);
     let decisions = steps.iter().map(|replicas| {
         now += MARK_EVERY;
-        rotation.decide(&[replicas.iter().map(|applied| applied.parse().ok()).collect()], now)
+        rotation.decide(
+            &[replicas.iter().map(|applied| applied.parse().ok()).collect()],
+            saved.parse().unwrap(),
+            now,
+        )
     });
     let mut last = decisions.collect::<Vec<_>>().pop().unwrap();
     (last.watermark.to_string(), last.in_rotation.remove(0))
@@ -30,7 +38,9 @@ fn a_replica_that_always_trails_a_little_comes_back() {
     let decisions = (2u64..12).map(|newest| {
         now += MARK_EVERY / 3;
         let applied = |behind: u64| Some(Commits::from_fn(|_| Commit(newest - behind)));
-        rotation.decide(&[vec![applied(0), applied(2).filter(|_| newest > 4)]], now).in_rotation[0][1]
+        rotation
+            .decide(&[vec![applied(0), applied(2).filter(|_| newest > 4)]], Commits::default(), now)
+            .in_rotation[0][1]
     });
     assert_eq!(decisions.skip_while(|back| !back).filter(|back| *back).count(), 6);
 }
@@ -39,6 +49,14 @@ fn a_replica_that_always_trails_a_little_comes_back() {
 fn the_watermark_goes_back_when_only_a_lagging_replica_is_left() {
     let ahead: &[&str] = &["9.9.9", "5.5.5"];
     assert_eq!(after(&[ahead, ahead, &["-", "5.5.5"]]), ("5.5.5".into(), vec![false, true]));
+}
+
+#[test]
+fn while_all_replicas_trail_the_log_only_one_that_is_much_further_behind_leaves() {
+    let (even, apart): (&[&str], &[&str]) = (&["5.5.5"; 3], &["500.5.5", "450.5.5", "300.5.5"]);
+    let with_log_at = |saved| after_with_log_at(saved, &[even, apart, apart]);
+    assert_eq!(with_log_at("700.5.5"), ("450.5.5".into(), vec![true, true, false]));
+    assert_eq!(with_log_at("510.5.5"), ("500.5.5".into(), vec![true, false, false]));
 }
 
 #[test]
@@ -70,6 +88,7 @@ proptest! {
             prop::collection::vec(prop::collection::vec(prop::option::of([0u64..9, 0..9, 0..9]), 3), 2),
             1..12,
         ),
+        saved in [0u64..40, 0..40, 0..40],
     ) {
         let mut now = Instant::now();
         let mut rotation = Rotation::new(2, now);
@@ -78,7 +97,7 @@ proptest! {
             let commits = |numbers: [u64; 3]| Commits::from_fn(|index| Commit(numbers[index as usize]));
             let applied: Vec<Vec<_>> = step.iter().map(|p| p.iter().map(|r| r.map(commits)).collect()).collect();
             now += MARK_EVERY / 2;
-            let decision = rotation.decide(&applied, now);
+            let decision = rotation.decide(&applied, commits(saved), now);
             for (replicas, chosen) in applied.iter().zip(&decision.in_rotation) {
                 prop_assert_eq!(chosen.contains(&true), replicas.iter().any(Option::is_some));
                 for (applied, _) in replicas.iter().zip(chosen).filter(|(_, chosen)| **chosen) {
