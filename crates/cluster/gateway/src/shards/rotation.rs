@@ -12,10 +12,11 @@ use std::{ops::Range, time::Duration};
 use tidemark_core::{Commit, Commits};
 use tokio::time::Instant;
 
-const MARK_EVERY: Duration = Duration::from_millis(75);
+/// Longer than the hiccups of a busy replica. Each exit hands its load to the others, and leaves its cores idle.
+const MARK_EVERY: Duration = Duration::from_millis(150);
 
-/// In the ordinary way, the log is less than this far ahead of the older mark: half a second under load.
-const USUAL_LAG_COMMITS: u64 = 25;
+/// In the ordinary way, the log is less than this far ahead of the older mark: 700 ms under load.
+const USUAL_LAG_COMMITS: u64 = 35;
 
 /// Enough that a partition can lose two of them and still have one to hedge to.
 pub const MIN_FOLLOWED: usize = 4;

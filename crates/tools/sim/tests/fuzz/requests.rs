@@ -31,7 +31,7 @@ fn queries() {
             Ok(query) => {
                 let text = String::from_utf8_lossy(&text);
                 query.matches(&text);
-                snippet(&query, &text);
+                snippet(&query, &text, &mut || Ok::<_, ()>(())).unwrap();
                 parsed += 1;
             }
             Err(error) => assert!(!error.to_string().is_empty()),
