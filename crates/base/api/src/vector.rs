@@ -1,10 +1,10 @@
 //! Vectors, read straight from an array of numbers or from base64, and written as base64.
 
-use std::fmt;
+use std::{fmt, sync::LazyLock};
 
 use base64::{
-    Engine, alphabet,
-    engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
+    Engine,
+    engine::{self, DecodePaddingMode, GeneralPurposeConfig},
 };
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
@@ -17,13 +17,18 @@ use utoipa::{
         schema::{OneOfBuilder, Schema},
     },
 };
+use zerocopy::IntoBytes;
 
 use crate::ApiError;
 
-const BASE64: GeneralPurpose = GeneralPurpose::new(
-    &alphabet::STANDARD,
-    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
-);
+const PADDING: GeneralPurposeConfig =
+    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent);
+
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+static BASE64: LazyLock<engine::Simd> = LazyLock::new(|| engine::Simd::standard(PADDING));
+#[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+static BASE64: LazyLock<engine::GeneralPurpose> =
+    LazyLock::new(|| engine::GeneralPurpose::new(&base64::alphabet::STANDARD, PADDING));
 
 /// One vector. Parsing has checked that its values are finite.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -126,14 +131,15 @@ impl<'de> Visitor<'de> for Append<'_> {
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<(), E> {
-        let bytes = BASE64.decode(text).map_err(|error| E::custom(format_args!("bad base64: {error}")))?;
-        let (words, rest) = bytes.as_chunks();
-        if !rest.is_empty() {
-            let length = bytes.len();
+        let start = self.0.len();
+        self.0.resize(start + base64::decoded_len_estimate(text.len()).div_ceil(size_of::<f32>()), 0.0);
+        let decoded = BASE64.decode_slice(text, self.0[start..].as_mut_bytes());
+        let length = decoded.map_err(|error| E::custom(format_args!("bad base64: {error}")))?;
+        if !length.is_multiple_of(size_of::<f32>()) {
             return Err(E::custom(format_args!("the base64 holds {length} bytes, but each float32 takes 4")));
         }
-        let start = self.0.len();
-        self.0.extend(words.iter().map(|&word| f32::from_le_bytes(word)));
+        self.0.truncate(start + length / size_of::<f32>());
+        self.0[start..].iter_mut().for_each(|value| *value = f32::from_le_bytes(value.to_ne_bytes()));
         self.check_finite(start)
     }
 

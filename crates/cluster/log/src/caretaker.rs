@@ -17,7 +17,7 @@ use tidemark_core::Index;
 use tidemark_env::Env;
 use tidemark_wire::{
     Address, Refusal,
-    log::CopiesStatus,
+    log::{CopiesStatus, Records},
     map::{ClusterMap, Member},
     record::BatchRef,
 };
@@ -34,6 +34,9 @@ const CALL_TIME: Duration = Duration::from_secs(30);
 
 /// How often the store is checked when there is nothing to repair, or no way to.
 const REPAIR_PAUSE: Duration = Duration::from_millis(250);
+
+/// Nothing here is urgent, so records are read many at a time: a call for each commit costs more than its record.
+const FOLLOW_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Caretaker {
@@ -76,24 +79,33 @@ impl Caretaker {
         loop {
             let after = self.ledger.lock().followed();
             let reply = self.client.kept_records(self.index, after, Instant::now() + CALL_TIME).await;
-            let mut ledger = self.ledger.lock();
-            match reply {
-                Ok(reply) if ledger.leads_to(&reply.records[0]) => {
-                    reply.records.iter().for_each(|record| ledger.note(record, Instant::now()));
-                    ledger.has_reached_newest |= ledger.followed() >= reply.newest;
-                    self.store.release(ledger.trim(reply.trimmed));
-                    let expired = self.store.take_expired(ledger.followed());
-                    self.store.release(expired.into_iter().filter(|id| !ledger.contains(*id)));
-                }
-                Ok(_) => {
-                    tracing::warn!(index = %self.index, commit = %after, "the log's history has been replaced");
-                    *ledger = Ledger::default();
-                    self.store.renew_expiries();
-                }
-                Err(Refusal::Expired { oldest, .. }) => self.store.release(ledger.skip_to(oldest)),
-                Err(_) => {}
+            if self.take_in(reply) {
+                sleep(FOLLOW_PAUSE).await;
             }
         }
+    }
+
+    /// Returns whether there are no more records yet.
+    fn take_in(&self, reply: Result<Records, Refusal>) -> bool {
+        let mut ledger = self.ledger.lock();
+        match reply {
+            Ok(reply) if ledger.leads_to(&reply.records[0]) => {
+                reply.records.iter().for_each(|record| ledger.note(record, Instant::now()));
+                ledger.has_reached_newest |= ledger.followed() >= reply.newest;
+                self.store.release(ledger.trim(reply.trimmed));
+                let expired = self.store.take_expired(ledger.followed());
+                self.store.release(expired.into_iter().filter(|id| !ledger.contains(*id)));
+                return ledger.followed() >= reply.newest;
+            }
+            Ok(_) => {
+                tracing::warn!(index = %self.index, commit = %ledger.followed(), "the log's history has been replaced");
+                *ledger = Ledger::default();
+                self.store.renew_expiries();
+            }
+            Err(Refusal::Expired { oldest, .. }) => self.store.release(ledger.skip_to(oldest)),
+            Err(_) => {}
+        }
+        false
     }
 
     async fn repair(self, me: Address, map: watch::Receiver<Arc<ClusterMap>>) {

@@ -27,6 +27,11 @@ pub fn check(values: &[f32], dims: usize) -> Result<(), InvalidVector> {
     if !(1..=MAX_DIMS).contains(&dims) || !values.len().is_multiple_of(dims) {
         return Err(InvalidVector::Dimensions { values: values.len(), dims });
     }
+    // Far quicker than measuring each row, and nearly always enough.
+    let safe_value = (MAX_LENGTH / MAX_DIMS as f64) as f32;
+    if values.iter().fold(true, |safe, value| safe & (value.abs() <= safe_value)) {
+        return Ok(());
+    }
     values.chunks(dims).map(length).try_for_each(|length| match length {
         _ if !length.is_finite() => Err(InvalidVector::NotFinite),
         _ if length > MAX_LENGTH => Err(InvalidVector::TooLong),
