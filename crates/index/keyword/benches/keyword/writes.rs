@@ -51,7 +51,7 @@ pub fn run(corpus: &Corpus) {
         for tier in 0..TIERS {
             if tiers[tier].len() == FAN_IN {
                 let merged = timed(&mut merging[tier], || {
-                    let mut file = Vec::new();
+                    let mut file = Vec::with_capacity(1200 * PUTS as usize * FAN_IN.pow(tier as u32 + 1));
                     merge(&std::mem::take(&mut tiers[tier]), &mut file);
                     open(file.into())
                 });

@@ -68,11 +68,12 @@ pub(crate) fn rank_in_block(rows: &[u32; BLOCK], row: u32) -> usize {
 }
 
 impl<'a> Blocks<'a> {
-    pub(super) fn write(rows: &[u32], impacts: &[u8], out: &mut Vec<u8>) {
+    /// `impacts` gives each block's greatest.
+    pub(super) fn write(rows: &[u32], impacts: impl Iterator<Item = u8>, out: &mut Vec<u8>) {
         let (table, entries) = (out.len(), (rows.len() - 1) / BLOCK);
         if entries > 0 {
             out.resize(table + entries * 8, 0);
-            out.extend(impacts.chunks(BLOCK).map(|block| block.iter().copied().max().unwrap_or(0)));
+            out.extend(impacts);
         }
         let (packed, mut previous) = (out.len(), 0);
         for (index, block) in rows.chunks(BLOCK).enumerate() {

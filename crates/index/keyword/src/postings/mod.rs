@@ -26,7 +26,7 @@ use zerocopy::little_endian::U32;
 
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
-pub(crate) use writer::ListWriter;
+pub(crate) use writer::{NewList, PADDING};
 
 use crate::{
     encoding::{Reader, U40, prefetch},
@@ -37,15 +37,6 @@ use crate::{
 pub(crate) const LARGE_TF: u8 = u8::MAX;
 /// Postings between two stored counts of positions.
 const MARK_SPACING: usize = 64;
-
-/// The bytes of each position in a row of this length.
-fn position_width(length: u32) -> usize {
-    match length {
-        0..=0x100 => 1,
-        0x101..=0x1_0000 => 2,
-        _ => 4,
-    }
-}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Rows<'a> {

@@ -1,94 +1,123 @@
-//! Gathers one word's postings and writes their record.
+//! Writes one word's record.
 
 use zerocopy::IntoBytes;
 
-use super::{BLOCK, Bitmap, Blocks, LARGE_TF, MARK_SPACING, position_width};
+use super::{BLOCK, Bitmap, Blocks, LARGE_TF, MARK_SPACING};
 use crate::{
     encoding::{U40, push_varint},
     segment::Lengths,
 };
 
+/// Must follow the last list in a buffer, so that a reader may load whole words.
+pub(crate) const PADDING: [u8; 64] = [0; 64];
+
 /// A word in at least one row in this many gets a bitmap, which is far quicker to probe. For a rarer word a
 /// sweep would read more bytes than it saves: at the limit a bitmap takes 7.5 a posting, and blocks take 1.1.
 const DENSE_ONE_IN: usize = 48;
 
-pub(crate) struct ListWriter<'a> {
-    lengths: &'a Lengths,
-    rows: Vec<u32>,
-    impacts: Vec<u8>,
-    small_tfs: Vec<u8>,
-    large_tfs: Vec<u8>,
-    marks: Vec<U40>,
-    /// How many positions there are of each width, at half of that width.
-    positions: [usize; 3],
+/// One word's postings in a segment: at least one row, ascending, and the word's tf in each.
+#[derive(Clone, Copy)]
+pub(crate) struct NewList<'a> {
+    pub rows: &'a [u32],
+    pub tfs: &'a [u32],
 }
 
-impl<'a> ListWriter<'a> {
-    /// Must follow the last list in a buffer, so that a reader may load whole words.
-    pub const PADDING: [u8; 64] = [0; 64];
-
-    pub fn new(lengths: &'a Lengths) -> Self {
-        let (rows, impacts, small_tfs, large_tfs, marks) = Default::default();
-        Self { lengths, rows, impacts, small_tfs, large_tfs, marks, positions: [0; 3] }
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
-    }
-
-    /// Rows must ascend. Returns the bytes that each of this row's positions takes.
+impl NewList<'_> {
+    /// Appends the record.
     #[inline(always)]
-    pub fn push(&mut self, row: u32, tf: u32) -> usize {
-        let (posting, length) = (self.rows.len(), self.lengths.of(row));
-        if posting % MARK_SPACING == 0 && posting > 0 {
-            self.marks.push(U40::new(self.positions.iter().sum()));
+    pub fn write(self, lengths: &Lengths, positions_at: usize, out: &mut Vec<u8>) {
+        match (self.rows, self.tfs) {
+            (&[row], &[tf]) if tf < 0x80 => write_single(row, tf, lengths, positions_at, out),
+            _ => self.write_any(lengths, positions_at, out),
         }
-        if tf >= LARGE_TF.into() {
-            self.large_tfs.extend([posting as u32, tf].into_iter().flat_map(u32::to_le_bytes));
-        }
-        self.rows.push(row);
-        self.small_tfs.push(tf.min(LARGE_TF.into()) as u8);
-        self.impacts.push(self.lengths.damping().impact(tf, length));
-        let width = position_width(length);
-        self.positions[width / 2] += tf as usize;
-        width
     }
 
-    /// Appends the record of a list that is not empty, and starts a new list.
-    pub fn finish(&mut self, positions_at: usize, out: &mut Vec<u8>) {
-        let count = self.rows.len();
-        let dense = count > BLOCK && count * DENSE_ONE_IN >= self.lengths.rows() as usize;
-        push_varint(out, count << 1 | usize::from(dense));
-        out.push(self.impacts.iter().copied().max().expect("the list is not empty"));
-        for number in [self.large_tfs.len() / 8, positions_at, self.positions[0], self.positions[1]] {
+    fn write_any(self, lengths: &Lengths, positions_at: usize, out: &mut Vec<u8>) {
+        let Self { rows, tfs } = self;
+        let dense = rows.len() > BLOCK && rows.len() * DENSE_ONE_IN >= lengths.rows() as usize;
+        let (mut large, mut narrow, mut middling) = (0, 0, 0);
+        for (&row, &tf) in rows.iter().zip(tfs) {
+            let width = lengths.position_width(row);
+            large += usize::from(tf >= LARGE_TF.into());
+            narrow += tf as usize * usize::from(width == 1);
+            middling += tf as usize * usize::from(width == 2);
+        }
+        push_varint(out, rows.len() << 1 | usize::from(dense));
+        out.push(self.greatest_impact(lengths));
+        for number in [large, positions_at, narrow, middling] {
             push_varint(out, number);
         }
-        if count > BLOCK {
-            let mut start = 0;
-            out.extend((0..self.lengths.zones()).map(|zone| {
-                let within = self.rows[start..].partition_point(|&row| self.lengths.zone_of(row) <= zone);
-                start += within;
-                self.impacts[start - within..start].iter().copied().max().unwrap_or(0)
+        if rows.len() > BLOCK {
+            let mut rest = self;
+            out.extend((0..lengths.zones()).map(|zone| {
+                let within;
+                (within, rest) =
+                    rest.split_at(rest.rows.partition_point(|&row| lengths.zone_of(row) <= zone));
+                within.greatest_impact(lengths)
             }));
         }
-        if count > MARK_SPACING {
-            out.extend_from_slice(self.marks.as_bytes());
+        let mut before = 0;
+        for run in tfs[..tfs.len() - 1].as_chunks::<MARK_SPACING>().0 {
+            before += run.iter().map(|&tf| tf as usize).sum::<usize>();
+            out.extend_from_slice(U40::new(before).as_bytes());
         }
-        match self.small_tfs[..] {
-            [only] => out.push(only),
-            _ => out.extend_from_slice(&self.small_tfs),
+        out.extend(tfs.iter().map(|&tf| tf.min(LARGE_TF.into()) as u8));
+        if large > 0 {
+            let large = (0_u32..).zip(tfs).filter(|&(_, &tf)| tf >= LARGE_TF.into());
+            out.extend(large.flat_map(|(posting, &tf)| [posting, tf]).flat_map(u32::to_le_bytes));
         }
-        if !self.large_tfs.is_empty() {
-            out.append(&mut self.large_tfs);
+        if dense {
+            Bitmap::write(rows, lengths.rows(), out);
+        } else {
+            let blocks = rows.chunks(BLOCK).zip(tfs.chunks(BLOCK));
+            Blocks::write(rows, blocks.map(|(rows, tfs)| Self { rows, tfs }.greatest_impact(lengths)), out);
         }
-        match dense {
-            true => Bitmap::write(&self.rows, self.lengths.rows(), out),
-            false => Blocks::write(&self.rows, &self.impacts, out),
+    }
+
+    fn split_at(self, posting: usize) -> (Self, Self) {
+        let (rows, tfs) = (self.rows.split_at(posting), self.tfs.split_at(posting));
+        (Self { rows: rows.0, tfs: tfs.0 }, Self { rows: rows.1, tfs: tfs.1 })
+    }
+
+    /// Later rows are no shorter, so only a posting with a higher tf than all before it can have a higher impact.
+    #[inline]
+    fn greatest_impact(self, lengths: &Lengths) -> u8 {
+        let (mut highest_tf, mut impact) = (0, 0);
+        for (&row, &tf) in self.rows.iter().zip(self.tfs) {
+            if tf > highest_tf {
+                highest_tf = tf;
+                impact = impact.max(lengths.damping().impact(tf, lengths.of(row)));
+            }
         }
-        self.rows.clear();
-        self.small_tfs.clear();
-        self.impacts.clear();
-        self.marks.clear();
-        self.positions = [0; 3];
+        impact
+    }
+}
+
+/// The same bytes with no loop, for most of a small segment's words. `tf` fits one byte of a varint.
+#[inline(always)]
+fn write_single(row: u32, tf: u32, lengths: &Lengths, positions_at: usize, out: &mut Vec<u8>) {
+    out.extend_from_slice(&[1 << 1, lengths.damping().impact(tf, lengths.of(row)), 0]);
+    push_varint(out, positions_at);
+    let (width, bits) = (lengths.position_width(row), (u32::BITS - row.leading_zeros()) as u8);
+    let (tf, [a, b, c, d]) = (tf as u8, row.to_le_bytes());
+    let end = out.len() + 4 + usize::from(bits.div_ceil(8));
+    out.extend_from_slice(&[tf * u8::from(width == 1), tf * u8::from(width == 2), tf, bits, a, b, c, d]);
+    out.truncate(end);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_single_posting_is_written_as_any_other_list_is() {
+        let lengths = Lengths::from_sorted(0..70_000);
+        for (row, tf) in [(0, 1), (1, 1), (255, 127), (256, 3), (257, 3), (65_536, 9), (65_537, 1)] {
+            let (list, mut quick, mut general) =
+                (NewList { rows: &[row], tfs: &[tf] }, Vec::new(), Vec::new());
+            list.write(&lengths, 300, &mut quick);
+            list.write_any(&lengths, 300, &mut general);
+            assert_eq!(quick, general, "row {row}");
+        }
     }
 }

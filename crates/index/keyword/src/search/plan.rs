@@ -9,7 +9,7 @@ use super::{Source, window::ByZone};
 use crate::{
     Binding, KeywordSegment, Stop,
     bm25::Damping,
-    postings::{ListWriter, Postings, Rows},
+    postings::{NewList, PADDING, Postings, Rows},
     segment::{Lengths, WordHash},
 };
 
@@ -146,14 +146,11 @@ fn merge_root(segment: &KeywordSegment, root: &Term, stop: Stop<'_>) -> Result<O
             tfs[rank as usize] += list.tf(posting);
         });
     }
-    let mut writer = ListWriter::new(&segment.lengths);
-    for (row, tf) in rows.ones().zip(tfs) {
-        writer.push(row as u32, tf);
-    }
+    let rows = Vec::from_iter(rows.ones().map(|row| row as u32));
     Ok((count > 0).then(|| {
         let mut record = Vec::new();
-        writer.finish(0, &mut record);
-        record.extend(ListWriter::PADDING);
+        NewList { rows: &rows, tfs: &tfs }.write(&segment.lengths, 0, &mut record);
+        record.extend(PADDING);
         record
     }))
 }

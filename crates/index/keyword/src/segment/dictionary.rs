@@ -12,7 +12,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use super::Lengths;
 use crate::{
     encoding::{Reader, U40, array, prefetch, push_varint},
-    postings::ListWriter,
+    postings::{NewList, PADDING},
+    word_key::WordKey,
 };
 
 const LISTS: &str = "k.lists";
@@ -45,19 +46,6 @@ impl WordHash {
     }
 }
 
-/// Orders words as their bytes do, mostly by comparing one number: their first 8 bytes, and then any others.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SortKey<'a>(pub u64, Option<&'a [u8]>);
-
-impl<'a> SortKey<'a> {
-    /// `padded` starts with the word, and goes on for at least 8 bytes.
-    #[inline]
-    pub fn new(padded: &'a [u8], length: usize) -> Self {
-        let first = u64::from_be_bytes(*padded.first_chunk().expect("the word is padded"));
-        Self(first & u64::MAX << (64 - 8 * length.min(8)), (length > 8).then(|| &padded[8..length]))
-    }
-}
-
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct Slot {
@@ -74,10 +62,17 @@ pub(crate) struct Entry<'a> {
     padded: &'a [u8],
 }
 
-impl<'a> Entry<'a> {
+impl Entry<'_> {
     #[inline]
-    pub(super) fn sort_key(&self) -> SortKey<'a> {
-        SortKey::new(self.padded, self.word.len())
+    pub(super) fn key(&self) -> WordKey {
+        WordKey::of_padded(self.padded, self.word.len())
+    }
+
+    /// The word's first 8 bytes, padded with zeros. These numbers are in the order of their words.
+    #[inline]
+    pub(super) fn start(&self) -> u64 {
+        let first = u64::from_be_bytes(*self.padded.first_chunk().expect("the section is padded"));
+        first & u64::MAX << (64 - 8 * self.word.len().min(8))
     }
 }
 
@@ -149,14 +144,18 @@ impl Dictionary {
         let order = &order[order.partition_point(|at| word(at) < prefix)..];
         let order = &order[..order.partition_point(|at| word(at).starts_with(prefix))];
         self.order.note(order.as_bytes());
-        order.iter().map(|&at| self.entry(at))
+        order.iter().enumerate().map(move |(place, &at)| {
+            prefetch(order, place + 32);
+            order.get(place + 4).inspect(|ahead| prefetch(self.lists.unnoted(), ahead.get()));
+            self.entry(at)
+        })
     }
 }
 
 /// Streams words, in order, with their postings and positions. It holds one list and 14 bytes a word.
 pub(super) struct DictionaryWriter<'a, 'w> {
     out: &'a mut SectionWriter<'w>,
-    list: ListWriter<'a>,
+    lengths: &'a Lengths,
     /// Bytes of the section that have been written. `positions` comes next, and `entries` after it.
     written: usize,
     positions: Vec<u8>,
@@ -173,29 +172,30 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
     pub fn new(lengths: &'a Lengths, out: &'a mut SectionWriter<'w>) -> io::Result<Self> {
         out.begin(LISTS)?;
         let (written, positions, entries, positions_at, order, placed, hashes) = Default::default();
-        let list = ListWriter::new(lengths);
-        Ok(Self { out, list, written, positions, entries, positions_at, order, placed, hashes })
+        Ok(Self { out, lengths, written, positions, entries, positions_at, order, placed, hashes })
     }
 
-    /// Adds a posting to the current word. `positions` appends its positions, in the width that it is given.
+    /// Where the next word's positions are to be appended.
     #[inline(always)]
-    pub fn push(&mut self, row: u32, tf: u32, positions: impl FnOnce(usize, &mut Vec<u8>)) -> io::Result<()> {
-        positions(self.list.push(row, tf), &mut self.positions);
-        if self.positions.len() >= STRETCH_BYTES { self.write_positions() } else { Ok(()) }
+    pub fn positions(&mut self) -> &mut Vec<u8> {
+        &mut self.positions
     }
 
-    /// Names the word of the postings pushed since the last call. A word with none is left out.
-    pub fn end_word(&mut self, word: &[u8]) -> io::Result<()> {
-        if self.list.is_empty() {
+    /// Adds the word whose positions were appended since the last call. A word with no rows is left out.
+    #[inline(always)]
+    pub fn end_word(&mut self, word: &[u8], list: NewList<'_>) -> io::Result<()> {
+        if list.rows.is_empty() {
             return Ok(());
         }
         self.order.push(U40::new(self.entries.len()));
         self.hashes.push(WordHash::of(word));
         push_varint(&mut self.entries, word.len());
         self.entries.extend_from_slice(word);
-        self.list.finish(self.positions_at, &mut self.entries);
+        list.write(self.lengths, self.positions_at, &mut self.entries);
         if self.entries.len() >= STRETCH_BYTES {
             self.write_entries()?;
+        } else if self.positions.len() >= STRETCH_BYTES {
+            self.write_positions()?;
         }
         self.positions_at = self.written + self.positions.len();
         Ok(())
@@ -222,7 +222,7 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
 
     pub fn finish(mut self) -> io::Result<()> {
         self.write_entries()?;
-        self.out.write_all(&ListWriter::PADDING)?;
+        self.out.write_all(&PADDING)?;
         self.out.section(ORDER, self.order.as_bytes())?;
         let mut slots = vec![Slot::default(); self.order.len() * 3 / 2 + 1];
         for (hash, &entry) in self.hashes.iter().zip(&self.order) {

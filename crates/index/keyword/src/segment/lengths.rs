@@ -40,6 +40,8 @@ pub(crate) struct Lengths {
     /// The least length in each zone, and padding.
     shortest: Vec<u32>,
     zone_shift: u32,
+    /// The first rows whose positions need more than one byte, and more than two.
+    wide_from: [u32; 2],
     total: u64,
     damping: Damping,
 }
@@ -58,6 +60,8 @@ impl Lengths {
                 .chain([0; ZONES_AT_ONCE])
                 .collect(),
             zone_shift,
+            wide_from: [1 << 8, 1 << 16]
+                .map(|most| all.partition_point(|length| length.get() <= most) as u32),
             total,
             damping: Damping::new(all.len() as u64, total),
             stored,
@@ -93,6 +97,12 @@ impl Lengths {
             (length, true) => length,
             _ => self.read(row),
         }
+    }
+
+    /// The bytes of each of a row's positions: 1, 2 or 4.
+    #[inline(always)]
+    pub fn position_width(&self, row: u32) -> usize {
+        1 + usize::from(row >= self.wide_from[0]) + 2 * usize::from(row >= self.wide_from[1])
     }
 
     /// The length from the small table, and whether it is right.

@@ -5,6 +5,8 @@ mod column;
 mod dictionary;
 mod lengths;
 mod merge;
+mod ranks;
+mod vocabulary;
 
 use std::io;
 
@@ -16,7 +18,7 @@ use column::{Column, Names};
 pub(crate) use dictionary::{Dictionary, Entry, WordHash};
 pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
 
-use crate::{content, encoding::prefetch, postings::Postings, tally::VisibleRows};
+use crate::{content, encoding::prefetch, postings::Postings, tally::VisibleRows, word_key::WordKey};
 
 const LENGTHS: &str = "k.length";
 const FIELDS: Names = ["k.fields", "k.f.ends"];
@@ -88,9 +90,9 @@ impl KeywordSegment {
     }
 
     /// Every word with its list.
-    pub(crate) fn words(&self) -> impl Iterator<Item = (&[u8], Postings<'_>)> {
+    pub(crate) fn words(&self) -> impl Iterator<Item = (WordKey, Postings<'_>)> {
         let words = self.dictionary.starting_with(b"").filter(|entry| entry.word[0] != b'.');
-        words.map(|entry| (entry.word, self.postings(entry)))
+        words.map(|entry| (entry.key(), self.postings(entry)))
     }
 }
 

@@ -32,8 +32,8 @@ impl Change {
         }
         // A word's rows in each commit, and the commits in which it has any.
         let (mut rows, mut touched) = (vec![0; commits], vec![0; commits + 1]);
-        for (word, list) in segment.words() {
-            let (key, mut count) = (WordKey::of(word), 0);
+        for (key, list) in segment.words() {
+            let mut count = 0;
             list.for_each(|_, row| {
                 let place = places[row as usize] as usize;
                 touched[count] = place;

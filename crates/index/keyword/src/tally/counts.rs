@@ -39,7 +39,7 @@ impl Counts {
     #[inline]
     fn slot(&self, key: WordKey) -> usize {
         let mut slot = self.home(key);
-        while self.slots[slot].key != key && self.slots[slot].key != WordKey::default() {
+        while self.slots[slot].key.keeps_out(key) {
             slot = if slot + 1 == self.slots.len() { 0 } else { slot + 1 };
         }
         slot
@@ -61,7 +61,7 @@ impl Counts {
     pub fn entry(&mut self, key: WordKey) -> &mut Count {
         let slot = self.slot(key);
         let count = &mut self.slots[slot];
-        self.taken += usize::from(count.key != key);
+        self.taken += usize::from(!count.key.is(key));
         count.key = key;
         count
     }

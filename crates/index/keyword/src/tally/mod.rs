@@ -59,7 +59,7 @@ impl Tally {
             let rows = visible(place);
             totals.documents += rows.count_ones(..) as u64;
             totals.length += length_of(segment, &rows);
-            let words = segment.words().map(|(word, list)| (WordKey::of(word), list.count_in(&rows) as i32));
+            let words = segment.words().map(|(key, list)| (key, list.count_in(&rows) as i32));
             tally.change(&Vec::from_iter(words.filter(|&(_, rows)| rows > 0)));
         }
         tally.recent.write().end_commit(commit, totals);

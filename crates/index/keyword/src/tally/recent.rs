@@ -19,7 +19,7 @@ const MIN_LOG_ENTRIES: u64 = 1 << 21;
 const MAX_COMMITS: usize = 4096;
 
 /// How many words ahead a change prefetches: about as many cache misses as a core can have open.
-const LOOKAHEAD: usize = 12;
+const LOOKAHEAD: usize = 24;
 
 struct Undo {
     documents_before: u32,
