@@ -1,9 +1,12 @@
 //! What a segment stores, through building and merging.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use rand::{SeedableRng, rngs::StdRng};
-use tidemark_core::limits::MAX_TEXT_BYTES;
-use tidemark_keyword::{KeywordSegment, encode, fields_of};
+use fixedbitset::FixedBitSet;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tidemark_core::{Commit, limits::MAX_TEXT_BYTES};
+use tidemark_keyword::{Change, KeywordSegment, Tally, encode, fields_of};
 use tidemark_segment::{Damaged, Format, SectionWriter};
 use tidemark_text::{Query, Syntax, words};
 
@@ -53,5 +56,41 @@ fn content_that_is_cut_short_or_newer_is_refused() {
     assert_eq!(fields_of(&newer), Err(Damaged::Newer(2)));
     for bad in (0..content.len()).map(|length| content.slice(..length)).chain([newer]) {
         assert!(KeywordSegment::build(&[bad], &mut SectionWriter::new(&mut Vec::new())).is_err());
+    }
+}
+
+#[test]
+fn words_that_differ_only_late_stay_apart_through_building_merging_and_dying() {
+    let random = &mut StdRng::seed_from_u64(3);
+    // Every length around those of the sort keys and the table keys, with few letters to differ in.
+    let mut word = || {
+        let tail: String =
+            (0..random.random_range(0..4)).map(|_| ["a", "b", "ж"][random.random_range(0..3)]).collect();
+        "misrepresentation"[..random.random_range(2..=17)].to_owned() + &tail
+    };
+    let texts = Vec::from_iter((0..400).map(|n| Vec::from_iter((0..n % 60).map(|_| word())).join(" ")));
+    let all_words = Vec::from_iter(texts.iter().map(|text| words(text)));
+    let (parts, living) = (random_layout(random, &texts, &[true; 400]), random_flags(random, 400, 0.5));
+
+    let (tally, segments) = (Tally::rebuild(Commit::ZERO, &[], |_| FixedBitSet::new()), segments(&parts));
+    for (commit, part) in (1..).zip(&parts) {
+        let mut change = Change::of_births(&part.segment, 1, |_| 0).remove(0);
+        change.add_deaths(&Vec::from_iter(
+            part.rows(|n| !living[n]).into_iter().map(|row| (&part.segment, row)),
+        ));
+        tally.apply(Commit(commit), &change);
+    }
+    let (at, visible) = (Commit(parts.len() as u64), |place: usize| parts[place].row_set(|n| living[n]));
+    for word in all_words.iter().flatten().collect::<BTreeSet<_>>() {
+        let having = |test: &dyn Fn(&String) -> bool| {
+            (0..400).filter(|&n| living[n] && all_words[n].iter().any(test)).count() as u64
+        };
+        let query = Query::parse(&format!("{word} {word}!"), Syntax::Legal).unwrap();
+        let statistics = tally.statistics(&query, at, &segments, visible, &mut || Ok(())).unwrap();
+        assert_eq!(
+            statistics.frequencies,
+            [having(&|own| own == word), having(&|own| own.starts_with(word))],
+            "{word}"
+        );
     }
 }
