@@ -74,6 +74,7 @@ calls! {
     420 Control: GetProgress => Progress;
     421 Bulk: GetCodebook => Option<Bytes>;
     422 Control: GetUsage => Usage;
+    427 Control: GetCodebookVersion => u32;
 }
 
 /// The pinned commits, and the deletes that bind them.
@@ -332,6 +333,10 @@ pub struct GetCodebook {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetUsage;
+
+/// The newest version of codebook that the shard can follow. One that lacks this call follows only the first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetCodebookVersion;
 
 /// A shard's running totals since it started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -105,6 +105,42 @@ impl Matcher<'_> {
         self.tests.iter().all(|test| test.matches(row as usize))
     }
 
+    /// Which of the rows from `first` on match, a bit each. Bits past the segment's end mean nothing.
+    #[inline]
+    pub fn block(&self, first: u32) -> Block {
+        let first = first as usize;
+        let passing = self.tests.iter().map(|test| match test {
+            Test::Column(test) => match test.column {
+                Column::Narrow(column) => test.codes.block(&column[first..]),
+                Column::Wide(column) => test.codes.block(&column[first..]),
+            },
+            Test::Rows(rows) => {
+                let block = |place| rows.as_slice().get(place).map_or(0, |&bits| bits as u128);
+                let (place, shift) = (first / Block::BITS as usize, first % Block::BITS as usize);
+                ((block(place + 1) << Block::BITS | block(place)) >> shift) as Block
+            }
+        });
+        passing.fold(Block::MAX, |all, passing| all & passing)
+    }
+
+    /// Asks for the start of what [`Self::block`] will read for these rows.
+    #[inline]
+    pub fn prefetch(&self, rows: Range<u32>) {
+        /// The processor follows a longer run by itself.
+        const MOST_ROWS: usize = 512;
+        let rows =
+            rows.start as usize..rows.start as usize + rows.len().min(MOST_ROWS) + Block::BITS as usize;
+        for test in &self.tests {
+            let Test::Column(test) = test else { continue };
+            let (start, width) = match test.column {
+                Column::Narrow(column) => (column.as_ptr(), 1),
+                Column::Wide(column) => (column.as_ptr().cast(), 2),
+            };
+            let lines = (rows.start * width..rows.end * width).step_by(64);
+            lines.for_each(|offset| tidemark_segment::prefetch(start.wrapping_add(offset)));
+        }
+    }
+
     /// No more rows than this match. It is exact for one condition on a field that is not a list.
     pub fn at_most(&self) -> usize {
         self.at_most
@@ -242,12 +278,7 @@ impl Codes {
 
     fn sweep(&self, column: &[impl Code]) -> FixedBitSet {
         let mut rows = FixedBitSet::with_capacity(column.len());
-        match self {
-            Self::Ranges(ranges) => sweep::mark_ranges(rows.as_mut_slice(), column, ranges),
-            Self::Set(set) => {
-                sweep::mark_where(rows.as_mut_slice(), column, |code| set.contains(code.into()))
-            }
-        }
+        self.mark(rows.as_mut_slice(), column);
         rows
     }
 
@@ -263,6 +294,21 @@ impl Codes {
                 }
                 _ => tested.for_each(|(passed, code)| *passed &= self.contains(code)),
             }
+        }
+    }
+
+    #[inline]
+    fn block(&self, column: &[impl Code]) -> Block {
+        let mut block = [0];
+        self.mark(&mut block, &column[..column.len().min(Block::BITS as usize)]);
+        block[0]
+    }
+
+    #[inline]
+    fn mark(&self, blocks: &mut [Block], column: &[impl Code]) {
+        match self {
+            Self::Ranges(ranges) => sweep::mark_ranges(blocks, column, ranges),
+            Self::Set(set) => sweep::mark_where(blocks, column, |code| set.contains(code.into())),
         }
     }
 

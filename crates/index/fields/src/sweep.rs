@@ -37,6 +37,7 @@ pub(crate) fn mark_where<C: Code>(blocks: &mut [Block], column: &[C], passes: im
 }
 
 /// Marks the rows whose codes lie in any of these ranges.
+#[inline]
 pub(crate) fn mark_ranges<C: Code>(blocks: &mut [Block], column: &[C], ranges: &[CodeRange]) {
     let done = 0;
     #[cfg(target_arch = "x86_64")]
@@ -98,11 +99,14 @@ mod x86 {
     const BLOCKS_AHEAD: usize = 32;
 
     /// Does the whole blocks, and returns their number.
+    #[inline]
     #[target_feature(enable = "avx2")]
     pub fn mark<C: Code>(blocks: &mut [Block], column: &[C], ranges: &[CodeRange]) -> usize {
         let whole = column.as_chunks::<32>().0.as_chunks::<2>().0;
         for (block, halves) in blocks.iter_mut().zip(whole) {
-            tidemark_segment::prefetch(std::ptr::from_ref(halves).wrapping_add(BLOCKS_AHEAD));
+            if whole.len() > BLOCKS_AHEAD {
+                tidemark_segment::prefetch(std::ptr::from_ref(halves).wrapping_add(BLOCKS_AHEAD));
+            }
             let mut passed = 0;
             for &range in ranges {
                 // SAFETY: this function has AVX2.

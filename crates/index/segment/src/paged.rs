@@ -37,6 +37,15 @@ impl Paged {
         part
     }
 
+    /// A copy in memory, whose reads need no notes.
+    pub fn copied(self) -> Self {
+        if self.file.is_none() {
+            self
+        } else {
+            Self { bytes: Bytes::copy_from_slice(self.read_all()), file: None }
+        }
+    }
+
     pub fn read_all(&self) -> &[u8] {
         self.read(0..self.len())
     }

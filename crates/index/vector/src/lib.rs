@@ -13,8 +13,10 @@ mod quantize;
 mod token;
 mod train;
 
-pub use cells::{Codebook, Codebooks, Directive, Effect, Filing, Generation, Moved, Probes, Reach};
-pub use dense::{DenseCollector, DenseSearch, DenseSegment, encode_dense};
+pub use cells::{
+    Codebook, CodebookVersion, Codebooks, Directive, Effect, Filing, Generation, Moved, Probes, Reach,
+};
+pub use dense::{DenseCollector, DenseSearch, DenseSegment, Matching, Subset, encode_dense};
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};
 pub use train::{Corpus, Sample, Trainer, train};

@@ -1,9 +1,8 @@
 //! The dense stage, and the two ways from a filter to the dense rows that pass it.
 
-use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Filter, Index};
 use tidemark_segment::{Collector, Scored, Stopped};
-use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment};
+use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Matching, Subset};
 use tidemark_wire::shard::DenseStage;
 
 use super::{
@@ -12,14 +11,14 @@ use super::{
 };
 use crate::{
     Store,
-    projection::{BATCH, Projected},
+    projection::BATCH,
     segment::{self, Location},
 };
 
 /// Finding one keyword row's dense row takes about as long as scanning this many rows.
 const LOOK_UP_COST: usize = 12;
-/// A bitmap is made from a copy at about this many rows in the time that one is scanned.
-const BITMAP_SPEED: usize = 400;
+/// A copy's column is tested at about this many rows in the time that one is scanned.
+const SWEEP_SPEED: usize = 100;
 /// Testing a keyword row's positions, in order, takes about as long as scanning this many rows.
 const POSITIONS_COST: usize = 10;
 /// So does testing a dense row for eligibility and required words, which a scan does for all that score well.
@@ -52,7 +51,11 @@ pub fn search(
         && let Some(rare) = scarcity.rare_rows(collector.reader, collector.segments)
     {
         collector.pass = Pass::Rare(scarcity.lacks_plenty);
-        Dense { collector, listing: Some(Listing::of(rare)) }.run(&search, &segments)?;
+        let rare = segments.iter().zip(rare).map(|(segment, rows)| {
+            Matching::only(Subset::new(segment, rows.ones().map(|row| row as u32).collect()))
+        });
+        let listing = Listing { cost: 0, known: Some(rare.collect()), look_up_after: None };
+        Dense { collector, listing: Some(listing) }.run(&search, &segments)?;
         collector.pass = Pass::Plentiful(scarcity.lacks_plenty);
     }
     let Some(conditions) = &mut collector.conditions else {
@@ -70,18 +73,16 @@ pub fn search(
             return Dense { collector, listing }.run(&search, &segments);
         }
     }
-    let projections = store.projector.current();
-    let projected: Vec<_> =
-        dense.snapshot.segments.iter().map(|segment| projections.project(segment, filter, at)).collect();
-    let (rows, named) =
-        segments.iter().zip(&projected).fold((0, 0), |(rows, named), (segment, projected)| {
-            let own = segment.rows() as usize;
-            (rows + own, named + projected.as_ref().map_or(own, Projected::at_most))
-        });
+    let projections = store.projector.at(at.dense);
+    let (mut known, mut named, mut swept) = (Vec::new(), 0, 0);
+    for segment in collector.segments {
+        let projected = projections.project(segment, filter, at.keyword);
+        (named, swept) = (named + projected.at_most, swept + projected.swept);
+        known.push(projected.matching);
+    }
     // Rows that the copies name in vain have to be scanned, if they lie in the chosen cells.
-    let cost = rows / BITMAP_SPEED + named.saturating_sub(matches) / 2;
-    let listing = if cost < matches * LOOK_UP_COST {
-        Listing { cost, projected: Some(projected), look_up_after: projections.keyword_through, known: None }
+    let listing = if swept / SWEEP_SPEED + named.saturating_sub(matches) / 2 < matches * LOOK_UP_COST {
+        Listing { cost: 0, known: Some(known), look_up_after: Some(projections.keyword_through) }
     } else {
         Listing::by_look_up(matches * LOOK_UP_COST)
     };
@@ -91,21 +92,15 @@ pub fn search(
 /// How the rows that pass a search's conditions will be found, if they are asked for.
 struct Listing<'p> {
     cost: usize,
-    /// By dense segment. All the rows of one that has no copy of the fields may pass.
-    projected: Option<Vec<Option<Projected<'p>>>>,
-    /// Matching keyword rows born after this are looked up one by one.
-    look_up_after: Commit,
-    /// The rows themselves, if they have been listed already.
-    known: Option<Vec<FixedBitSet>>,
+    /// By dense segment.
+    known: Option<Vec<Matching<'p>>>,
+    /// Besides those, matching keyword rows born after this are looked up one by one.
+    look_up_after: Option<Commit>,
 }
 
 impl Listing<'_> {
     fn by_look_up(cost: usize) -> Self {
-        Self { cost, projected: None, look_up_after: Commit::ZERO, known: None }
-    }
-
-    fn of(rows: Vec<FixedBitSet>) -> Self {
-        Self { known: Some(rows), ..Self::by_look_up(0) }
+        Self { cost, known: None, look_up_after: Some(Commit::ZERO) }
     }
 }
 
@@ -116,12 +111,18 @@ struct Dense<'c, 'a> {
 
 impl Dense<'_, '_> {
     fn run(mut self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
-        if search.query.is_zero() { self.offer_lowest_keys() } else { search.run(segments, &mut self) }
+        if search.query.is_zero() {
+            self.offer_lowest_keys(segments)
+        } else {
+            search.run(segments, &mut self)
+        }
     }
 
     /// A zero vector scores 0 with every row and favours no cell. Ties go by key, so only keys need be read.
-    fn offer_lowest_keys(&mut self) -> Result<(), Stopped> {
-        let masks = self.listing.is_some().then(|| self.matching_rows());
+    fn offer_lowest_keys(&mut self, segments: &[&DenseSegment]) -> Result<(), Stopped> {
+        let masks: Option<Vec<_>> = self.listing.is_some().then(|| {
+            self.matching_rows().iter().zip(segments).map(|(rows, segment)| rows.to_set(segment)).collect()
+        });
         let mut rows = Vec::new();
         for (place, segment) in self.collector.segments.iter().enumerate() {
             for (first, keys) in (0..).step_by(KEYS_AT_ONCE).zip(segment.catalog.keys().chunks(KEYS_AT_ONCE))
@@ -165,24 +166,27 @@ impl DenseCollector for Dense<'_, '_> {
         self.listing.as_ref().map(|listing| listing.cost)
     }
 
-    fn matching_rows(&mut self) -> Vec<FixedBitSet> {
-        let listing = self.listing.as_ref().expect("only a search with conditions lists rows");
-        if let Some(known) = &listing.known {
-            return known.clone();
+    fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) {
+        let (segments, table) = (self.collector.segments, &self.collector.reader.documents.table);
+        rows.clone().for_each(|(segment, row)| segments[segment].prefetch_row(row));
+        rows.for_each(|(segment, row)| table.prefetch(segments[segment].ordinal(row)));
+    }
+
+    fn matching_rows<'m>(&mut self) -> Vec<Matching<'m>>
+    where
+        Self: 'm,
+    {
+        let Listing { known, look_up_after, .. } =
+            self.listing.take().expect("only a search with conditions lists rows");
+        let segments = self.collector.segments;
+        let mut found = vec![Vec::new(); segments.len()];
+        if let Some(after) = look_up_after {
+            self.collector.is_stopped |= look_up(self.collector, after, &mut found).is_err();
         }
-        let mut matching = Vec::new();
-        for (place, segment) in self.collector.segments.iter().enumerate() {
-            matching.push(match listing.projected.as_ref().map(|projected| &projected[place]) {
-                Some(Some(projected)) => projected.rows(),
-                other => {
-                    let mut rows = FixedBitSet::with_capacity(segment.rows() as usize);
-                    rows.set_range(.., other.is_some());
-                    rows
-                }
-            });
-        }
-        self.collector.is_stopped |= look_up(self.collector, listing.look_up_after, &mut matching).is_err();
-        matching
+        let found = segments.iter().zip(found).map(|(segment, rows)| Subset::new(&segment.format, rows));
+        let Some(mut known) = known else { return found.map(Matching::only).collect() };
+        known.iter_mut().zip(found).for_each(|(known, found)| known.add(found));
+        known
     }
 }
 
@@ -190,12 +194,13 @@ impl DenseCollector for Dense<'_, '_> {
 fn look_up(
     collector: &mut StageCollector<'_, DenseSegment>,
     after: Commit,
-    matching: &mut [FixedBitSet],
+    matching: &mut [Vec<u32>],
 ) -> Result<(), Stopped> {
     let (reader, mut versions) = (collector.reader, Vec::with_capacity(BATCH));
     let (table, at) = (&reader.documents.table, reader.view.at);
     let segments = reader.keyword.snapshot.segments.iter().enumerate();
-    for (place, keyword) in segments.filter(|(_, segment)| segment.span().last > after) {
+    let begun = segments.take_while(|(_, segment)| segment.span().first <= at.keyword);
+    for (place, keyword) in begun.filter(|(_, segment)| segment.span().last > after) {
         let conditions = collector.conditions.as_mut().expect("a listing has conditions");
         let mut rows = Vec::new();
         for (number, row) in conditions.superset(place)?.ones().enumerate() {
@@ -221,7 +226,7 @@ fn look_up(
                 Some((ordinal, table.lock(ordinal).held(Index::Dense, at.dense)?.born()))
             }));
             for location in segment::locate_all(collector.segments, &versions).into_iter().flatten() {
-                matching[location.segment].insert(location.row as usize);
+                matching[location.segment].push(location.row);
             }
         }
     }

@@ -42,6 +42,10 @@ impl Centroids {
         self.unit_scales.len()
     }
 
+    pub fn row(&self, cell: u16) -> &[u8] {
+        &self.rows[usize::from(cell) * self.width..][..self.width]
+    }
+
     pub fn unit_scales(&self) -> &[f32] {
         &self.unit_scales
     }
@@ -55,9 +59,7 @@ impl Centroids {
 
     /// The cosine between a row and one centroid.
     pub fn cosine(&self, row: &[u8], cell: u16) -> f32 {
-        let cell = usize::from(cell);
-        let dot = dot(&self.rows[cell * self.width..], row);
-        dot as f32 * self.unit_scales[cell] / Self::length(row).max(1.0)
+        dot(self.row(cell), row) as f32 * self.unit_scales[usize::from(cell)] / Self::length(row).max(1.0)
     }
 
     /// The cell of each row: that of the centroid closest in direction, and the lowest if several are.

@@ -17,10 +17,9 @@ use crate::{
     dense::row_width,
     entries,
     kernel::{BLOCK_CELLS, Kernel},
-    quantize::narrowed,
+    quantize::{length, narrowed},
 };
 
-const VERSION: u32 = 1;
 const HEADER: &str = "c.header";
 const CENTROIDS: &str = "c.cells";
 /// For each cell, how far its rows typically reach along its centroid.
@@ -31,6 +30,19 @@ const HINT_CELLS: usize = 256;
 /// Numbers an index's codebooks. Generation 0 has no codebook: its one cell holds every row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Generation(pub u32);
+
+/// The rules by which a generation's rows are filed and searched. They never change, so old commits answer as before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CodebookVersion {
+    /// A search scores every row of its cells.
+    WholeCells = 1,
+    /// Rows have sketches, and a search skips those whose sketches score badly.
+    Sketches = 2,
+}
+
+impl CodebookVersion {
+    pub const NEWEST: Self = Self::Sketches;
+}
 
 pub type Codebooks = BTreeMap<Generation, Arc<Codebook>>;
 
@@ -55,6 +67,7 @@ pub struct Codebook {
 
 impl Codebook {
     pub(crate) fn new(
+        version: CodebookVersion,
         generation: Generation,
         dims: usize,
         centroids: &[u8],
@@ -62,7 +75,7 @@ impl Codebook {
         fit: f32,
     ) -> Self {
         let header = Header {
-            version: VERSION.into(),
+            version: (version as u32).into(),
             generation: generation.0.into(),
             dims: (dims as u32).into(),
             fit: fit.into(),
@@ -82,7 +95,7 @@ impl Codebook {
         let sections = Sections::open(bytes.clone())?;
         let (header, _) =
             Header::read_from_prefix(&sections.get(HEADER)?).map_err(|_| Damaged::Malformed(HEADER))?;
-        if header.version.get() > VERSION {
+        if header.version.get() > CodebookVersion::NEWEST as u32 {
             return Err(Damaged::Newer(header.version.get()));
         }
         let (rows, dims) = (sections.get(CENTROIDS)?, header.dims.get() as usize);
@@ -115,6 +128,10 @@ impl Codebook {
         Generation(self.header.generation.get())
     }
 
+    pub fn version(&self) -> CodebookVersion {
+        if self.has_sketches() { CodebookVersion::Sketches } else { CodebookVersion::WholeCells }
+    }
+
     pub fn dims(&self) -> usize {
         self.header.dims.get() as usize
     }
@@ -138,10 +155,32 @@ impl Codebook {
         &self.centroids
     }
 
+    pub(crate) fn has_sketches(&self) -> bool {
+        self.header.version.get() >= CodebookVersion::Sketches as u32
+    }
+
+    /// The point whose score gives a cell its level: an int8 centroid, and its scale.
+    pub(crate) fn centre(&self, cell: u16) -> (&[u8], f32) {
+        (self.centroids.row(cell), self.probe_scales[usize::from(cell)] * self.longest)
+    }
+
+    /// The most by which rounding this query for [`Self::levels`] changes a centre's score.
+    pub(crate) fn level_error(&self, query: &Vectors) -> f64 {
+        let (wide, wide_scale) = self.floats(query);
+        let (narrow, scale) = narrowed(&wide);
+        let errors: Vec<f32> =
+            narrow.zip(&wide).map(|(narrow, wide)| f32::from(narrow) * scale - wide).collect();
+        length(&errors) * f64::from(wide_scale) * f64::from(self.longest)
+    }
+
+    fn floats(&self, query: &Vectors) -> (Vec<f32>, f32) {
+        let (wide, scale) = query.first(row_width(self.dims()));
+        (wide.into_iter().map(f32::from).collect(), scale)
+    }
+
     /// The query's ruler, and each cell's level on it.
     pub(crate) fn levels(&self, query: &Vectors) -> (Ruler, Vec<u8>) {
-        let (wide, wide_scale) = query.first(row_width(self.dims()));
-        let wide: Vec<f32> = wide.into_iter().map(f32::from).collect();
+        let (wide, wide_scale) = self.floats(query);
         let (narrow, narrow_scale) = narrowed(&wide);
         let scores = self.centroids.scores(&narrow.collect::<Vec<_>>(), &self.probe_scales);
         let unit = f64::from(wide_scale) * f64::from(narrow_scale) * f64::from(self.longest);

@@ -12,7 +12,7 @@ use tidemark_core::DocKey;
 use tidemark_segment::Damaged;
 
 use super::{Codebook, Codebooks, Generation, Reach};
-use crate::dense::{Place, Row};
+use crate::dense::{Place, Row, Sketcher};
 
 /// An instruction to every partition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,31 +139,34 @@ impl Filing {
         }
     }
 
-    /// Files each dense content where it belongs at this commit, using the gateway's hint if that fits.
+    /// Files each dense content where it belongs at this commit, using the gateway's hint if that fits, and adds
+    /// its sketch.
     pub fn file(&self, codebooks: &Codebooks, puts: &mut [(DocKey, Bytes)]) {
+        let mut sketcher = Sketcher::default();
         for generation in self.generations() {
-            let mut unplaced = Vec::new();
-            for (_, content) in puts.iter_mut().filter(|(key, _)| self.generation_of(*key) == generation) {
-                // Building the segment reports malformed contents.
-                let Some(row) = Row::read(content) else { continue };
-                match row.place_in(generation) {
-                    Some(place) if place == row.place() => {}
-                    Some(place) => *content = row.refiled(place),
-                    None => unplaced.push(content),
+            let codebook = (generation != Generation(0)).then(|| &*codebooks[&generation]);
+            // Building the segment reports malformed contents.
+            let own = puts.iter().enumerate().filter(|(_, (key, _))| self.generation_of(*key) == generation);
+            let rows: Vec<_> =
+                own.filter_map(|(put, (_, content))| Some((put, Row::read(content)?))).collect();
+            let unplaced = rows.iter().filter(|(_, row)| row.place_in(generation).is_none());
+            let unplaced: Vec<&[u8]> = unplaced.map(|(_, row)| row.coarse).collect();
+            let mut nearest =
+                codebook.into_iter().flat_map(|codebook| codebook.centroids().nearest(&unplaced));
+
+            let (mut contents, mut spans) = (Vec::new(), Vec::with_capacity(rows.len()));
+            for (put, row) in &rows {
+                let place =
+                    row.place_in(generation).or_else(|| Some(Place::new(generation, nearest.next()?)));
+                let (place, start) = (place.expect("every row has a cell"), contents.len());
+                row.refile(place, &mut contents);
+                if let Some(codebook) = codebook.filter(|codebook| codebook.has_sketches()) {
+                    sketcher.sketch(row, codebook, place.cell(), &mut contents);
                 }
+                spans.push((*put, start..contents.len()));
             }
-            if !unplaced.is_empty() {
-                let rows: Vec<Row<'_>> = unplaced.iter().flat_map(|content| Row::read(content)).collect();
-                let cells = codebooks[&generation]
-                    .centroids()
-                    .nearest(&rows.iter().map(|row| row.coarse).collect::<Vec<_>>());
-                let refiled: Vec<Bytes> = rows
-                    .iter()
-                    .zip(cells)
-                    .map(|(row, cell)| row.refiled(Place::new(generation, cell)))
-                    .collect();
-                unplaced.into_iter().zip(refiled).for_each(|(content, refiled)| *content = refiled);
-            }
+            let contents = Bytes::from(contents);
+            spans.into_iter().for_each(|(put, span)| puts[put].1 = contents.slice(span));
         }
     }
 

@@ -6,7 +6,7 @@ mod filing;
 mod probes;
 
 pub(crate) use centroids::Centroids;
-pub use codebook::{Codebook, Codebooks, Generation};
+pub use codebook::{Codebook, CodebookVersion, Codebooks, Generation};
 pub use filing::{Directive, Effect, Filing, Moved};
 pub(crate) use probes::{LEVELS, Ruler};
 pub use probes::{Probes, Reach};

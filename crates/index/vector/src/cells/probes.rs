@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Generation;
-use crate::kernel::BLOCK_CELLS;
+use crate::kernel::{BLOCK_CELLS, sum_in_lanes};
 
 pub(crate) const LEVELS: usize = 256;
 const LEVELS_PER_DEVIATION: f32 = 16.0;
@@ -28,8 +28,9 @@ impl Ruler {
     /// Takes the centroids' scores, in multiples of `unit`. Returns the ruler and their levels.
     #[inline(always)]
     pub fn measure(scores: &[f32], unit: f64) -> (Self, Vec<u8>) {
-        let mean = mean_of(scores, |score| score);
-        let deviation = mean_of(scores, |score| (score - mean) * (score - mean)).sqrt();
+        let mean = sum_in_lanes(scores, |score| score) / scores.len() as f32;
+        let deviation =
+            (sum_in_lanes(scores, |score| (score - mean) * (score - mean)) / scores.len() as f32).sqrt();
         // If the query tells no cell from another, all have one level and are scanned together.
         let slope = if deviation > 0.0 { LEVELS_PER_DEVIATION / deviation } else { 0.0 };
         let level_of_zero = LEVEL_OF_MEAN - mean * slope;
@@ -41,22 +42,18 @@ impl Ruler {
         (Self { levels_per_score: f64::from(slope) / unit, level_of_zero }, levels)
     }
 
+    /// A score above those of all cells at this level. There is none at the top, which has no upper end.
+    pub fn score_above(self, level: u8) -> Option<f64> {
+        (level < u8::MAX && self.levels_per_score > 0.0)
+            .then(|| (f64::from(level) + 0.5 - f64::from(self.level_of_zero)) / self.levels_per_score)
+    }
+
     /// The level of a list of best rows, from its middle and last scores. Rows near the last are the likeliest
     /// to be missed, so a list that is all near its last, as when the best are sealed, counts as lower.
     pub fn list_level(self, middle: f32, last: f32) -> u8 {
         let level = |score: f32| f64::from(score) * self.levels_per_score + f64::from(self.level_of_zero);
         level(last).min(level(middle) - USUAL_FALL) as u8
     }
-}
-
-/// Adds in sixteen fixed lanes, which gives the same bits with or without SIMD.
-#[inline(always)]
-fn mean_of(scores: &[f32], term: impl Fn(f32) -> f32) -> f32 {
-    let mut lanes = [0.0; BLOCK_CELLS];
-    for block in scores.as_chunks::<BLOCK_CELLS>().0 {
-        lanes.iter_mut().zip(block).for_each(|(lane, &score)| *lane += term(score));
-    }
-    lanes.iter().sum::<f32>() / scores.len() as f32
 }
 
 /// The cells of one codebook that lie nearest a query.

@@ -51,6 +51,14 @@ struct Shelf {
     cells: RankedSet,
 }
 
+impl Shelf {
+    fn new(generation: Generation, cells: &[u16], runs: Range<usize>) -> Self {
+        let end = u32::from(cells[runs.end - 1]) + 1;
+        let cells = RankedSet::new(cells[runs.clone()].iter().map(|&cell| cell.into()), end);
+        Self { generation, runs, cells }
+    }
+}
+
 pub(super) struct Directory {
     /// Where each run starts, and then where the last ends.
     bounds: Vec<u32>,
@@ -69,21 +77,44 @@ impl Directory {
         if !ordered || bounds[runs.len()] as usize != rows {
             return None;
         }
+        let first_rows = RankedSet::new(bounds[..runs.len()].iter().copied(), rows as u32);
         let cells: Vec<u16> = runs.iter().map(|run| run.place.cell()).collect();
         let mut shelves = Vec::<Shelf>::new();
         for own in runs.chunk_by(|a, b| a.place.generation() == b.place.generation()) {
             let first = shelves.last().map_or(0, |shelf| shelf.runs.end);
-            let runs = first..first + own.len();
-            let end = u32::from(cells[runs.end - 1]) + 1;
-            let cells = RankedSet::new(cells[runs.clone()].iter().map(|&cell| cell.into()), end);
-            shelves.push(Shelf { generation: own[0].place.generation(), runs, cells });
+            shelves.push(Shelf::new(own[0].place.generation(), &cells, first..first + own.len()));
         }
-        let first_rows = RankedSet::new(bounds[..runs.len()].iter().copied(), rows as u32);
         Some(Self { bounds, cells, first_rows, shelves })
     }
 
+    /// A directory of some of the rows, ascending, that gives places among them. It only finds cells' rows.
+    pub fn narrowed_to(&self, rows: &[u32]) -> Self {
+        let (mut bounds, mut cells, mut shelves) = (Vec::new(), Vec::new(), Vec::new());
+        for shelf in &self.shelves {
+            let [start, end] = [shelf.runs.start, shelf.runs.end]
+                .map(|run| rows.partition_point(|&row| row < self.bounds[run]));
+            let first = cells.len();
+            Kernel::best().run(
+                #[inline(always)]
+                || {
+                    for (place, &row) in (start as u32..).zip(&rows[start..end]) {
+                        let cell = self.cell_of(row);
+                        if cells[first..].last() != Some(&cell) {
+                            cells.push(cell);
+                            bounds.push(place);
+                        }
+                    }
+                },
+            );
+            shelves.extend((start < end).then(|| Shelf::new(shelf.generation, &cells, first..cells.len())));
+        }
+        bounds.push(rows.len() as u32);
+        bounds.shrink_to_fit();
+        Self { bounds, cells: Vec::new(), first_rows: RankedSet::default(), shelves }
+    }
+
     #[inline(always)]
-    pub fn cell_of(&self, row: u32) -> u16 {
+    fn cell_of(&self, row: u32) -> u16 {
         self.cells[self.first_rows.count_through(row) - 1]
     }
 
@@ -93,39 +124,38 @@ impl Directory {
         Place::new(shelf.generation, self.cell_of(row))
     }
 
-    /// How many cells have rows, in all generations.
-    pub fn runs(&self) -> usize {
-        self.cells.len()
+    pub fn rows(&self) -> u32 {
+        self.bounds[self.bounds.len() - 1]
     }
 
-    pub fn rows_of(&self, generation: Generation) -> Range<u32> {
-        self.shelf(generation)
-            .map_or(0..0, |shelf| self.bounds[shelf.runs.start]..self.bounds[shelf.runs.end])
+    pub fn rows_in(&self, generation: Generation, cells: &CellSet) -> usize {
+        let mut ranges = Vec::new();
+        self.find(generation, cells, &mut ranges);
+        ranges.iter().map(ExactSizeIterator::len).sum()
     }
 
-    /// The rows of each of these cells, in order.
-    pub fn find(&self, generation: Generation, cells: &CellSet) -> Vec<Range<u32>> {
-        let Some(shelf) = self.shelf(generation) else { return Vec::new() };
+    /// Adds the rows of each of these cells, in order.
+    pub fn find(&self, generation: Generation, cells: &CellSet, found: &mut Vec<Range<u32>>) {
+        let Some(shelf) = self.shelves.iter().find(|shelf| shelf.generation == generation) else { return };
+        let first = found.len();
         Kernel::best().run(
             #[inline(always)]
             || {
-                let mut found =
-                    Vec::with_capacity(cells.iter().map(|(_, bits)| bits.count_ones() as usize).sum());
+                // Bounds are read in a second pass, where no wrong branch comes between their cache misses.
                 for &(word, wanted) in cells {
-                    let mut present = shelf.cells.words.get(word).map_or(0, |(bits, _)| bits & wanted);
+                    let (bits, before) = shelf.cells.words.get(word).copied().unwrap_or_default();
+                    let mut present = bits & wanted;
                     while present != 0 {
-                        let run = shelf.runs.start
-                            + shelf.cells.count_through(word as u32 * 64 + present.trailing_zeros());
-                        found.push(self.bounds[run - 1]..self.bounds[run]);
+                        let run = before + (bits & (present - 1) & !present).count_ones();
+                        found.push(run..run);
                         present &= present - 1;
                     }
                 }
-                found
+                let bounds = &self.bounds[shelf.runs.start..];
+                for range in &mut found[first..] {
+                    *range = bounds[range.start as usize]..bounds[range.start as usize + 1];
+                }
             },
         )
-    }
-
-    fn shelf(&self, generation: Generation) -> Option<&Shelf> {
-        self.shelves.iter().find(|shelf| shelf.generation == generation)
     }
 }

@@ -1,11 +1,9 @@
-//! One generation's part in a search: its cells by level, and the two ways to find their rows.
+//! One generation's part in a search: its cells by level.
 
 use std::ops::Range;
 
-use fixedbitset::FixedBitSet;
-
-use super::{DenseSearch, DenseSegment, scan::list_rows};
-use crate::{Codebook, Generation, Probes, Reach, cells::LEVELS, kernel::Kernel};
+use super::DenseSearch;
+use crate::{Codebook, Generation, Probes, Reach};
 
 /// A round goes down this many levels at most, so the k-th score is looked at again before it goes far.
 const ROUND_LEVELS: u16 = 8;
@@ -18,22 +16,9 @@ pub(super) struct Layer<'a> {
     probes: Probes,
     /// Every cell's level, worked out only if the search goes past `probes`.
     levels: Option<Vec<u8>>,
+    level_error: Option<f64>,
     /// The cells at this level and above have been scanned.
     scanned: u16,
-}
-
-/// The rows of one segment that may pass the filter, ordered by the level of their cells.
-pub(super) struct Listed {
-    rows: Vec<u32>,
-    /// Where each level's rows start, and then where the last level's end.
-    bounds: Vec<u32>,
-}
-
-impl Listed {
-    pub fn rows(&self, levels: &Range<u16>) -> &[u32] {
-        &self.rows
-            [self.bounds[usize::from(levels.start)] as usize..self.bounds[usize::from(levels.end)] as usize]
-    }
 }
 
 impl<'a> Layer<'a> {
@@ -48,7 +33,8 @@ impl<'a> Layer<'a> {
                 (Probes::new(generation, ruler, &levels, 0), Some(levels))
             }
         };
-        Self { generation, reach, codebook, search, scanned: u16::from(probes.top) + 1, probes, levels }
+        let scanned = u16::from(probes.top) + 1;
+        Self { generation, reach, codebook, search, scanned, probes, levels, level_error: None }
     }
 
     /// The levels to scan next, if the middle and last of the best scores so far call for more.
@@ -62,8 +48,11 @@ impl<'a> Layer<'a> {
         })
     }
 
-    pub fn scanned(&self) -> Range<u16> {
-        self.scanned..LEVELS as u16
+    /// If the rows have sketches: the most that the centre of a cell at these levels scores.
+    pub fn sketched_centres_at_most(&mut self, levels: &Range<u16>) -> Option<f64> {
+        let codebook = self.codebook.filter(|codebook| codebook.has_sketches())?;
+        let error = *self.level_error.get_or_insert_with(|| codebook.level_error(self.search.query));
+        Some(self.probes.ruler.score_above((levels.end - 1) as u8)? + error)
     }
 
     /// The cells at these levels, of which there is at least one, as a [`super::directory::CellSet`].
@@ -85,33 +74,6 @@ impl<'a> Layer<'a> {
             );
         }
         words
-    }
-
-    /// Orders this generation's rows in `matching` by level.
-    pub fn list(&mut self, segment: &DenseSegment, matching: &FixedBitSet) -> Listed {
-        let (own, levels) = (segment.directory.rows_of(self.generation), self.levels());
-        let mut bounds = vec![0_u32; LEVELS + 2];
-        let (mut found, mut found_levels) = (Vec::new(), Vec::new());
-        Kernel::best().run(
-            #[inline(always)]
-            || {
-                list_rows(own, Some(matching), &mut found);
-                found_levels.resize(found.len(), 0);
-                for (level, &row) in found_levels.iter_mut().zip(&found) {
-                    *level = levels[usize::from(segment.directory.cell_of(row))];
-                }
-            },
-        );
-        found_levels.iter().for_each(|&level| bounds[usize::from(level) + 2] += 1);
-        // A counting sort, in which each level's next free place ends up as the start of the level above.
-        (2..bounds.len()).for_each(|place| bounds[place] += bounds[place - 1]);
-        let mut rows = vec![0; found.len()];
-        for (row, level) in found.into_iter().zip(found_levels) {
-            let next = &mut bounds[usize::from(level) + 1];
-            rows[*next as usize] = row;
-            *next += 1;
-        }
-        Listed { rows, bounds }
     }
 
     fn levels(&mut self) -> &[u8] {

@@ -2,12 +2,17 @@
 
 mod directory;
 mod layer;
+mod leaders;
+mod matching;
 mod row;
 mod scan;
 mod search;
 mod segment;
+mod sketch;
 
+pub use matching::{Matching, Subset};
 pub use row::encode_dense;
 pub(crate) use row::{Place, Row, row_width};
 pub use search::{DenseCollector, DenseSearch};
 pub use segment::DenseSegment;
+pub(crate) use sketch::{Sketcher, sketch_bytes};

@@ -12,6 +12,7 @@ use zerocopy::{
     little_endian::{F32, U16, U32},
 };
 
+use super::sketch_bytes;
 use crate::{
     Codebook, Generation, InvalidVector, Vectors, check,
     kernel::ROW_STEP,
@@ -76,13 +77,17 @@ pub(crate) struct Row<'a> {
     pub header: Header,
     pub coarse: &'a [u8],
     pub fine: &'a [u8],
+    /// Empty unless a shard has filed the row under a codebook with sketches.
+    pub sketch: &'a [u8],
 }
 
 impl<'a> Row<'a> {
     pub fn read(content: &'a [u8]) -> Option<Self> {
         let (header, planes) = Header::read_from_prefix(content).ok()?;
-        let (coarse, fine) = planes.split_at_checked(row_width(header.dims.get().into()))?;
-        (coarse.len() == fine.len()).then_some(Self { header, coarse, fine })
+        let dims = usize::from(header.dims.get());
+        let (coarse, rest) = planes.split_at_checked(row_width(dims))?;
+        let (fine, sketch) = rest.split_at_checked(row_width(dims))?;
+        [0, sketch_bytes(dims)].contains(&sketch.len()).then_some(Self { header, coarse, fine, sketch })
     }
 
     pub fn place(&self) -> Place {
@@ -98,15 +103,20 @@ impl<'a> Row<'a> {
             .find(|place| place.generation() == generation)
     }
 
-    pub fn refiled(mut self, place: Place) -> Bytes {
+    /// Appends the content that files the row here, up to its sketch.
+    pub fn refile(mut self, place: Place, out: &mut Vec<u8>) {
         self.header.places = [place, Place::default()];
-        [self.header.as_bytes(), self.coarse, self.fine].concat().into()
+        [self.header.as_bytes(), self.coarse, self.fine].iter().for_each(|part| out.extend_from_slice(part));
+    }
+
+    /// With the padding.
+    #[inline(always)]
+    pub fn values(&self) -> impl Iterator<Item = i16> {
+        self.coarse.iter().zip(self.fine).map(|(&a, &b)| 256 * i16::from(a as i8) + i16::from(b as i8))
     }
 
     pub fn vector(&self) -> Vectors {
-        let values =
-            self.coarse.iter().zip(self.fine).map(|(&a, &b)| 256 * i16::from(a as i8) + i16::from(b as i8));
-        Vectors::new(values.take(self.header.dims.get().into()), vec![self.header.scale.get()])
+        Vectors::new(self.values().take(self.header.dims.get().into()), vec![self.header.scale.get()])
     }
 }
 

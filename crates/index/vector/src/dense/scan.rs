@@ -1,169 +1,166 @@
-//! Scoring lists of rows into a collector, while tracking what the probing rule needs to know.
+//! Scoring lists of rows into a collector.
+//!
+//! A row goes through up to four steps, each dearer and for far fewer rows than the last: its sketch, its coarse
+//! plane, its fine plane, and the collector's tests. Rows wait between steps, so that their cache misses
+//! overlap, and reach the collector best first, so that its threshold rises after the fewest tests.
 
-use std::ops::Range;
+use std::collections::HashSet;
 
-use fixedbitset::{Block, FixedBitSet};
 use tidemark_segment::{Scored, Stopped};
-use zerocopy::little_endian::F32;
 
-use super::{DenseCollector, DenseSegment};
+use super::{DenseCollector, DenseSegment, leaders::Leaders, sketch::Screen};
 use crate::{
     Vectors,
     kernel::{Kernel, rows_ahead},
 };
 
-/// Rows scored between two readings of the threshold.
+/// Coarse planes are scored this many rows at a time.
 const BLOCK_ROWS: usize = 256;
 const SIFT_ROWS: usize = 8;
-/// Hopeful rows wait until there are this many, so that their cache misses overlap.
-const SETTLE_ROWS: usize = 24;
-/// Rows of neighbouring cells are listed together, up to about this many, so prefetching runs across them.
-const LIST_ROWS: usize = 8192;
+/// A segment's rows that passed the screen wait until there are this many, or the round ends.
+const MOST_PASSED: usize = 512;
+/// The same for the hopeful rows of all segments.
+const MOST_HOPEFUL: usize = 2048;
+/// Hopeful rows are tested this many at a time.
+const SETTLE_ROWS: usize = 48;
 /// The bytes of rows scored between two checks for a stop: about 100 µs.
 const CHECK_BYTES: usize = 1 << 20;
 /// Testing a hopeful row takes about as long as scoring this many bytes.
 const HOPEFUL_BYTES: usize = 1024;
 
-/// The best scores among the eligible rows scanned so far.
-pub(super) struct Leaders {
-    /// Descending, and at most `k`.
-    scores: Vec<f32>,
-    k: usize,
-    /// How many more eligible rows must be seen before the search is surely not short.
-    pub lacking: usize,
-}
-
-impl Leaders {
-    pub fn new(k: usize, candidates: usize) -> Self {
-        Self { scores: Vec::with_capacity(k + 1), k, lacking: candidates }
-    }
-
-    /// Follows nothing, for a scan that has no decision to make.
-    pub fn none() -> Self {
-        Self::new(0, 0)
-    }
-
-    /// The k-th best score. It is the same whatever the order of the rows.
-    fn kth(&self) -> f32 {
-        self.k
-            .checked_sub(1)
-            .map_or(f32::INFINITY, |last| self.scores.get(last).copied().unwrap_or(f32::NEG_INFINITY))
-    }
-
-    /// The middle and last of the k best scores, once there are k.
-    pub fn middle_and_last(&self) -> Option<(f32, f32)> {
-        (self.scores.len() == self.k).then(|| (self.scores[self.k / 2], self.kth()))
-    }
-
-    fn wants(&self, score: f32) -> bool {
-        self.lacking > 0 || score > self.kth()
-    }
-
-    fn add(&mut self, score: f32) {
-        self.lacking = self.lacking.saturating_sub(1);
-        self.scores.insert(self.scores.partition_point(|&other| other >= score), score);
-        self.scores.truncate(self.k);
-    }
+/// A row that could matter, going by its coarse plane.
+#[derive(Clone, Copy)]
+struct Hopeful {
+    at_most: f32,
+    coarse_dot: i32,
+    segment: u32,
+    row: u32,
 }
 
 pub(super) struct Scan<'a, C> {
     pub collector: &'a mut C,
     pub leaders: Leaders,
     /// How many rows the collector has been given to test.
-    pub offered: usize,
+    pub tested: usize,
+    /// If a row may be listed twice: those that have been tested.
+    pub seen: Option<HashSet<(u32, u32), foldhash::fast::FixedState>>,
+    segments: &'a [&'a DenseSegment],
     kernel: Kernel,
     query: Vec<i16>,
     query_scale: f32,
     /// The most that a fine plane can add to a coarse dot product, in the coarse plane's units.
     slack: i32,
+    /// With the bar that sketches must reach in this round, if there is one.
+    screen: Option<Screen>,
+    bar: Option<f32>,
     unchecked_bytes: usize,
-    list: Vec<u32>,
-    hopeful_rows: Vec<u32>,
-    hopeful_dots: Vec<i32>,
-    scored: Vec<Scored>,
+    /// By segment.
+    passed: Vec<Vec<u32>>,
+    hopeful: Vec<Hopeful>,
 }
 
 impl<'a, C: DenseCollector> Scan<'a, C> {
-    pub fn new(query: &Vectors, width: usize, leaders: Leaders, collector: &'a mut C) -> Self {
+    pub fn new(
+        query: &Vectors,
+        width: usize,
+        segments: &'a [&'a DenseSegment],
+        leaders: Leaders,
+        collector: &'a mut C,
+    ) -> Self {
         let (query, query_scale) = query.first(width);
-        let slack = query.iter().map(|&value| i32::from(value).abs()).sum::<i32>() / 2 + 1;
         Self {
             collector,
             leaders,
-            offered: 0,
+            tested: 0,
+            seen: None,
+            segments,
             kernel: Kernel::best(),
+            slack: query.iter().map(|&value| i32::from(value).abs()).sum::<i32>() / 2 + 1,
             query,
             query_scale,
-            slack,
+            screen: None,
+            bar: None,
             unchecked_bytes: 0,
-            list: Vec::with_capacity(2 * LIST_ROWS),
-            hopeful_rows: Vec::with_capacity(BLOCK_ROWS),
-            hopeful_dots: Vec::with_capacity(BLOCK_ROWS),
-            scored: Vec::with_capacity(BLOCK_ROWS),
+            passed: vec![Vec::new(); segments.len()],
+            hopeful: Vec::with_capacity(MOST_HOPEFUL + BLOCK_ROWS),
         }
     }
 
-    /// Scores the rows of these ranges that are in `mask`, or all of them.
-    pub fn ranges(
-        &mut self,
-        place: usize,
-        segment: &DenseSegment,
-        ranges: &[Range<u32>],
-        mask: Option<&FixedBitSet>,
-    ) -> Result<(), Stopped> {
-        let mut list = std::mem::take(&mut self.list);
-        let mut ranges = ranges.iter().cloned();
-        let mut range = 0..0;
-        loop {
-            self.kernel.run(
-                #[inline(always)]
-                || {
-                    while list.len() < LIST_ROWS {
-                        if range.is_empty() {
-                            let Some(next) = ranges.next() else { break };
-                            range = next;
-                        }
-                        let end = range.end.min(range.start + LIST_ROWS as u32);
-                        list_rows(std::mem::replace(&mut range.start, end)..end, mask, &mut list);
-                    }
-                },
-            );
-            if list.is_empty() {
-                break;
-            }
-            self.rows(place, segment, &list)?;
-            list.clear();
+    /// From now on, skips rows whose sketches do not put them this far above the centres of their cells.
+    pub fn screen_for(&mut self, gap: Option<f64>) {
+        self.bar = gap.map(|gap| {
+            self.screen.get_or_insert_with(|| Screen::new(&self.query, self.query_scale)).bar(gap)
+        });
+    }
+
+    /// Takes some rows of a segment. They may wait until [`Self::finish`].
+    pub fn rows(&mut self, place: usize, rows: &[u32]) -> Result<(), Stopped> {
+        let (Some(screen), Some(bar), false) = (&self.screen, self.bar, rows.is_empty()) else {
+            return self.sift(place, rows);
+        };
+        let (segment, passed) = (self.segments[place], &mut self.passed[place]);
+        let (before, sketches) = (passed.len(), segment.sketches.with_rows(rows, segment.sketch_bytes()));
+        self.kernel.screen(&screen.query, sketches, rows, bar, passed);
+        self.unchecked_bytes += rows.len() * segment.sketch_bytes();
+        if passed.len() >= MOST_PASSED {
+            self.sift_passed(place)?;
+        } else if self.query.len() <= 128 {
+            passed[before..].iter().for_each(|&row| segment.prefetch_row(&segment.coarse, row));
         }
-        self.list = list;
+        self.check()
+    }
+
+    /// Deals with all the rows that wait.
+    pub fn finish(&mut self) -> Result<(), Stopped> {
+        (0..self.segments.len()).try_for_each(|place| self.sift_passed(place))?;
+        self.settle()
+    }
+
+    fn check(&mut self) -> Result<(), Stopped> {
+        if self.unchecked_bytes >= CHECK_BYTES {
+            self.unchecked_bytes = 0;
+            self.collector.check()?;
+        }
         Ok(())
     }
 
-    pub fn rows(&mut self, place: usize, segment: &DenseSegment, rows: &[u32]) -> Result<(), Stopped> {
-        let width = self.query.len();
+    /// A row that scores less matters neither to the collector nor to the leaders' scores.
+    fn score_gate(&self) -> f32 {
+        self.collector.threshold().min(self.leaders.least())
+    }
+
+    /// A row that scores less need not even be counted.
+    fn gate(&self) -> f32 {
+        if self.leaders.lacking() > 0 { f32::NEG_INFINITY } else { self.score_gate() }
+    }
+
+    fn sift_passed(&mut self, place: usize) -> Result<(), Stopped> {
+        let mut passed = std::mem::take(&mut self.passed[place]);
+        self.sift(place, &passed)?;
+        passed.clear();
+        self.passed[place] = passed;
+        Ok(())
+    }
+
+    /// Notes the rows that could reach the gate, whatever their fine planes hold.
+    fn sift(&mut self, place: usize, rows: &[u32]) -> Result<(), Stopped> {
+        let (segment, width) = (self.segments[place], self.query.len());
         rows.iter().take(rows_ahead(width)).for_each(|&row| segment.prefetch_row(&segment.coarse, row));
         for start in (0..rows.len()).step_by(BLOCK_ROWS) {
             let count = BLOCK_ROWS.min(rows.len() - start);
-            self.sift(segment, &rows[start..], count);
+            self.sift_block(place, &rows[start..], count);
             self.unchecked_bytes += count * width;
-            if self.hopeful_rows.len() >= SETTLE_ROWS || start + count == rows.len() {
-                self.unchecked_bytes += self.hopeful_rows.len() * HOPEFUL_BYTES;
-                self.settle(place, segment);
+            if self.hopeful.len() >= MOST_HOPEFUL {
+                self.settle()?;
             }
-            if self.unchecked_bytes >= CHECK_BYTES {
-                self.unchecked_bytes = 0;
-                self.collector.check()?;
-            }
+            self.check()?;
         }
         Ok(())
     }
 
-    /// A row that scores less matters neither to the collector nor to the probing rule.
-    fn gate(&self) -> f32 {
-        self.collector.threshold().min(self.leaders.kth())
-    }
-
-    /// Notes those of the first `count` rows that could reach the gate, whatever their fine planes hold.
-    fn sift(&mut self, segment: &DenseSegment, rows: &[u32], count: usize) {
+    /// Takes the first `count` rows. The rest are those that come next.
+    fn sift_block(&mut self, place: usize, rows: &[u32], count: usize) {
+        let segment = self.segments[place];
         let (scales, dots) = (segment.scales(), &mut [0; BLOCK_ROWS][..count]);
         // Scales lie sixteen to a cache line, so rows that follow one another need few prefetches.
         let step = if count > 8 && rows[8].wrapping_sub(rows[0]) == 8 { 8 } else { 1 };
@@ -184,74 +181,76 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             {
                 continue;
             }
-            for (&row, &dot) in rows.iter().zip(dots) {
-                if at_most(dot, scales[row as usize].get()) >= gate {
-                    segment.prefetch_row(&segment.fine, row);
-                    self.hopeful_rows.push(row);
-                    self.hopeful_dots.push(dot);
+            for (&row, &coarse_dot) in rows.iter().zip(dots) {
+                let at_most = at_most(coarse_dot, scales[row as usize].get());
+                if at_most >= gate {
+                    self.hopeful.push(Hopeful { at_most, coarse_dot, segment: place as u32, row });
                 }
             }
         }
     }
 
-    /// Works out the hopeful rows' scores, and offers those that reach the gate.
-    fn settle(&mut self, place: usize, segment: &DenseSegment) {
-        let (gate, fine_dots) = (self.gate(), &mut [0; BLOCK_ROWS + SETTLE_ROWS][..self.hopeful_rows.len()]);
-        let fine = segment.fine.with_rows(&self.hopeful_rows, segment.width());
-        self.kernel.row_dots(&self.query, fine, &self.hopeful_rows, fine_dots);
-        self.scored.clear();
-        for ((row, coarse), &fine) in
-            self.hopeful_rows.drain(..).zip(self.hopeful_dots.drain(..)).zip(&*fine_dots)
-        {
-            let dot = 256 * i64::from(coarse) + i64::from(fine);
-            // Adding zero turns -0 into 0, so that equal scores have equal bits.
-            let score = dot as f32 * segment.scales()[row as usize].get() * self.query_scale + 0.0;
-            if score >= gate {
-                self.scored.push(Scored { row, score });
-            }
+    /// Tests the hopeful rows, best first, until the rest are below the gate.
+    fn settle(&mut self) -> Result<(), Stopped> {
+        let mut hopeful = std::mem::take(&mut self.hopeful);
+        let ascending = |a: &Hopeful, b: &Hopeful| a.at_most.total_cmp(&b.at_most);
+        let mut batch_rows = SETTLE_ROWS;
+        while !hopeful.is_empty() {
+            let first = hopeful.len().saturating_sub(batch_rows.max(self.leaders.lacking() * 5 / 4));
+            hopeful.select_nth_unstable_by(first, ascending);
+            hopeful[first..].sort_unstable_by(ascending);
+            hopeful[first..].rchunks(SETTLE_ROWS).try_for_each(|batch| self.test(batch))?;
+            hopeful.truncate(first);
+            let gate = self.gate();
+            hopeful.retain(|row| row.at_most >= gate);
+            // Many must be ineligible or tied, so choosing the best few again and again would be a waste.
+            batch_rows *= 2;
         }
-        // Best first, the thresholds rise at once and most of the rest need no test.
-        self.scored.sort_unstable_by(|a, b| b.score.total_cmp(&a.score));
-        self.collector.offer(place, &self.scored);
-        self.offered += self.scored.len();
-        // The collector has just brought most of these into the cache.
-        for scored in &self.scored {
-            if self.leaders.wants(scored.score) && self.collector.eligible(place, scored.row) {
-                self.leaders.add(scored.score);
-            }
-        }
+        self.hopeful = hopeful;
+        Ok(())
     }
-}
 
-/// Adds the rows of a range that are in `mask`, or all of them.
-#[inline(always)]
-pub(super) fn list_rows(range: Range<u32>, mask: Option<&FixedBitSet>, list: &mut Vec<u32>) {
-    let Some(mask) = mask else { return list.extend(range) };
-    let mut first = range.start;
-    while first < range.end {
-        let count = (Block::BITS - first % Block::BITS).min(range.end - first);
-        let block = mask.as_slice().get((first / Block::BITS) as usize).copied().unwrap_or(0);
-        let mut bits = (block >> (first % Block::BITS)) & (Block::MAX >> (Block::BITS - count));
-        // Taking four rows at a time, and dropping those that weren't there, spares most wrong branches.
-        let length = list.len() + bits.count_ones() as usize;
-        loop {
-            let mut four = [0; 4];
-            for row in &mut four {
-                *row = first.wrapping_add(bits.trailing_zeros());
-                bits &= bits.wrapping_sub(1);
-            }
-            list.extend_from_slice(&four);
-            if bits == 0 {
+    /// Takes rows in ascending order.
+    fn test(&mut self, batch: &[Hopeful]) -> Result<(), Stopped> {
+        let (gate, score_gate) = (self.gate(), self.score_gate());
+        let batch = &batch[batch.partition_point(|row| row.at_most < gate)..];
+        for &Hopeful { segment, row, .. } in batch.iter().filter(|row| row.at_most >= score_gate) {
+            let segment = self.segments[segment as usize];
+            segment.prefetch_row(&segment.fine, row);
+        }
+        self.collector.expect(batch.iter().map(|hopeful| (hopeful.segment as usize, hopeful.row)));
+        for hopeful in batch.iter().rev() {
+            let (place, row) = (hopeful.segment as usize, hopeful.row);
+            if hopeful.at_most < self.gate() {
                 break;
+            } else if self.seen.as_mut().is_some_and(|seen| !seen.insert((hopeful.segment, row))) {
+                continue;
+            }
+            let score =
+                if hopeful.at_most < self.score_gate() { hopeful.at_most } else { self.score(hopeful) };
+            if score >= self.collector.threshold() {
+                self.collector.offer(place, &[Scored { row, score }]);
+            }
+            if self.leaders.wants(score) && self.collector.eligible(place, row) {
+                self.leaders.add(score);
             }
         }
-        list.truncate(length);
-        first += count;
+        self.tested += batch.len();
+        self.unchecked_bytes += batch.len() * HOPEFUL_BYTES;
+        self.check()
+    }
+
+    fn score(&self, &Hopeful { coarse_dot, segment, row, .. }: &Hopeful) -> f32 {
+        let (segment, mut fine_dot) = (self.segments[segment as usize], [0]);
+        self.kernel.row_dots(&self.query, segment.plane_row(&segment.fine, row), &[0], &mut fine_dot);
+        let dot = 256 * i64::from(coarse_dot) + i64::from(fine_dot[0]);
+        // Adding zero turns -0 into 0, so that equal scores have equal bits.
+        dot as f32 * segment.scales()[row as usize].get() * self.query_scale + 0.0
     }
 }
 
 /// The scales of a group of rows, if they follow one another.
-fn consecutive<'a>(rows: &[u32], scales: &'a [F32]) -> Option<&'a [F32; SIFT_ROWS]> {
+fn consecutive<'a, T>(rows: &[u32], scales: &'a [T]) -> Option<&'a [T; SIFT_ROWS]> {
     let rows: &[u32; SIFT_ROWS] = rows.try_into().ok()?;
     let strays = (0..).zip(rows).fold(0, |strays, (step, row)| strays | (row.wrapping_sub(step) ^ rows[0]));
     scales[rows[0] as usize..].first_chunk().filter(|_| strays == 0)

@@ -13,7 +13,7 @@ use super::{
     Place, Row,
     directory::{Directory, Run},
     row::Header,
-    row_width,
+    row_width, sketch_bytes,
 };
 use crate::{Vectors, entries, kernel::prefetch};
 
@@ -22,6 +22,11 @@ const RUNS: &str = "d.runs";
 const SCALES: &str = "d.scales";
 const COARSE: &str = "d.coarse";
 const FINE: &str = "d.fine";
+/// Absent if no row has a sketch. Otherwise rows that have none have zeros.
+const SKETCHES: &str = "d.sketch";
+/// Sketches up to this size are kept in memory, as noting which of them were read takes nearly as long as
+/// reading them.
+const MOST_COPIED_SKETCH_BYTES: usize = 18;
 /// Rows are small, so they are gathered into writes of about this size.
 const WRITE_BYTES: usize = 64 << 10;
 
@@ -30,6 +35,7 @@ pub struct DenseSegment {
     scales: Bytes,
     pub(super) coarse: Paged,
     pub(super) fine: Paged,
+    pub(super) sketches: Paged,
     pub(super) directory: Directory,
 }
 
@@ -45,11 +51,17 @@ impl DenseSegment {
 
     /// The content of a put that would store this row again. It names no cell, so it suits any cluster.
     pub fn content(&self, row: u32) -> Bytes {
-        self.row(row).refiled(Place::default())
+        let mut content = Vec::new();
+        self.row(row).refile(Place::default(), &mut content);
+        content.into()
     }
 
     pub(super) fn width(&self) -> usize {
         row_width(self.dims.into())
+    }
+
+    pub(super) fn sketch_bytes(&self) -> usize {
+        if self.sketches.is_empty() { 0 } else { sketch_bytes(self.dims.into()) }
     }
 
     pub(super) fn scales(&self) -> &[F32] {
@@ -59,7 +71,8 @@ impl DenseSegment {
     pub(crate) fn row(&self, row: u32) -> Row<'_> {
         let places = [self.directory.place_of(row), Place::default()];
         let header = Header { places, dims: self.dims.into(), scale: self.scales()[row as usize] };
-        Row { header, coarse: self.plane_row(&self.coarse, row), fine: self.plane_row(&self.fine, row) }
+        let (coarse, fine) = (self.plane_row(&self.coarse, row), self.plane_row(&self.fine, row));
+        Row { header, coarse, fine, sketch: &[] }
     }
 
     pub(super) fn plane_row<'a>(&self, plane: &'a Paged, row: u32) -> &'a [u8] {
@@ -72,11 +85,20 @@ impl DenseSegment {
     }
 }
 
-/// Writes rows that are sorted by place. `parts` gives a row's scale, coarse plane and fine plane.
+#[derive(Clone, Copy)]
+enum Part {
+    Scale,
+    Coarse,
+    Fine,
+    Sketch,
+}
+
+/// Writes rows that are sorted by place. `part` gives a row's bytes in a section.
 fn write<'a, T: Copy>(
     rows: &[(Place, T)],
     mut dims: impl Iterator<Item = u16>,
-    parts: impl Fn(T) -> [&'a [u8]; 3],
+    has_sketches: bool,
+    part: impl Fn(T, Part) -> &'a [u8],
     out: &mut SectionWriter<'_>,
 ) -> io::Result<()> {
     let first = dims.next().unwrap_or(0);
@@ -91,11 +113,18 @@ fn write<'a, T: Copy>(
     });
     out.section(RUNS, runs.collect::<Vec<_>>().as_bytes())?;
     let mut buffer = Vec::new();
-    for (part, name) in [SCALES, COARSE, FINE].into_iter().enumerate() {
+    let width = row_width(first.into());
+    let sections =
+        [(SCALES, Part::Scale, size_of::<F32>()), (COARSE, Part::Coarse, width), (FINE, Part::Fine, width)];
+    let sketches = has_sketches.then_some((SKETCHES, Part::Sketch, sketch_bytes(first.into())));
+    for (name, kind, row_bytes) in sections.into_iter().chain(sketches) {
         out.begin(name)?;
-        for chunk in rows.chunks(WRITE_BYTES / row_width(first.into()).max(1)) {
+        for chunk in rows.chunks(WRITE_BYTES / width.max(1)) {
             buffer.clear();
-            chunk.iter().for_each(|&(_, row)| buffer.extend_from_slice(parts(row)[part]));
+            for (count, &(_, row)) in (1..).zip(chunk) {
+                buffer.extend_from_slice(part(row, kind));
+                buffer.resize(count * row_bytes, 0);
+            }
             out.write_all(&buffer)?;
         }
     }
@@ -112,11 +141,17 @@ impl Format for DenseSegment {
             contents.iter().map(|content| Row::read(content)).collect::<Option<_>>().ok_or_else(malformed)?;
         let mut order: Vec<(Place, u32)> = rows.iter().map(Row::place).zip(0..).collect();
         order.sort_unstable();
-        let parts = |given: u32| {
+        let part = |given: u32, part| {
             let row = &rows[given as usize];
-            [row.header.scale.as_bytes(), row.coarse, row.fine]
+            match part {
+                Part::Scale => row.header.scale.as_bytes(),
+                Part::Coarse => row.coarse,
+                Part::Fine => row.fine,
+                Part::Sketch => row.sketch,
+            }
         };
-        write(&order, rows.iter().map(|row| row.header.dims.get()), parts, out)?;
+        let has_sketches = rows.iter().any(|row| !row.sketch.is_empty());
+        write(&order, rows.iter().map(|row| row.header.dims.get()), has_sketches, part, out)?;
         Ok(order.into_iter().map(|(_, given)| given).collect())
     }
 
@@ -127,16 +162,20 @@ impl Format for DenseSegment {
         }
         // Each input is already in order, so the stable sort only merges them.
         order.sort_by_key(|&(place, _)| place);
-        let parts = |Origin { segment, row }| {
-            let input = inputs[segment as usize].0;
-            [
-                input.scales()[row as usize].as_bytes(),
-                input.plane_row(&input.coarse, row),
-                input.plane_row(&input.fine, row),
-            ]
+        let part = |Origin { segment, row }, part| {
+            let (input, place) = (inputs[segment as usize].0, row as usize);
+            match part {
+                Part::Scale => input.scales()[place].as_bytes(),
+                Part::Coarse => input.plane_row(&input.coarse, row),
+                Part::Fine => input.plane_row(&input.fine, row),
+                Part::Sketch => {
+                    input.sketches.read(place * input.sketch_bytes()..(place + 1) * input.sketch_bytes())
+                }
+            }
         };
-        let dims = inputs.iter().filter(|(_, rows)| !rows.is_empty()).map(|(input, _)| input.dims);
-        write(&order, dims, parts, out)?;
+        let used = inputs.iter().filter(|(_, rows)| !rows.is_empty()).map(|(input, _)| input);
+        let has_sketches = used.clone().any(|input| !input.sketches.is_empty());
+        write(&order, used.map(|input| input.dims), has_sketches, part, out)?;
         Ok(order.into_iter().map(|(_, origin)| origin).collect())
     }
 
@@ -147,12 +186,19 @@ impl Format for DenseSegment {
         if [coarse.len(), fine.len()] != [rows * row_width(dims.into()); 2] {
             return Err(Damaged::Malformed(COARSE));
         }
+        let sketches = match sections.paged(SKETCHES) {
+            Ok(sketches) if sketch_bytes(dims.into()) <= MOST_COPIED_SKETCH_BYTES => sketches.copied(),
+            other => other.unwrap_or_else(|_| Paged::empty().clone()),
+        };
+        if ![0, rows * sketch_bytes(dims.into())].contains(&sketches.len()) {
+            return Err(Damaged::Malformed(SKETCHES));
+        }
         let directory =
             Directory::new(entries(&sections.get(RUNS)?), rows).ok_or(Damaged::Malformed(RUNS))?;
-        Ok(Self { dims, scales, coarse, fine, directory })
+        Ok(Self { dims, scales, coarse, fine, sketches, directory })
     }
 
     fn row_bytes(&self, _row: u32) -> u64 {
-        (size_of::<F32>() + 2 * self.width()) as u64
+        (size_of::<F32>() + 2 * self.width() + self.sketch_bytes()) as u64
     }
 }

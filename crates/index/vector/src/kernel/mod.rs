@@ -1,4 +1,4 @@
-//! The three inner loops, each in plain Rust and in SIMD chosen at run time. All give the same bits.
+//! The inner loops, each in plain Rust and in SIMD chosen at run time. All give the same bits.
 
 mod portable;
 #[cfg(test)]
@@ -12,6 +12,9 @@ pub(crate) const ROW_STEP: usize = 16;
 pub(crate) const BLOCK_CELLS: usize = 16;
 /// Query token vectors are scored in blocks of this many.
 pub(crate) const BLOCK_TOKENS: usize = 8;
+/// Sketches are padded to a multiple of this many dimensions. Byte `n` of each step has the codes of dimensions
+/// `n`, `n + 16`, `n + 32` and `n + 48`, from its low bits up.
+pub(crate) const SKETCH_DIMS: usize = 64;
 const CACHE_LINE: usize = 64;
 
 /// Four dimensions of each of a block's centroids. No value is -128.
@@ -37,6 +40,12 @@ impl<const N: usize> RowBatch<N> {
             sums: rows.map(|row| row.iter().map(|&value| i32::from(value as i8)).sum()),
         }
     }
+}
+
+/// A sketch's estimate is its factor times the sum of `offset` and its codes' dot product with `values`.
+pub(crate) struct SketchQuery {
+    pub values: Vec<[i8; SKETCH_DIMS]>,
+    pub offset: i32,
 }
 
 /// An instruction set that this processor is known to have.
@@ -88,6 +97,16 @@ impl Kernel {
         }
     }
 
+    /// Adds to `passed` those of these rows of `sketches` whose estimates reach `bar`.
+    pub fn screen(self, query: &SketchQuery, sketches: &[u8], rows: &[u32], bar: f32, passed: &mut Vec<u32>) {
+        match self.0 {
+            Level::Portable => portable::screen(query, sketches, rows, bar, passed),
+            // SAFETY: both levels include AVX2.
+            #[cfg(target_arch = "x86_64")]
+            Level::Avx2 | Level::Vnni => unsafe { x86::screen(query, sketches, rows, bar, passed) },
+        }
+    }
+
     /// Writes, for each of `N` rows in turn, its dot product with each centroid times that centroid's scale.
     pub fn cell_scores<const N: usize>(
         self,
@@ -122,9 +141,19 @@ impl Kernel {
     }
 }
 
+/// Adds a multiple of sixteen terms in sixteen fixed lanes, which gives the same bits with or without SIMD.
+#[inline(always)]
+pub(crate) fn sum_in_lanes(values: &[f32], term: impl Fn(f32) -> f32) -> f32 {
+    let mut lanes = [0.0; 16];
+    for block in values.as_chunks::<16>().0 {
+        lanes.iter_mut().zip(block).for_each(|(lane, &value)| *lane += term(value));
+    }
+    lanes.iter().sum()
+}
+
 /// How many rows of this width to ask for ahead of the one being scored: about 4 KiB.
 pub(crate) fn rows_ahead(width: usize) -> usize {
-    (4096 / width).clamp(4, 64)
+    (4096 / width).clamp(4, 128)
 }
 
 /// Asks for these bytes to be brought into the cache.

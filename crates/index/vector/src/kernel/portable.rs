@@ -1,12 +1,28 @@
 //! The kernels as plain loops: the fallback, and the reference for the others.
 
-use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, RowBatch, TokenPairs};
+use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery, TokenPairs};
 
 pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     for (dot, &row) in dots.iter_mut().zip(rows) {
         let row = &plane[row as usize * query.len()..][..query.len()];
         *dot = query.iter().zip(row).map(|(&a, &b)| i32::from(a) * i32::from(b as i8)).sum();
     }
+}
+
+pub fn screen(query: &SketchQuery, sketches: &[u8], rows: &[u32], bar: f32, passed: &mut Vec<u32>) {
+    const STEP_BYTES: usize = SKETCH_DIMS / 4;
+    let width = query.values.len() * STEP_BYTES + 2;
+    passed.extend(rows.iter().filter(|&&row| {
+        let (steps, factor) = sketches[row as usize * width..][..width].as_chunks::<STEP_BYTES>();
+        let mut dot = query.offset;
+        for (codes, values) in steps.iter().zip(&query.values) {
+            for (quarter, values) in values.as_chunks::<STEP_BYTES>().0.iter().enumerate() {
+                let product = |(&codes, &value)| i16::from(codes >> (2 * quarter) & 3_u8) * i16::from(value);
+                dot += i32::from(codes.iter().zip(values).map(product).sum::<i16>());
+            }
+        }
+        dot as f32 * f32::from_le_bytes([0, 0, factor[0], factor[1]]) >= bar
+    }));
 }
 
 pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32], out: &mut [f32]) {

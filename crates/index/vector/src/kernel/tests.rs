@@ -48,6 +48,27 @@ proptest! {
     }
 
     #[test]
+    fn screens_agree(seed: u64, steps in prop_oneof![1_usize..=2, 1_usize..=64], count in 0_usize..300) {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let values: Vec<i8> = bytes(random, steps * SKETCH_DIMS).into_iter().map(|value| value as i8).collect();
+        let query = SketchQuery { values: values.as_chunks().0.to_vec(), offset: random.random_range(-99..99) };
+        let mut sketches = Vec::new();
+        for factor in scales(random, 40) {
+            let extreme = random.random_bool(0.2);
+            sketches.extend((0..steps * 16).map(|_| if extreme { u8::MAX } else { random.random() }));
+            sketches.extend(&factor.to_le_bytes()[2..]);
+        }
+        let rows: Vec<u32> = (0..count as u32).map(|row| (row + random.random_range(0..20) / 19) % 40).collect();
+        let bar = random.random_range(-2000.0..2000.0);
+        let passed = |kernel: Kernel| {
+            let mut passed = Vec::new();
+            kernel.screen(&query, &sketches, &rows, bar, &mut passed);
+            passed
+        };
+        kernels().into_iter().for_each(|kernel| assert_eq!(passed(kernel), passed(PLAIN), "{kernel:?}"));
+    }
+
+    #[test]
     fn cell_scores_agree(seed: u64, steps in 1_usize..=256, blocks in 1_usize..4) {
         let (random, width) = (&mut StdRng::seed_from_u64(seed), steps * ROW_STEP);
         let rows: [Vec<u8>; 3] = std::array::from_fn(|_| bytes(random, width));

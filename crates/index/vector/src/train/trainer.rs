@@ -11,7 +11,8 @@ use super::{
     trial::{Trial, mean},
 };
 use crate::{
-    Codebook, Directive, Filing, Generation, Reach, cells::Centroids, dense::row_width, kernel::BLOCK_CELLS,
+    Codebook, CodebookVersion, Directive, Filing, Generation, Reach, cells::Centroids, dense::row_width,
+    kernel::BLOCK_CELLS,
 };
 
 /// A partition with fewer rows is scanned whole in about the time that probing would take.
@@ -50,6 +51,7 @@ const RETRAINING_PAUSE: (Duration, Duration) = (Duration::from_secs(20), Duratio
 
 pub struct Trainer {
     dims: usize,
+    version: CodebookVersion,
     random: StdRng,
     /// As of the last step.
     documents: Option<usize>,
@@ -69,6 +71,7 @@ impl Trainer {
     pub fn new(dims: usize, seed: u64) -> Self {
         Self {
             dims,
+            version: CodebookVersion::NEWEST,
             random: StdRng::seed_from_u64(seed),
             documents: None,
             next_audit: Duration::ZERO,
@@ -79,6 +82,11 @@ impl Trainer {
             trained_at: None,
             retraining_pause: RETRAINING_PAUSE.0,
         }
+    }
+
+    /// Sets the version of new codebooks, which every shard must be able to read. An older one in use is replaced.
+    pub fn set_version(&mut self, version: CodebookVersion) {
+        self.version = version;
     }
 
     /// Does the work that is due at `now`, by any monotonic clock; training can take half a minute. Commit
@@ -109,7 +117,7 @@ impl Trainer {
             self.retraining_pause = (2 * self.retraining_pause).min(RETRAINING_PAUSE.1);
             return self.retrain(corpus, generation, cells, now, stop);
         }
-        if outgrown {
+        if outgrown || codebook.version() < self.version {
             return self.retrain(corpus, generation, cells, now, stop);
         }
         if now < self.next_audit {
@@ -143,7 +151,8 @@ impl Trainer {
         let (mut spread, mut fresh) = (Sample::new(self.dims), Sample::new(self.dims));
         corpus.sample(rows, &mut spread);
         corpus.newest(rows / FRESH_SHARE, &mut fresh);
-        let directive = install(Generation(last.0 + 1), spread, fresh, cells, &mut self.random, stop)?;
+        let directive =
+            install(self.version, Generation(last.0 + 1), spread, fresh, cells, &mut self.random, stop)?;
         (self.drifted, self.trained_at) = (false, Some(now));
         Some(directive)
     }
@@ -210,6 +219,7 @@ pub fn train(
 ) -> Option<Directive> {
     let cells = cells.clamp(1, MOST_CELLS).next_multiple_of(BLOCK_CELLS);
     install(
+        CodebookVersion::NEWEST,
         generation,
         sample.clone(),
         Sample::new(sample.dims),
@@ -221,6 +231,7 @@ pub fn train(
 
 /// Trains on half of each sample and measures on the other half.
 fn install(
+    version: CodebookVersion,
     generation: Generation,
     spread: Sample,
     fresh: Sample,
@@ -242,7 +253,7 @@ fn install(
     // A row's own direction is only partly its centroid's.
     let lengths: Vec<f32> =
         k_means::lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)).collect();
-    let codebook = Codebook::new(generation, training.dims, &rows, &lengths, fit);
+    let codebook = Codebook::new(version, generation, training.dims, &rows, &lengths, fit);
     let reach = Trial::run(&codebook, &unseen, fresh_unseen.len(), random, stop)?.fit();
     Some(Directive::Install { codebook: codebook.bytes().clone(), reach })
 }

@@ -7,8 +7,8 @@ use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, SlotRange};
 use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_vector::{
-    Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment, Directive, Effect, Filing, Probes, Sample,
-    Trainer, Vectors, encode_dense,
+    Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment, Directive, Effect, Filing, Matching,
+    Probes, Sample, Subset, Trainer, Vectors, encode_dense,
 };
 
 pub fn written<F: Format, T>(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<T>) -> (F, T) {
@@ -255,14 +255,21 @@ impl DenseCollector for Top<'_> {
         self.search.listing_cost
     }
 
-    fn matching_rows(&mut self) -> Vec<FixedBitSet> {
-        let mut sets: Vec<_> =
-            self.partition.segments.iter().map(|(_, rows)| FixedBitSet::with_capacity(rows.len())).collect();
+    fn matching_rows<'a>(&mut self) -> Vec<Matching<'a>>
+    where
+        Self: 'a,
+    {
+        let mut lists = vec![Vec::new(); self.partition.segments.len()];
         for document in self.search.eligible.expect("only a filtered search lists rows").ones() {
             let (segment, row) = self.partition.homes[document];
-            sets[segment as usize].insert(row as usize);
+            lists[segment as usize].push(row);
         }
-        sets
+        // Every fifth row is named twice, as the store may do.
+        let matching = |((segment, _), rows): (&(DenseSegment, _), Vec<u32>)| Matching {
+            besides: vec![Subset::new(segment, rows.iter().copied().step_by(5).collect())],
+            ..Matching::only(Subset::new(segment, rows))
+        };
+        self.partition.segments.iter().zip(lists).map(matching).collect()
     }
 }
 

@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_vector::{Corpus, Directive, Generation, Trainer, Vectors};
+use tidemark_vector::{CodebookVersion, Corpus, Directive, Generation, Trainer, Vectors};
 
 use crate::{
     Topics, noise,
@@ -154,5 +154,20 @@ fn identical_and_zero_vectors_can_be_trained_on() {
         let partition = trained(&vec![value; 17_000 * DIMS]).0;
         let query = Vectors::quantize(&noise(&mut StdRng::seed_from_u64(6), DIMS, 1.0), DIMS).unwrap();
         assert_eq!(recall_of(&partition, &[query], 1, None), 1.0);
+    }
+}
+
+#[test]
+fn a_first_version_codebook_is_replaced_only_once_that_is_allowed() {
+    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
+    partition.add(&noise(&mut StdRng::seed_from_u64(8), 17_000 * DIMS, 1.0), true);
+    let (first, newest) = (CodebookVersion::WholeCells, CodebookVersion::NEWEST);
+    for (second, allowed, generation) in [(0, first, 1), (500, first, 1), (501, newest, 2), (999, newest, 2)]
+    {
+        trainer.set_version(allowed);
+        partition.settle(&mut trainer, second);
+        let (filing, codebooks) = partition.filing();
+        assert_eq!(filing.generations(), [Generation(generation)]);
+        assert_eq!(codebooks[&filing.newest()].version(), allowed);
     }
 }

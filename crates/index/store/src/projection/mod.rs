@@ -1,0 +1,219 @@
+//! Copies of the commonest fields in the dense segments' row order, so that a filter picks dense rows directly.
+//! Going from each matching keyword row to its dense row instead costs several cache misses a match.
+//!
+//! A copy lives in memory, and only narrows what is scored: every candidate is still tested against its
+//! keyword row. So it may name too many rows, but never too few. Take a search at keyword commit K, and a
+//! document whose keyword row there passes the filter. That row was born
+//!
+//! - by the time of the copy, which is not used for an earlier K. Then it is the row that was copied;
+//! - or later, up to `Projections::keyword_through`. Then the document's dense rows are listed as unknown;
+//! - or later still. The search looks those few rows up for itself.
+//!
+//! An edit soon ends the old dense row too, so unknown rows stay few if the dead are forgotten. Searches at
+//! earlier dense commits, such as later pages, use the projections of their own time.
+
+mod copy;
+
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use arc_swap::ArcSwap;
+use copy::FieldsCopy;
+pub use copy::Projected;
+use parking_lot::Mutex;
+use tidemark_core::{Commit, Filter, Index, Revision};
+use tidemark_segment::verify_reads;
+use tidemark_vector::{DenseSegment, Matching, Subset};
+
+use crate::{
+    Store,
+    formats::KeywordFormat,
+    index::Snapshot,
+    segment::{self, Segment},
+    table::Table,
+};
+
+/// A copy is made afresh once one live row in this many is unknown to it, but not within this many keyword
+/// commits of the last time.
+const STALE_SHARE: usize = 32;
+const LEAST_AGE_COMMITS: u64 = 200;
+/// The newest projections serve searches that trail the dense index by up to this many commits.
+const TRAILING_COMMITS: u64 = 3;
+/// Earlier ones are kept about this many dense commits apart.
+const KEPT_EVERY_COMMITS: u64 = 12;
+/// Documents are looked up this many at a time, with their cache misses overlapped.
+pub const BATCH: usize = 64;
+
+type Dense = Arc<Segment<DenseSegment>>;
+
+#[derive(Clone)]
+struct Projection {
+    segment: Weak<Segment<DenseSegment>>,
+    copy: Arc<FieldsCopy>,
+    /// The rows whose fields may differ from the copy's.
+    unknown: Arc<Subset>,
+}
+
+#[derive(Default)]
+pub struct Projections {
+    /// Keyword rows born up to here are accounted for.
+    pub keyword_through: Commit,
+    /// Dense rows that died by here are not.
+    dense_from: Commit,
+    list: Vec<Projection>,
+}
+
+#[derive(Default)]
+pub struct Projector {
+    /// Oldest first, back to the dense floor.
+    history: ArcSwap<Vec<Arc<Projections>>>,
+    /// No copies are made until a filtered search has come, so that a first load doesn't pay for them.
+    is_wanted: AtomicBool,
+    refreshing: Mutex<()>,
+}
+
+impl Projector {
+    /// A store that opens with rows is about to take its share of the searches, so it should not wait for one.
+    pub fn new(has_rows: bool) -> Self {
+        Self { is_wanted: has_rows.into(), ..Self::default() }
+    }
+
+    /// The copies for a filtered search at this dense commit. Held commits below the floor have none.
+    pub fn at(&self, dense: Commit) -> Arc<Projections> {
+        if !self.is_wanted.load(Relaxed) {
+            self.is_wanted.store(true, Relaxed);
+        }
+        let history = self.history.load();
+        history.iter().rfind(|projections| projections.dense_from <= dense).cloned().unwrap_or_default()
+    }
+
+    fn publish(&self, newest: Projections, dense_floor: Commit) {
+        let mut history = Vec::clone(&self.history.load());
+        if let [.., before, _] = &history[..]
+            && newest.dense_from.0 <= before.dense_from.0 + KEPT_EVERY_COMMITS
+        {
+            history.pop();
+        }
+        history.push(Arc::new(newest));
+        let expired = history.partition_point(|projections| projections.dense_from <= dense_floor);
+        history.drain(..expired.saturating_sub(1));
+        // A copy must not outlast its segment, or its memory would count twice over.
+        let is_current = |projection: &Projection| projection.segment.strong_count() > 0;
+        for projections in history.iter_mut().filter(|projections| !projections.list.iter().all(is_current)) {
+            let list =
+                projections.list.iter().filter(|&projection| is_current(projection)).cloned().collect();
+            *projections = Arc::new(Projections { list, ..**projections });
+        }
+        self.history.store(Arc::new(history));
+    }
+}
+
+impl Projections {
+    /// The segment's rows that may pass a filter at a keyword commit, apart from keyword rows after
+    /// `keyword_through`. That is all of them, if it has no copy that serves the commit.
+    pub fn project(&self, segment: &Dense, filter: &Filter, keyword: Commit) -> Projected<'_> {
+        let Some(Projection { copy, unknown, .. }) = self.find(segment).filter(|own| own.copy.at <= keyword)
+        else {
+            return Projected { matching: Matching::default(), at_most: segment.rows() as usize, swept: 0 };
+        };
+        let mut projected = copy.project(segment, filter);
+        projected.matching.add(unknown.clone());
+        projected.at_most += unknown.rows().len();
+        projected
+    }
+
+    fn find(&self, segment: &Dense) -> Option<&Projection> {
+        self.list.iter().find(|projection| projection.segment.as_ptr() == Arc::as_ptr(segment))
+    }
+}
+
+impl Store {
+    /// Catches the copies up with the keyword index, and makes those that are missing or stale.
+    /// `coming` is a merged segment that is about to be published.
+    pub(crate) fn refresh_projections(&self, coming: Option<&Dense>) {
+        if !self.projector.is_wanted.load(Relaxed) {
+            return;
+        }
+        let _refreshing = self.projector.refreshing.lock();
+        let (old, table) = (self.projector.at(Commit::NEVER), &self.documents.table);
+        let (keyword, dense) = (Arc::clone(&self.keyword.snapshot()), Arc::clone(&self.dense.snapshot()));
+        let (keyword_through, dense_from) =
+            (keyword.applied.commit, Commit(dense.applied.commit.0.saturating_sub(TRAILING_COMMITS)));
+
+        let mut rewritten_rows = vec![Vec::new(); dense.segments.len() + 1];
+        if !old.list.is_empty() {
+            for location in rewritten(table, &keyword, old.keyword_through, &dense.segments, dense_from) {
+                rewritten_rows[location.segment].push(location.row);
+            }
+        }
+        let segments = dense.segments.iter().chain(coming).zip(rewritten_rows);
+        let large = segments.filter(|(segment, _)| segment.rows() >= self.config.min_projected_rows);
+        let list = large.filter_map(|(segment, rewritten)| {
+            let kept = old.find(segment).and_then(|projection| {
+                let unknown = projection.unknown.rows().iter().copied().chain(rewritten);
+                let projection = Projection::new(segment, projection.copy.clone(), unknown, dense_from);
+                (!projection.is_stale(segment, keyword_through)).then_some(projection)
+            });
+            kept.or_else(|| {
+                // Only live rows are copied, as a document has one at most.
+                let (live, dead): (Vec<u32>, Vec<u32>) =
+                    (0..segment.rows()).partition(|&row| segment.died(row) == Commit::NEVER);
+                let copy = FieldsCopy::new(table, &keyword, segment, &live)?;
+                Some(Projection::new(segment, Arc::new(copy), dead.into_iter(), dense_from))
+            })
+        });
+        let list = list.collect();
+        verify_reads();
+        self.projector.publish(Projections { keyword_through, dense_from, list }, dense.retention.floor);
+    }
+}
+
+/// The dense rows that outlived `dense_from`, of the documents that got a keyword row after `since`.
+fn rewritten(
+    table: &Table,
+    keyword: &Snapshot<KeywordFormat>,
+    since: Commit,
+    dense: &[Dense],
+    dense_from: Commit,
+) -> Vec<segment::Location> {
+    let mut ordinals = Vec::new();
+    for segment in keyword.segments.iter().filter(|segment| segment.span().last > since) {
+        ordinals.extend(
+            (0..segment.rows()).filter(|&row| segment.born(row) > since).map(|row| segment.ordinal(row)),
+        );
+    }
+    // A much-edited document has many rows in both indexes, and is gone through once.
+    ordinals.sort_unstable();
+    ordinals.dedup();
+    let mut versions = Vec::new();
+    for batch in ordinals.chunks(BATCH) {
+        batch.iter().for_each(|&ordinal| table.prefetch(ordinal));
+        for &ordinal in batch {
+            let document = table.lock(ordinal);
+            let first = document.held(Index::Dense, dense_from);
+            let all = document.versions_above(Index::Dense, Revision(0));
+            let later = all.filter(|version| version.born() > dense_from);
+            versions.extend(first.into_iter().chain(later).map(|version| (ordinal, version.born())));
+        }
+    }
+    segment::locate_all(dense, &versions).into_iter().flatten().collect()
+}
+
+impl Projection {
+    fn new(
+        segment: &Dense,
+        copy: Arc<FieldsCopy>,
+        unknown: impl Iterator<Item = u32>,
+        dense_from: Commit,
+    ) -> Self {
+        let unknown = unknown.filter(|&row| segment.died(row) > dense_from).collect();
+        Self { segment: Arc::downgrade(segment), copy, unknown: Subset::new(&segment.format, unknown) }
+    }
+
+    fn is_stale(&self, segment: &Dense, keyword: Commit) -> bool {
+        self.unknown.rows().len() * STALE_SHARE > segment.rows() as usize
+            && keyword.0 >= self.copy.at.0 + LEAST_AGE_COMMITS
+    }
+}

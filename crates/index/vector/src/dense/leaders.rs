@@ -1,0 +1,57 @@
+//! What the probing rule needs to know of the eligible rows scored so far. None of it depends on their order.
+
+/// The k-th score of fewer rows than this is too noisy a guide.
+const LEAST_K: usize = 8;
+/// A partition seldom has more of the cluster's best than its share and this many standard deviations.
+const SHARE_MARGIN: f64 = 2.0;
+
+pub(super) struct Leaders {
+    /// Descending, and at most `kept`.
+    scores: Vec<f32>,
+    /// This partition's share of the candidates.
+    k: usize,
+    kept: usize,
+    /// How many more eligible rows must be seen before the search is surely not short.
+    lacking: usize,
+}
+
+impl Leaders {
+    /// `part` is this partition's part of all documents.
+    pub fn new(candidates: usize, part: f64) -> Self {
+        let share = candidates as f64 * part;
+        let k = (share.ceil() as usize).max(LEAST_K);
+        let kept = ((share + SHARE_MARGIN * (share * (1.0 - part)).sqrt()).ceil() as usize).max(k);
+        Self { scores: Vec::with_capacity(kept + 1), k, kept, lacking: candidates }
+    }
+
+    /// Follows nothing, for a scan that has no decision to make.
+    pub fn none() -> Self {
+        Self { scores: Vec::new(), k: 0, kept: 0, lacking: 0 }
+    }
+
+    /// The middle and last of the k best scores, once there are k.
+    pub fn middle_and_last(&self) -> Option<(f32, f32)> {
+        Some((*self.scores.get(self.k / 2)?, *self.scores.get(self.k - 1)?))
+    }
+
+    /// A row that scores no more than this is unlikely to be among the cluster's best.
+    pub fn least(&self) -> f32 {
+        let last = |last| self.scores.get(last).copied().unwrap_or(f32::NEG_INFINITY);
+        self.kept.checked_sub(1).map_or(f32::INFINITY, last)
+    }
+
+    pub fn lacking(&self) -> usize {
+        self.lacking
+    }
+
+    pub fn wants(&self, score: f32) -> bool {
+        self.lacking > 0 || score > self.least()
+    }
+
+    /// Takes an eligible row's score, or any number below [`Self::least`] if it is below that.
+    pub fn add(&mut self, score: f32) {
+        self.lacking = self.lacking.saturating_sub(1);
+        self.scores.insert(self.scores.partition_point(|&other| other >= score), score);
+        self.scores.truncate(self.kept);
+    }
+}

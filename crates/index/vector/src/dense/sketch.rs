@@ -1,0 +1,148 @@
+//! Sketches: two bits a dimension of how a row differs from the centre of its cell.
+//!
+//! A scan waits on memory, and a sketch is about a quarter of a coarse plane. The centre's score plus the
+//! sketch's is an estimate of the row's, and only rows whose estimates are near the best are read.
+//!
+//! The difference is turned by a fixed rotation before it is rounded, and the result scaled so that its dot
+//! product with the difference itself is right. The estimate's error then has mean zero and a known spread for
+//! any row and query, however spiky or sparse. Gao and Long (RaBitQ, 2024) give the argument.
+
+use zerocopy::transmute;
+
+use super::Row;
+use crate::{
+    Codebook,
+    kernel::{Kernel, SKETCH_DIMS, SketchQuery},
+    quantize::narrowed,
+};
+
+/// Mixing once would turn a spike into equal values, and twice leaves wide vectors' blocks uneven.
+const MIXING_PASSES: u64 = 3;
+/// The spread of an estimate's error, over the query's length and the sketch's factor.
+const ERROR_SPREAD: f32 = 0.324;
+/// A row passes if its estimate is within this many spreads of the bar. Its cell's score counts as the highest
+/// of the round, which adds about 0.7 more.
+const MARGIN: f32 = 1.9;
+
+/// A sketch is its codes, then the top 16 bits of its `f32` factor.
+pub(crate) fn sketch_bytes(dims: usize) -> usize {
+    dims.next_multiple_of(SKETCH_DIMS) / 4 + 2
+}
+
+type Block = [f32; SKETCH_DIMS];
+
+/// Makes sketches, and keeps its buffers between them.
+#[derive(Default)]
+pub(crate) struct Sketcher {
+    blocks: Vec<Block>,
+    spare: Vec<Block>,
+}
+
+impl Sketcher {
+    /// Appends the sketch of a row in this cell.
+    pub fn sketch(&mut self, row: &Row<'_>, codebook: &Codebook, cell: u16, out: &mut Vec<u8>) {
+        let (centroid, centre_scale) = codebook.centre(cell);
+        let (row_scale, centre_scale) = (f64::from(row.header.scale.get()), f64::from(centre_scale));
+        // In this unit no square overflows, and none that matters is lost.
+        let unit = (256.0 * row_scale).max(centre_scale.abs()).max(f64::MIN_POSITIVE);
+        let (row_scale, centre_scale) = ((row_scale / unit) as f32, (centre_scale / unit) as f32);
+        let difference = (row.values().zip(centroid))
+            .map(|(value, &centre)| f32::from(value) * row_scale - f32::from(centre as i8) * centre_scale);
+        let factor = Kernel::best().run(
+            #[inline(always)]
+            || {
+                self.rotate(difference, codebook.dims());
+                self.round(out)
+            },
+        );
+        let factor_bits = ((f64::from(factor) * unit) as f32).to_bits();
+        out.extend((((factor_bits + 0x8000) >> 16) as u16).to_le_bytes());
+    }
+
+    /// Appends the codes, which stand for -1.5, -0.5, 0.5 and 1.5, and returns the factor for those.
+    #[inline(always)]
+    fn round(&self, out: &mut Vec<u8>) -> f32 {
+        let squares = self.sum_of(|value| value * value);
+        // For normal values, the best step is within half a percent of their standard deviation.
+        let step = (squares / (self.blocks.len() * SKETCH_DIMS) as f32).sqrt();
+        let code = |value: f32| u8::from(value > -step) + u8::from(value > 0.0) + u8::from(value > step);
+        for block in &self.blocks {
+            let quarters: [[u8; 16]; 4] = transmute!(std::array::from_fn::<_, 64, _>(|dim| code(block[dim])));
+            let byte = |place| quarters.iter().rfold(0, |byte, codes| byte << 2 | codes[place]);
+            out.extend(std::array::from_fn::<u8, 16, _>(byte));
+        }
+        let overlap = self.sum_of(|value| value.abs() * if value.abs() > step { 1.5 } else { 0.5 });
+        if overlap > 0.0 { squares / overlap } else { 0.0 }
+    }
+
+    #[inline(always)]
+    fn sum_of(&self, term: impl Fn(f32) -> f32) -> f32 {
+        crate::kernel::sum_in_lanes(self.blocks.as_flattened(), term)
+    }
+
+    /// Leaves the rotated values in `blocks`. Each pass flips signs, mixes each block by a Hadamard transform,
+    /// and deals its values out among all blocks.
+    #[inline(always)]
+    fn rotate(&mut self, values: impl Iterator<Item = f32>, dims: usize) {
+        let count = dims.div_ceil(SKETCH_DIMS);
+        self.blocks.clear();
+        self.blocks.resize(count, [0.0; SKETCH_DIMS]);
+        self.blocks.as_flattened_mut().iter_mut().zip(values).for_each(|(out, value)| *out = value);
+        for pass in 0..MIXING_PASSES {
+            if pass > 0 && count > 1 {
+                self.spare.clone_from(&self.blocks);
+                for (place, dealt) in self.spare.as_flattened().chunks_exact(count).enumerate() {
+                    self.blocks.iter_mut().zip(dealt).for_each(|(block, &value)| block[place] = value);
+                }
+            }
+            for (place, block) in (1_u64..).zip(&mut self.blocks) {
+                let seed = (place << 8 | pass).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                *block = mixed(block, (seed ^ seed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93));
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn mixed(block: &Block, signs: u64) -> Block {
+    const HALF: usize = SKETCH_DIMS / 2;
+    let signs = [signs as u32, (signs >> HALF) as u32];
+    let mut values: Block = std::array::from_fn(|dim| {
+        f32::from_bits(block[dim].to_bits() ^ (signs[dim / HALF] >> (dim % HALF) << 31)) / 8.0
+    });
+    for _ in 0..SKETCH_DIMS.ilog2() {
+        let (mut next, (low, high)) = ([[0.0; 2]; HALF], values.split_at(HALF));
+        for (pair, (low, high)) in next.iter_mut().zip(low.iter().zip(high)) {
+            *pair = [low + high, low - high];
+        }
+        values = transmute!(next);
+    }
+    values
+}
+
+/// A query, made ready to test sketches against.
+pub(super) struct Screen {
+    pub query: SketchQuery,
+    /// The score that one step of a sketch's dot product is worth, at factor 1.
+    unit: f64,
+}
+
+impl Screen {
+    pub fn new(values: &[i16], scale: f32) -> Self {
+        let mut sketcher = Sketcher::default();
+        sketcher.rotate(values.iter().map(|&value| value.into()), values.len());
+        let (narrow, narrow_scale) = narrowed(sketcher.blocks.as_flattened());
+        let values: Vec<i8> = narrow.collect();
+        let sum = |term: fn(i32) -> i32| values.iter().map(|&value| term(value.into())).sum::<i32>() as f32;
+        let offset = MARGIN * ERROR_SPREAD * sum(|value| value * value).sqrt() - 1.5 * sum(|value| value);
+        Self {
+            query: SketchQuery { values: values.as_chunks().0.to_vec(), offset: offset.ceil() as i32 },
+            unit: f64::from(scale) * f64::from(narrow_scale),
+        }
+    }
+
+    /// What the kernel must ask of a row that has to score this much more than the centre of its cell.
+    pub fn bar(&self, gap: f64) -> f32 {
+        (gap / self.unit) as f32
+    }
+}
