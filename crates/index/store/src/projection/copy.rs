@@ -54,8 +54,7 @@ impl FieldsCopy {
         let mut origins = vec![None; segment.rows() as usize];
         for batch in live.chunks(BATCH) {
             batch.iter().for_each(|&row| table.prefetch(segment.ordinal(row)));
-            let held =
-                |ordinal: Ordinal| Some((ordinal, table.lock(ordinal).held(Index::Keyword, at)?.born()));
+            let held = |ordinal: Ordinal| Some((ordinal, table.born_at(ordinal, Index::Keyword, at)?));
             let (rows, versions): (Vec<u32>, Vec<_>) =
                 batch.iter().filter_map(|&row| Some((row, held(segment.ordinal(row))?))).unzip();
             for (row, location) in rows.into_iter().zip(segment::locate_all(&keyword.segments, &versions)) {

@@ -129,16 +129,13 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
     /// Takes a document that this stage's view holds. Returns it if it is eligible, or would be had the
     /// other indexes received it.
     fn judge(&mut self, ordinal: Ordinal, score: f32) -> Option<Ranked> {
-        let document = self.reader.documents.table.lock(ordinal);
-        let versions = document.unsealed(&self.reader.view);
-        let revision = versions[F::INDEX]?.revision();
-        if self.same_revision && versions.values().flatten().any(|version| version.revision() != revision) {
+        let document = self.reader.documents.table.sight(ordinal, &self.reader.view);
+        let born = document.born;
+        if born[F::INDEX].is_none() || self.same_revision && document.has_mixed_revisions {
             return None;
         }
-        let born = versions.map(|version| version.map(|version| version.born()));
         // Adding zero turns -0.0 into 0.0, so that scores which compare equal also tie.
         let ranked = Ranked { score: score + 0.0, key: document.key, ordinal, born };
-        drop(document);
         if !self.pass.takes(&born) {
             return None;
         }

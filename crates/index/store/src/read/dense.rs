@@ -222,9 +222,10 @@ fn look_up(
             let ordinals = visible.map(|&row| keyword.ordinal(row));
             ordinals.clone().for_each(|ordinal| table.prefetch(ordinal));
             versions.clear();
-            versions.extend(ordinals.filter_map(|ordinal| {
-                Some((ordinal, table.lock(ordinal).held(Index::Dense, at.dense)?.born()))
-            }));
+            versions.extend(
+                ordinals
+                    .filter_map(|ordinal| Some((ordinal, table.born_at(ordinal, Index::Dense, at.dense)?))),
+            );
             for location in segment::locate_all(collector.segments, &versions).into_iter().flatten() {
                 matching[location.segment].push(location.row);
             }

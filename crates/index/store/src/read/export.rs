@@ -27,11 +27,11 @@ impl Store {
             if ordinal.0 % DOCUMENTS_BETWEEN_CHECKS == 0 {
                 check(stop).map_err(Halt::from)?;
             }
-            let document = self.documents.table.lock(ordinal);
-            let key = document.key;
+            let key = self.documents.table.key(ordinal);
             if Some(key) <= after || beyond.is_some_and(|beyond| key >= beyond) {
                 continue;
             }
+            let document = self.documents.table.lock(ordinal);
             let is_held = document.held(index, at).is_some();
             let deleted_revision = document.tombstone_at(index, at).map(|tombstone| tombstone.revision.get());
             drop(document);
@@ -65,7 +65,7 @@ impl Store {
         let (pinned, table) = (Pinned::new(store, at)?, &self.documents.table);
         let put_of = |key| {
             let ordinal = table.find(key)?;
-            let born = table.lock(ordinal).held(F::INDEX, at)?.born();
+            let born = table.born_at(ordinal, F::INDEX, at)?;
             let (segment, row) = pinned.row(ordinal, born).ok()?;
             segment.put(row, table, at)
         };

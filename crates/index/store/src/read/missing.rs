@@ -64,8 +64,7 @@ impl Reader<'_> {
     }
 
     fn id(&self, ordinal: Ordinal) -> Result<String, Halt> {
-        let born =
-            self.documents.table.lock(ordinal).unsealed(&self.view).map(|version| version.map(|v| v.born()));
+        let born = self.documents.table.sight(ordinal, &self.view).born;
         let (index, born) =
             born.iter().find_map(|(index, born)| Some((index, (*born)?))).ok_or(Halt::RowGone)?;
         with_index!(self, index, |pinned| pinned

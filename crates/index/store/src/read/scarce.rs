@@ -133,7 +133,7 @@ impl Scarcity {
             return None;
         }
         let (table, at) = (&reader.documents.table, reader.view.at[F::INDEX]);
-        let held = |&ordinal: &Ordinal| Some((ordinal, table.lock(ordinal).held(F::INDEX, at)?.born()));
+        let held = |&ordinal: &Ordinal| Some((ordinal, table.born_at(ordinal, F::INDEX, at)?));
         let versions: Vec<_> = self.rare.iter().filter_map(held).collect();
         let mut rows: Vec<_> =
             segments.iter().map(|segment| FixedBitSet::with_capacity(segment.rows() as usize)).collect();

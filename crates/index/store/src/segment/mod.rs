@@ -7,9 +7,12 @@ mod catalog;
 mod locator;
 mod write;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
 };
 
 pub use catalog::{Catalog, Span, StoredRow, StoredTombstone};
@@ -32,8 +35,24 @@ struct Life {
     ordinal: Ordinal,
     /// Counted from the segment's first commit.
     born: u32,
-    /// Stamped before the commit that ends the row is published, which is what orders it for readers.
-    died: AtomicU64,
+    /// Counted likewise, or one of the two marks. Stamped before the commit that ends the row is published,
+    /// which is what orders it for readers.
+    died: AtomicU32,
+}
+
+impl Life {
+    const ALIVE: u32 = u32::MAX;
+    /// It died so many years of commits after the segment began that the commit is kept apart.
+    const DIED_LATE: u32 = u32::MAX - 1;
+
+    /// What to stamp on a row that died. Late deaths go to `note_late` first.
+    fn death(span: Span, died: Commit, note_late: impl FnOnce()) -> u32 {
+        let offset = u32::try_from(died.0 - span.first.0).ok().filter(|&offset| offset < Self::DIED_LATE);
+        offset.unwrap_or_else(|| {
+            note_late();
+            Self::DIED_LATE
+        })
+    }
 }
 
 /// The bytes of a segment's rows that died at or before the floor.
@@ -73,6 +92,7 @@ pub struct Segment<F> {
     lives: Box<[Life]>,
     locator: Locator,
     deaths: Mutex<Deaths>,
+    late_deaths: Mutex<BTreeMap<u32, Commit>>,
 }
 
 impl<F: Format> Segment<F> {
@@ -83,12 +103,14 @@ impl<F: Format> Segment<F> {
         rows: impl Iterator<Item = (Ordinal, Commit, Commit)>,
     ) -> Result<Self, Damaged> {
         let catalog = Catalog::open(sections)?;
-        let mut dead = Vec::new();
+        let (mut dead, mut late_deaths) = (Vec::new(), BTreeMap::new());
         let lives = rows.enumerate().map(|(row, (ordinal, born, died))| {
+            let mut death = Life::ALIVE;
             if died != Commit::NEVER {
                 dead.push((died, row as u32));
+                death = Life::death(catalog.span, died, || _ = late_deaths.insert(row as u32, died));
             }
-            Life { ordinal, born: (born.0 - catalog.span.first.0) as u32, died: AtomicU64::new(died.0) }
+            Life { ordinal, born: (born.0 - catalog.span.first.0) as u32, died: death.into() }
         });
         let lives: Box<[Life]> = lives.collect();
         dead.sort_unstable();
@@ -102,6 +124,7 @@ impl<F: Format> Segment<F> {
             bytes: sections.size(),
             locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
             deaths: Mutex::new(deaths),
+            late_deaths: Mutex::new(late_deaths),
             catalog,
             lives,
         })
@@ -169,7 +192,11 @@ impl<F> Segment<F> {
 
     #[inline]
     pub fn died(&self, row: u32) -> Commit {
-        Commit(self.lives[row as usize].died.load(Ordering::Relaxed))
+        match self.lives[row as usize].died.load(Ordering::Acquire) {
+            Life::ALIVE => Commit::NEVER,
+            Life::DIED_LATE => self.late_deaths.lock()[&row],
+            offset => Commit(self.span().first.0 + u64::from(offset)),
+        }
     }
 
     /// Whether the index holds this row at `commit`.
@@ -217,7 +244,8 @@ impl<F> Segment<F> {
     pub fn end(&self, row: u32, died: Commit) {
         let mut deaths = self.deaths.lock();
         if self.died(row) == Commit::NEVER {
-            self.lives[row as usize].died.store(died.0, Ordering::Relaxed);
+            let death = Life::death(self.span(), died, || _ = self.late_deaths.lock().insert(row, died));
+            self.lives[row as usize].died.store(death, Ordering::Release);
             deaths.push(row);
         }
     }
@@ -285,4 +313,28 @@ pub fn locate_all<F>(segments: &[Arc<Segment<F>>], versions: &[(Ordinal, Commit)
         }));
     }
     locations
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{CommitStamp, DocKey, Index, Revision};
+    use tidemark_vector::TokenSegment;
+
+    use super::*;
+    use crate::table::Document;
+
+    #[test]
+    fn a_row_may_die_any_number_of_commits_after_its_birth() {
+        let stamp = CommitStamp { commit: Commit(7), ..CommitStamp::default() };
+        let version = Document::default().put(Index::Token, &stamp, Revision(1)).unwrap().version;
+        let content = &tidemark_vector::encode_tokens(&[1.0, 0.0], 2).unwrap();
+        let stored = StoredRow { key: DocKey::of("a"), id: "a", version };
+        for later in [1, u64::from(u32::MAX) - 2, u64::from(u32::MAX) - 1, u32::MAX.into(), 1 << 40] {
+            let rows = [NewRow { ordinal: Ordinal(0), stored, content }];
+            let span = Span { first: Commit(7), last: Commit(7) };
+            let segment = build::<TokenSegment>(span, &rows, &[]).unwrap();
+            segment.end(0, Commit(7 + later));
+            assert!(segment.is_visible(0, Commit(6 + later)) && !segment.is_visible(0, Commit(7 + later)));
+        }
+    }
 }

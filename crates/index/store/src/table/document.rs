@@ -33,6 +33,26 @@ impl Version {
         self.born.get()
     }
 
+    /// All but the birth: the revision and time, and then those of the first put.
+    pub(super) fn numbers(&self) -> [i64; 4] {
+        [
+            self.revision().0 as i64,
+            self.time.get().0,
+            self.first_revision.get().0 as i64,
+            self.first_time.get().0,
+        ]
+    }
+
+    pub(super) fn from_numbers(born: Commit, [revision, time, first_revision, first_time]: [i64; 4]) -> Self {
+        Self {
+            revision: Revision(revision as u64).into(),
+            born: born.into(),
+            time: Timestamp(time).into(),
+            first_revision: Revision(first_revision as u64).into(),
+            first_time: Timestamp(first_time).into(),
+        }
+    }
+
     /// Since when the index has had the document, if revisions up to `sealed` don't count.
     pub fn since(&self, sealed: Revision) -> Timestamp {
         if self.first_revision.get() > sealed { self.first_time.get() } else { self.time.get() }
@@ -61,19 +81,17 @@ pub struct Born {
     pub has_predecessor: bool,
 }
 
-#[derive(Default)]
+/// The most earlier versions, and the most tombstones, that an entry packs: one edit and one delete in each index.
+pub(super) const PACKED_PAST: usize = 3;
+
+/// Both lists are sorted by index and then commit. Within an index, revisions never fall.
+#[derive(Debug, Default)]
 pub struct Document {
     pub key: DocKey,
     /// Revision 0 where an index has had no put. It stays here after it is deleted.
-    latest: PerIndex<Version>,
-    past: Option<Box<Past>>,
-}
-
-/// Both lists are sorted by index and then commit. Within an index, revisions never fall.
-#[derive(Default)]
-struct Past {
-    versions: Vec<(Index, Version)>,
-    tombstones: SmallVec<[Tombstone; 3]>,
+    pub(super) latest: PerIndex<Version>,
+    pub(super) earlier: SmallVec<[(Index, Version); PACKED_PAST]>,
+    pub(super) tombstones: SmallVec<[Tombstone; PACKED_PAST]>,
 }
 
 impl Document {
@@ -82,12 +100,12 @@ impl Document {
     }
 
     fn earlier(&self, index: Index) -> &[(Index, Version)] {
-        let all = self.past.as_ref().map_or(&[][..], |past| &past.versions);
+        let all = &self.earlier;
         &all[all.partition_point(|entry| entry.0 < index)..all.partition_point(|entry| entry.0 <= index)]
     }
 
     pub fn tombstones(&self) -> &[Tombstone] {
-        self.past.as_ref().map_or(&[], |past| &past.tombstones)
+        &self.tombstones
     }
 
     /// The index's remembered versions above a revision, oldest first.
@@ -192,18 +210,15 @@ impl Document {
             std::mem::swap(&mut version, &mut self.latest[index]);
         }
         if version.revision() > Revision(0) {
-            let versions = &mut self.past.get_or_insert_default().versions;
+            let versions = &mut self.earlier;
             let place = versions.partition_point(|entry| (entry.0, entry.1.born()) < (index, version.born()));
-            if versions.is_empty() {
-                versions.reserve_exact(1);
-            }
             versions.insert(place, (index, version));
         }
     }
 
     /// Adds a delete that is known to be above the index's earlier ones.
     pub fn insert_tombstone(&mut self, index: Index, commit: Commit, revision: Revision) {
-        let tombstones = &mut self.past.get_or_insert_default().tombstones;
+        let tombstones = &mut self.tombstones;
         let place = tombstones.partition_point(|other| (other.index, other.commit.get()) <= (index, commit));
         tombstones.insert(place, Tombstone { index, commit: commit.into(), revision: revision.into() });
     }
@@ -232,41 +247,36 @@ impl Document {
     /// Forgets the index's versions and tombstones that were superseded at or before the floor.
     /// Returns whether a hold kept any of them.
     pub fn prune(&mut self, index: Index, retention: &Retention) -> bool {
-        let Some(past) = &mut self.past else { return false };
         let mut held = false;
 
-        let mut place = past.versions.partition_point(|entry| entry.0 < index);
+        let mut place = self.earlier.partition_point(|entry| entry.0 < index);
         let mut kept = place;
-        while let Some(&entry) = past.versions.get(place).filter(|entry| entry.0 == index) {
-            let next = past.versions.get(place + 1).filter(|next| next.0 == index);
+        while let Some(&entry) = self.earlier.get(place).filter(|entry| entry.0 == index) {
+            let next = self.earlier.get(place + 1).filter(|next| next.0 == index);
             let superseded = next.map_or(&self.latest[index], |next| &next.1).born();
             if superseded > retention.floor {
                 break;
             }
             if retention.sees(entry.1.born(), superseded) {
-                past.versions[kept] = entry;
+                self.earlier[kept] = entry;
                 kept += 1;
                 held = true;
             }
             place += 1;
         }
-        past.versions.drain(kept..place);
+        self.earlier.drain(kept..place);
 
         // A cursor on a held view may carry seals from any commit since the hold.
         let through =
-            |commit| past.tombstones.partition_point(|t| (t.index, t.commit.get()) <= (index, commit));
+            |commit| self.tombstones.partition_point(|t| (t.index, t.commit.get()) <= (index, commit));
         let (start, needed, recent) =
             (through(Commit::ZERO), through(retention.oldest()), through(retention.floor));
         let first_kept = needed.saturating_sub(1).max(start);
         held |= recent > first_kept + 1;
-        past.tombstones.drain(start..first_kept);
+        self.tombstones.drain(start..first_kept);
 
-        if past.versions.is_empty() {
-            past.versions = Vec::new();
-            past.tombstones.shrink_to_fit();
-            if past.tombstones.is_empty() {
-                self.past = None;
-            }
+        if self.earlier.len() < self.earlier.capacity() / 4 {
+            self.earlier.shrink_to_fit();
         }
         held
     }

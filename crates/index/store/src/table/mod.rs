@@ -5,6 +5,7 @@
 //! of where rows lie, so a merge does not touch it.
 
 mod document;
+mod entry;
 pub mod packed;
 
 use std::sync::{
@@ -13,17 +14,19 @@ use std::sync::{
 };
 
 pub use document::{Born, Document, Version};
+use entry::{Entry, Locked, Sighting};
 use hashbrown::HashTable;
-use parking_lot::{Mutex, MutexGuard, RwLock};
-use tidemark_core::DocKey;
+use parking_lot::RwLock;
+use tidemark_core::{Commit, DocKey, Index};
 use tidemark_segment::prefetch;
+use tidemark_wire::shard::View;
 
 /// A document's place in the table. It differs between replicas and restarts, so no answer may depend on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ordinal(pub u32);
 
 /// 8 MiB. Smaller chunks would lie among short-lived buffers, and keep their huge pages from being freed.
-const CHUNK_ENTRIES: usize = 1 << 16;
+const CHUNK_ENTRIES: usize = 1 << 17;
 /// The first entries have a chunk of their own, so that a small store stays small.
 const FIRST_ENTRIES: usize = 1 << 11;
 const SHELF_CHUNKS: usize = 1 << 8;
@@ -31,12 +34,6 @@ const SHELVES: usize = (1 << 32) / CHUNK_ENTRIES / SHELF_CHUNKS;
 
 /// Enough that growing one part of the key map holds its lock for a fraction of a millisecond.
 const KEY_MAPS: usize = 256;
-
-#[derive(Default)]
-#[repr(align(128))]
-struct Entry(Mutex<Document>);
-
-const _: () = assert!(size_of::<Entry>() == 128);
 
 type Lazy<T> = OnceLock<Box<[T]>>;
 
@@ -76,17 +73,30 @@ impl Table {
         &shelf[chunk % SHELF_CHUNKS].get_or_init(|| filled(CHUNK_ENTRIES))[place % CHUNK_ENTRIES]
     }
 
+    /// Unpacks the whole document, which the next three calls seldom need to.
     /// No key may be looked up while the guard is held.
+    pub fn lock(&self, ordinal: Ordinal) -> Locked<'_> {
+        self.entry(ordinal).lock()
+    }
+
     #[inline]
-    pub fn lock(&self, ordinal: Ordinal) -> MutexGuard<'_, Document> {
-        self.entry(ordinal).0.lock()
+    pub fn sight(&self, ordinal: Ordinal, view: &View) -> Sighting {
+        self.entry(ordinal).sight(view)
+    }
+
+    /// The birth of the version that the index holds at `commit`, whatever the other indexes have deleted.
+    #[inline]
+    pub fn born_at(&self, ordinal: Ordinal, index: Index, commit: Commit) -> Option<Commit> {
+        self.entry(ordinal).born_at(index, commit)
+    }
+
+    pub fn key(&self, ordinal: Ordinal) -> DocKey {
+        self.entry(ordinal).key()
     }
 
     #[inline]
     pub fn prefetch(&self, ordinal: Ordinal) {
-        let entry = std::ptr::from_ref(self.entry(ordinal)).cast::<u8>();
-        prefetch(entry);
-        prefetch(entry.wrapping_add(64));
+        prefetch(self.entry(ordinal));
     }
 
     pub fn ordinals(&self) -> impl Iterator<Item = Ordinal> + use<> {
@@ -102,7 +112,7 @@ impl Table {
         self.find_in(&map, key).unwrap_or_else(|| {
             let ordinal = Ordinal(self.length.fetch_add(1, Ordering::AcqRel));
             assert!(ordinal.0 < u32::MAX, "a partition holds fewer than 2^32 documents");
-            self.lock(ordinal).key = key;
+            self.entry(ordinal).set_key(key);
             map.insert_unique(spread(tag(key)), (tag(key), ordinal), |entry| spread(entry.0));
             ordinal
         })
@@ -132,7 +142,7 @@ impl Table {
     }
 
     fn find_in(&self, map: &HashTable<(u32, Ordinal)>, key: DocKey) -> Option<Ordinal> {
-        let found = map.find(spread(tag(key)), |entry| entry.0 == tag(key) && self.lock(entry.1).key == key);
+        let found = map.find(spread(tag(key)), |entry| entry.0 == tag(key) && self.key(entry.1) == key);
         found.map(|entry| entry.1)
     }
 }

@@ -1,4 +1,4 @@
-//! Unsigned integers of six or seven bytes, which let a document fit in two cache lines.
+//! Unsigned integers of six or seven bytes, which keep versions and tombstones small.
 
 use tidemark_core::{Commit, Revision, Timestamp};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};

@@ -1,0 +1,366 @@
+//! A document as the table keeps it: one cache line, which is all that most documents ever need.
+//!
+//! The line starts with the key and the births of the latest versions. For a document with no deletes and no
+//! version newer than the view, that settles eligibility. Everything else is read seldom, so it is kept as
+//! differences, in varints: the indexes mostly have the same revision, at about the same time. A long history
+//! stays unpacked, as every change would have to rewrite it.
+
+use std::ops::{Deref, DerefMut};
+
+use parking_lot::{Mutex, MutexGuard};
+use tidemark_core::{Commit, DocKey, Index, PerIndex, Revision};
+use tidemark_wire::shard::View;
+use zerocopy::{Unalign, little_endian::U32};
+
+use super::document::{Document, PACKED_PAST, Tombstone, Version};
+
+/// What is left of the line.
+const INLINE_BYTES: usize = 33;
+/// Six versions of five numbers and an index, and three tombstones, with every number at its longest.
+const MAX_PACKED_BYTES: usize = 2 * PACKED_PAST * (5 * 9 + 1) + PACKED_PAST * (2 * 9 + 1);
+
+#[derive(Default)]
+#[repr(align(64))]
+pub struct Entry(Mutex<Stored>);
+
+const _: () = assert!(size_of::<Entry>() == 64);
+
+#[derive(Default)]
+struct Stored {
+    key: DocKey,
+    /// The low halves of the latest versions' births; 0 where an index has none.
+    born: PerIndex<U32>,
+    outline: Outline,
+    body: Body,
+}
+
+enum Body {
+    Inline([u8; INLINE_BYTES]),
+    Long(Unalign<Box<[u8]>>),
+    Unpacked(Unalign<Box<Document>>),
+}
+
+impl Default for Body {
+    fn default() -> Self {
+        Self::Inline([0; INLINE_BYTES])
+    }
+}
+
+/// Two flags, and above them two counts that stop at [`PACKED_PAST`]: earlier versions, then tombstones.
+#[derive(Clone, Copy, Default)]
+struct Outline(u8);
+
+impl Outline {
+    const MIXED_REVISIONS: u8 = 1;
+    /// Some birth does not fit 32 bits, so the body has them all.
+    const LATE_BIRTHS: u8 = 2;
+
+    fn of(document: &Document) -> Self {
+        let latest = || Index::ALL.into_iter().filter_map(|index| document.latest(index));
+        let revisions = || latest().map(Version::revision);
+        let is_mixed = revisions().min() != revisions().max();
+        let is_late = latest().any(|version| version.born().0 > u32::MAX.into());
+        let count = |length: usize| length.min(PACKED_PAST) as u8;
+        let counts = count(document.earlier.len()) << 2 | count(document.tombstones.len()) << 4;
+        Self((u8::from(is_mixed) * Self::MIXED_REVISIONS) | (u8::from(is_late) * Self::LATE_BIRTHS) | counts)
+    }
+
+    fn has(self, flag: u8) -> bool {
+        self.0 & flag != 0
+    }
+
+    fn earlier(self) -> u8 {
+        self.0 >> 2 & 3
+    }
+
+    fn tombstones(self) -> u8 {
+        self.0 >> 4
+    }
+
+    /// Whether each index holds its latest version from the birth that the line gives.
+    #[inline]
+    fn is_plain(self) -> bool {
+        self.tombstones() == 0 && !self.has(Self::LATE_BIRTHS)
+    }
+}
+
+/// What a view has of a document.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sighting {
+    pub key: DocKey,
+    /// The birth of the unsealed version in each pinned index.
+    pub born: PerIndex<Option<Commit>>,
+    /// Whether those versions differ in revision.
+    pub has_mixed_revisions: bool,
+}
+
+impl Sighting {
+    fn of(document: &Document, view: &View) -> Self {
+        let versions = document.unsealed(view);
+        let revisions = || versions.values().flatten().map(|version| version.revision());
+        Self {
+            key: document.key,
+            born: versions.map(|version| version.map(Version::born)),
+            has_mixed_revisions: revisions().min() != revisions().max(),
+        }
+    }
+}
+
+impl Stored {
+    #[inline]
+    fn born(&self, index: Index) -> Option<Commit> {
+        Some(Commit(self.born[index].get().into())).filter(|&born| born > Commit::ZERO)
+    }
+}
+
+impl Entry {
+    pub fn key(&self) -> DocKey {
+        self.0.lock().key
+    }
+
+    pub fn set_key(&self, key: DocKey) {
+        self.0.lock().key = key;
+    }
+
+    #[inline]
+    pub fn sight(&self, view: &View) -> Sighting {
+        let stored = self.0.lock();
+        let born = PerIndex::from_fn(|index| stored.born(index));
+        if stored.outline.is_plain()
+            && Index::ALL.into_iter().all(|index| born[index] <= Some(view.at[index]))
+        {
+            Sighting {
+                key: stored.key,
+                born,
+                has_mixed_revisions: stored.outline.has(Outline::MIXED_REVISIONS),
+            }
+        } else {
+            Sighting::of(&Locked::new(stored), view)
+        }
+    }
+
+    #[inline]
+    pub fn born_at(&self, index: Index, commit: Commit) -> Option<Commit> {
+        let stored = self.0.lock();
+        match stored.born(index) {
+            born if stored.outline.is_plain() && born <= Some(commit) => born,
+            _ => Locked::new(stored).held(index, commit).map(Version::born),
+        }
+    }
+
+    pub fn lock(&self) -> Locked<'_> {
+        Locked::new(self.0.lock())
+    }
+}
+
+/// A document, unpacked while its entry is locked. It is packed again if it was changed.
+pub struct Locked<'a> {
+    stored: MutexGuard<'a, Stored>,
+    /// The document, if the entry keeps it unpacked. Otherwise it is `unpacked`.
+    taken: Option<Box<Document>>,
+    unpacked: Document,
+    is_changed: bool,
+}
+
+impl<'a> Locked<'a> {
+    fn new(stored: MutexGuard<'a, Stored>) -> Self {
+        let mut locked = Self { stored, taken: None, unpacked: Document::default(), is_changed: false };
+        let Self { stored, taken, unpacked, .. } = &mut locked;
+        if let Body::Inline(bytes) = &stored.body {
+            unpack(stored, bytes, unpacked);
+            return locked;
+        }
+        // A pointer that is not aligned can be moved, but not borrowed.
+        match std::mem::take(&mut stored.body) {
+            Body::Long(bytes) => {
+                let bytes = bytes.into_inner();
+                unpack(stored, &bytes, unpacked);
+                stored.body = Body::Long(Unalign::new(bytes));
+            }
+            Body::Unpacked(document) => *taken = Some(document.into_inner()),
+            Body::Inline(_) => unreachable!("it was unpacked above"),
+        }
+        locked
+    }
+
+    fn store(&mut self) {
+        let outline = Outline::of(self);
+        let low_half = |version: &Version| U32::new(version.born().0 as u32);
+        self.stored.born = self.latest.map(low_half);
+        self.stored.outline = outline;
+        if self.earlier.len().max(self.tombstones.len()) > PACKED_PAST {
+            self.taken.get_or_insert_with(|| Box::new(std::mem::take(&mut self.unpacked)));
+            return;
+        }
+        let mut buffer = [0; MAX_PACKED_BYTES];
+        let length = pack(self, outline, &mut buffer);
+        self.stored.body = match buffer.first_chunk() {
+            Some(&inline) if length <= INLINE_BYTES => Body::Inline(inline),
+            _ => Body::Long(Unalign::new(buffer[..length].into())),
+        };
+        self.taken = None;
+    }
+}
+
+impl Deref for Locked<'_> {
+    type Target = Document;
+
+    #[inline]
+    fn deref(&self) -> &Document {
+        self.taken.as_deref().unwrap_or(&self.unpacked)
+    }
+}
+
+impl DerefMut for Locked<'_> {
+    fn deref_mut(&mut self) -> &mut Document {
+        self.is_changed = true;
+        self.taken.as_deref_mut().unwrap_or(&mut self.unpacked)
+    }
+}
+
+impl Drop for Locked<'_> {
+    fn drop(&mut self) {
+        if self.is_changed {
+            self.store();
+        }
+        if let Some(document) = self.taken.take() {
+            self.stored.body = Body::Unpacked(Unalign::new(document));
+        }
+    }
+}
+
+/// A version's numbers as differences from those of a like one. With none, a first put is like the put itself.
+fn differences(version: &Version, like: Option<&Version>) -> [i64; 4] {
+    let own = version.numbers();
+    let base = like.map_or([0, 0, own[0], own[1]], Version::numbers);
+    std::array::from_fn(|place| own[place] - base[place])
+}
+
+fn restored(born: Commit, differences: [i64; 4], like: Option<&Version>) -> Version {
+    let base = like.map_or([0, 0, differences[0], differences[1]], Version::numbers);
+    Version::from_numbers(born, std::array::from_fn(|place| base[place] + differences[place]))
+}
+
+/// Returns the length. Each latest version follows the one before; the past follows its index's latest version.
+fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
+    fn write(buffer: &mut [u8], length: &mut usize, value: impl serde::Serialize) {
+        *length += postcard::to_slice(&value, &mut buffer[*length..]).expect("the buffer has room").len();
+    }
+    let (mut length, mut like) = (0, None);
+    for index in Index::ALL {
+        if outline.has(Outline::LATE_BIRTHS) {
+            write(buffer, &mut length, document.latest[index].born().0);
+        }
+        if let Some(version) = document.latest(index) {
+            write(buffer, &mut length, differences(version, like.replace(version)));
+        }
+    }
+    for (index, version) in &document.earlier {
+        let latest = &document.latest[*index];
+        let age = latest.born().0 - version.born().0;
+        write(buffer, &mut length, (*index as u8, age, differences(version, Some(latest))));
+    }
+    for &Tombstone { index, commit, revision } in &document.tombstones {
+        let latest = &document.latest[index];
+        let later = commit.get().0 as i64 - latest.born().0 as i64;
+        write(
+            buffer,
+            &mut length,
+            (index as u8, later, revision.get().0 as i64 - latest.revision().0 as i64),
+        );
+    }
+    length
+}
+
+fn unpack(stored: &Stored, mut bytes: &[u8], document: &mut Document) {
+    fn read<T: serde::de::DeserializeOwned>(bytes: &mut &[u8]) -> T {
+        let value;
+        (value, *bytes) = postcard::take_from_bytes(bytes).expect("an entry reads back as it was packed");
+        value
+    }
+    let (bytes, mut like) = (&mut bytes, None);
+    document.key = stored.key;
+    for index in Index::ALL {
+        let is_late = stored.outline.has(Outline::LATE_BIRTHS);
+        let born = Commit(if is_late { read(bytes) } else { stored.born[index].get().into() });
+        if born > Commit::ZERO {
+            document.latest[index] = restored(born, read(bytes), like.as_ref());
+            like = Some(document.latest[index]);
+        }
+    }
+    for _ in 0..stored.outline.earlier() {
+        let (index, age, differences): (u8, u64, _) = read(bytes);
+        let index = Index::ALL[usize::from(index)];
+        let latest = &document.latest[index];
+        document.earlier.push((index, restored(Commit(latest.born().0 - age), differences, Some(latest))));
+    }
+    for _ in 0..stored.outline.tombstones() {
+        let (index, later, higher): (u8, i64, i64) = read(bytes);
+        let index = Index::ALL[usize::from(index)];
+        let latest = &document.latest[index];
+        let commit = Commit(latest.born().0.strict_add_signed(later)).into();
+        let revision = Revision(latest.revision().0.strict_add_signed(higher)).into();
+        document.tombstones.push(Tombstone { index, commit, revision });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use tidemark_core::{CommitStamp, Timestamp};
+
+    use super::*;
+    use crate::retention::Retention;
+
+    fn keeping_from(floor: Commit) -> Retention {
+        let mut retention = Retention::default();
+        retention.floor = floor;
+        retention
+    }
+
+    fn stamp(commit: u64, time: i64) -> CommitStamp {
+        CommitStamp { commit: Commit(commit), time: Timestamp(time), ..CommitStamp::default() }
+    }
+
+    #[test]
+    fn an_entry_keeps_exactly_what_a_plain_document_does() {
+        for seed in 0..2000 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let (entry, mut plain) = (Entry::default(), Document::default());
+            let step = 1 << [0, 8, 30, 42][random.random_range(0..4)];
+            let (mut commit, mut revision) = (0, 1);
+            for _ in 0..20 {
+                commit += random.random_range(1..=step);
+                revision += random.random_range(0..=step * 32) * u64::from(random.random_bool(0.3));
+                let (index, action) = (Index::ALL[random.random_range(0..3)], random.random_range(0..6));
+                let (at, revision) = (stamp(commit, commit as i64 * 3), Revision(revision));
+                let change = |document: &mut Document| match action {
+                    0 if revision > document.deleted(index, at.commit) => {
+                        document.insert_tombstone(index, at.commit, revision)
+                    }
+                    1 => drop(document.prune(index, &keeping_from(at.commit))),
+                    _ => drop(document.put(index, &at, revision)),
+                };
+                change(&mut plain);
+                change(&mut entry.lock());
+                assert_eq!(format!("{:?}", *entry.lock()), format!("{plain:?}"));
+
+                let at = PerIndex::from_fn(|_| Commit(commit.saturating_sub(random.random_range(0..=step))));
+                let view = View { at, seals: at };
+                assert_eq!(entry.sight(&view), Sighting::of(&plain, &view));
+                assert_eq!(entry.born_at(index, at[index]), plain.held(index, at[index]).map(Version::born));
+            }
+        }
+    }
+
+    #[test]
+    fn a_document_that_was_edited_months_after_its_arrival_fits_its_line() {
+        let entry = Entry::default();
+        for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
+            entry.lock().put(index, &stamp(10, 1_800_000_000_000 + lag_ms), Revision(1));
+            entry.lock().put(index, &stamp(90_000_000, 1_810_000_000_000 + lag_ms), Revision(40));
+            entry.lock().prune(index, &keeping_from(Commit(90_000_000)));
+        }
+        assert!(matches!(entry.0.lock().body, Body::Inline(_)));
+    }
+}
