@@ -14,7 +14,8 @@ pub struct Shape {
 #[derive(Clone, Copy, Debug)]
 pub struct StoreConfig {
     pub shape: Shape,
-    /// The largest merge in memory. It delays the next commit, so it should take well under 100 ms.
+    /// The largest merge in memory. It must hold seven of a busy partition's keyword steps, or those pile up until
+    /// the checkpoint; and it takes about 50 ms, which on a small machine delays the next step.
     pub max_memory_merge_bytes: u64,
     /// A file may always grow to this size, however small the store is.
     pub min_file_cap_bytes: u64,
@@ -37,7 +38,7 @@ impl StoreConfig {
     pub fn new(slots: SlotRange, dense_dims: usize, token_dims: usize) -> Self {
         Self {
             shape: Shape { slots, dense_dims, token_dims },
-            max_memory_merge_bytes: 8 << 20,
+            max_memory_merge_bytes: 16 << 20,
             min_file_cap_bytes: 16 << 20,
             file_cap_permille: 100,
             max_garbage_percent: 15,

@@ -208,6 +208,9 @@ impl<F> Segment<F> {
     /// The rows that the index holds at `commit`. Unless the segment has later births, this costs only a copy
     /// of the bits and a step for each later death.
     pub fn visible_set(&self, commit: Commit) -> FixedBitSet {
+        if self.span().first > commit {
+            return FixedBitSet::with_capacity(self.rows() as usize);
+        }
         let (mut visible, revived) = {
             let deaths = self.deaths.lock();
             let by_then = deaths.rows.partition_point(|&row| self.died(row) <= commit);
