@@ -129,7 +129,12 @@ impl Report {
             f,
             "  the {} {case} {drained}; acknowledged p99 was {before} ms before and {during} during",
             disturbance.index
-        )
+        )?;
+        let windows: Vec<_> = disturbance.acknowledged_in_calm_windows.iter().rev().map(each_p99).collect();
+        if windows.len() > 1 {
+            writeln!(f, "  in calm windows as long as the {case}, it was {}", windows.join(", "))?;
+        }
+        Ok(())
     }
 
     fn checks(&self, f: &mut Formatter<'_>) -> fmt::Result {

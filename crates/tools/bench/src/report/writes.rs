@@ -48,6 +48,8 @@ pub struct Disturbance {
     /// From its end until the index's writes were searchable in time again. `None` if that never came.
     pub drain_seconds: Option<Seconds>,
     pub acknowledged_before: PerIndex<Summary>,
+    /// The same time in windows as long as the disturbance, which show how far p99 moves by chance.
+    pub acknowledged_in_calm_windows: Vec<PerIndex<Summary>>,
     /// Until it had drained.
     pub acknowledged_during: PerIndex<Summary>,
 }
@@ -64,8 +66,15 @@ impl Disturbance {
         let drained = probed.filter(in_time).map(|(sent, _)| sent).reduce(f64::min);
         let each_index =
             |during: Range<Seconds>| PerIndex::from_fn(|index| acknowledged(run, index, &during));
+        let length = during.end - during.start;
+        let calm_windows = (1..)
+            .map(|back| during.start - f64::from(back) * length)
+            .take_while(|start| *start >= plan.measured().start);
         Some(Self {
             index,
+            acknowledged_in_calm_windows: calm_windows
+                .map(|start| each_index(start..start + length))
+                .collect(),
             drain_seconds: drained.map(|time| time - during.end),
             acknowledged_before: each_index(plan.measured().start..during.start),
             acknowledged_during: each_index(during.start..drained.unwrap_or(plan.measured().end)),
