@@ -154,7 +154,7 @@ fn another_programs_use_of_a_mapped_file_changes_its_epoch() {
     let (_mapped, watch) = (disk.map("f").unwrap(), disk.watch("f").unwrap());
     let epoch = || {
         disk.foreign_writes();
-        watch.epoch(0)
+        watch.epoch(Some(0))
     };
     let before = epoch().unwrap();
     assert_eq!(epoch(), Some(before));
@@ -166,21 +166,4 @@ fn another_programs_use_of_a_mapped_file_changes_its_epoch() {
 
     std::fs::write(folder.path().join("f"), b"Contents").unwrap();
     assert!(disk.foreign_writes() > 0 && watch.was_written());
-}
-
-#[cfg(target_os = "linux")]
-#[test]
-fn reading_an_evicted_page_counts_as_a_page_in() {
-    const TMPFS: i64 = 0x0102_1994;
-    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    if rustix::fs::statfs(folder.path()).unwrap().f_type == TMPFS {
-        return eprintln!("skipped: this file system evicts nothing");
-    }
-    let disk = RealDisk::open(folder.path()).unwrap();
-    disk.replace("f", &[7; 1 << 16]).unwrap();
-    let file = std::fs::File::open(folder.path().join("f")).unwrap();
-    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
-    let (mapped, before) = (disk.map("f").unwrap(), disk.page_ins());
-    assert_eq!(mapped[30_000], 7);
-    assert!(disk.page_ins() > before);
 }

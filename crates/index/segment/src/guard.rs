@@ -51,7 +51,7 @@ impl Guard {
     }
 
     /// Brings the files' watches up to date too, which makes it all that their epochs need.
-    fn page_ins(&self) -> u64 {
+    fn page_ins(&self) -> Option<u64> {
         self.disk.foreign_writes();
         self.disk.page_ins()
     }
@@ -211,7 +211,7 @@ impl Reads {
     }
 
     fn verify(&self, with_earlier: bool) {
-        let mut known: Option<(&Arc<Guard>, u64)> = None;
+        let mut known: Option<(&Arc<Guard>, Option<u64>)> = None;
         for FileReads { file, recent, earlier } in &self.files {
             let same_disk = known.filter(|(guard, _)| Arc::ptr_eq(guard, &file.guard));
             let (_, page_ins) =

@@ -284,8 +284,8 @@ impl Disk for MemoryDisk {
         self.0.lock().foreign_writes
     }
 
-    fn page_ins(&self) -> u64 {
-        self.0.lock().page_ins
+    fn page_ins(&self) -> Option<u64> {
+        Some(self.0.lock().page_ins)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -8,6 +8,7 @@
 //! or kept in part.
 
 mod memory;
+mod page_ins;
 mod real;
 pub mod state_file;
 mod watch;
@@ -38,8 +39,9 @@ pub trait Disk: Send + Sync {
     /// Rises when a watched file is written to. Asking brings every [`Watch`] up to date, and does not block.
     fn foreign_writes(&self) -> u64;
 
-    /// Rises before anything that this process reads from a device can be seen. It takes a few microseconds.
-    fn page_ins(&self) -> u64;
+    /// Rises before a mapped page that this process reads from a device can be seen. Nothing, if that cannot be
+    /// told just now. It takes a few microseconds.
+    fn page_ins(&self) -> Option<u64>;
 
     /// Atomically renames a file, replacing any file at `to` and making any missing folders above it.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 
 use super::{
     Disk, File, Space, Watch, check_path, folder_of,
-    watch::{self, Watcher},
+    page_ins::{self, excused},
+    watch::Watcher,
 };
 
 const LOCK_FILE: &str = "LOCK";
@@ -49,7 +50,7 @@ impl RealDisk {
     fn at<T>(&self, path: &str, action: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         check_path(path)?;
         let path = self.root.join(path);
-        action(&path).map_err(naming(&path))
+        excused(|| action(&path)).map_err(naming(&path))
     }
 
     fn make_folder_for(&self, path: &str) -> io::Result<()> {
@@ -82,7 +83,7 @@ impl Disk for RealDisk {
             let mapping = unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }?;
             // Otherwise each miss reads megabytes around it, which evict what the next search needs.
             mapping.advise(memmap2::Advice::Random)?;
-            Ok(Bytes::from_owner(mapping))
+            Ok(Bytes::from_owner(Mapping(Some(mapping))))
         })
     }
 
@@ -94,13 +95,14 @@ impl Disk for RealDisk {
         self.watcher.foreign_writes()
     }
 
-    fn page_ins(&self) -> u64 {
-        watch::page_ins()
+    fn page_ins(&self) -> Option<u64> {
+        page_ins::count()
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.make_folder_for(to)?;
-        self.at(from, |from| self.at(to, |to| fs::rename(from, to)))
+        let to = self.at(to, |to| Ok(to.to_owned()))?;
+        self.at(from, |from| fs::rename(from, &to).map_err(naming(&to)))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
@@ -137,6 +139,21 @@ impl Disk for RealDisk {
     }
 }
 
+/// Unmapping a removed file is what frees its blocks, which may read the disk.
+struct Mapping(Option<memmap2::Mmap>);
+
+impl AsRef<[u8]> for Mapping {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_deref().unwrap_or_default()
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        excused(|| self.0 = None);
+    }
+}
+
 struct RealFile {
     file: fs::File,
     path: PathBuf,
@@ -144,12 +161,12 @@ struct RealFile {
 
 impl File for RealFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        (&self.file).write_all(bytes).map_err(naming(&self.path))
+        excused(|| (&self.file).write_all(bytes)).map_err(naming(&self.path))
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, offset).map_err(naming(&self.path))?;
+        excused(|| self.file.read_exact_at(&mut bytes, offset)).map_err(naming(&self.path))?;
         Ok(bytes.into())
     }
 
@@ -158,11 +175,11 @@ impl File for RealFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size).map_err(naming(&self.path))
+        excused(|| self.file.set_len(size)).map_err(naming(&self.path))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().map_err(naming(&self.path))
+        excused(|| self.file.sync_data()).map_err(naming(&self.path))
     }
 }
 

@@ -16,9 +16,9 @@ pub struct Watch {
 
 impl Watch {
     /// While this stays the same, so does the file's memory. Nothing, if it may change at any moment.
-    pub fn epoch(&self, page_ins: u64) -> Option<u64> {
+    pub fn epoch(&self, page_ins: Option<u64>) -> Option<u64> {
         let uses = self.uses.load(SeqCst);
-        (!self.is_exposed.load(SeqCst)).then_some(page_ins + uses)
+        (!self.is_exposed.load(SeqCst)).then_some(page_ins? + uses)
     }
 
     pub fn was_written(&self) -> bool {
@@ -34,17 +34,6 @@ impl Watch {
     fn exposed() -> Self {
         Self { is_exposed: true.into(), ..Self::default() }
     }
-}
-
-/// Blocks count from the moment that they are asked for. Faults cover file systems that count no blocks.
-pub(super) fn page_ins() -> u64 {
-    // SAFETY: the structure is plain numbers, and the call only fills it in.
-    let usage = unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        assert_eq!(libc::getrusage(libc::RUSAGE_SELF, &mut usage), 0, "a process can read its own usage");
-        usage
-    };
-    usage.ru_inblock as u64 + usage.ru_majflt as u64
 }
 
 pub(super) use system::Watcher;

@@ -145,7 +145,7 @@ impl Disk for InterruptingDisk {
         self.0.foreign_writes()
     }
 
-    fn page_ins(&self) -> u64 {
+    fn page_ins(&self) -> Option<u64> {
         self.0.page_ins()
     }
 
