@@ -7,7 +7,7 @@ use std::{
 };
 
 use fixedbitset::{Block, FixedBitSet};
-use tidemark_core::{Condition, Filter, Scalar};
+use tidemark_core::{Condition, Filter};
 use tidemark_segment::{RowFilter, list_bits};
 
 use crate::{
@@ -324,20 +324,28 @@ impl Codes {
 /// The places of the field's terms that meet the condition, as ranges that are disjoint and not empty.
 fn terms_matching(field: &Field<'_>, condition: &Condition) -> Vec<Range<usize>> {
     let mut ranges = match condition {
-        Condition::AnyOf(values) => values.iter().map(|value| locate(field, value).0).collect(),
+        Condition::AnyOf(values) => {
+            values.iter().map(|value| locate(field, &term::of_scalar(value))).collect()
+        }
         Condition::Range(lower, upper) => {
-            let mut range = 0..field.term_count();
-            for (bound, is_lower) in [(lower, true), (upper, false)] {
-                let (Bound::Included(value) | Bound::Excluded(value)) = bound else { continue };
-                let (equal, kind) = locate(field, value);
-                let allowed = match (is_lower, matches!(bound, Bound::Included(_))) {
-                    (true, true) => equal.start..kind.end,
-                    (true, false) => equal.end..kind.end,
-                    (false, true) => kind.start..equal.end,
-                    (false, false) => kind.start..equal.start,
-                };
-                range = range.start.max(allowed.start)..range.end.min(allowed.end);
-            }
+            let [lower, upper] = [lower, upper].map(|bound| bound.as_ref().map(term::of_scalar));
+            let [low_kind, high_kind] = [&lower, &upper].map(|bound| match bound {
+                Bound::Included(term) | Bound::Excluded(term) => Some(term[0]),
+                Bound::Unbounded => None,
+            });
+            // An open side ends where the other side's kind does, and no value lies between two kinds.
+            let start = match &lower {
+                _ if low_kind.zip(high_kind).is_some_and(|(low, high)| low != high) => return Vec::new(),
+                Bound::Included(term) => locate(field, term).start,
+                Bound::Excluded(term) => locate(field, term).end,
+                Bound::Unbounded => high_kind.map_or(0, |kind| field.seek(|term| term[0] < kind)),
+            };
+            let end = match &upper {
+                Bound::Included(term) => locate(field, term).end,
+                Bound::Excluded(term) => locate(field, term).start,
+                Bound::Unbounded => field.seek(|term| low_kind.is_none_or(|kind| term[0] <= kind)),
+            };
+            let range = start..end;
             Vec::from([range])
         }
     };
@@ -347,11 +355,8 @@ fn terms_matching(field: &Field<'_>, condition: &Condition) -> Vec<Range<usize>>
     ranges
 }
 
-/// The places of the terms equal to a value (one at most), and of all terms of its kind.
-fn locate(field: &Field<'_>, value: &Scalar) -> (Range<usize>, Range<usize>) {
-    let wanted = term::of_scalar(value);
-    (
-        field.seek(|term| term < &wanted[..])..field.seek(|term| term <= &wanted[..]),
-        field.seek(|term| term[0] < wanted[0])..field.seek(|term| term[0] <= wanted[0]),
-    )
+/// The place of a term, or an empty range where it would be.
+fn locate(field: &Field<'_>, wanted: &[u8]) -> Range<usize> {
+    let place = field.seek(|term| term < wanted);
+    place..place + usize::from(place < field.term_count() && field.term(place) == wanted)
 }

@@ -6,7 +6,7 @@ use super::{Run, candidates::Candidate, kernels::Kernels, plan::Plan, probe::BAT
 use crate::bm25;
 
 /// Rows are gathered over windows up to this many. Fewer would raise the threshold sooner, but cost more each.
-const WORTH_SCORING: usize = 8;
+const WORTH_SCORING: usize = 24;
 
 /// Rows of one segment, ascending.
 #[derive(Default)]

@@ -10,8 +10,8 @@
 use super::{Ranking, plan::Plan};
 
 /// Standard deviations of room for luck, and further places for when few are expected.
-const DEVIATIONS: f32 = 2.0;
-const SPARE_PLACES: f32 = 1.5;
+const DEVIATIONS: f32 = 1.5;
+const SPARE_PLACES: f32 = 0.7;
 
 /// How many rows pass the filter, or how many of those hold a word.
 #[derive(Clone, Copy, Default)]
@@ -82,7 +82,7 @@ impl Guess {
     /// Follows the list as it gains rows. A look takes time in proportion to its length.
     pub fn note_offers(&mut self, rows: usize, ranking: &dyn Ranking) {
         self.offered += rows;
-        if self.ahead.is_some_and(|ahead| self.offered > ahead / 8) {
+        if self.ahead.is_some_and(|ahead| self.offered > ahead / 4) {
             self.look(ranking);
         }
     }

@@ -200,6 +200,6 @@ pub(super) fn plan<'a>(
             plans.push(Plan::new(place, source, lists, binding));
         }
     }
-    plans.sort_by_key(|plan| plan.lengths.rows());
+    plans.sort_by_cached_key(|plan| plan.lengths.rows());
     Ok(plans)
 }

@@ -42,6 +42,7 @@ impl Probes {
         let (postings, decoded, mut found) = (&lists[index].postings, &mut self.decoded[index], 0);
         match &postings.rows {
             Rows::Dense(bitmap) => {
+                batch.iter().for_each(|&item| prefetch(bitmap.words, row_of(item) as usize / 64));
                 for (at, &item) in batch.iter().enumerate() {
                     self.hits[found % BATCH] = at as u8;
                     found += usize::from(bitmap.contains(row_of(item)));

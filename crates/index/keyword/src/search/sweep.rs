@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use super::{
     candidates::Candidate,
-    kernels::{Dense, Kernels, LINE_ROWS, Table},
+    kernels::{Dense, Kernels, Table},
     plan::{List, Plan},
     stream::Stream,
     window::Window,
@@ -38,6 +38,8 @@ impl Sums {
 
 pub(super) struct Sweep {
     sums: Box<Sums>,
+    /// Dense lists have left their sums behind.
+    is_dirty: bool,
     /// The filter's, and then one for each sparse list.
     streams: Vec<Stream>,
     /// The places in each stream that the current step covers.
@@ -59,7 +61,7 @@ fn table(list: &List<'_>, zone: usize, window: &Window) -> Table {
 impl Sweep {
     pub fn new(terms: usize) -> Self {
         let streams = (0..=terms).map(|_| Stream::default()).collect();
-        Self { sums: Box::new(Sums([[0; 64]; _])), streams, places: vec![0..0; terms + 1] }
+        Self { sums: Box::new(Sums([[0; 64]; _])), is_dirty: false, streams, places: vec![0..0; terms + 1] }
     }
 
     pub fn forget(&mut self, lists: usize) {
@@ -107,6 +109,9 @@ impl Sweep {
         if leaving == 0 {
             return;
         }
+        if std::mem::take(&mut self.is_dirty) {
+            self.sums.0[..MAX_ZONE_ROWS / 64].fill([0; 64]);
+        }
         let (leaving, others) = self.streams[streams].split_at_mut(leaving);
         for start in window.rows.clone().step_by(STEP) {
             let end = start + STEP as u32;
@@ -137,22 +142,53 @@ impl Sweep {
     ) {
         let needs = window.needs(&window.rest(window.added));
         let mut dense = Vec::with_capacity(window.added - plan.sparse);
+        // Each zone's sums overwrite the last one's.
+        let sums = &mut self.sums.0[..MAX_ZONE_ROWS / 64];
+        self.is_dirty = true;
         for (zone, need) in window.zones.clone().zip(needs) {
             let rows = plan.lengths.zone_rows(zone);
             let rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
-            let mut has_sums = false;
-            for stream in &mut self.streams[1..=plan.sparse] {
-                has_sums |= !stream.advance(rows.end, |row, bound| self.sums.add(row, bound)).is_empty();
-            }
             dense.clear();
             for list in &plan.lists[plan.sparse..window.added] {
                 let Rows::Dense(bitmap) = list.postings.rows else { unreachable!("dense lists come last") };
-                dense.push(Dense { bitmap, tfs: list.postings.small_tfs, table: table(list, zone, window) });
+                let (tfs, posting) = (list.postings.small_tfs, bitmap.rank(rows.start));
+                dense.push(Dense { bitmap, tfs, table: table(list, zone, window), posting });
             }
-            let sums = &mut self.sums.0[rows.start as usize % STEP / 64..][..rows.len().div_ceil(64)];
-            debug_assert!(rows.start.is_multiple_of(LINE_ROWS));
-            let first = Candidate::new(rows.start - window.base(), need.max(1) as u8);
-            kernels.choose_sums(sums, has_sums, &dense, rows.start as usize / 64, first, candidates);
+            let words = rows.len().div_ceil(64);
+            kernels.sum_dense(&mut sums[..words], &mut dense, rows.start as usize / 64);
+            let sums_by_row = &mut sums.as_flattened_mut()[..MAX_ZONE_ROWS];
+            for stream in &mut self.streams[1..=plan.sparse] {
+                stream.advance(rows.end, |row, bound| {
+                    let sum = &mut sums_by_row[(row - rows.start) as usize % MAX_ZONE_ROWS];
+                    *sum = sum.saturating_add(bound);
+                });
+            }
+            for (offset, sums) in
+                (rows.start - window.base()..).step_by(64 * 64).zip(sums[..words].chunks(64))
+            {
+                choose(kernels, sums, need.max(1) as u8, offset, candidates);
+            }
         }
+    }
+}
+
+/// Makes candidates of those among at most 64 words of rows whose sums reach `need`. The first is at `offset`.
+#[inline(always)]
+fn choose(kernels: impl Kernels, sums: &[[u8; 64]], need: u8, offset: u32, candidates: &mut Vec<Candidate>) {
+    let mut chosen = [0; 64];
+    chosen.iter_mut().zip(sums).for_each(|(chosen, sums)| *chosen = kernels.at_least(sums, need));
+    let mut occupied = (0..64).fold(0_u64, |bits, word| bits | u64::from(chosen[word] != 0) << word);
+    // Each round takes one row from each word that has any left, so that only the rounds' ends are unforeseen.
+    while occupied != 0 {
+        let mut left = occupied;
+        candidates.extend((0..occupied.count_ones()).map(|_| {
+            let word = left.trailing_zeros() as usize % 64;
+            let (bit, others) =
+                (chosen[word].trailing_zeros() % 64, chosen[word] & chosen[word].wrapping_sub(1));
+            left &= left.wrapping_sub(1);
+            chosen[word] = others;
+            occupied ^= u64::from(others == 0) << word;
+            Candidate::new(offset + 64 * word as u32 + bit, sums[word][bit as usize])
+        }));
     }
 }

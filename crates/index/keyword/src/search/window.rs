@@ -41,7 +41,9 @@ mod cost {
     pub const READING_SUMS: f32 = 1.0 / 64.0;
     /// For each candidate.
     pub const DENSE_PROBE: f32 = 5.0;
-    pub const SPARSE_PROBE: f32 = 12.0;
+    pub const SPARSE_PROBE: f32 = 20.0;
+    /// For each row that passes a filter and each dense list, of which most rows need only the first few.
+    pub const PASSING_ROW: f32 = 2.0;
 }
 
 pub(super) struct Window {
@@ -214,7 +216,7 @@ impl Window {
         }
         let cost = estimate.cost + candidates * cost::DENSE_PROBE;
         let bitmaps = estimate.added.saturating_sub(plan.sparse) as f32;
-        let per_passing_row = cost::ESSENTIAL_POSTING + cost::DENSE_PROBE * (1.0 + bitmaps);
+        let per_passing_row = cost::ESSENTIAL_POSTING + cost::PASSING_ROW * (1.0 + bitmaps);
         self.starts_from_filter = plan.listing_cost + plan.share * per_passing_row < cost;
         if self.starts_from_filter {
             estimate = Estimate::new(plan, length, self.dampings[middle]);

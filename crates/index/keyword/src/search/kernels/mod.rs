@@ -18,7 +18,6 @@ use super::{
 };
 use crate::{
     bm25,
-    encoding::ones,
     postings::{BLOCK, Bitmap, LARGE_TF},
 };
 
@@ -38,6 +37,8 @@ pub(super) struct Dense<'a> {
     pub bitmap: Bitmap<'a>,
     pub tfs: &'a [u8],
     pub table: Table,
+    /// The first posting of the zone, for a kernel to move on if it likes.
+    pub posting: usize,
 }
 
 pub(super) trait Kernels: Copy {
@@ -76,26 +77,12 @@ pub(super) trait Kernels: Copy {
         retain_from(0, candidates, needs, zone_shift);
     }
 
-    /// Adds the lists to the sums of the rows from word `first` on, makes candidates of those that reach the bound
-    /// of `least`, which names the first row, and clears the sums. Without `has_sums`, all are 0 to begin with.
+    /// Sets the sums of the rows from word `first` on to what the lists add to them.
     #[inline(always)]
-    fn choose_sums(
-        self,
-        sums: &mut [[u8; 64]],
-        _has_sums: bool,
-        lists: &[Dense<'_>],
-        first: usize,
-        least: Candidate,
-        candidates: &mut Vec<Candidate>,
-    ) {
+    fn sum_dense(self, sums: &mut [[u8; 64]], lists: &mut [Dense<'_>], first: usize) {
+        sums.fill([0; 64]);
         for list in lists {
             self.add_dense(sums, list, first);
-        }
-        for (offset, sums) in (least.offset()..).step_by(64).zip(sums) {
-            for bit in ones(self.at_least(sums, least.bound())) {
-                candidates.push(Candidate::new(offset + bit, sums[bit as usize]));
-            }
-            *sums = [0; 64];
         }
     }
 

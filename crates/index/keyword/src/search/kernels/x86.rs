@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use tidemark_segment::Stopped;
 use zerocopy::transmute;
 
-use super::{Dense, Kernels, LANES, LINE, LINE_ROWS};
+use super::{Dense, Kernels, LANES, LINE};
 use crate::{
     encoding::prefetch,
     postings::{BLOCK, Bitmap, LARGE_TF},
@@ -202,33 +202,25 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn choose_sums(
-        self,
-        sums: &mut [[u8; 64]],
-        has_sums: bool,
-        lists: &[Dense<'_>],
-        first: usize,
-        least: Candidate,
-        candidates: &mut Vec<Candidate>,
-    ) {
+    fn sum_dense(self, sums: &mut [[u8; 64]], lists: &mut [Dense<'_>], first: usize) {
         let (lines, odd) = sums.as_chunks_mut::<LINE>();
-        let (odd_first, mut offset) = (first + lines.len() * LINE, least.offset());
+        let odd_first = first + lines.len() * LINE;
         for (first, stored) in (first..).step_by(LINE).zip(lines) {
             let mut line: [__m512i; LINE] = transmute!([[0_u8; 64]; LINE]);
-            if has_sums {
-                line = transmute!(std::mem::replace(stored, [[0; 64]; LINE]));
-            }
-            for list in lists {
+            for list in lists.iter_mut() {
                 self.add_line(&mut line, list, first);
             }
-            if self.any_at_least(&line, least.bound()) {
-                self.choose_in_line(&line, Candidate::new(offset, least.bound()), candidates);
-            }
-            offset += LINE_ROWS;
+            *stored = transmute!(line);
         }
         if !odd.is_empty() {
-            Avx2.choose_sums(odd, true, lists, odd_first, Candidate::new(offset, least.bound()), candidates);
+            Avx2.sum_dense(odd, lists, odd_first);
         }
+    }
+
+    #[inline(always)]
+    fn at_least(self, sums: &[u8; 64], mark: u8) -> u64 {
+        // SAFETY: the features are present.
+        unsafe { _mm512_cmpge_epu8_mask(transmute!(*sums), _mm512_set1_epi8(mark as i8)) }
     }
 
     #[inline(always)]
@@ -265,45 +257,12 @@ impl Avx512 {
         }
     }
 
-    /// Makes candidates of the rows whose sums reach the bound of `least`, which names the first row.
-    #[inline(always)]
-    fn choose_in_line(self, line: &[__m512i; LINE], least: Candidate, candidates: &mut Vec<Candidate>) {
-        let mut chosen = [0; LINE];
-        let mut occupied = 0;
-        for (word, (chosen, &sums)) in chosen.iter_mut().zip(line).enumerate() {
-            // SAFETY: the features are present.
-            *chosen = unsafe { _mm512_cmpge_epu8_mask(sums, _mm512_set1_epi8(least.bound() as i8)) };
-            occupied |= u64::from(*chosen != 0) << word;
-        }
-        let sums: [[u8; 64]; LINE] = transmute!(*line);
-        while occupied != 0 {
-            let word = occupied.trailing_zeros() as usize % LINE;
-            let bit = chosen[word].trailing_zeros() % 64;
-            candidates
-                .push(Candidate::new(least.offset() + 64 * word as u32 + bit, sums[word][bit as usize]));
-            chosen[word] &= chosen[word].wrapping_sub(1);
-            occupied &= !(u64::from(chosen[word] == 0) << word);
-        }
-    }
-
-    #[inline(always)]
-    fn any_at_least(self, line: &[__m512i; LINE], least: u8) -> bool {
-        // SAFETY: the features are present.
-        unsafe {
-            let mut most = line[0];
-            for &sums in &line[1..] {
-                most = _mm512_max_epu8(most, sums);
-            }
-            _mm512_cmpge_epu8_mask(most, _mm512_set1_epi8(least as i8)) != 0
-        }
-    }
-
     /// Adds a list's postings in the words from `first` on.
     #[inline(always)]
-    fn add_line(self, line: &mut [__m512i; LINE], list: &Dense<'_>, first: usize) {
-        let Bitmap { words, ranks } = list.bitmap;
+    fn add_line(self, line: &mut [__m512i; LINE], list: &mut Dense<'_>, first: usize) {
+        let words = list.bitmap.words;
         let own = words[first..].first_chunk::<LINE>().expect("the line is whole");
-        let posting = ranks[first / 2].get() as usize;
+        let posting = list.posting;
         let (mut starts, mut end) = ([0; LINE], posting);
         for (start, word) in starts.iter_mut().zip(own) {
             *start = end;
@@ -311,7 +270,7 @@ impl Avx512 {
         }
         assert!(starts[LINE - 1] + 64 <= list.tfs.len(), "a bitmap follows the tfs");
         prefetch(words, first + 16 * LINE);
-        prefetch(ranks, first / 2 + 16 * LINE);
+        list.posting = end;
         prefetch(list.tfs, posting + 768);
         // SAFETY: the features are present, `starts` ascends to what was just checked, and the table's load
         // covers exactly an array.
