@@ -18,6 +18,7 @@
 
 mod bitmap;
 mod blocks;
+mod peaks;
 mod writer;
 
 use fixedbitset::FixedBitSet;
@@ -26,6 +27,7 @@ use zerocopy::little_endian::U32;
 
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
+pub(crate) use peaks::KnownPeaks;
 pub(crate) use writer::{NewList, PADDING};
 
 use crate::{
@@ -48,7 +50,7 @@ pub(crate) enum Rows<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Postings<'a> {
     pub rows: Rows<'a>,
-    impact: u8,
+    pub impact: u8,
     /// Empty for a list of one block. Otherwise it runs on past its own, as the tfs do.
     zone_impacts: &'a [u8],
     count: usize,
