@@ -18,7 +18,6 @@
 
 mod bitmap;
 mod blocks;
-mod peaks;
 mod writer;
 
 use fixedbitset::FixedBitSet;
@@ -27,7 +26,6 @@ use zerocopy::little_endian::U32;
 
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
-pub(crate) use peaks::KnownPeaks;
 pub(crate) use writer::{NewList, PADDING};
 
 use crate::{
@@ -50,7 +48,7 @@ pub(crate) enum Rows<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Postings<'a> {
     pub rows: Rows<'a>,
-    pub impact: u8,
+    impact: u8,
     /// Empty for a list of one block. Otherwise it runs on past its own, as the tfs do.
     zone_impacts: &'a [u8],
     count: usize,

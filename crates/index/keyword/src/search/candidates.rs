@@ -53,14 +53,13 @@ impl Run<'_> {
     #[inline(always)]
     pub(super) fn narrow(&mut self, kernels: impl Kernels, plan: &Plan<'_>) -> Result<(), Stopped> {
         let (added, is_selective) = (self.window.added, plan.share < SELECTIVE_SHARE);
+        let first_dense = added.max(plan.sparse);
         if is_selective {
             self.apply_filters(plan);
         }
         // A bitmap is far quicker to probe than blocks are, so the dense lists go first.
-        for index in added.max(plan.dense())..plan.lists.len() {
-            // Peaks that were not added count as part of their dense list.
-            let rest = self.window.rest_from(added, added.max(plan.peaks_from(index + 1)), index + 1);
-            if !self.probe(kernels, plan, index, rest)? {
+        for index in first_dense..plan.lists.len() {
+            if !self.probe(kernels, plan, index, self.window.rest_from(added, index + 1))? {
                 return Ok(());
             }
         }
@@ -68,9 +67,8 @@ impl Run<'_> {
             self.apply_filters(plan);
         }
         self.candidates.sort_unstable();
-        for index in added..plan.peaks.start {
-            let rest = self.window.rest_from(index + 1, plan.lists.len(), plan.lists.len());
-            if !self.probe(kernels, plan, index, rest)? {
+        for index in added..first_dense {
+            if !self.probe(kernels, plan, index, self.window.rest_from(index + 1, plan.lists.len()))? {
                 return Ok(());
             }
         }
@@ -90,15 +88,11 @@ impl Run<'_> {
     ) -> Result<bool, Stopped> {
         self.spend(8 * self.candidates.len())?;
         let window = &self.window;
-        let (base, list) = (window.base(), &plan.lists[index]);
-        let clips = list.clips(window.zones.start).filter(|_| list.peaks < window.added);
-        let clips = clips.unwrap_or([f32::INFINITY; ZONES]);
+        let (base, weight) = (window.base(), plan.lists[index].weight * window.scale);
         for batch in self.candidates.chunks_mut(BATCH) {
             let row_of = |candidate: Candidate| base + candidate.offset();
             self.probes.find(kernels, &plan.lists, index, batch, row_of, |candidate, tf| {
-                let zone = candidate.zone(window.zone_shift);
-                let score =
-                    bm25::score(list.weight, tf, window.dampings[zone]).min(clips[zone]) * window.scale;
+                let score = bm25::score(weight, tf, window.dampings[candidate.zone(window.zone_shift)]);
                 let bound = candidate.bound().saturating_add(Candidate::bound_of(score));
                 *candidate = Candidate::new(candidate.offset(), bound);
             });

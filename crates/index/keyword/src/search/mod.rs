@@ -84,9 +84,9 @@ pub fn search_with(
         guess: Guess::new(&plans, weights.len(), ranking.places()),
         ranking,
         window: Window::default(),
-        sweep: Sweep::new(),
+        sweep: Sweep::new(weights.len()),
         candidates: Vec::with_capacity(1024),
-        probes: Probes::new(),
+        probes: Probes::new(weights.len()),
         finalists: Finalists::default(),
         work: 0,
     };
@@ -130,7 +130,6 @@ impl Run<'_> {
 
     #[inline(always)]
     fn segment(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<(), Stopped> {
-        plan.add_peaks(self.threshold());
         self.sweep.forget(plan.lists.len());
         self.probes.forget(plan.lists.len());
         plan.offered_before = plan.offered.len();

@@ -1,6 +1,6 @@
 //! Looks a query's terms up in each segment, and bounds what they can add to a score there.
 
-use std::{array, collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use tidemark_segment::{RowFilter, Stopped};
 use tidemark_text::{Query, Term, TermId};
@@ -9,16 +9,11 @@ use super::{Source, window::ByZone};
 use crate::{
     Binding, KeywordSegment, Stop,
     bm25::Damping,
-    postings::{KnownPeaks, NewList, PADDING, Postings, Rows},
+    postings::{NewList, PADDING, Postings, Rows},
     segment::{Lengths, WordHash},
 };
 
-/// In a smaller segment, peaks cost more than they save.
-const LEAST_ROWS_WITH_PEAKS: u32 = 1 << 15;
-/// So they do for a word that weighs less than this share of the threshold.
-const LEAST_WEIGHT_WITH_PEAKS: f32 = 0.1;
-
-/// A term that a segment has, or the peaks of one.
+/// A term that a segment has.
 pub(super) struct List<'a> {
     /// Its place among the query's weights.
     pub rank: usize,
@@ -26,11 +21,6 @@ pub(super) struct List<'a> {
     /// The most that it scores for each unit of impact.
     pub per_impact: f32,
     pub postings: Postings<'a>,
-    is_root: bool,
-    /// The impacts, by zone, at which a dense list and its peaks divide a score. Empty if it is not divided.
-    clips: &'a [u8],
-    /// For a dense list, the place of its peaks, or else of the next list's.
-    pub peaks: usize,
 }
 
 impl List<'_> {
@@ -39,28 +29,15 @@ impl List<'_> {
         (self.per_impact * f32::from(impact)).min(self.weight)
     }
 
-    /// The most that it scores in a zone, peaks included.
     #[inline(always)]
     pub fn zone_bound(&self, zone: usize) -> f32 {
         self.bound(self.postings.zone_impacts::<1>(zone)[0])
     }
 
-    /// The scores at which it is clipped in the zones from `first` on.
-    #[inline(always)]
-    pub fn clips(&self, first: usize) -> Option<ByZone<f32>> {
-        let impacts: &ByZone<u8> = self.clips.get(first..)?.first_chunk()?;
-        Some(impacts.map(|impact| self.bound(impact)))
-    }
-
-    /// The most that it adds to a row in the zones from `first` on. Past the last zone, they mean nothing.
+    /// The most that it scores in the zones from `first` on. Past the last zone, they mean nothing.
     #[inline(always)]
     pub fn bounds(&self, first: usize) -> ByZone<f32> {
-        let whole = self.postings.zone_impacts(first).map(|impact| self.bound(impact));
-        match (self.clips(first), &self.postings.rows) {
-            (None, _) => whole,
-            (Some(clips), Rows::Dense(_)) => clips,
-            (Some(clips), Rows::Sparse(_)) => array::from_fn(|zone| (whole[zone] - clips[zone]).max(0.0)),
-        }
+        self.postings.zone_impacts(first).map(|impact| self.bound(impact))
     }
 }
 
@@ -69,11 +46,11 @@ pub(super) struct Plan<'a> {
     /// Its place among the sources.
     pub place: usize,
     pub lengths: &'a Lengths,
-    known_peaks: &'a KnownPeaks,
-    /// Sparse lists, then peaks, then dense lists. Words are in order of their lists' lengths.
+    /// Shortest first.
     pub lists: Vec<List<'a>>,
-    pub peaks: Range<usize>,
-    /// The words' places, in the order in which a score adds them.
+    /// How many of them are sparse. Those come first.
+    pub sparse: usize,
+    /// Their places, in the order in which a score adds them.
     pub by_rank: Vec<usize>,
     filter: Option<&'a dyn RowFilter>,
     pub binding: Option<Binding<'a>>,
@@ -101,13 +78,10 @@ impl<'a> Plan<'a> {
                 .map(|rows| rows.map_or((1.0, f32::INFINITY), |rows| (rows.share(), rows.listing_cost())));
         let is_binding_first = by_binding < by_filter;
         let (share, listing_cost) = if is_binding_first { by_binding } else { by_filter };
-        let sparse = lists.partition_point(is_sparse);
-        lists.iter_mut().for_each(|list| list.peaks = sparse);
         Self {
             place,
             lengths: &source.segment.lengths,
-            known_peaks: &source.segment.peaks,
-            peaks: sparse..sparse,
+            sparse: lists.partition_point(is_sparse),
             lists,
             by_rank,
             filter: source.filter,
@@ -119,44 +93,6 @@ impl<'a> Plan<'a> {
             offered: Vec::new(),
             offered_before: 0,
         }
-    }
-
-    /// The place of the first dense list.
-    #[inline(always)]
-    pub fn dense(&self) -> usize {
-        self.peaks.end
-    }
-
-    /// The place of the first peaks that belong to a dense list from `index` on.
-    #[inline(always)]
-    pub fn peaks_from(&self, index: usize) -> usize {
-        self.lists.get(index).map_or(self.peaks.end, |list| list.peaks)
-    }
-
-    /// Divides the heavier dense lists, if without that their bitmaps might have to be swept.
-    pub fn add_peaks(&mut self, cut: f32) {
-        let (first, lengths) = (self.dense(), self.lengths);
-        let dense = &mut self.lists[first..];
-        if lengths.rows() < LEAST_ROWS_WITH_PEAKS
-            || !self.peaks.is_empty()
-            || dense.iter().map(|list| list.bound(list.postings.impact)).sum::<f32>() < cut
-        {
-            return;
-        }
-        let mut added = Vec::new();
-        for list in dense {
-            list.peaks = first + added.len();
-            if !list.is_root
-                && list.weight >= cut * LEAST_WEIGHT_WITH_PEAKS
-                && let Some(peaks) = self.known_peaks.of(&list.postings, lengths)
-            {
-                list.clips = peaks.clips();
-                added.push(List { postings: peaks.postings(lengths), ..*list });
-            }
-        }
-        self.by_rank.iter_mut().filter(|index| **index >= first).for_each(|index| *index += added.len());
-        self.peaks.end += added.len();
-        self.lists.splice(first..first, added);
     }
 
     /// What a row has to pass, the more selective first.
@@ -254,9 +190,6 @@ pub(super) fn plan<'a>(
                 weight,
                 per_impact: weight * per_impact,
                 postings,
-                is_root: query.terms()[id].root,
-                clips: &[],
-                peaks: 0,
             }));
         }
         if lists.is_empty() {

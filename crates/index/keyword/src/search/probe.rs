@@ -20,12 +20,11 @@ pub(super) struct Probes {
 }
 
 impl Probes {
-    pub fn new() -> Self {
-        Self { decoded: Vec::new(), hits: [0; BATCH], postings: [0; BATCH] }
+    pub fn new(terms: usize) -> Self {
+        Self { decoded: vec![Decoded::default(); terms], hits: [0; BATCH], postings: [0; BATCH] }
     }
 
     pub fn forget(&mut self, lists: usize) {
-        self.decoded.resize_with(lists.max(self.decoded.len()), Decoded::default);
         self.decoded[..lists].iter_mut().for_each(Decoded::forget);
     }
 

@@ -58,16 +58,9 @@ impl Stream {
         list.postings.prefetch_tfs(first * BLOCK + self.own.end, self.own.len());
         let groups = self.rows[self.own.start..].as_chunks().0.iter().zip(tfs.as_chunks().0);
         let bounds = self.bounds[..self.own.len().next_multiple_of(LANES)].as_chunks_mut().0;
-        let clips = list.clips(window.zones.start).unwrap_or_default().map(|clip| clip * window.scale);
         for (bounds, (rows, tfs)) in bounds.iter_mut().zip(groups) {
-            *bounds = kernels.bounds(rows, tfs, list.weight * window.scale, &clips, window);
+            *bounds = kernels.bounds(rows, tfs, list.weight * window.scale, window);
         }
-    }
-
-    /// Leaves it with no rows in this window.
-    #[inline(always)]
-    pub fn clear(&mut self) {
-        self.begin(0..0);
     }
 
     /// Takes the rows that `list` appends, as if each had the least score.

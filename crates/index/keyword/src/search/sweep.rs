@@ -59,13 +59,12 @@ fn table(list: &List<'_>, zone: usize, window: &Window) -> Table {
 }
 
 impl Sweep {
-    pub fn new() -> Self {
-        Self { sums: Box::new(Sums([[0; 64]; _])), is_dirty: false, streams: Vec::new(), places: Vec::new() }
+    pub fn new(terms: usize) -> Self {
+        let streams = (0..=terms).map(|_| Stream::default()).collect();
+        Self { sums: Box::new(Sums([[0; 64]; _])), is_dirty: false, streams, places: vec![0..0; terms + 1] }
     }
 
     pub fn forget(&mut self, lists: usize) {
-        self.streams.resize_with(self.streams.len().max(lists + 1), Stream::default);
-        self.places.resize(self.streams.len(), 0..0);
         self.streams[..=lists].iter_mut().for_each(Stream::forget);
     }
 
@@ -78,17 +77,10 @@ impl Sweep {
         window: &Window,
         candidates: &mut Vec<Candidate>,
     ) -> usize {
-        let sparse = window.added.min(plan.dense());
-        // A dense list that is added brings its whole scores, so its peaks are left out.
-        let left_out =
-            plan.peaks.start..if window.added > sparse { plan.peaks_from(window.added) } else { 0 };
-        for (index, (list, stream)) in plan.lists[..sparse].iter().zip(&mut self.streams[1..]).enumerate() {
-            let Rows::Sparse(blocks) = &list.postings.rows else { unreachable!("dense lists come last") };
-            if left_out.contains(&index) {
-                stream.clear()
-            } else {
-                stream.load(kernels, list, blocks, window)
-            }
+        let sparse = window.added.min(plan.sparse);
+        for (list, stream) in plan.lists[..sparse].iter().zip(&mut self.streams[1..]) {
+            let Rows::Sparse(blocks) = &list.postings.rows else { unreachable!("sparse lists come first") };
+            stream.load(kernels, list, blocks, window);
         }
         if let Some(filter) = plan.filters().next().filter(|_| window.starts_from_filter) {
             self.streams[0].load_rows(|rows| filter.list(window.rows.clone(), rows));
@@ -149,7 +141,7 @@ impl Sweep {
         candidates: &mut Vec<Candidate>,
     ) {
         let needs = window.needs(&window.rest(window.added));
-        let mut dense = Vec::with_capacity(window.added - plan.dense());
+        let mut dense = Vec::with_capacity(window.added - plan.sparse);
         // Each zone's sums overwrite the last one's.
         let sums = &mut self.sums.0[..MAX_ZONE_ROWS / 64];
         self.is_dirty = true;
@@ -157,7 +149,7 @@ impl Sweep {
             let rows = plan.lengths.zone_rows(zone);
             let rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
             dense.clear();
-            for list in &plan.lists[plan.dense()..window.added] {
+            for list in &plan.lists[plan.sparse..window.added] {
                 let Rows::Dense(bitmap) = list.postings.rows else { unreachable!("dense lists come last") };
                 let (tfs, posting) = (list.postings.small_tfs, bitmap.rank(rows.start));
                 dense.push(Dense { bitmap, tfs, table: table(list, zone, window), posting });
@@ -165,7 +157,7 @@ impl Sweep {
             let words = rows.len().div_ceil(64);
             kernels.sum_dense(&mut sums[..words], &mut dense, rows.start as usize / 64);
             let sums_by_row = &mut sums.as_flattened_mut()[..MAX_ZONE_ROWS];
-            for stream in &mut self.streams[1..=plan.dense()] {
+            for stream in &mut self.streams[1..=plan.sparse] {
                 stream.advance(rows.end, |row, bound| {
                     let sum = &mut sums_by_row[(row - rows.start) as usize % MAX_ZONE_ROWS];
                     *sum = sum.saturating_add(bound);

@@ -32,9 +32,6 @@ const POSTINGS_WORTH_SKIPPING: f32 = 256.0;
 /// Windows may grow while they yield fewer finalists than this, and shrink at four times as many.
 const FINALISTS: usize = 16;
 
-/// About what share of a word's weight lies above its clip.
-const PEAKS_WEIGHT: f32 = 0.35;
-
 /// About how many nanoseconds each step takes.
 mod cost {
     pub const ESSENTIAL_POSTING: f32 = 1.2;
@@ -45,8 +42,6 @@ mod cost {
     /// For each candidate.
     pub const DENSE_PROBE: f32 = 5.0;
     pub const SPARSE_PROBE: f32 = 20.0;
-    /// Peaks are never probed, but the looser bound without them means more probes of bitmaps.
-    pub const PEAKS_PROBE: f32 = 1.5;
     /// For each row that passes a filter and each dense list, of which most rows need only the first few.
     pub const PASSING_ROW: f32 = 2.0;
 }
@@ -62,7 +57,7 @@ pub(super) struct Window {
     pub dampings: ByZone<f32>,
     /// For each list, the most that it and the later ones of its kind add to a row; and a last entry of zeros.
     rest: Vec<ByZone<f32>>,
-    peaks: Range<usize>,
+    sparse: usize,
     /// The rows that pass the filter take the place of the essential lists.
     pub starts_from_filter: bool,
     pub essential: usize,
@@ -73,7 +68,7 @@ pub(super) struct Window {
 
 impl Default for Window {
     fn default() -> Self {
-        let (rows, zones, zone_shift, scale, dampings, rest, peaks, starts_from_filter, essential, added) =
+        let (rows, zones, zone_shift, scale, dampings, rest, sparse, starts_from_filter, essential, added) =
             Default::default();
         let most_rows = LINE_ROWS;
         Self {
@@ -83,7 +78,7 @@ impl Default for Window {
             scale,
             dampings,
             rest,
-            peaks,
+            sparse,
             starts_from_filter,
             essential,
             added,
@@ -102,19 +97,15 @@ impl Window {
     /// The most that the lists from `first` on add to a row.
     #[inline(always)]
     pub fn rest(&self, first: usize) -> ByZone<f32> {
-        self.rest_from(first, first, first)
+        self.rest_from(first, first.max(self.sparse))
     }
 
-    /// The same, with a first place for each kind of list.
+    /// The same for the sparse lists from one place on, and the dense lists from another.
     #[inline(always)]
-    pub fn rest_from(&self, sparse: usize, peaks: usize, dense: usize) -> ByZone<f32> {
-        let none = self.rest.len() - 1;
-        let of_kind = |first: usize, kind: Range<usize>| {
-            &self.rest[if first.max(kind.start) < kind.end { first.max(kind.start) } else { none }]
-        };
-        let (sparse, peaks) = (of_kind(sparse, 0..self.peaks.start), of_kind(peaks, self.peaks.clone()));
-        let dense = of_kind(dense, self.peaks.end..none);
-        array::from_fn(|zone| sparse[zone] + peaks[zone] + dense[zone])
+    pub fn rest_from(&self, sparse: usize, dense: usize) -> ByZone<f32> {
+        let sparse = &self.rest[if sparse < self.sparse { sparse } else { self.rest.len() - 1 }];
+        let dense = &self.rest[dense];
+        array::from_fn(|zone| sparse[zone] + dense[zone])
     }
 
     /// The least bound with which a row could reach the threshold, if it gained all of `rest`.
@@ -159,7 +150,7 @@ impl Window {
             }
         }
         // Sweeping bitmaps costs far more than sparse lists do, so zones that need it are kept apart.
-        let need_bitmaps = self.zones_reaching(plan.dense(), cut);
+        let need_bitmaps = self.zones_reaching(plan.sparse, cut);
         self.keep_zones(if need_bitmaps & 1 == 1 { need_bitmaps } else { !need_bitmaps }.trailing_ones());
         self.keep_zones((row - self.base() + self.most_rows).div_ceil(1 << self.zone_shift));
         self.dampings = lengths.shortest_from(self.zones.start).map(|length| damping.of(length));
@@ -183,10 +174,10 @@ impl Window {
 
     #[inline(always)]
     fn add_bounds(&mut self, plan: &Plan<'_>) {
-        self.peaks = plan.peaks.clone();
+        self.sparse = plan.sparse;
         self.rest.resize(plan.lists.len() + 1, [0.0; ZONES]);
         self.rest[plan.lists.len()] = [0.0; ZONES];
-        for kind in [0..plan.peaks.start, plan.peaks.clone(), plan.dense()..plan.lists.len()] {
+        for kind in [0..plan.sparse, plan.sparse..plan.lists.len()] {
             let mut sum = [0.0; ZONES];
             for (list, rest) in plan.lists[kind.clone()].iter().zip(&mut self.rest[kind]).rev() {
                 let own = list.bounds(self.zones.start);
@@ -224,12 +215,12 @@ impl Window {
             candidates = 0.0;
         }
         let cost = estimate.cost + candidates * cost::DENSE_PROBE;
-        let bitmaps = estimate.added.saturating_sub(plan.dense()) as f32;
+        let bitmaps = estimate.added.saturating_sub(plan.sparse) as f32;
         let per_passing_row = cost::ESSENTIAL_POSTING + cost::PASSING_ROW * (1.0 + bitmaps);
         self.starts_from_filter = plan.listing_cost + plan.share * per_passing_row < cost;
         if self.starts_from_filter {
             estimate = Estimate::new(plan, length, self.dampings[middle]);
-            while estimate.added < plan.peaks.start
+            while estimate.added < plan.sparse
                 && estimate.cost_of_next(false) < plan.share * cost::SPARSE_PROBE
             {
                 estimate.add(false);
@@ -271,7 +262,7 @@ impl<'a> Estimate<'a> {
 
     #[inline(always)]
     fn cost_of_next(&self, is_essential: bool) -> f32 {
-        match self.added.checked_sub(self.plan.dense()) {
+        match self.added.checked_sub(self.plan.sparse) {
             None if is_essential => self.density(self.added) * cost::ESSENTIAL_POSTING,
             None => self.density(self.added) * cost::FURTHER_POSTING,
             Some(0) => cost::DENSE_LIST + cost::READING_SUMS,
@@ -281,24 +272,15 @@ impl<'a> Estimate<'a> {
 
     #[inline(always)]
     fn cost_of_probe(&self) -> f32 {
-        match self.added {
-            list if list < self.plan.peaks.start => cost::SPARSE_PROBE,
-            list if list < self.plan.peaks.end => cost::PEAKS_PROBE,
-            _ => cost::DENSE_PROBE,
-        }
-    }
-
-    /// What the list's score tends to as its tf grows.
-    #[inline(always)]
-    fn weight(&self, list: usize) -> f32 {
-        self.plan.lists[list].weight * if self.plan.peaks.contains(&list) { PEAKS_WEIGHT } else { 1.0 }
+        if self.added < self.plan.sparse { cost::SPARSE_PROBE } else { cost::DENSE_PROBE }
     }
 
     #[inline(always)]
     fn add(&mut self, is_essential: bool) {
-        let (density, usual) = (self.density(self.added), self.weight(self.added) / (1.0 + self.damping));
+        let (density, usual) =
+            (self.density(self.added), self.plan.lists[self.added].weight / (1.0 + self.damping));
         self.cost += self.cost_of_next(is_essential);
-        self.sparse_postings += if self.added < self.plan.dense() { density } else { 0.0 };
+        self.sparse_postings += if self.added < self.plan.sparse { density } else { 0.0 };
         self.mean += density * usual;
         self.variance += density * usual * usual;
         self.added += 1;
@@ -311,7 +293,7 @@ impl<'a> Estimate<'a> {
             return (self.mean * self.mean / self.variance).min(1.0);
         }
         let alone = |list: usize| {
-            let spare = self.weight(list) - needed;
+            let spare = self.plan.lists[list].weight - needed;
             let tf = (self.damping * needed / spare).ceil().max(1.0);
             if spare > 0.0 { self.density(list) / (tf * tf * tf) } else { 0.0 }
         };

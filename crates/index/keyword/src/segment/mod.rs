@@ -18,13 +18,7 @@ use column::{Column, Names};
 pub(crate) use dictionary::{Dictionary, Entry, WordHash};
 pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
 
-use crate::{
-    content,
-    encoding::prefetch,
-    postings::{KnownPeaks, Postings},
-    tally::VisibleRows,
-    word_key::WordKey,
-};
+use crate::{content, encoding::prefetch, postings::Postings, tally::VisibleRows, word_key::WordKey};
 
 const LENGTHS: &str = "k.length";
 const FIELDS: Names = ["k.fields", "k.f.ends"];
@@ -44,7 +38,6 @@ pub struct KeywordSegment {
     fields: Column,
     texts: Column,
     pub(crate) visible_rows: VisibleRows,
-    pub(crate) peaks: KnownPeaks,
 }
 
 impl KeywordSegment {
@@ -119,7 +112,6 @@ impl Format for KeywordSegment {
             fields: Column::open(FIELDS, sections, lengths.rows())?,
             texts: Column::open(TEXTS, sections, lengths.rows())?,
             visible_rows: VisibleRows::default(),
-            peaks: KnownPeaks::default(),
             lengths,
         })
     }

@@ -42,23 +42,14 @@ pub(super) struct Dense<'a> {
 }
 
 pub(super) trait Kernels: Copy {
-    /// Bounds the scores of some postings in a window, less their zones' clips. Those and the weight are on its scale.
+    /// Bounds the scores of some postings in a window, for a weight on its scale.
     #[inline(always)]
-    fn bounds(
-        self,
-        rows: &[u32; LANES],
-        tfs: &[u8; LANES],
-        weight: f32,
-        clips: &ByZone<f32>,
-        window: &Window,
-    ) -> [u8; LANES] {
+    fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
         let zones = rows.map(|row| (row.wrapping_sub(window.base()) >> window.zone_shift) as usize % ZONES);
         let dampings = zones.map(|zone| window.dampings[zone]);
         array::from_fn(|lane| {
             let damping = if tfs[lane] == LARGE_TF { 0.0 } else { dampings[lane] };
-            Candidate::bound_of(
-                (bm25::score(weight, tfs[lane].into(), damping) - clips[zones[lane]]).max(0.0),
-            )
+            Candidate::bound_of(bm25::score(weight, tfs[lane].into(), damping))
         })
     }
 

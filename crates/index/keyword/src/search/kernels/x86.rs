@@ -145,14 +145,7 @@ impl Kernels for Avx2 {
 
 impl Kernels for Avx512 {
     #[inline(always)]
-    fn bounds(
-        self,
-        rows: &[u32; LANES],
-        tfs: &[u8; LANES],
-        weight: f32,
-        clips: &ByZone<f32>,
-        window: &Window,
-    ) -> [u8; LANES] {
+    fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
         // SAFETY: the features are present.
         unsafe {
             let offsets = _mm512_sub_epi32(transmute!(*rows), _mm512_set1_epi32(window.base() as i32));
@@ -161,11 +154,8 @@ impl Kernels for Avx512 {
             let dampings = _mm512_maskz_permutexvar_ps(is_exact, zones, transmute!(window.dampings));
             let tfs = _mm512_cvtepi32_ps(_mm512_cvtepu8_epi32(transmute!(*tfs)));
             let shares = _mm512_mul_ps(tfs, _mm512_rcp14_ps(_mm512_add_ps(tfs, dampings)));
-            // The reciprocal may be low by one part in 2^14: under 0.016 for a score that does not saturate.
-            let shifts = _mm512_sub_ps(_mm512_set1_ps(1.02), transmute!(*clips));
-            let scores =
-                _mm512_fmadd_ps(shares, _mm512_set1_ps(weight), _mm512_permutexvar_ps(zones, shifts));
-            let scores = _mm512_max_ps(scores, _mm512_set1_ps(1.0));
+            // The reciprocal may be low by one part in 2^14, which is under 0.016 of a byte's unit.
+            let scores = _mm512_fmadd_ps(shares, _mm512_set1_ps(weight), _mm512_set1_ps(1.02));
             transmute!(_mm512_cvtusepi32_epi8(_mm512_cvttps_epu32(scores)))
         }
     }
