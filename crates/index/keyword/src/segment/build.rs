@@ -3,17 +3,13 @@
 use std::{io, ops::Range};
 
 use bytes::Bytes;
-use tidemark_segment::{Damaged, SectionWriter};
+use tidemark_segment::SectionWriter;
 use tidemark_text::{Boundary, Unit, Words};
 
 use super::{
     Column, FIELDS, LENGTHS, Lengths, TEXTS, dictionary::DictionaryWriter, unit_word, vocabulary::Vocabulary,
 };
-use crate::{
-    content::{self, Parts},
-    postings::NewList,
-    word_key::WordKey,
-};
+use crate::{content, postings::NewList, word_key::WordKey};
 
 /// The most distinct words to make room for at first: those of some two thousand short filings.
 const EXPECTED_WORDS: usize = 1 << 16;
@@ -48,37 +44,20 @@ impl Texts {
         Self { vocabulary, numbers, starts: Vec::new(), unit_numbers, keys: Vec::new() }
     }
 
-    /// Returns the filing's number of words.
-    fn read(&mut self, parts: &Parts<'_>) -> Result<u32, Damaged> {
+    /// Returns the number of words in `text`.
+    fn read(&mut self, text: &str) -> u32 {
+        let mut words = Words::new(text);
         self.keys.clear();
-        if let Some(words) = parts.words {
-            for (padded, length, boundary) in content::shipped_words(words) {
-                let key = match length {
-                    ..=WordKey::EXACT_BYTES => WordKey::of_padded(padded, length),
-                    _ => self.vocabulary.long_key(&String::from_utf8_lossy(&padded[..length])),
-                };
-                self.push(key, boundary);
+        while let Some((word, boundary)) = words.next_with_boundary() {
+            if boundary != Boundary::None {
+                let units =
+                    Unit::ALL.into_iter().zip(&self.unit_numbers).filter(|&(unit, _)| boundary.ends(unit));
+                self.starts.extend(units.map(|(_, &number)| (number, self.keys.len() as u32)));
             }
-        } else {
-            let text = content::decompress(parts.frame)?;
-            let mut words = Words::new(&text);
-            while let Some((word, boundary)) = words.next_with_boundary() {
-                let key = self.vocabulary.key(&word);
-                self.push(key, boundary);
-            }
+            self.keys.push(self.vocabulary.key(&word));
         }
         self.vocabulary.number(&self.keys, &mut self.numbers);
-        Ok(self.keys.len() as u32)
-    }
-
-    #[inline(always)]
-    fn push(&mut self, key: WordKey, boundary: Boundary) {
-        if boundary != Boundary::None {
-            let units =
-                Unit::ALL.into_iter().zip(&self.unit_numbers).filter(|&(unit, _)| boundary.ends(unit));
-            self.starts.extend(units.map(|(_, &number)| (number, self.keys.len() as u32)));
-        }
-        self.keys.push(key);
+        self.keys.len() as u32
     }
 
     /// Every occurrence, by word in the given order and then by row and position; and where each word's occurrences end.
@@ -113,12 +92,12 @@ struct Occurrence {
 
 pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
     let invalid = |damage| io::Error::new(io::ErrorKind::InvalidData, damage);
-    let mut texts = Texts::new(contents.iter().map(Bytes::len).sum::<usize>() / 2);
+    let mut texts = Texts::new(contents.iter().map(Bytes::len).sum());
     let mut filings = Vec::with_capacity(contents.len());
     for (place, content) in (0..).zip(contents) {
-        let parts @ Parts { fields, frame, .. } = content::split(content).map_err(invalid)?;
+        let (fields, frame) = content::split(content).map_err(invalid)?;
         let (first_word, first_start) = (texts.numbers.len(), texts.starts.len());
-        let length = texts.read(&parts).map_err(invalid)?;
+        let length = texts.read(&content::decompress(frame).map_err(invalid)?);
         let (words, starts) = (first_word..texts.numbers.len(), first_start..texts.starts.len());
         filings.push(Filing { place, fields, frame, length, words, starts });
     }

@@ -52,7 +52,7 @@ impl Vocabulary {
         }
     }
 
-    pub fn long_key(&mut self, word: &str) -> WordKey {
+    fn long_key(&mut self, word: &str) -> WordKey {
         WordKey::standing_for(self.long_places.get(word).copied().unwrap_or_else(|| {
             let place = self.long_words.len() as u32;
             self.long_words.push(word.into());
