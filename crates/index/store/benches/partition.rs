@@ -1,12 +1,15 @@
 //! One partition of the stand-in with no network: loads it, then searches it under steady writes.
 //!
-//!     cargo bench -p tidemark-store --bench partition -- FOLDER [DOCUMENTS [SECONDS [SEARCHERS]]]
+//!     cargo bench -p tidemark-store --bench partition -- FOLDER [DOCUMENTS [SECONDS [SEARCHERS [EVICTED]]]]
 //!
 //! A folder that is already loaded is reopened. Times are thread CPU, and leave out making the data.
 //! Writes are in proportion to the documents: 3,750 a second to each index for 2.5 million.
+//! EVICTED is a percentage of the files to drop from memory first, as a small memory would. Each searcher then
+//! makes 20 searches a second, and their wall time is what to read.
 
 use std::{
     collections::BTreeMap,
+    num::NonZero,
     path::Path,
     sync::{
         Arc,
@@ -18,7 +21,11 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rand::{SeedableRng, rngs::StdRng};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::{
+    fs::{self, fadvise},
+    mm::{self, madvise},
+};
 use tidemark_core::{Commit, CommitStamp, DocKey, Index, SlotRange};
 use tidemark_env::Env;
 use tidemark_store::{Store, StoreConfig, Tier};
@@ -231,6 +238,22 @@ impl Bench {
         });
     }
 
+    fn evict(&self, folder: &Path, percent: u64) {
+        const PIECE_BYTES: usize = 2 << 20;
+        let random = &mut StdRng::seed_from_u64(1);
+        for (path, bytes) in self.store.export().unwrap().iter().filter(|file| file.0.ends_with(".segment")) {
+            let file = std::fs::File::open(folder.join(path)).unwrap();
+            // SAFETY: the mapping is of a file, so its pages come back as they were.
+            unsafe { madvise(bytes.as_ptr().cast_mut().cast(), bytes.len(), mm::Advice::LinuxDontNeed) }
+                .unwrap();
+            for start in
+                (0..bytes.len()).step_by(PIECE_BYTES).filter(|_| random.random_range(0..100) < percent)
+            {
+                fadvise(&file, start as u64, NonZero::new(PIECE_BYTES as u64), fs::Advice::DontNeed).unwrap();
+            }
+        }
+    }
+
     /// Prints the timings so far, with each one's share of `writes` writes to one index.
     fn report(&self, title: &str, writes: u64) {
         println!(
@@ -262,7 +285,7 @@ fn main() {
     let Some(folder) = arguments.first() else { return println!("name a folder to run this benchmark") };
     let number = |place: usize, default| arguments.get(place).map_or(default, |text| text.parse().unwrap());
     let (documents, duration) = (number(1, 2_500_000), Duration::from_secs(number(2, 90)));
-    let searchers = number(3, 1);
+    let (searchers, evicted) = (number(3, 1), number(4, 0));
 
     let (env, corpus) =
         (Env::real(Path::new(folder)).unwrap(), Corpus::new(CorpusShape { documents, ..Default::default() }));
@@ -277,6 +300,11 @@ fn main() {
         bench.report(&format!("Reopened in {:.1?}", started.elapsed()), 1);
     }
 
+    if evicted > 0 {
+        bench.store.maintain(Index::Dense, Tier::Disk).unwrap();
+        bench.evict(Path::new(folder), evicted);
+    }
+
     // Follows on from an earlier run in the same folder.
     let loading_commits = documents.div_ceil(LOAD_COMMIT_DOCUMENTS) + RETAINED_COMMITS;
     let first_block = (bench.store.applied().keyword.0 - loading_commits) * bench.blocks_per_commit();
@@ -284,7 +312,13 @@ fn main() {
     let search = move |seed| {
         let random = &mut StdRng::seed_from_u64(seed);
         while started.elapsed() < duration {
-            bench.search(&bench.corpus.query(&QueryShape::default(), Query::draw_number(random)));
+            let query = bench.corpus.query(&QueryShape::default(), Query::draw_number(random));
+            let began = Instant::now();
+            bench.search(&query);
+            bench.note("search: wall time", began.elapsed());
+            if evicted > 0 {
+                thread::sleep(Duration::from_millis(50).saturating_sub(began.elapsed()));
+            }
         }
     };
     bench.with_upkeep(
