@@ -17,7 +17,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -32,17 +32,22 @@ pub(crate) const CHUNK_BYTES: usize = 4096;
 const READS_BETWEEN_CHECKS: usize = 1 << 14;
 /// A thread keeps lists of up to this many notes for its next job.
 const SPARE_NOTES: usize = 512;
+/// Reads are announced to the disk until this many checks in a row have found nothing paged in.
+const QUIET_CHECKS: u32 = 16;
 const NEVER: u64 = u64::MAX;
 
 /// Knows whether any of a store's files has been found damaged.
 pub struct Guard {
     disk: Arc<dyn Disk>,
     damaged: OnceLock<String>,
+    last_page_ins: AtomicU64,
+    /// How many more quiet checks would show that the data is in memory.
+    unrest: AtomicU32,
 }
 
 impl Guard {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, damaged: OnceLock::new() }
+        Self { disk, damaged: OnceLock::new(), last_page_ins: NEVER.into(), unrest: 0.into() }
     }
 
     /// The path of the first such file.
@@ -53,7 +58,14 @@ impl Guard {
     /// Brings the files' watches up to date too, which makes it all that their epochs need.
     fn page_ins(&self) -> Option<u64> {
         self.disk.foreign_writes();
-        self.disk.page_ins()
+        let page_ins = self.disk.page_ins();
+        if page_ins == Some(self.last_page_ins.load(Relaxed)) {
+            let _ = self.unrest.fetch_update(Relaxed, Relaxed, |unrest| unrest.checked_sub(1));
+        } else {
+            page_ins.inspect(|&count| self.last_page_ins.store(count, Relaxed));
+            self.unrest.store(QUIET_CHECKS, Relaxed);
+        }
+        page_ins
     }
 
     pub fn condemn(&self, path: &str) {
@@ -130,6 +142,14 @@ impl GuardedFile {
         }
     }
 
+    /// While data is being paged in, asks for `part` early and whole. A fault reads one page, and waits for it.
+    #[inline]
+    pub(crate) fn read_ahead(&self, part: &[u8]) {
+        if self.guard.unrest.load(Relaxed) > 0 {
+            self.guard.disk.read_ahead(part);
+        }
+    }
+
     /// Notes that this thread's job reads `part`, which lies in the file.
     pub(crate) fn note(self: &Arc<Self>, part: &[u8]) {
         if part.is_empty() {
@@ -137,6 +157,9 @@ impl GuardedFile {
         }
         let start = part.as_ptr().addr() - self.bytes.as_ptr().addr();
         let chunks = start / CHUNK_BYTES..(start + part.len()).div_ceil(CHUNK_BYTES).min(self.verified.len());
+        if part.len() > CHUNK_BYTES {
+            self.read_ahead(part);
+        }
         READS.with_borrow_mut(|reads| match reads.jobs {
             0 => self.verify(chunks, None),
             _ => reads.note(self, chunks),

@@ -5,7 +5,12 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use zerocopy::{FromBytes, Immutable, Unaligned};
 
-use crate::guard::{CHUNK_BYTES, GuardedFile};
+use crate::{
+    guard::{CHUNK_BYTES, GuardedFile},
+    prefetch,
+};
+
+const CACHE_LINE: usize = 64;
 
 /// Every byte that can sway a result must be noted, so that it is verified if it was paged in. Noting too much
 /// is safe. A note takes a few nanoseconds, and nothing for a segment that is not in a file.
@@ -104,6 +109,22 @@ impl Paged {
         }
         note(&stretch);
         &self.bytes
+    }
+
+    /// Says that a short part will soon be read, so that it can come from memory or disk beside others.
+    #[inline]
+    pub fn prefetch(&self, range: Range<usize>) {
+        let part = self.bytes.get(range.start..range.end.min(self.len())).unwrap_or_default();
+        part.iter().step_by(CACHE_LINE).for_each(|line| prefetch(line));
+        self.read_ahead(part);
+    }
+
+    /// Like [`Self::prefetch`], for the disk alone. Reads of over a page do this themselves.
+    #[inline]
+    pub fn read_ahead(&self, part: &[u8]) {
+        if let Some(file) = &self.file {
+            file.read_ahead(part);
+        }
     }
 
     /// The whole section: for prefetching, or for a reader that calls [`Self::note`] with what it uses.

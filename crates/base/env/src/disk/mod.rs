@@ -33,6 +33,9 @@ pub trait Disk: Send + Sync {
     /// over a file that may not be cached, read it through with [`File::read_at`].
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
+    /// Starts reading in a part of a mapped file, and does not wait for it. It takes about a microsecond.
+    fn read_ahead(&self, _mapped: &[u8]) {}
+
     /// Starts to follow who else uses a file that has just been mapped.
     fn watch(&self, path: &str) -> io::Result<Arc<Watch>>;
 

@@ -87,6 +87,13 @@ impl Disk for RealDisk {
         })
     }
 
+    fn read_ahead(&self, mapped: &[u8]) {
+        let offset = mapped.as_ptr().addr() % rustix::param::page_size();
+        let start = mapped.as_ptr().wrapping_sub(offset).cast_mut().cast();
+        // SAFETY: this advice changes no memory. If it fails, the pages come in when they are read.
+        let _ = unsafe { rustix::mm::madvise(start, offset + mapped.len(), rustix::mm::Advice::WillNeed) };
+    }
+
     fn watch(&self, path: &str) -> io::Result<Arc<Watch>> {
         self.at(path, |path| Ok(self.watcher.watch(path)))
     }

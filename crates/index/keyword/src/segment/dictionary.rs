@@ -119,14 +119,13 @@ impl Dictionary {
 
     /// The first of two steps that let the cache misses of many look-ups overlap.
     pub fn prefetch_slot(&self, hash: WordHash) {
-        let slots: &[Slot] = array(self.slots.unnoted());
-        prefetch(slots, hash.first_slot(slots.len()));
+        let slot = hash.first_slot(self.slots.count::<Slot>());
+        self.slots.prefetch(slot * size_of::<Slot>()..(slot + 1) * size_of::<Slot>());
     }
 
     pub fn prefetch_entry(&self, hash: WordHash) {
         if let Some(at) = self.tagged(hash).next() {
-            prefetch(self.lists.unnoted(), at.get());
-            prefetch(self.lists.unnoted(), at.get() + 64);
+            self.lists.prefetch(at.get()..at.get() + 128);
         }
     }
 

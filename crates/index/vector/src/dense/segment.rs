@@ -15,7 +15,7 @@ use super::{
     row::Header,
     row_width, sketch_bytes,
 };
-use crate::{Vectors, entries, kernel::prefetch};
+use crate::{Vectors, entries};
 
 const DIMS: &str = "d.dims";
 const RUNS: &str = "d.runs";
@@ -81,7 +81,7 @@ impl DenseSegment {
 
     #[inline]
     pub(super) fn prefetch_row(&self, plane: &Paged, row: u32) {
-        prefetch(&plane.unnoted()[row as usize * self.width()..][..self.width()]);
+        plane.prefetch(row as usize * self.width()..(row as usize + 1) * self.width());
     }
 }
 

@@ -34,7 +34,8 @@ impl MaxSim {
     /// The score of each of these rows. A document with no token vectors scores zero.
     pub fn score(&self, rows: &[(&TokenSegment, u32)]) -> Vec<f32> {
         let kernel = Kernel::best();
-        let contents: Vec<&[u8]> = rows.iter().map(|&(segment, row)| segment.bytes(row)).collect();
+        rows.iter().for_each(|&(segment, row)| segment.prefetch_span(row));
+        let contents: Vec<&[u8]> = rows.iter().map(|&(segment, row)| segment.bytes_for_later(row)).collect();
         let mut ahead = contents.iter().map(|content| &content[..content.len().min(PREFETCH_BYTES)]);
         ahead.by_ref().take(DOCUMENTS_AHEAD).for_each(prefetch);
         let (mut values, mut scales) = (Vec::new(), Vec::new());

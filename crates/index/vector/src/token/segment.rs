@@ -36,6 +36,17 @@ impl TokenSegment {
         self.contents.read(self.span(row))
     }
 
+    /// The first of two steps that let the misses of many rows overlap, in the caches and on the disk.
+    pub(super) fn prefetch_span(&self, row: u32) {
+        self.bounds.prefetch(row as usize * size_of::<U64>()..(row as usize + 2) * size_of::<U64>());
+    }
+
+    pub(super) fn bytes_for_later(&self, row: u32) -> &[u8] {
+        let bytes = self.bytes(row);
+        self.contents.read_ahead(bytes);
+        bytes
+    }
+
     fn span(&self, row: u32) -> Range<usize> {
         self.bounds.span(row as usize + 1, |bound: &U64| bound.get() as usize)
     }
