@@ -160,6 +160,18 @@ fn no_age_is_given_before_the_index_is_seen_to_commit() {
 }
 
 #[test]
+fn a_commit_from_before_the_gateway_is_as_old_as_the_one_right_clock_says() {
+    // Commit 5 ends an outage of 8 s. Its time follows the slow voter, and no allowance makes up for that.
+    let world = World { gateway_skew: -60_000, voter_skew: -800, ..healthy() };
+    let (old, mut history) = (world.stamp(4), History::default());
+    world.observe(&mut history, 8950, old).unwrap();
+    world
+        .observe(&mut history, 9000, CommitStamp { time: old.time.plus_millis(7200), ..world.stamp(5) })
+        .unwrap();
+    assert_eq!(history.age_ms(Index::Dense, &old, world.now(9000)), Some(8000));
+}
+
+#[test]
 fn time_that_the_commit_times_lost_counts_though_every_clock_is_slow() {
     // After commit 4 came an outage of 40 s, and every clock was set back by 30 s.
     let world = World { gateway_skew: -30_000, voter_skew: -30_000, lone_voter: true, ..healthy() };
