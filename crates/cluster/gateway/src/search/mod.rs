@@ -60,7 +60,10 @@ impl Cluster {
         };
         let response = self.pinned(&plan.wanted, |pin| self.admit(&plan, pin)).await?;
         self.waves.note_answered(response.at());
-        self.metrics.note_stages(&response.stages);
+        // A later page or a cited search is old by choice, which says nothing of the cluster's health.
+        if plan.wanted.at.values().all(Option::is_none) {
+            self.metrics.note_stages(&response.stages);
+        }
         Ok(response)
     }
 

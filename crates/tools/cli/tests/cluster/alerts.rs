@@ -1,5 +1,7 @@
 //! An alert on a metric that does not exist never fires, and Prometheus does not complain.
 
+use serde_json::json;
+
 use crate::harness::*;
 
 const ALERTS: &str = include_str!("../../../../../deploy/alerts.yml");
@@ -12,7 +14,7 @@ async fn the_example_alerts_name_metrics_that_gateways_serve() {
     for step in [&["backup", "create"][..], &["backup", "follow", "--once"]] {
         crate::commands::tidemark(&[step, &[place, "--join", &seeds]].concat()).await.unwrap();
     }
-    cluster.search(serde_json::json!({"session": cluster.load(&ranked(0..3)).await})).await;
+    cluster.search(json!({"session": cluster.load(&ranked(0..3)).await})).await;
     cluster.get("/v1/documents/unknown").await.unwrap_err();
 
     let words = ALERTS.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
@@ -25,4 +27,14 @@ async fn the_example_alerts_name_metrics_that_gateways_serve() {
         };
         eventually(&format!("{name} is served"), is_served).await;
     }
+}
+
+#[tokio::test]
+async fn paging_and_replays_do_not_count_as_stale_answers() {
+    let cluster = Cluster::start().await;
+    let first = cluster.search(json!({"session": cluster.load(&ranked(0..20)).await})).await;
+    cluster.search(json!({"cursor": first["cursor"]})).await;
+    cluster.search(json!({"at": commits(&first)})).await;
+    let metrics = cluster.client.metrics().await.unwrap();
+    assert!(metrics.contains("tidemark_staleness_seconds_count{index=\"dense\"} 1\n"), "{metrics}");
 }
