@@ -16,11 +16,12 @@ use futures::{
     future::{BoxFuture, ready},
     stream::FuturesUnordered,
 };
+use tidemark_core::Commits;
 use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{Call, Refusal, shard::Addressed};
 use tokio::time::{Instant, timeout_at};
 
-use super::{Replica, Shards};
+use super::{Replica, Shards, rotation::commits_behind};
 
 /// How often a waiting call looks at whether to ask another replica too.
 const CHECK_EVERY: Duration = Duration::from_millis(25);
@@ -98,21 +99,19 @@ fn weight(error: &CallError) -> u8 {
 }
 
 impl Shards {
-    /// Asks `first` or a less busy replica, and further ones if that fails or is late.
+    /// Asks `usual` or a better placed replica, and further ones if that fails or is late. The request needs `at`.
     pub async fn call<C: Call>(
         &self,
         partition: u16,
-        first: Option<&Arc<Replica>>,
+        usual: Option<&Arc<Replica>>,
+        at: Commits,
         request: &Addressed<C>,
         pace: Pace,
         deadline: Instant,
     ) -> Result<C::Reply, CallError> {
         self.hedges.earn();
         let sent = Instant::now();
-        let sound = match pace {
-            Pace::Quick => self.least_busy(partition, first, sent),
-            Pace::Lookup | Pace::Slow => first.filter(|replica| replica.is_sound(sent)).cloned(),
-        };
+        let sound = self.best_placed(partition, usual, at, pace);
         let Some(first) = sound.or_else(|| self.next_replica(partition, &[])) else {
             return Err(CallError::Unreachable(LinkError::Io("no replica is up and ready".into())));
         };
@@ -180,14 +179,23 @@ impl Shards {
     }
 
     /// The sound replica that should answer soonest. Choosing for each call, not for each wave, keeps the queues
-    /// level, which is what lets the cores fill before the latency climbs.
-    fn least_busy(&self, partition: u16, usual: Option<&Arc<Replica>>, now: Instant) -> Option<Arc<Replica>> {
-        let replicas = self.replicas.load();
-        let costs = replicas[usize::from(partition)].iter().filter_map(|replica| {
+    /// level, which is what lets the cores fill before the latency climbs. A session may be ahead of the
+    /// watermark, so having the commits comes first.
+    fn best_placed(
+        &self,
+        partition: u16,
+        usual: Option<&Arc<Replica>>,
+        at: Commits,
+        pace: Pace,
+    ) -> Option<Arc<Replica>> {
+        let (replicas, now) = (self.replicas.load(), Instant::now());
+        let loyalty = if pace == Pace::Quick { LOYALTY } else { f32::INFINITY };
+        let choices = replicas[usize::from(partition)].iter().filter_map(|replica| {
+            let (applied, cost) = replica.offer(now)?;
             let is_usual = usual.is_some_and(|usual| Arc::ptr_eq(usual, replica));
-            Some((replica, replica.cost_if_sound(now)? / if is_usual { LOYALTY } else { 1.0 }))
+            Some((commits_behind(&applied, &at), if is_usual { cost / loyalty } else { cost }, replica))
         });
-        costs.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(replica, _)| replica.clone())
+        choices.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., replica)| replica.clone())
     }
 
     /// The most promising ready replica that has not been asked.

@@ -47,10 +47,6 @@ impl State {
         self.owing_since.is_some_and(|since| now - since >= SILENCE)
     }
 
-    fn is_sound(&self, now: Instant) -> bool {
-        self.health == Some(NodeState::Ready) && self.in_rotation && !self.is_silent(now)
-    }
-
     /// Latency shows a slow or busy machine, and the calls in flight show it sooner.
     fn cost(&self) -> f32 {
         (self.latency.as_secs_f32() + 0.001) * (1.0 + self.running as f32 / UNQUEUED_CALLS)
@@ -116,15 +112,11 @@ impl Replica {
         }
     }
 
-    /// Whether it is ready, in the rotation and speaking.
-    pub fn is_sound(&self, now: Instant) -> bool {
-        self.state.lock().is_sound(now)
-    }
-
-    /// Grows with the time that one more quick call would take.
-    pub fn cost_if_sound(&self, now: Instant) -> Option<f32> {
+    /// If it is ready, in the rotation and speaking: its commits, and the cost of one more quick call.
+    pub fn offer(&self, now: Instant) -> Option<(Commits, f32)> {
         let state = self.state.lock();
-        state.is_sound(now).then(|| state.cost())
+        let is_sound = state.health == Some(NodeState::Ready) && state.in_rotation && !state.is_silent(now);
+        is_sound.then(|| (state.applied, state.cost()))
     }
 
     pub fn set_in_rotation(&self, in_rotation: bool) {

@@ -61,7 +61,7 @@ fn least(a: Commits, b: Commits) -> Commits {
     Commits::from_fn(|index| a[index].min(b[index]))
 }
 
-fn commits_behind(applied: &Commits, wanted: &Commits) -> u64 {
+pub fn commits_behind(applied: &Commits, wanted: &Commits) -> u64 {
     applied.iter().map(|(index, commit)| wanted[index].0.saturating_sub(commit.0)).sum()
 }
 

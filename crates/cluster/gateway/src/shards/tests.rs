@@ -90,11 +90,15 @@ impl Partition {
 
     /// The replica that answered, and the milliseconds that it took.
     async fn call(&self, first: &Arc<Replica>, pace: Pace) -> Result<(u64, u128), CallError> {
+        self.call_at(first, Commits::default(), pace).await
+    }
+
+    async fn call_at(&self, first: &Arc<Replica>, at: Commits, pace: Pace) -> Result<(u64, u128), CallError> {
         let call = HoldCosts { holds: Vec::new() };
         let request = Addressed { slots: SlotRange::ALL, history: Default::default(), call };
         let started = Instant::now();
         let reply =
-            self.shards.call(0, Some(first), &request, pace, started + Duration::from_secs(2)).await?;
+            self.shards.call(0, Some(first), at, &request, pace, started + Duration::from_secs(2)).await?;
         Ok((reply[0], started.elapsed().as_millis()))
     }
 
@@ -199,4 +203,15 @@ async fn calls_are_not_repeated_just_because_their_replica_has_left_the_rotation
     };
     tokio::join!(join_all((0..300).map(|_| partition.call_first(Pace::Quick))), leave);
     assert_eq!(partition.calls() - before, 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_that_is_ahead_goes_to_a_replica_that_has_its_commits() {
+    let partition = Partition::start().await;
+    let (replicas, ahead) = (&partition.shards.replicas()[0], Commits::from_fn(|_| Commit(3)));
+    replicas[2].note_answer(ahead);
+    let has_them = ADDRESSES.iter().position(|address| **address == *replicas[2].address).unwrap();
+    for pace in [Pace::Lookup, Pace::Quick, Pace::Slow] {
+        assert_eq!(partition.call_at(&replicas[0], ahead, pace).await.unwrap().0, has_them as u64);
+    }
 }

@@ -224,7 +224,8 @@ impl Pin<'_> {
             call,
         };
         let first = self.seat.route()[usize::from(partition)].as_ref();
-        let reply = self.cluster.shards.call(partition, first, &request, pace, self.wanted.deadline).await;
+        let reply =
+            self.cluster.shards.call(partition, first, self.at, &request, pace, self.wanted.deadline).await;
         reply.map_err(|error| match error {
             // Only commits that the client named can be too old for good.
             CallError::Refused(Refusal::Expired { index, .. }) if self.wanted.at[index].is_none() => {
