@@ -24,7 +24,7 @@ impl Shards {
             sleep(CHECK_EVERY).await;
             let replicas = self.replicas();
             let now = Instant::now();
-            let mut sound = replicas.iter().flatten().filter(|replica| replica.is_sound(now));
+            let mut sound = replicas.iter().flatten().filter(|replica| replica.offer(now).is_some());
             let Some((replica, progress)) =
                 sound.find_map(|replica| Some((replica, replica.standing(now).progress?)))
             else {
