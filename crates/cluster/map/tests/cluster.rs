@@ -260,7 +260,17 @@ async fn a_folder_from_another_cluster_or_role_is_refused_but_a_damaged_one_rejo
     assert!(matches!(other.joined("shard2:1").await, Err(JoinError::ForeignFolder(_))));
     other.bed.crash("shard2:1");
     ["membership", "membership.copy"].iter().for_each(|path| disk.flip_bit(path, 100).unwrap());
-    assert!(matches!(other.start("shard2:1").await, Err(JoinError::UnknownFolder)));
+    let damaged = disk.snapshot();
+    other.start("shard2:1").await.unwrap();
+    assert!(matches!(other.joined("shard2:1").await, Err(JoinError::UnknownFolder)));
+    assert_eq!(disk.snapshot(), damaged);
+
+    // In its own cluster, the same folder needs no operator.
+    cluster.bed.crash("shard1:1");
+    cluster.bed.disk("shard1:1").restore(&damaged);
+    cluster.start("shard1:1").await.unwrap();
+    cluster.joined("shard1:1").await.unwrap();
+    assert_eq!(cluster.bed.disk("shard1:1").snapshot(), folder);
 }
 
 #[tokio::test(start_paused = true)]

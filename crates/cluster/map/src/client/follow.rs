@@ -75,6 +75,9 @@ async fn publish(
     map: Arc<ClusterMap>,
     published: &mut Option<watch::Sender<Arc<ClusterMap>>>,
 ) -> Result<(), JoinError> {
+    if !shared.remnants.fit(map.cluster) {
+        return Err(JoinError::UnknownFolder);
+    }
     if !shared.rpc.set_cluster(map.cluster) {
         return Err(JoinError::ForeignFolder(source.clone()));
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_env::{
     Env, Lane,
@@ -11,7 +12,7 @@ use tidemark_wire::{Address, map::Role};
 
 use super::JoinError;
 
-/// Two copies, so that a flipped bit keeps no node out.
+/// Two copies, so that a flipped bit loses neither the role nor the voters.
 const PATHS: [&str; 2] = ["membership", "membership.copy"];
 const VERSION: u32 = 1;
 
@@ -23,29 +24,47 @@ pub(super) struct Membership {
     pub voters: Vec<Address>,
 }
 
+/// What is left of the copies when neither is sound. A node that took that for a new folder would join whichever
+/// cluster its seeds belong to, and might wipe another's data.
+#[derive(Default)]
+pub(super) struct Remnants(Vec<Bytes>);
+
+impl Remnants {
+    /// Whether they may have named this cluster. Another's id differs in nearly all of its 19 bytes.
+    pub fn fit(&self, cluster: u128) -> bool {
+        const MAX_DAMAGED_BYTES: usize = 4;
+        let file = state_file::encode(VERSION, &cluster);
+        let start = &file[..file.len() - size_of::<u32>()];
+        let differences =
+            |remnant: &Bytes| remnant.iter().zip(start).filter(|(left, right)| left != right).count();
+        self.0.iter().all(|remnant| differences(remnant) <= MAX_DAMAGED_BYTES)
+    }
+}
+
 impl Membership {
-    /// Reads either copy, and mends the other. A damaged file is never taken for a missing one: the node would
-    /// join whichever cluster its seeds belong to, in any role, and might wipe the folder's data.
-    pub async fn load(env: &Env) -> Result<Option<Self>, JoinError> {
+    /// Reads either copy, and mends a damaged one.
+    pub async fn load(env: &Env) -> Result<(Option<Self>, Remnants), JoinError> {
         let disk = env.disk();
-        let load = move || PATHS.map(|path| state_file::load::<Self>(&*disk, path, VERSION));
-        let (mut sound, mut is_damaged) = (Vec::new(), false);
-        for copy in env.run(Lane::Raft, load).await {
-            match copy {
-                Ok(copy) => sound.extend(copy),
-                Err(StateFileError::Damaged { .. }) => is_damaged = true,
-                Err(error) => return Err(JoinError::Disk(Arc::new(error))),
+        let load = move || {
+            let (mut sound, mut damaged) = (None, Vec::new());
+            for path in PATHS {
+                match state_file::load::<Self>(&*disk, path, VERSION) {
+                    Err(StateFileError::Damaged { .. }) => damaged.push(disk.read(path)?),
+                    copy => sound = sound.or(copy?),
+                }
             }
-        }
-        let Some(membership) = sound.first() else {
-            return if is_damaged { Err(JoinError::UnknownFolder) } else { Ok(None) };
+            Ok((sound, damaged))
         };
-        if sound.get(1) != Some(membership)
+        let (sound, damaged) =
+            env.run(Lane::Raft, load).await.map_err(|error| JoinError::Disk(Arc::new(error)))?;
+        let Some(membership) = sound else { return Ok((None, Remnants(damaged))) };
+        // A missing copy waits for the next save, so that a node which refuses its folder leaves it unchanged.
+        if !damaged.is_empty()
             && let Err(error) = membership.clone().save(env).await
         {
             tracing::warn!(%error, "the second copy of the folder's membership could not be saved");
         }
-        Ok(Some(membership.clone()))
+        Ok((Some(membership), Remnants::default()))
     }
 
     pub async fn save(self, env: &Env) -> Result<(), JoinError> {

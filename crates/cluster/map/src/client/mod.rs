@@ -33,7 +33,7 @@ pub enum JoinError {
     #[error("the data folder belongs to a {0} node; start it in that role, or use an empty folder")]
     OtherRole(Role),
     #[error(
-        "the data folder's `membership` is damaged and has no sound copy, so its cluster is unknown; use an empty \
+        "the data folder's `membership` is damaged, and what is left does not name this cluster; use an empty \
          folder, or delete `membership` and `membership.copy` if you are sure of this node's cluster and role"
     )]
     UnknownFolder,
@@ -57,6 +57,7 @@ struct Shared {
     seeds: Vec<Address>,
     /// As last saved.
     membership: Mutex<Option<Membership>>,
+    remnants: membership::Remnants,
     /// Set once, by the first map that lists this node or by the reason that there will be none.
     joined: watch::Sender<Option<Joined>>,
     report: Mutex<Report>,
@@ -73,7 +74,7 @@ impl MapClient {
     /// serves or calls anything else, so that a folder from another cluster is never heard.
     pub async fn join(env: Env, rpc: Rpc, seeds: Vec<Address>, me: Identity) -> Result<Self, JoinError> {
         let first_seed = seeds.first().ok_or(JoinError::NoSeeds)?;
-        let membership = Membership::load(&env).await?;
+        let (membership, remnants) = Membership::load(&env).await?;
         if let Some(saved) = &membership {
             if saved.role != me.role {
                 return Err(JoinError::OtherRole(saved.role));
@@ -85,6 +86,7 @@ impl MapClient {
         let shared = Arc::new(Shared {
             start: env.random(),
             membership: Mutex::new(membership),
+            remnants,
             joined: watch::Sender::new(None),
             report: Mutex::default(),
             report_now: Notify::new(),
