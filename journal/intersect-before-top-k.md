@@ -20,7 +20,7 @@ scores a document that has no token vectors as zero.
 3. **All three indexes on each shard, with one table of documents.** A row is tested only when it beats the threshold, and only a
    row that passes may raise it.
 
-We built the third. A test reads the row's ordinal and then one 128-byte entry, in batches with both misses prefetched. In a profile
+We built the third. A test reads the row's ordinal and then one table entry, in batches with both misses prefetched. In a profile
 of searches on 2.5 million documents under writes, the tests and the heap took about 7% of the time.
 
 `cargo bench -p tidemark-store --bench skew`, with 100,000 eligible documents, both gathering stages, and medians of 21 on a busy

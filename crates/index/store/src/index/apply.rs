@@ -114,9 +114,7 @@ impl<F: IndexFormat> IndexStore<F> {
             }
             let (key, revision) = (delete.key.0, delete.revision.into());
             outcome.tombstones.push(StoredTombstone { key, commit: commit.into(), revision });
-            if document.tombstone_at(F::INDEX, previous).is_some() {
-                outcome.superseded.push((commit, ordinal));
-            }
+            outcome.superseded.push((commit, ordinal));
             if let Some(held) =
                 document.held(F::INDEX, previous).filter(|held| held.revision() <= delete.revision)
             {

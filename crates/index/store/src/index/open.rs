@@ -147,7 +147,7 @@ fn remove_others(disk: &dyn Disk, index: Index, named: &BTreeSet<String>) -> Res
 /// Ends the rows that later versions and tombstones ended, and queues what can be forgotten in time.
 fn restore_deaths<F: IndexFormat>(segments: &[Arc<Segment<F>>], table: &Table) -> Pruner {
     let (mut deaths, mut successions) = (Vec::new(), Vec::new());
-    for ordinal in table.ordinals() {
+    for ordinal in table.ordinals().filter(|&ordinal| table.has_past(ordinal)) {
         let document = table.lock(ordinal);
         deaths.extend(document.deaths(F::INDEX).map(|(born, died)| (died, ordinal, born)));
         successions.extend(document.successions(F::INDEX).map(|commit| (commit, ordinal)));

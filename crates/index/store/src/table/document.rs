@@ -88,7 +88,7 @@ pub(super) const PACKED_PAST: usize = 3;
 #[derive(Debug, Default)]
 pub struct Document {
     pub key: DocKey,
-    /// Revision 0 where an index has had no put. It stays here after it is deleted.
+    /// Revision 0 where an index has had no put, or none since a delete that every readable commit includes.
     pub(super) latest: PerIndex<Version>,
     pub(super) earlier: SmallVec<[(Index, Version); PACKED_PAST]>,
     pub(super) tombstones: SmallVec<[Tombstone; PACKED_PAST]>,
@@ -228,20 +228,31 @@ impl Document {
         let versions = move || self.versions_above(index, Revision(0));
         let next_births = versions().skip(1).map(Version::born).chain([Commit::NEVER]);
         versions().zip(next_births).filter_map(move |(version, next_born)| {
-            let all = self.tombstones();
-            let covering = all
-                .partition_point(|other| (other.index, other.revision.get()) < (index, version.revision()));
-            let deleted = all.get(covering).filter(|tombstone| tombstone.index == index);
-            let died = deleted.map_or(next_born, |tombstone| tombstone.commit.get().min(next_born));
+            let died = self.deleted_by(index, version).map_or(next_born, |deleted| deleted.min(next_born));
             (died != Commit::NEVER).then_some((version.born(), died))
         })
     }
 
-    /// The commits at which one of the index's remembered versions or tombstones gave way to the next.
+    /// The commit that deleted the index's latest version.
+    fn latest_deleted(&self, index: Index) -> Option<Commit> {
+        self.deleted_by(index, self.latest(index)?)
+    }
+
+    /// The commit of the index's first tombstone that covers a version.
+    fn deleted_by(&self, index: Index, version: &Version) -> Option<Commit> {
+        let all = self.tombstones();
+        let covering =
+            all.partition_point(|other| (other.index, other.revision.get()) < (index, version.revision()));
+        all.get(covering).filter(|tombstone| tombstone.index == index).map(|tombstone| tombstone.commit.get())
+    }
+
+    /// The commits at which one of the index's remembered versions or tombstones was superseded.
     pub fn successions(&self, index: Index) -> impl Iterator<Item = Commit> {
         let tombstones = self.tombstones().iter().filter(move |tombstone| tombstone.index == index);
         let births = self.versions_above(index, Revision(0)).skip(1).map(Version::born);
-        births.chain(tombstones.skip(1).map(|tombstone| tombstone.commit.get()))
+        births
+            .chain(self.latest_deleted(index))
+            .chain(tombstones.skip(1).map(|tombstone| tombstone.commit.get()))
     }
 
     /// Forgets the index's versions and tombstones that were superseded at or before the floor.
@@ -265,6 +276,14 @@ impl Document {
             place += 1;
         }
         self.earlier.drain(kept..place);
+
+        // While a hold keeps an earlier version, the latest is what ends it.
+        if let Some(died) = self.latest_deleted(index).filter(|&died| !held && died <= retention.floor) {
+            held = retention.sees(self.latest[index].born(), died);
+            if !held {
+                self.latest[index] = Version::default();
+            }
+        }
 
         // A cursor on a held view may carry seals from any commit since the hold.
         let through =

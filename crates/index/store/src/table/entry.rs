@@ -118,6 +118,11 @@ impl Entry {
         self.0.lock().key
     }
 
+    pub fn has_past(&self) -> bool {
+        let outline = self.0.lock().outline;
+        outline.earlier() + outline.tombstones() > 0
+    }
+
     pub fn set_key(&self, key: DocKey) {
         self.0.lock().key = key;
     }
@@ -351,6 +356,17 @@ mod tests {
                 assert_eq!(entry.born_at(index, at[index]), plain.held(index, at[index]).map(Version::born));
             }
         }
+    }
+
+    #[test]
+    fn a_deleted_document_comes_to_fit_its_line() {
+        let entry = Entry::default();
+        for index in Index::ALL {
+            entry.lock().put(index, &stamp(90_000_000, 1_800_000_000_000), Revision(40));
+            entry.lock().insert_tombstone(index, Commit(99_000_000), Revision(41));
+            entry.lock().prune(index, &keeping_from(Commit(99_000_000)));
+        }
+        assert!(matches!(entry.0.lock().body, Body::Inline(_)));
     }
 
     #[test]

@@ -73,7 +73,7 @@ impl Table {
         &shelf[chunk % SHELF_CHUNKS].get_or_init(|| filled(CHUNK_ENTRIES))[place % CHUNK_ENTRIES]
     }
 
-    /// Unpacks the whole document, which the next three calls seldom need to.
+    /// Unpacks the whole document, which the calls below seldom need to.
     /// No key may be looked up while the guard is held.
     pub fn lock(&self, ordinal: Ordinal) -> Locked<'_> {
         self.entry(ordinal).lock()
@@ -88,6 +88,11 @@ impl Table {
     #[inline]
     pub fn born_at(&self, ordinal: Ordinal, index: Index, commit: Commit) -> Option<Commit> {
         self.entry(ordinal).born_at(index, commit)
+    }
+
+    /// Whether the document has earlier versions or tombstones.
+    pub fn has_past(&self, ordinal: Ordinal) -> bool {
+        self.entry(ordinal).has_past()
     }
 
     pub fn key(&self, ordinal: Ordinal) -> DocKey {
