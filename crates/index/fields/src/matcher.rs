@@ -8,7 +8,7 @@ use std::{
 
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::{Condition, Filter};
-use tidemark_segment::{RowFilter, list_bits};
+use tidemark_segment::{RowFilter, list_bits, prefetch_far};
 
 use crate::{
     FieldsSegment,
@@ -284,7 +284,7 @@ impl Codes {
 
     fn test(&self, column: &[impl Code], rows: &[u32], passed: &mut [bool]) {
         for (rows, passed) in rows.chunks(TESTED_AT_ONCE).zip(passed.chunks_mut(TESTED_AT_ONCE)) {
-            // With no branch between the loads, their cache misses overlap.
+            rows.iter().for_each(|&row| prefetch_far(column.as_ptr().wrapping_add(row as usize)));
             let mut codes = [0; TESTED_AT_ONCE];
             codes.iter_mut().zip(rows).for_each(|(code, &row)| *code = column[row as usize].get());
             let tested = passed.iter_mut().zip(codes);

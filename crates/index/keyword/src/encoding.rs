@@ -79,10 +79,5 @@ pub(crate) fn ones(mut bits: u64) -> impl Iterator<Item = u32> {
 /// Hints that `slice[index]` will be read soon. The index may be out of range.
 #[inline(always)]
 pub(crate) fn prefetch<T>(slice: &[T], index: usize) {
-    let _address = slice.as_ptr().wrapping_add(index);
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch reads nothing and cannot fault, and every x86-64 processor has it.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(_address.cast());
-    }
+    tidemark_segment::prefetch_far(slice.as_ptr().wrapping_add(index));
 }

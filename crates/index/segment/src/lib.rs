@@ -12,6 +12,6 @@ pub use collector::{Collector, Scored, Stopped};
 pub use format::{Format, Origin};
 pub use guard::{Guard, GuardedFile, checked, undecodable, verify_reads};
 pub use paged::Paged;
-pub use prefetch::prefetch;
+pub use prefetch::{prefetch, prefetch_far};
 pub use row_filter::{RowFilter, list_bits};
 pub use sections::{Damaged, SectionWriter, Sections};

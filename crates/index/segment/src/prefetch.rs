@@ -15,3 +15,15 @@ pub fn prefetch<T>(address: *const T) {
     }
     let _ = address;
 }
+
+/// [`prefetch`] as far as the second-level cache, which can wait for many more lines at once than the first.
+#[inline(always)]
+pub fn prefetch_far<T>(address: *const T) {
+    // SAFETY: as above.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    prefetch(address);
+}

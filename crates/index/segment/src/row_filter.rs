@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use fixedbitset::{Block, FixedBitSet};
 
+use crate::prefetch_far;
+
 const BLOCK_ROWS: usize = Block::BITS as usize;
 
 /// Some of one segment's rows. A search tests its few candidates if many rows pass, and otherwise starts from
@@ -50,6 +52,8 @@ impl RowFilter for FixedBitSet {
     }
 
     fn test(&self, rows: &[u32], passed: &mut [bool]) {
+        rows.iter()
+            .for_each(|&row| prefetch_far(self.as_slice().as_ptr().wrapping_add(row as usize / BLOCK_ROWS)));
         for (&row, passed) in rows.iter().zip(passed) {
             *passed &= self.contains(row as usize);
         }

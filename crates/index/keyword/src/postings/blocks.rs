@@ -128,8 +128,6 @@ impl<'a> Blocks<'a> {
             None => (0, 0),
         };
         let (width, packed) = (self.packed[start], &self.packed[start + 1..]);
-        // The next block is the likeliest to be wanted next.
-        (3..9).for_each(|line| prefetch(packed, 64 * line));
         let count = (self.count - block * BLOCK).min(BLOCK);
         if count == BLOCK {
             BitPacker4x::new().decompress_sorted(previous, packed, rows, width);

@@ -104,14 +104,16 @@ impl<'a> Postings<'a> {
         prefetch(self.zone_impacts, 64);
         if let Rows::Sparse(blocks) = &self.rows {
             prefetch(self.small_tfs, 0);
+            prefetch(self.small_tfs, 64.min(self.count));
             blocks.prefetch();
         }
     }
 
-    /// Starts loading about as many tfs from `posting` on as were last read.
+    /// Starts loading the tfs of the block after this one, which is where a window may end.
     #[inline(always)]
-    pub fn prefetch_tfs(&self, posting: usize, count: usize) {
-        (0..=count.min(512) / 64).for_each(|line| prefetch(self.small_tfs, posting + 64 * (line + 1)));
+    pub fn prefetch_block_tfs(&self, block: usize) {
+        prefetch(self.small_tfs, (block + 1) * BLOCK);
+        prefetch(self.small_tfs, (block + 1) * BLOCK + 64);
     }
 
     /// The greatest impact in each zone from `first` on.

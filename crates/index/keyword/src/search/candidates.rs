@@ -11,9 +11,6 @@ use super::{
 };
 use crate::bm25;
 
-/// A filter that passes less than this share is tested before any list, as it drops more rows than one does.
-const SELECTIVE_SHARE: f32 = 1.0 / 16.0;
-
 /// A row, counted from the window's base, and in the low byte a bound on its score so far.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(transparent)]
@@ -52,7 +49,7 @@ impl Run<'_> {
     /// Leaves the finalists, ascending and each once.
     #[inline(always)]
     pub(super) fn narrow(&mut self, kernels: impl Kernels, plan: &Plan<'_>) -> Result<(), Stopped> {
-        let (added, is_selective) = (self.window.added, plan.share < SELECTIVE_SHARE);
+        let (added, is_selective) = (self.window.strategy.added, plan.is_selective());
         let first_dense = added.max(plan.sparse);
         if is_selective {
             self.apply_filters(plan);
@@ -103,7 +100,7 @@ impl Run<'_> {
 
     #[inline(always)]
     fn apply_filters(&mut self, plan: &Plan<'_>) {
-        for filter in plan.filters().skip(usize::from(self.window.starts_from_filter)) {
+        for filter in plan.filters().skip(usize::from(self.window.strategy.starts_from_filter)) {
             let (mut rows, mut kept) = ([0; BATCH], 0);
             for start in (0..self.candidates.len()).step_by(BATCH) {
                 let count = BATCH.min(self.candidates.len() - start);

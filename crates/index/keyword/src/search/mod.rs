@@ -17,6 +17,7 @@ mod guess;
 mod kernels;
 mod plan;
 mod probe;
+mod strategy;
 mod stream;
 mod sweep;
 mod window;
@@ -83,7 +84,7 @@ pub fn search_with(
         safety: 1.0 - (weights.len() + 32) as f32 * f32::EPSILON,
         guess: Guess::new(&plans, weights.len(), ranking.places()),
         ranking,
-        window: Window::default(),
+        window: Window::first(),
         sweep: Sweep::new(weights.len()),
         candidates: Vec::with_capacity(1024),
         probes: Probes::new(weights.len()),
@@ -135,8 +136,9 @@ impl Run<'_> {
         plan.offered_before = plan.offered.len();
         let mut next_row = 0;
         loop {
+            let threshold = self.threshold();
             // Whatever has a computed bound below this has a score below the threshold, rounding included.
-            let cut = self.threshold() * self.safety;
+            let cut = threshold * self.safety;
             if !self.window.advance(plan, next_row, self.damping, cut) {
                 return self.score_finalists(kernels, plan);
             }
@@ -144,11 +146,12 @@ impl Run<'_> {
             let work = self.sweep.run(kernels, plan, &self.window, &mut self.candidates);
             self.spend(work)?;
             self.narrow(kernels, plan)?;
-            self.window.adapt(self.candidates.len());
+            let finalists = self.candidates.len();
             self.finalists.take(&mut self.candidates, &self.window);
             if self.finalists.are_due(&self.window) {
                 self.score_finalists(kernels, plan)?;
             }
+            self.window.adapt(finalists, self.threshold() > threshold);
         }
     }
 

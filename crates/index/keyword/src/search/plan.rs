@@ -13,6 +13,9 @@ use crate::{
     segment::{Lengths, WordHash},
 };
 
+/// A filter that passes less than this share drops more candidates than a list does.
+const SELECTIVE_SHARE: f32 = 0.25;
+
 /// A term that a segment has.
 pub(super) struct List<'a> {
     /// Its place among the query's weights.
@@ -100,6 +103,12 @@ impl<'a> Plan<'a> {
     pub fn filters(&self) -> impl Iterator<Item = &dyn RowFilter> {
         let bound = self.binding.as_ref().map(|binding| binding.candidates() as _);
         if self.is_binding_first { [bound, self.filter] } else { [self.filter, bound] }.into_iter().flatten()
+    }
+
+    /// Whether candidates meet the filters before they meet any list.
+    #[inline(always)]
+    pub fn is_selective(&self) -> bool {
+        self.share < SELECTIVE_SHARE
     }
 
     pub fn prefetch(&self) {

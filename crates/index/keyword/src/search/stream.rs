@@ -48,6 +48,7 @@ impl Stream {
             decoded[0] = decoded[first - self.blocks.start];
         }
         for (block, rows) in (first..=last).zip(decoded.iter_mut()).skip(usize::from(is_kept)) {
+            list.postings.prefetch_block_tfs(block);
             blocks.unpack(block, rows);
         }
         self.blocks = first..last + 1;
@@ -55,7 +56,6 @@ impl Stream {
         let start = rank_in_block(&decoded[0], window.rows.start);
         self.begin(start..end);
         let tfs = &list.postings.small_tfs[first * BLOCK + self.own.start..];
-        list.postings.prefetch_tfs(first * BLOCK + self.own.end, self.own.len());
         let groups = self.rows[self.own.start..].as_chunks().0.iter().zip(tfs.as_chunks().0);
         let bounds = self.bounds[..self.own.len().next_multiple_of(LANES)].as_chunks_mut().0;
         for (bounds, (rows, tfs)) in bounds.iter_mut().zip(groups) {

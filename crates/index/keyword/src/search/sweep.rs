@@ -19,7 +19,7 @@ use crate::{bm25, postings::Rows, segment::MAX_ZONE_ROWS};
 /// The rows that are added up at a time. Their sums fit the first-level cache.
 const STEP: usize = 2 * MAX_ZONE_ROWS;
 
-/// A byte for each row of a step, at the row's remainder. All are 0 between steps.
+/// A byte for each row of a step, at the row's remainder. Sparse lists alone leave them all 0 again.
 #[repr(C, align(64))]
 struct Sums([[u8; 64]; STEP / 64]);
 
@@ -77,28 +77,28 @@ impl Sweep {
         window: &Window,
         candidates: &mut Vec<Candidate>,
     ) -> usize {
-        let sparse = window.added.min(plan.sparse);
+        let sparse = window.strategy.added.min(plan.sparse);
         for (list, stream) in plan.lists[..sparse].iter().zip(&mut self.streams[1..]) {
             let Rows::Sparse(blocks) = &list.postings.rows else { unreachable!("sparse lists come first") };
             stream.load(kernels, list, blocks, window);
         }
-        if let Some(filter) = plan.filters().next().filter(|_| window.starts_from_filter) {
+        if let Some(filter) = plan.filters().next().filter(|_| window.strategy.starts_from_filter) {
             self.streams[0].load_rows(|rows| filter.list(window.rows.clone(), rows));
         }
-        let streams = usize::from(!window.starts_from_filter)..sparse + 1;
+        let streams = usize::from(!window.strategy.starts_from_filter)..sparse + 1;
         let postings: usize = self.streams[streams.clone()].iter().map(Stream::len).sum();
-        if window.added > sparse {
+        if window.strategy.added > sparse {
             self.add_with_bitmaps(kernels, plan, window, candidates);
         } else {
-            let essential = streams.start..window.essential + 1;
+            let essential = streams.start..window.strategy.essential + 1;
             self.add_sparse(window, streams, essential.len());
-            let needs = window.needs(&window.rest(window.added)).map(|need| need.max(1));
+            let needs = window.needs(&window.rest(window.strategy.added)).map(|need| need.max(1));
             for stream in &self.streams[essential] {
                 let (rows, bounds) = stream.padded();
                 kernels.choose_rows(rows, bounds, stream.len(), &needs, window, candidates);
             }
         }
-        100 * plan.lists.len() + postings + (window.added - sparse) * window.rows.len() / 32
+        100 * plan.lists.len() + postings + (window.strategy.added - sparse) * window.rows.len() / 32
     }
 
     /// Leaves each row's sum as its bound in the first essential stream that has it.
@@ -140,8 +140,8 @@ impl Sweep {
         window: &Window,
         candidates: &mut Vec<Candidate>,
     ) {
-        let needs = window.needs(&window.rest(window.added));
-        let mut dense = Vec::with_capacity(window.added - plan.sparse);
+        let needs = window.needs(&window.rest(window.strategy.added));
+        let mut dense = Vec::with_capacity(window.strategy.added - plan.sparse);
         // Each zone's sums overwrite the last one's.
         let sums = &mut self.sums.0[..MAX_ZONE_ROWS / 64];
         self.is_dirty = true;
@@ -149,7 +149,7 @@ impl Sweep {
             let rows = plan.lengths.zone_rows(zone);
             let rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
             dense.clear();
-            for list in &plan.lists[plan.sparse..window.added] {
+            for list in &plan.lists[plan.sparse..window.strategy.added] {
                 let Rows::Dense(bitmap) = list.postings.rows else { unreachable!("dense lists come last") };
                 let (tfs, posting) = (list.postings.small_tfs, bitmap.rank(rows.start));
                 dense.push(Dense { bitmap, tfs, table: table(list, zone, window), posting });

@@ -16,8 +16,8 @@ pub(crate) const MAX_ZONE_ROWS: usize = 1 << 14;
 const MIN_ZONE_ROWS: u32 = 1 << 9;
 /// A segment has at least this many zones if it can, to keep each zone's lengths alike.
 const WANTED_ZONES: u32 = 16;
-/// A value for each of this many zones fills one vector register.
-pub(crate) const ZONES_AT_ONCE: usize = 16;
+/// A value for each of this many zones fills two vector registers, which one instruction can look up in.
+pub(crate) const ZONES_AT_ONCE: usize = 32;
 /// Rows for each entry of the small table.
 const RUN: usize = 256;
 

@@ -151,7 +151,8 @@ impl Kernels for Avx512 {
             let offsets = _mm512_sub_epi32(transmute!(*rows), _mm512_set1_epi32(window.base() as i32));
             let zones = _mm512_srlv_epi32(offsets, _mm512_set1_epi32(window.zone_shift as i32));
             let is_exact = _mm_cmpneq_epu8_mask(transmute!(*tfs), _mm_set1_epi8(LARGE_TF as i8));
-            let dampings = _mm512_maskz_permutexvar_ps(is_exact, zones, transmute!(window.dampings));
+            let [low, high]: [__m512; 2] = transmute!(window.dampings);
+            let dampings = _mm512_maskz_permutex2var_ps(is_exact, low, zones, high);
             let tfs = _mm512_cvtepi32_ps(_mm512_cvtepu8_epi32(transmute!(*tfs)));
             let shares = _mm512_mul_ps(tfs, _mm512_rcp14_ps(_mm512_add_ps(tfs, dampings)));
             // The reciprocal may be low by one part in 2^14, which is under 0.016 of a byte's unit.
@@ -246,10 +247,9 @@ impl Avx512 {
         // SAFETY: the features are present, and the caller vouches for the room.
         unsafe {
             let zones = _mm512_srlv_epi32(group, _mm512_set1_epi32(8 + zone_shift as i32));
-            let (bounds, needs) = (
-                _mm512_and_si512(group, _mm512_set1_epi32(0xff)),
-                _mm512_permutexvar_epi32(zones, transmute!(*needs)),
-            );
+            let [low, high]: [__m512i; 2] = transmute!(*needs);
+            let needs = _mm512_permutex2var_epi32(low, zones, high);
+            let bounds = _mm512_and_si512(group, _mm512_set1_epi32(0xff));
             let kept =
                 _mm512_mask_cmpge_epu32_mask(_bzhi_u32(!0, count.min(LANES) as u32) as u16, bounds, needs);
             _mm512_storeu_si512(to.cast(), _mm512_maskz_compress_epi32(kept, group));
