@@ -105,38 +105,30 @@ impl Matcher<'_> {
         self.tests.iter().all(|test| test.matches(row as usize))
     }
 
-    /// Which of the rows from `first` on match, a bit each. Bits past the segment's end mean nothing.
-    #[inline]
-    pub fn block(&self, first: u32) -> Block {
-        let first = first as usize;
-        let passing = self.tests.iter().map(|test| match test {
-            Test::Column(test) => match test.column {
-                Column::Narrow(column) => test.codes.block(&column[first..]),
-                Column::Wide(column) => test.codes.block(&column[first..]),
-            },
-            Test::Rows(rows) => {
-                let block = |place| rows.as_slice().get(place).map_or(0, |&bits| bits as u128);
-                let (place, shift) = (first / Block::BITS as usize, first % Block::BITS as usize);
-                ((block(place + 1) << Block::BITS | block(place)) >> shift) as Block
-            }
-        });
-        passing.fold(Block::MAX, |all, passing| all & passing)
+    /// Sets a bit for each of the rows from `first` on that matches. Bits past the segment's end mean nothing.
+    pub fn mark(&self, first: u32, blocks: &mut [Block]) {
+        let Some((test, others)) = self.tests.split_first() else { return blocks.fill(Block::MAX) };
+        test.mark(first as usize, blocks);
+        for test in others {
+            let mut passing = vec![0; blocks.len()];
+            test.mark(first as usize, &mut passing);
+            blocks.iter_mut().zip(passing).for_each(|(block, passing)| *block &= passing);
+        }
     }
 
-    /// Asks for the start of what [`Self::block`] will read for these rows.
+    /// Asks for the start of what [`Self::mark`] will read for these rows.
     #[inline]
     pub fn prefetch(&self, rows: Range<u32>) {
-        /// The processor follows a longer run by itself.
-        const MOST_ROWS: usize = 512;
-        let rows =
-            rows.start as usize..rows.start as usize + rows.len().min(MOST_ROWS) + Block::BITS as usize;
+        /// A longer run is fetched as it is read.
+        const MOST_ROWS: usize = 2048;
+        let end = rows.start as usize + rows.len().min(MOST_ROWS).next_multiple_of(Block::BITS as usize);
         for test in &self.tests {
             let Test::Column(test) = test else { continue };
             let (start, width) = match test.column {
                 Column::Narrow(column) => (column.as_ptr(), 1),
                 Column::Wide(column) => (column.as_ptr().cast(), 2),
             };
-            let lines = (rows.start * width..rows.end * width).step_by(64);
+            let lines = (rows.start as usize * width..end * width + 63).step_by(64);
             lines.for_each(|offset| tidemark_segment::prefetch(start.wrapping_add(offset)));
         }
     }
@@ -218,6 +210,22 @@ impl RowFilter for Matcher<'_> {
 }
 
 impl Test<'_> {
+    fn mark(&self, first: usize, blocks: &mut [Block]) {
+        match self {
+            Self::Column(test) => match test.column {
+                Column::Narrow(column) => test.codes.mark(blocks, &column[first..]),
+                Column::Wide(column) => test.codes.mark(blocks, &column[first..]),
+            },
+            Self::Rows(rows) => {
+                let own = |place| rows.as_slice().get(place).map_or(0, |&bits| bits as u128);
+                for (place, block) in (first / Block::BITS as usize..).zip(blocks) {
+                    let pair = own(place + 1) << Block::BITS | own(place);
+                    *block = (pair >> (first % Block::BITS as usize)) as Block;
+                }
+            }
+        }
+    }
+
     #[inline]
     fn matches(&self, row: usize) -> bool {
         match self {
@@ -297,15 +305,8 @@ impl Codes {
         }
     }
 
-    #[inline]
-    fn block(&self, column: &[impl Code]) -> Block {
-        let mut block = [0];
-        self.mark(&mut block, &column[..column.len().min(Block::BITS as usize)]);
-        block[0]
-    }
-
-    #[inline]
     fn mark(&self, blocks: &mut [Block], column: &[impl Code]) {
+        let column = &column[..column.len().min(blocks.len() * Block::BITS as usize)];
         match self {
             Self::Ranges(ranges) => sweep::mark_ranges(blocks, column, ranges),
             Self::Set(set) => sweep::mark_where(blocks, column, |code| set.contains(code.into())),

@@ -146,9 +146,11 @@ impl Attempt<'_> {
         });
         let dense = plan.vector.clone().map(|vector| {
             let codebooks = cluster.shards.codebooks();
+            // A lone partition would rank the cells no slower itself, and needs more than a hint holds if it is small.
+            let saves_work = !plan.exact && cluster.settings.partitions > 1;
             let in_use = codebooks
                 .iter()
-                .filter(|book| !plan.exact && replies[0].generations.contains(&book.generation()));
+                .filter(|book| saves_work && replies[0].generations.contains(&book.generation()));
             DenseStage {
                 probes: in_use.map(|book| book.probes(&vector)).collect(),
                 vector,

@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Generation;
-use crate::kernel::{BLOCK_CELLS, sum_in_lanes};
+use crate::kernel::{BLOCK_CELLS, Kernel, sum_in_lanes};
 
 pub(crate) const LEVELS: usize = 256;
 const LEVELS_PER_DEVIATION: f32 = 16.0;
@@ -70,26 +70,42 @@ pub struct Probes {
 }
 
 impl Probes {
+    /// Lists no cell.
+    pub(crate) fn none(generation: Generation, ruler: Ruler, levels: &[u8]) -> Self {
+        let top = Kernel::best().run(
+            #[inline(always)]
+            || levels.iter().fold(0, |top, &level| level.max(top)),
+        );
+        Self { generation, ruler, top, lowest: LEVELS as u16, cells: Vec::new() }
+    }
+
     /// Lists as many whole levels as fit in `most` cells.
     pub(crate) fn new(generation: Generation, ruler: Ruler, levels: &[u8], most: usize) -> Self {
-        let count_from = |lowest: usize| -> usize {
-            // Counting in bytes lets the compiler take a register's worth of cells a step.
-            let count =
-                |chunk: &[u8]| chunk.iter().fold(0_u8, |n, &level| n + u8::from(level >= lowest as u8));
-            levels.chunks(128).map(|chunk| usize::from(count(chunk))).sum()
-        };
-        let all_levels: [usize; LEVELS] = std::array::from_fn(|level| level);
-        let lowest = all_levels.partition_point(|&level| count_from(level) > most) as u16;
-        let mut cells = Vec::new();
-        for (first, block) in (0_usize..).step_by(BLOCK_CELLS).zip(levels.as_chunks::<BLOCK_CELLS>().0) {
-            // Most blocks have none, which SIMD tells in a few steps.
-            if u16::from(block.iter().fold(0, |top, &level| level.max(top))) >= lowest {
-                let listed = (0..).zip(block).filter(|&(_, &level)| u16::from(level) >= lowest);
-                cells.extend(listed.map(|(place, &level)| ((first + place) as u16, level)));
-            }
+        let none = Self::none(generation, ruler, levels);
+        // A level with `most` blocks' tops above it is too low, so only cells above that need counting.
+        let mut tops = [0; LEVELS];
+        for block in levels.as_chunks::<BLOCK_CELLS>().0 {
+            tops[usize::from(block.iter().fold(0, |top, &level| level.max(top)))] += 1;
         }
-        Self { generation, ruler, top: levels.iter().copied().max().unwrap_or(0), lowest, cells }
+        let Ok(bound) = u8::try_from(lowest_fitting(&tops, most)) else { return none };
+        let (mut cells, mut counts) = (Vec::with_capacity(2 * most), [0; LEVELS]);
+        for cell in tidemark_fields::bytes_within(levels, bound, u8::MAX).ones() {
+            cells.push((cell as u16, levels[cell]));
+            counts[usize::from(levels[cell])] += 1;
+        }
+        let lowest = lowest_fitting(&counts, most).max(bound.into());
+        cells.retain(|&(_, level)| u16::from(level) >= lowest);
+        Self { lowest, cells, ..none }
     }
+}
+
+/// The lowest level such that the counts from there up come to no more than `most`.
+fn lowest_fitting(counts: &[usize; LEVELS], most: usize) -> u16 {
+    let totals = counts.iter().rev().scan(0, |total, count| {
+        *total += count;
+        Some(*total)
+    });
+    (LEVELS - totals.take_while(|&total| total <= most).count()) as u16
 }
 
 /// For each level of the best rows found so far, the lowest level of cell that a search must scan.

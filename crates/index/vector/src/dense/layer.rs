@@ -30,7 +30,7 @@ impl<'a> Layer<'a> {
             (Some(_), Some(hint)) => (hint.clone(), None),
             (Some(codebook), None) => {
                 let (ruler, levels) = codebook.levels(search.query);
-                (Probes::new(generation, ruler, &levels, 0), Some(levels))
+                (Probes::none(generation, ruler, &levels), Some(levels))
             }
         };
         let scanned = u16::from(probes.top) + 1;

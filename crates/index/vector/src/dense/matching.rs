@@ -14,7 +14,7 @@ use crate::{Generation, kernel::Kernel};
 /// Rows of neighbouring cells are listed together, up to about this many, so prefetching runs across them.
 const LIST_ROWS: usize = 4096;
 /// The start of each cell's rows is a cache miss, so it is asked for this many cells early.
-const RANGES_AHEAD: usize = 8;
+const RANGES_AHEAD: usize = 6;
 
 /// Some rows of one segment. With a directory of their own, cells that have none of them cost nothing.
 pub struct Subset {
@@ -178,30 +178,32 @@ impl Lists {
 fn list_all(range: Range<u32>, list: &mut Vec<u32>) {
     // Steps of a fixed length, with the excess dropped, spare most wrong branches.
     let length = list.len() + range.len();
-    for first in range.step_by(64) {
-        list.extend_from_slice(&std::array::from_fn::<u32, 64, _>(|step| first.wrapping_add(step as u32)));
-    }
+    list.extend(range.start..range.start.saturating_add(range.len().next_multiple_of(64) as u32));
     list.truncate(length);
 }
 
-/// Adds the rows of a range that pass a filter.
+/// Adds the rows of a range, of at most [`LIST_ROWS`], that pass a filter.
 #[inline(always)]
 fn list_passing(matcher: &Matcher<'_>, range: Range<u32>, list: &mut Vec<u32>) {
-    for first in range.clone().step_by(Block::BITS as usize) {
-        let mut bits = matcher.block(first) & (Block::MAX >> Block::BITS.saturating_sub(range.end - first));
-        // Taking eight rows at a time, and dropping those that weren't there, spares most wrong branches.
-        let length = list.len() + bits.count_ones() as usize;
+    const STEP: usize = 8;
+    let blocks = &mut [0; LIST_ROWS / Block::BITS as usize][..range.len().div_ceil(Block::BITS as usize)];
+    matcher.mark(range.start, blocks);
+    blocks[blocks.len() - 1] &= Block::MAX >> (blocks.len() * Block::BITS as usize - range.len());
+    let mut length = list.len();
+    let count: u32 = blocks.iter().map(|bits| bits.count_ones()).sum();
+    list.resize(length + count as usize + STEP, 0);
+    for (first, &mut mut bits) in range.step_by(Block::BITS as usize).zip(blocks) {
+        // Writing several rows at a time, and then over those that weren't there, spares most wrong branches.
         loop {
-            let mut eight = [0; 8];
-            for row in &mut eight {
+            for row in &mut list[length..length + STEP] {
                 *row = first.wrapping_add(bits.trailing_zeros());
+                length += usize::from(bits != 0);
                 bits &= bits.wrapping_sub(1);
             }
-            list.extend_from_slice(&eight);
             if bits == 0 {
                 break;
             }
         }
-        list.truncate(length);
     }
+    list.truncate(length);
 }

@@ -105,7 +105,10 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         if passed.len() >= MOST_PASSED {
             self.sift_passed(place)?;
         } else if self.query.len() <= 128 {
-            passed[before..].iter().for_each(|&row| segment.prefetch_row(&segment.coarse, row));
+            for &row in &passed[before..] {
+                segment.prefetch_row(&segment.coarse, row);
+                tidemark_segment::prefetch(&segment.scales()[row as usize]);
+            }
         }
         self.check()
     }

@@ -6,6 +6,8 @@ mod tests;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+use std::ops::Range;
+
 /// Dense rows are padded with zeros to a multiple of this many dimensions.
 pub(crate) const ROW_STEP: usize = 16;
 /// Centroids are stored in blocks of this many.
@@ -159,5 +161,8 @@ pub(crate) fn rows_ahead(width: usize) -> usize {
 /// Asks for these bytes to be brought into the cache.
 #[inline(always)]
 pub(crate) fn prefetch(bytes: &[u8]) {
-    bytes.iter().step_by(CACHE_LINE).for_each(|line| tidemark_segment::prefetch(line));
+    let Range { start, end } = bytes.as_ptr_range();
+    for line in (start.addr() / CACHE_LINE..end.addr().div_ceil(CACHE_LINE)).map(|line| line * CACHE_LINE) {
+        tidemark_segment::prefetch(start.with_addr(line));
+    }
 }
