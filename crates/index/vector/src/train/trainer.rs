@@ -35,8 +35,8 @@ const FRESH_SHARE: usize = 12;
 const MOVE_BYTES: usize = 512 << 10;
 /// The largest step, in multiples of that.
 const LONGEST_STEP: usize = 12;
-/// An audit widens the reach when any kind of query falls below this.
-const ALARM_RECALL: f32 = 0.958;
+/// An audit widens the reach when any kind of query falls this far below its target.
+const ALARM_SHORTFALL: f32 = 0.008;
 /// An audit narrows the reach when that would save this share of the scanning.
 const WORTHWHILE_SAVING: f32 = 0.25;
 /// Rows have drifted when they lie this much further from their centroids than the trained ones did.
@@ -201,7 +201,7 @@ impl Trainer {
         sample.extend(&fresh, 0..fresh.len());
         let trial = Trial::run(codebook, &sample, fresh.len(), &mut self.random, stop)?;
         let (current, reach) = (filing.reach(), trial.fit());
-        let too_narrow = trial.worst_recall(&current) < ALARM_RECALL;
+        let too_narrow = trial.worst_shortfall(&current) > ALARM_SHORTFALL;
         let too_wide = trial.cost(&reach) < (1.0 - WORTHWHILE_SAVING) * trial.cost(&current);
         (self.measured, self.unmeasured) = (Some((*filing, now)), false);
         (too_narrow || too_wide).then_some(Directive::Tune { generation: filing.newest(), reach })

@@ -9,12 +9,13 @@ use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
 use super::{Sample, Stop};
 use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
 
-/// The promise is 0.95. The margin covers sampling error and queries unlike the made-up ones.
-const TARGET_RECALL: f32 = 0.97;
-/// The least recall in any one band of levels. Each half point more costs about a tenth more rows.
-const BAND_RECALL: f32 = 0.965;
+/// The least recall in any one band of levels, over all kinds of query.
+const BAND_RECALL: f32 = 0.95;
+/// A band is widened beyond that while each further 1% of the cells would add this many points of recall.
+/// Easy queries then make up for hard ones at almost no cost.
+const BARGAIN: f32 = 5.0;
 const DEPTHS: [usize; 6] = [4, 12, 48, 200, 800, 3200];
-const QUERIES_OF_A_KIND: usize = 200;
+const QUERIES_OF_A_KIND: usize = 400;
 /// A band of levels is fitted only if it has this many outcomes.
 const LEAST_OUTCOMES: usize = 50;
 /// A cell is crowded if it has this many times the mean number of rows.
@@ -38,32 +39,96 @@ enum Kind {
     Fresh,
 }
 
+impl Kind {
+    /// The promise is 0.95. The margin covers sampling error, rows that sketches hide, and queries unlike the
+    /// made-up ones. Those least like a document are the dearest and already the worst case, so they need least.
+    /// Each half point more costs about a fifth more rows.
+    fn target_recall(self) -> f32 {
+        match self {
+            Self::Document | Self::Noisy | Self::Fresh => 0.97,
+            Self::Blend => 0.965,
+            Self::Difference | Self::Random => 0.96,
+        }
+    }
+}
+
 const KINDS: [Kind; 6] =
     [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Difference, Kind::Random, Kind::Fresh];
 
-/// Where one query's true best rows, to one depth, were filed.
+/// Where the true best rows of some queries, to one depth, were filed. Each figure is a sum over the queries.
 struct Outcome {
-    /// Their level as a list.
+    /// The level of each query's rows as a list.
     row_level: u8,
-    /// For each level, the share of them in cells below it: what stopping there would miss.
+    queries: usize,
+    /// For each level, the share of the rows in cells below it: what stopping there would miss.
     missed: [f32; LEVELS],
     /// For each level, the share of all cells at or above it.
     scanned: [f32; LEVELS],
 }
 
 impl Outcome {
+    fn add(&mut self, missed: &[f32; LEVELS], scanned: &[f32; LEVELS]) {
+        self.queries += 1;
+        for (sums, shares) in [(&mut self.missed, missed), (&mut self.scanned, scanned)] {
+            sums.iter_mut().zip(shares).for_each(|(sum, share)| *sum += share);
+        }
+    }
+
     fn band(&self) -> usize {
         usize::from(self.row_level) / Reach::BAND_LEVELS
     }
 
-    fn floor(&self, reach: &Reach) -> usize {
-        reach.floor(self.row_level).into()
+    fn floor(&self, floors: &Floors) -> usize {
+        floors[usize::from(self.row_level)].into()
     }
 }
 
+/// One kind of query at one depth.
+struct Class {
+    kind: Kind,
+    /// One for each level of list that occurred.
+    outcomes: Vec<Outcome>,
+}
+
+impl Class {
+    fn at(&mut self, row_level: u8) -> &mut Outcome {
+        let place =
+            self.outcomes.iter().position(|outcome| outcome.row_level == row_level).unwrap_or_else(|| {
+                self.outcomes.push(Outcome {
+                    row_level,
+                    queries: 0,
+                    missed: [0.0; LEVELS],
+                    scanned: [0.0; LEVELS],
+                });
+                self.outcomes.len() - 1
+            });
+        &mut self.outcomes[place]
+    }
+
+    fn mean(&self, figure: impl Fn(&Outcome) -> f32) -> f32 {
+        mean_by_query(self.outcomes.iter(), figure)
+    }
+
+    /// How far its recall is below the target, or above it if negative.
+    fn shortfall(&self, floors: &Floors) -> f32 {
+        self.kind.target_recall() - 1.0 + self.mean(|outcome| outcome.missed[outcome.floor(floors)])
+    }
+}
+
+fn mean_by_query<'a>(outcomes: impl Iterator<Item = &'a Outcome>, figure: impl Fn(&Outcome) -> f32) -> f32 {
+    let (sum, queries) = outcomes.fold((0.0, 0), |(sum, queries), o| (sum + figure(o), queries + o.queries));
+    sum / queries as f32
+}
+
+/// A reach, worked out for every level.
+type Floors = [u8; LEVELS];
+
+fn floors(reach: &Reach) -> Floors {
+    std::array::from_fn(|level| reach.floor(level as u8))
+}
+
 pub(super) struct Trial {
-    /// The outcomes of each kind of query at each depth.
-    classes: Vec<Vec<Outcome>>,
+    classes: Vec<Class>,
 }
 
 impl Trial {
@@ -83,40 +148,36 @@ impl Trial {
         for kind in KINDS {
             let queries: Vec<Query> =
                 (0..QUERIES_OF_A_KIND).map(|_| Query::new(kind, sample, fresh, &sources, random)).collect();
-            let mut outcomes: Vec<Vec<Outcome>> = depths.iter().map(|_| Vec::new()).collect();
+            let mut own: Vec<Class> = depths.iter().map(|_| Class { kind, outcomes: Vec::new() }).collect();
             for (query, best) in queries.iter().zip(best_rows(&queries, sample, deepest, stop)?) {
                 let (ruler, levels) = codebook.levels(&query.vector);
                 let scanned = shares_below(levels.iter().copied()).map(|below| 1.0 - below);
-                for (outcomes, best) in
-                    outcomes.iter_mut().zip(&depths).filter_map(|(o, &depth)| Some((o, best.get(..depth)?)))
-                {
-                    let missed = shares_below(
-                        best.iter().map(|&(_, row)| levels[usize::from(sample.cells[row as usize])]),
-                    );
-                    outcomes.push(Outcome {
-                        row_level: ruler.list_level(best[best.len() / 2].0, best[best.len() - 1].0),
-                        missed,
-                        scanned,
-                    });
+                for (class, &depth) in own.iter_mut().zip(&depths) {
+                    let Some(best) = best.get(..depth) else { break };
+                    let filed = best.iter().map(|&(_, row)| levels[usize::from(sample.cells[row as usize])]);
+                    let row_level = ruler.list_level(best[depth / 2].0, best[depth - 1].0);
+                    class.at(row_level).add(&shares_below(filed), &scanned);
                 }
             }
-            classes.extend(outcomes.into_iter().filter(|outcomes| !outcomes.is_empty()));
+            classes.extend(own.into_iter().filter(|class| !class.outcomes.is_empty()));
         }
         Some(Self { classes })
     }
 
-    /// The recall of the kind and depth that fares worst.
-    pub fn worst_recall(&self, reach: &Reach) -> f32 {
-        self.classes.iter().map(|class| recall(class.iter(), reach)).fold(1.0, f32::min)
+    /// How far the kind and depth that fares worst falls below its target.
+    pub fn worst_shortfall(&self, reach: &Reach) -> f32 {
+        let floors = floors(reach);
+        self.classes.iter().map(|class| class.shortfall(&floors)).fold(0.0, f32::max)
     }
 
-    /// The geometric mean of the share of cells scanned, so that cheap searches count as much as dear ones.
+    /// The geometric mean over the classes of the share of cells scanned, so that cheap ones count as much as dear.
     pub fn cost(&self, reach: &Reach) -> f32 {
-        mean(self.classes.iter().flatten().map(|outcome| (outcome.scanned[outcome.floor(reach)] + 1e-4).ln()))
-            .exp()
+        let floors = floors(reach);
+        let scanned = |class: &Class| class.mean(|outcome| outcome.scanned[outcome.floor(&floors)]);
+        mean(self.classes.iter().map(|class| (scanned(class) + 1e-4).ln())).exp()
     }
 
-    /// A narrow reach under which every class meets the target.
+    /// A narrow reach under which every class meets its target.
     pub fn fit(&self) -> Reach {
         let mut reach = self.fit_pooled();
         // Take the widening that mends the most for its cost, until nothing is left to mend.
@@ -133,32 +194,31 @@ impl Trial {
     }
 
     fn shortfall(&self, reach: &Reach) -> f32 {
-        self.classes.iter().map(|class| (TARGET_RECALL - recall(class.iter(), reach)).max(0.0)).sum()
+        let floors = floors(reach);
+        self.classes.iter().map(|class| class.shortfall(&floors).max(0.0)).sum()
     }
 
     /// Keeps up recall in each band over all classes together, so that easy regions cannot hide hard ones.
     fn fit_pooled(&self) -> Reach {
         let mut reach = Reach::EVERYTHING;
         for band in 0..Reach::BANDS {
-            let outcomes: Vec<&Outcome> =
-                self.classes.iter().flatten().filter(|o| o.band() == band).collect();
-            reach.0[band] = if outcomes.len() < LEAST_OUTCOMES {
-                reach.0[band.saturating_sub(1)]
-            } else {
-                // Allow for half a query's worth of misses that so few outcomes did not happen to show.
-                let allowed = (1.0 - BAND_RECALL) * outcomes.len() as f32 - 0.5;
-                let meets = |&level: &u8| {
-                    outcomes.iter().map(|o| o.missed[usize::from(level)]).sum::<f32>() <= allowed
-                };
-                (0..=u8::MAX).take_while(meets).last().unwrap_or(0)
-            };
+            let all = self.classes.iter().flat_map(|class| &class.outcomes);
+            let outcomes = all.filter(|outcome| outcome.band() == band);
+            let queries: usize = outcomes.clone().map(|outcome| outcome.queries).sum();
+            if queries < LEAST_OUTCOMES {
+                reach.0[band] = reach.0[band.saturating_sub(1)];
+                continue;
+            }
+            let missed = |level: u8| mean_by_query(outcomes.clone(), |o| o.missed[usize::from(level)]);
+            let scanned = |level: u8| mean_by_query(outcomes.clone(), |o| o.scanned[usize::from(level)]);
+            // Allow for half a query's worth of misses that so few outcomes did not happen to show.
+            let allowed = 1.0 - BAND_RECALL - 0.5 / queries as f32;
+            let enough = (0..=u8::MAX).take_while(|&level| missed(level) <= allowed);
+            let price = |level: &u8| missed(*level) + BARGAIN * scanned(*level);
+            reach.0[band] = enough.min_by(|a, b| price(a).total_cmp(&price(b))).unwrap_or(0);
         }
         (0..Reach::BANDS).fold(reach, |reach, band| reach.widened(band, 0))
     }
-}
-
-fn recall<'a>(outcomes: impl Iterator<Item = &'a Outcome>, reach: &Reach) -> f32 {
-    1.0 - mean(outcomes.map(|outcome| outcome.missed[outcome.floor(reach)]))
 }
 
 /// Zero if there are no values.
