@@ -111,14 +111,6 @@ impl Paged {
         &self.bytes
     }
 
-    /// The same for runs of rows.
-    pub fn with_runs(&self, runs: &[Range<u32>], width: usize) -> &[u8] {
-        if self.file.is_some() {
-            runs.iter().for_each(|run| _ = self.read(run.start as usize * width..run.end as usize * width));
-        }
-        &self.bytes
-    }
-
     /// Says that a short part will soon be read, so that it can come from memory or disk beside others.
     #[inline]
     pub fn prefetch(&self, range: Range<usize>) {

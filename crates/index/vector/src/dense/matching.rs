@@ -9,15 +9,10 @@ use super::{
     DenseSegment,
     directory::{CellSet, Directory},
 };
-use crate::{
-    Generation,
-    kernel::{Kernel, Rows},
-};
+use crate::{Generation, kernel::Kernel};
 
 /// Rows of neighbouring cells are listed together, up to about this many, so prefetching runs across them.
 const LIST_ROWS: usize = 4096;
-/// The same for whole cells, whose rows need no list.
-const RUN_ROWS: usize = 16_384;
 /// The start of each cell's rows is a cache miss, so it is asked for this many cells early.
 const RANGES_AHEAD: usize = 6;
 
@@ -66,7 +61,7 @@ impl Matching<'_> {
     pub fn to_set(&self, segment: &DenseSegment) -> FixedBitSet {
         let mut set = FixedBitSet::with_capacity(segment.rows() as usize);
         let Ok(()) = self.list(segment, None, &mut Lists::default(), |rows| {
-            set.extend(rows.iter().map(|row| row as usize));
+            set.extend(rows.iter().map(|&row| row as usize));
             Ok::<(), Infallible>(())
         });
         set
@@ -78,12 +73,12 @@ impl Matching<'_> {
         segment: &DenseSegment,
         cells: Option<(Generation, &CellSet)>,
         lists: &mut Lists,
-        mut take: impl FnMut(Rows<'_>) -> Result<(), E>,
+        mut take: impl FnMut(&[u32]) -> Result<(), E>,
     ) -> Result<(), E> {
         let passing = self.passing.as_ref();
         match (&self.among, passing) {
             (Some(_), _) => {}
-            (None, None) => lists.whole(&segment.directory, cells, &mut take)?,
+            (None, None) => lists.add(&segment.directory, cells, |_| (), list_all, &mut take)?,
             (None, Some(matcher)) => lists.add(
                 &segment.directory,
                 cells,
@@ -129,35 +124,6 @@ pub(super) struct Lists {
 }
 
 impl Lists {
-    fn find(&mut self, directory: &Directory, cells: Option<(Generation, &CellSet)>) {
-        self.ranges.clear();
-        match cells {
-            Some((generation, cells)) => directory.find(generation, cells, &mut self.ranges),
-            None => self.ranges.extend(Some(0..directory.rows()).filter(|all| !all.is_empty())),
-        }
-    }
-
-    /// Passes on every row of the cells.
-    fn whole<E>(
-        &mut self,
-        directory: &Directory,
-        cells: Option<(Generation, &CellSet)>,
-        take: &mut impl FnMut(Rows<'_>) -> Result<(), E>,
-    ) -> Result<(), E> {
-        self.find(directory, cells);
-        let (mut first, mut rows) = (0, 0);
-        for last in 0..self.ranges.len() {
-            while rows + self.ranges[last].len() > RUN_ROWS {
-                let (end, cut) = (self.ranges[last].end, self.ranges[last].start + (RUN_ROWS - rows) as u32);
-                self.ranges[last].end = cut;
-                take(Rows::Runs(&self.ranges[first..last + usize::from(rows < RUN_ROWS)]))?;
-                (self.ranges[last], first, rows) = (cut..end, last, 0);
-            }
-            rows += self.ranges[last].len();
-        }
-        take(Rows::Runs(&self.ranges[first..]))
-    }
-
     #[inline(always)]
     fn add<E>(
         &mut self,
@@ -165,9 +131,13 @@ impl Lists {
         cells: Option<(Generation, &CellSet)>,
         prefetch: impl Fn(Range<u32>),
         expand: impl Fn(Range<u32>, &mut Vec<u32>),
-        take: &mut impl FnMut(Rows<'_>) -> Result<(), E>,
+        take: &mut impl FnMut(&[u32]) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.find(directory, cells);
+        self.ranges.clear();
+        match cells {
+            Some((generation, cells)) => directory.find(generation, cells, &mut self.ranges),
+            None => self.ranges.extend(Some(0..directory.rows()).filter(|all| !all.is_empty())),
+        }
         self.ranges.iter().take(RANGES_AHEAD).cloned().for_each(&prefetch);
         let mut next = 0;
         while next < self.ranges.len() {
@@ -197,11 +167,19 @@ impl Lists {
         Ok(())
     }
 
-    fn flush<E>(&mut self, take: &mut impl FnMut(Rows<'_>) -> Result<(), E>) -> Result<(), E> {
-        let result = take(Rows::List(&self.rows));
+    fn flush<E>(&mut self, take: &mut impl FnMut(&[u32]) -> Result<(), E>) -> Result<(), E> {
+        let result = take(&self.rows);
         self.rows.clear();
         result
     }
+}
+
+#[inline(always)]
+fn list_all(range: Range<u32>, list: &mut Vec<u32>) {
+    // Steps of a fixed length, with the excess dropped, spare most wrong branches.
+    let length = list.len() + range.len();
+    list.extend(range.start..range.start.saturating_add(range.len().next_multiple_of(64) as u32));
+    list.truncate(length);
 }
 
 /// Adds the rows of a range, of at most [`LIST_ROWS`], that pass a filter.

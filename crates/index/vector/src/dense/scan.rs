@@ -11,7 +11,7 @@ use tidemark_segment::{Scored, Stopped};
 use super::{DenseCollector, DenseSegment, leaders::Leaders, sketch::Screen};
 use crate::{
     Vectors,
-    kernel::{Kernel, Rows, rows_ahead},
+    kernel::{Kernel, rows_ahead},
 };
 
 /// Coarse planes are scored this many rows at a time.
@@ -94,22 +94,14 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     }
 
     /// Takes some rows of a segment. They may wait until [`Self::finish`].
-    pub fn rows(&mut self, place: usize, rows: Rows<'_>) -> Result<(), Stopped> {
-        let (segment, passed, count) = (self.segments[place], &mut self.passed[place], rows.len());
-        let (Some(screen), Some(bar), 1..) = (&self.screen, self.bar, count) else {
-            match rows {
-                Rows::List(rows) => passed.extend_from_slice(rows),
-                Rows::Runs(runs) => runs.iter().for_each(|run| passed.extend(run.clone())),
-            }
-            return self.sift_passed(place);
+    pub fn rows(&mut self, place: usize, rows: &[u32]) -> Result<(), Stopped> {
+        let (Some(screen), Some(bar), false) = (&self.screen, self.bar, rows.is_empty()) else {
+            return self.sift(place, rows);
         };
-        let (before, width) = (passed.len(), segment.sketch_bytes());
-        let sketches = match rows {
-            Rows::List(rows) => segment.sketches.with_rows(rows, width),
-            Rows::Runs(runs) => segment.sketches.with_runs(runs, width),
-        };
+        let (segment, passed) = (self.segments[place], &mut self.passed[place]);
+        let (before, sketches) = (passed.len(), segment.sketches.with_rows(rows, segment.sketch_bytes()));
         self.kernel.screen(&screen.query, sketches, rows, bar, passed);
-        self.unchecked_bytes += count * width;
+        self.unchecked_bytes += rows.len() * segment.sketch_bytes();
         if passed.len() >= MOST_PASSED {
             self.sift_passed(place)?;
         } else if self.query.len() <= 128 {

@@ -5,8 +5,6 @@ mod portable;
 mod tests;
 #[cfg(target_arch = "x86_64")]
 mod x86;
-#[cfg(target_arch = "x86_64")]
-mod x86_screen;
 
 use std::ops::Range;
 
@@ -50,31 +48,6 @@ impl<const N: usize> RowBatch<N> {
 pub(crate) struct SketchQuery {
     pub values: Vec<[i8; SKETCH_DIMS]>,
     pub offset: i32,
-}
-
-/// Some rows of a plane.
-#[derive(Clone, Copy)]
-pub(crate) enum Rows<'a> {
-    List(&'a [u32]),
-    /// None of them is empty.
-    Runs(&'a [Range<u32>]),
-}
-
-impl<'a> Rows<'a> {
-    pub fn len(self) -> usize {
-        match self {
-            Self::List(rows) => rows.len(),
-            Self::Runs(runs) => runs.iter().map(ExactSizeIterator::len).sum(),
-        }
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = u32> + 'a {
-        let (rows, runs) = match self {
-            Self::List(rows) => (rows, &[][..]),
-            Self::Runs(runs) => (&[][..], runs),
-        };
-        rows.iter().copied().chain(runs.iter().cloned().flatten())
-    }
 }
 
 /// An instruction set that this processor is known to have.
@@ -127,19 +100,12 @@ impl Kernel {
     }
 
     /// Adds to `passed` those of these rows of `sketches` whose estimates reach `bar`.
-    pub fn screen(
-        self,
-        query: &SketchQuery,
-        sketches: &[u8],
-        rows: Rows<'_>,
-        bar: f32,
-        passed: &mut Vec<u32>,
-    ) {
+    pub fn screen(self, query: &SketchQuery, sketches: &[u8], rows: &[u32], bar: f32, passed: &mut Vec<u32>) {
         match self.0 {
             Level::Portable => portable::screen(query, sketches, rows, bar, passed),
             // SAFETY: both levels include AVX2.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 | Level::Vnni => unsafe { x86_screen::screen(query, sketches, rows, bar, passed) },
+            Level::Avx2 | Level::Vnni => unsafe { x86::screen(query, sketches, rows, bar, passed) },
         }
     }
 

@@ -1,6 +1,6 @@
 //! The kernels as plain loops: the fallback, and the reference for the others.
 
-use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, RowBatch, Rows, SKETCH_DIMS, SketchQuery, TokenPairs};
+use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery, TokenPairs};
 
 pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     for (dot, &row) in dots.iter_mut().zip(rows) {
@@ -9,10 +9,10 @@ pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     }
 }
 
-pub fn screen(query: &SketchQuery, sketches: &[u8], rows: Rows<'_>, bar: f32, passed: &mut Vec<u32>) {
+pub fn screen(query: &SketchQuery, sketches: &[u8], rows: &[u32], bar: f32, passed: &mut Vec<u32>) {
     const STEP_BYTES: usize = SKETCH_DIMS / 4;
     let width = query.values.len() * STEP_BYTES + 2;
-    passed.extend(rows.iter().filter(|&row| {
+    passed.extend(rows.iter().filter(|&&row| {
         let (steps, factor) = sketches[row as usize * width..][..width].as_chunks::<STEP_BYTES>();
         let mut dot = query.offset;
         for (codes, values) in steps.iter().zip(&query.values) {
