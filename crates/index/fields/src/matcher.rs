@@ -129,7 +129,7 @@ impl Matcher<'_> {
                 Column::Wide(column) => (column.as_ptr().cast(), 2),
             };
             let lines = (rows.start as usize * width..end * width + 63).step_by(64);
-            lines.for_each(|offset| tidemark_segment::prefetch(start.wrapping_add(offset)));
+            lines.for_each(|offset| tidemark_segment::prefetch_far(start.wrapping_add(offset)));
         }
     }
 

@@ -39,7 +39,7 @@ fn row_dots_of<const WIDTH: usize>(query: &[i16], plane: &[u8], rows: &[u32], do
         if let Some(next) = ahead.next() {
             for &row in next {
                 for line in 0..width.div_ceil(CACHE_LINE) {
-                    tidemark_segment::prefetch(start(row).wrapping_add(line * CACHE_LINE));
+                    tidemark_segment::prefetch_far(start(row).wrapping_add(line * CACHE_LINE));
                 }
             }
         }
@@ -83,9 +83,9 @@ fn screen_of<const STEPS: usize>(
     let start = |row: u32| sketches.as_ptr().wrapping_add(row as usize * width);
     let prefetch = |row: u32| {
         for line in 0..(width - 1).div_ceil(CACHE_LINE) {
-            tidemark_segment::prefetch(start(row).wrapping_add(line * CACHE_LINE));
+            tidemark_segment::prefetch_far(start(row).wrapping_add(line * CACHE_LINE));
         }
-        tidemark_segment::prefetch(start(row).wrapping_add(width - 1));
+        tidemark_segment::prefetch_far(start(row).wrapping_add(width - 1));
     };
     let (first, later) = rows.split_at(rows_ahead(width).min(rows.len()));
     first.iter().copied().for_each(prefetch);
@@ -104,7 +104,7 @@ fn screen_of<const STEPS: usize>(
             // Rows that follow one another share their cache lines.
             Some(&[first, _, _, _, _, _, _, last]) if last.wrapping_sub(first) == 7 => {
                 for line in 0..(8 * width).div_ceil(CACHE_LINE) {
-                    tidemark_segment::prefetch(start(first).wrapping_add(line * CACHE_LINE));
+                    tidemark_segment::prefetch_far(start(first).wrapping_add(line * CACHE_LINE));
                 }
             }
             Some(eight) if let Ok(eight) = <[u32; 8]>::try_from(eight) => {
