@@ -12,7 +12,7 @@ Only the last was built. The others fell to an argument, not to a measurement.
 
 | Option | Why not |
 | --- | --- |
-| Checksum everything that a search reads | We came to measure it by accident, below: up to 18% of the search threads' time |
+| Checksum everything that a search reads | An accident, below, showed that it costs 18% of the search threads' time or more |
 | Copy the files into the heap, or lock them in memory | Data larger than memory would be unusable |
 | Do our own paging with `userfaultfd`, or with `mprotect` and a signal handler | Containers often forbid the first. The second needs a mapping for each piece, and 65,000 pieces are too coarse for rows of 500 bytes |
 | Find the new pages with `mincore` | A page that is evicted and read again between two looks seems unchanged, and under pressure that is usual |
