@@ -3,20 +3,30 @@
 use tidemark_segment::{Scored, Stopped};
 
 use super::{Run, candidates::Candidate, kernels::Kernels, plan::Plan, probe::BATCH, window::Window};
-use crate::bm25;
+use crate::{bm25, segment::Lengths};
 
 /// Rows are gathered over windows up to this many. Fewer would raise the threshold sooner, but cost more each.
 const WORTH_SCORING: usize = 24;
 
+#[derive(Clone, Copy)]
+struct Finalist {
+    row: u32,
+    score: f32,
+    damping: f32,
+}
+
 /// Rows of one segment, ascending.
 #[derive(Default)]
-pub(super) struct Finalists(Vec<Scored>);
+pub(super) struct Finalists(Vec<Finalist>);
 
 impl Finalists {
     #[inline(always)]
-    pub fn take(&mut self, candidates: &mut Vec<Candidate>, window: &Window) {
-        let rows = candidates.drain(..).map(|candidate| window.base() + candidate.offset());
-        self.0.extend(rows.map(|row| Scored { row, score: 0.0 }));
+    pub fn take(&mut self, candidates: &mut Vec<Candidate>, window: &Window, lengths: &Lengths) {
+        for candidate in candidates.drain(..) {
+            let row = window.base() + candidate.offset();
+            lengths.prefetch(row);
+            self.0.push(Finalist { row, score: 0.0, damping: 0.0 });
+        }
     }
 
     #[inline(always)]
@@ -34,18 +44,14 @@ impl Run<'_> {
     ) -> Result<(), Stopped> {
         let mut finalists = std::mem::take(&mut self.finalists.0);
         for batch in finalists.chunks_mut(BATCH) {
+            for finalist in batch.iter_mut() {
+                finalist.damping = self.damping.of(plan.lengths.of(finalist.row));
+            }
             for &index in &plan.by_rank {
                 let weight = plan.lists[index].weight;
-                self.probes.find(
-                    kernels,
-                    &plan.lists,
-                    index,
-                    batch,
-                    |scored| scored.row,
-                    |scored, tf| {
-                        scored.score += bm25::score(weight, tf, self.damping.of(plan.lengths.of(scored.row)));
-                    },
-                );
+                let add =
+                    |finalist: &mut Finalist, tf| finalist.score += bm25::score(weight, tf, finalist.damping);
+                self.probes.find(kernels, &plan.lists, index, batch, |finalist| finalist.row, add);
                 self.spend(32 * batch.len())?;
             }
             self.offer(plan, batch)?;
@@ -55,10 +61,10 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn offer(&mut self, plan: &mut Plan<'_>, batch: &mut [Scored]) -> Result<(), Stopped> {
+    fn offer(&mut self, plan: &mut Plan<'_>, batch: &[Finalist]) -> Result<(), Stopped> {
         let (threshold, mut count) = (self.threshold(), 0);
-        for at in 0..batch.len() {
-            let Scored { row, score } = batch[at];
+        let mut offers = [Scored { row: 0, score: 0.0 }; BATCH];
+        for &Finalist { row, score, .. } in batch {
             let is_known = || plan.offered[..plan.offered_before].binary_search(&row).is_ok();
             if score < threshold || score == 0.0 || is_known() {
                 continue;
@@ -70,11 +76,11 @@ impl Run<'_> {
                 }
             }
             plan.offered.push(row);
-            batch[count] = batch[at];
+            offers[count] = Scored { row, score };
             count += 1;
         }
         if count > 0 {
-            self.ranking.offer(plan.place, &batch[..count]);
+            self.ranking.offer(plan.place, &offers[..count]);
             self.guess.note_offers(count, self.ranking);
         }
         self.spend(64 * count)

@@ -22,6 +22,8 @@ mod stream;
 mod sweep;
 mod window;
 
+use std::cell::Cell;
+
 use tidemark_segment::{Collector, RowFilter, Stopped};
 use tidemark_text::{Query, Statistics};
 
@@ -38,6 +40,14 @@ use crate::{
     KeywordSegment,
     bm25::{self, Damping},
 };
+
+/// Enough for the buffers of a query of some twenty words.
+const MAX_SPARE_BYTES: usize = 2 << 20;
+
+thread_local! {
+    /// The last search's, so that the next need not grow and clear buffers of its own.
+    static SPARE_SWEEP: Cell<Option<Sweep>> = const { Cell::new(None) };
+}
 
 /// A segment to search.
 #[derive(Clone, Copy)]
@@ -85,13 +95,15 @@ pub fn search_with(
         guess: Guess::new(&plans, weights.len(), ranking.places()),
         ranking,
         window: Window::first(),
-        sweep: Sweep::new(weights.len()),
+        sweep: SPARE_SWEEP.take().unwrap_or_default(),
         candidates: Vec::with_capacity(1024),
         probes: Probes::new(weights.len()),
         finalists: Finalists::default(),
         work: 0,
     };
-    instructions.run(&mut run, &mut plans)
+    let result = instructions.run(&mut run, &mut plans);
+    SPARE_SWEEP.set(Some(run.sweep).filter(|sweep| sweep.bytes() <= MAX_SPARE_BYTES));
+    result
 }
 
 /// The state of one search.
@@ -147,7 +159,7 @@ impl Run<'_> {
             self.spend(work)?;
             self.narrow(kernels, plan)?;
             let finalists = self.candidates.len();
-            self.finalists.take(&mut self.candidates, &self.window);
+            self.finalists.take(&mut self.candidates, &self.window, plan.lengths);
             if self.finalists.are_due(&self.window) {
                 self.score_finalists(kernels, plan)?;
             }

@@ -4,7 +4,7 @@
 
 use super::{kernels::Kernels, plan::List};
 use crate::{
-    encoding::prefetch,
+    encoding::{ones, prefetch},
     postings::{Decoded, Rows},
 };
 
@@ -43,9 +43,16 @@ impl Probes {
         match &postings.rows {
             Rows::Dense(bitmap) => {
                 batch.iter().for_each(|&item| prefetch(bitmap.words, row_of(item) as usize / 64));
-                for (at, &item) in batch.iter().enumerate() {
-                    self.hits[found % BATCH] = at as u8;
-                    found += usize::from(bitmap.contains(row_of(item)));
+                for (first, group) in (0..).step_by(64).zip(batch.chunks(64)) {
+                    let mut present = 0;
+                    for &item in group.iter().rev() {
+                        present = present << 1 | u64::from(bitmap.contains(row_of(item)));
+                    }
+                    for at in ones(present) {
+                        prefetch(bitmap.ranks, row_of(group[at as usize]) as usize / 128);
+                        self.hits[found % BATCH] = (first + at) as u8;
+                        found += 1;
+                    }
                 }
                 for (posting, &at) in self.postings.iter_mut().zip(&self.hits[..found]) {
                     *posting = bitmap.rank(row_of(batch[usize::from(at)])) as u32;

@@ -79,6 +79,10 @@ impl Stream {
         (self.own, self.done) = (own, 0);
     }
 
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.rows.capacity() * size_of::<u32>() + self.bounds.capacity()
+    }
+
     pub fn len(&self) -> usize {
         self.own.len()
     }

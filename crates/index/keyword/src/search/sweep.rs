@@ -14,7 +14,7 @@ use super::{
     stream::Stream,
     window::Window,
 };
-use crate::{bm25, postings::Rows, segment::MAX_ZONE_ROWS};
+use crate::{bm25, encoding::ones, postings::Rows, segment::MAX_ZONE_ROWS};
 
 /// The rows that are added up at a time. Their sums fit the first-level cache.
 const STEP: usize = 2 * MAX_ZONE_ROWS;
@@ -22,6 +22,12 @@ const STEP: usize = 2 * MAX_ZONE_ROWS;
 /// A byte for each row of a step, at the row's remainder. Sparse lists alone leave them all 0 again.
 #[repr(C, align(64))]
 struct Sums([[u8; 64]; STEP / 64]);
+
+impl Default for Sums {
+    fn default() -> Self {
+        Self([[0; 64]; _])
+    }
+}
 
 impl Sums {
     #[inline(always)]
@@ -36,6 +42,7 @@ impl Sums {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Sweep {
     sums: Box<Sums>,
     /// Dense lists have left their sums behind.
@@ -59,13 +66,15 @@ fn table(list: &List<'_>, zone: usize, window: &Window) -> Table {
 }
 
 impl Sweep {
-    pub fn new(terms: usize) -> Self {
-        let streams = (0..=terms).map(|_| Stream::default()).collect();
-        Self { sums: Box::new(Sums([[0; 64]; _])), is_dirty: false, streams, places: vec![0..0; terms + 1] }
+    /// Readies it for a segment with this many lists.
+    pub fn forget(&mut self, lists: usize) {
+        self.streams.resize_with(self.streams.len().max(lists + 1), Stream::default);
+        self.places.resize(self.streams.len(), 0..0);
+        self.streams[..=lists].iter_mut().for_each(Stream::forget);
     }
 
-    pub fn forget(&mut self, lists: usize) {
-        self.streams[..=lists].iter_mut().for_each(Stream::forget);
+    pub fn bytes(&self) -> usize {
+        size_of::<Sums>() + self.streams.iter().map(Stream::bytes).sum::<usize>()
     }
 
     /// Returns roughly the nanoseconds that it took.
@@ -115,7 +124,8 @@ impl Sweep {
         let (leaving, others) = self.streams[streams].split_at_mut(leaving);
         for start in window.rows.clone().step_by(STEP) {
             let end = start + STEP as u32;
-            for (stream, places) in leaving.iter_mut().zip(&mut self.places) {
+            self.places[0] = leaving[0].advance(end, |row, bound| *self.sums.of(row) = bound);
+            for (stream, places) in leaving.iter_mut().zip(&mut self.places).skip(1) {
                 *places = stream.advance(end, |row, bound| self.sums.add(row, bound));
             }
             for stream in others.iter_mut() {
@@ -141,18 +151,21 @@ impl Sweep {
         candidates: &mut Vec<Candidate>,
     ) {
         let needs = window.needs(&window.rest(window.strategy.added));
-        let mut dense = Vec::with_capacity(window.strategy.added - plan.sparse);
+        let lists = &plan.lists[plan.sparse..window.strategy.added];
+        let mut dense = Vec::with_capacity(lists.len());
+        for list in lists {
+            let Rows::Dense(bitmap) = list.postings.rows else { unreachable!("dense lists come last") };
+            let (tfs, posting) = (list.postings.small_tfs, bitmap.rank(window.rows.start));
+            dense.push(Dense { bitmap, tfs, table: Table::default(), posting });
+        }
         // Each zone's sums overwrite the last one's.
         let sums = &mut self.sums.0[..MAX_ZONE_ROWS / 64];
         self.is_dirty = true;
         for (zone, need) in window.zones.clone().zip(needs) {
             let rows = plan.lengths.zone_rows(zone);
             let rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
-            dense.clear();
-            for list in &plan.lists[plan.sparse..window.strategy.added] {
-                let Rows::Dense(bitmap) = list.postings.rows else { unreachable!("dense lists come last") };
-                let (tfs, posting) = (list.postings.small_tfs, bitmap.rank(rows.start));
-                dense.push(Dense { bitmap, tfs, table: table(list, zone, window), posting });
+            for (dense, list) in dense.iter_mut().zip(lists) {
+                dense.table = table(list, zone, window);
             }
             let words = rows.len().div_ceil(64);
             kernels.sum_dense(&mut sums[..words], &mut dense, rows.start as usize / 64);
@@ -180,15 +193,17 @@ fn choose(kernels: impl Kernels, sums: &[[u8; 64]], need: u8, offset: u32, candi
     let mut occupied = (0..64).fold(0_u64, |bits, word| bits | u64::from(chosen[word] != 0) << word);
     // Each round takes one row from each word that has any left, so that only the rounds' ends are unforeseen.
     while occupied != 0 {
-        let mut left = occupied;
-        candidates.extend((0..occupied.count_ones()).map(|_| {
-            let word = left.trailing_zeros() as usize % 64;
-            let (bit, others) =
-                (chosen[word].trailing_zeros() % 64, chosen[word] & chosen[word].wrapping_sub(1));
-            left &= left.wrapping_sub(1);
-            chosen[word] = others;
-            occupied ^= u64::from(others == 0) << word;
-            Candidate::new(offset + 64 * word as u32 + bit, sums[word][bit as usize])
-        }));
+        let (mut round, mut count) = ([Candidate::default(); 64], 0);
+        for word in ones(occupied) {
+            let (bits, word) = (&mut chosen[word as usize % 64], word % 64);
+            let bit = bits.trailing_zeros() % 64;
+            round[count % 64] = Candidate::new(offset + 64 * word + bit, sums[word as usize][bit as usize]);
+            count += 1;
+            *bits &= bits.wrapping_sub(1);
+            occupied ^= u64::from(*bits == 0) << word;
+        }
+        // A copy of a fixed size needs no call.
+        candidates.extend_from_slice(&round);
+        candidates.truncate(candidates.len() - round.len() + count);
     }
 }

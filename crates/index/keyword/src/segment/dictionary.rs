@@ -109,12 +109,27 @@ impl Dictionary {
         entry
     }
 
-    /// Where the entries that may have this hash are.
-    #[inline]
-    fn tagged(&self, hash: WordHash) -> impl Iterator<Item = U40> {
-        let slots = hash.probes(self.slots.count::<Slot>()).map(|slot| self.slots.entry::<Slot>(slot));
-        let taken = slots.take_while(|slot| slot.tag != 0);
-        taken.filter(move |slot| slot.tag == hash.tag()).map(|slot| slot.entry)
+    /// The first entry with this hash's tag that is `wanted`. `note` is told of each slot that is read.
+    #[inline(always)]
+    fn tagged(
+        &self,
+        hash: WordHash,
+        note: impl Fn(&Slot),
+        mut wanted: impl FnMut(U40) -> bool,
+    ) -> Option<U40> {
+        let slots: &[Slot] = array(self.slots.unnoted());
+        let (earlier, later) = slots.split_at(hash.first_slot(slots.len()));
+        for run in [later, earlier] {
+            for slot in run {
+                note(slot);
+                match slot.tag {
+                    0 => return None,
+                    tag if tag == hash.tag() && wanted(slot.entry) => return Some(slot.entry),
+                    _ => {}
+                }
+            }
+        }
+        None
     }
 
     /// The first of two steps that let the cache misses of many look-ups overlap.
@@ -124,13 +139,20 @@ impl Dictionary {
     }
 
     pub fn prefetch_entry(&self, hash: WordHash) {
-        if let Some(at) = self.tagged(hash).next() {
+        if let Some(at) = self.tagged(hash, |_| (), |_| true) {
             self.lists.prefetch(at.get()..at.get() + 128);
         }
     }
 
+    #[inline]
     pub fn find(&self, word: &[u8], hash: WordHash) -> Option<Entry<'_>> {
-        self.tagged(hash).map(|at| self.entry(at)).find(|entry| entry.word == word)
+        let mut found = None;
+        self.tagged(
+            hash,
+            |slot| self.slots.note(slot.as_bytes()),
+            |at| found.insert(self.entry(at)).word == word,
+        )?;
+        found
     }
 
     /// The entries whose words start with `prefix`, in order.

@@ -8,7 +8,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use zerocopy::little_endian::U32;
 
-use crate::{bm25::Damping, encoding::array};
+use crate::{
+    bm25::Damping,
+    encoding::{array, prefetch},
+};
 
 /// The most rows in a zone: a byte for each fits the first-level cache.
 pub(crate) const MAX_ZONE_ROWS: usize = 1 << 14;
@@ -103,6 +106,15 @@ impl Lengths {
     #[inline(always)]
     pub fn position_width(&self, row: u32) -> usize {
         1 + usize::from(row >= self.wide_from[0]) + 2 * usize::from(row >= self.wide_from[1])
+    }
+
+    /// Starts loading what [`Self::of`] is likely to read. The stored array is read only where lengths change fast.
+    #[inline(always)]
+    pub fn prefetch(&self, row: u32) {
+        prefetch(&self.runs, row as usize / RUN);
+        if self.zone_shift < MAX_ZONE_ROWS.ilog2() - 2 {
+            prefetch(&self.stored, row as usize * size_of::<u32>());
+        }
     }
 
     /// The length from the small table, and whether it is right.

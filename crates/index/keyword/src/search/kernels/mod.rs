@@ -32,12 +32,13 @@ const LINE: usize = 8;
 /// Windows start at a multiple of this.
 pub(super) const LINE_ROWS: u32 = 64 * LINE as u32;
 
-/// A dense list's part in the sweep of one zone.
+/// A dense list's part in the sweep of one window.
 pub(super) struct Dense<'a> {
     pub bitmap: Bitmap<'a>,
     pub tfs: &'a [u8],
+    /// For the current zone.
     pub table: Table,
-    /// The first posting of the zone, for a kernel to move on if it likes.
+    /// Its first posting in the window, which a kernel that reads it moves on through the zones.
     pub posting: usize,
 }
 
