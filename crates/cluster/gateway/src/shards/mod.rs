@@ -35,8 +35,10 @@ use crate::metrics::Metrics;
 const POLL_TIMEOUT: Duration = Duration::from_millis(600);
 /// The pause between two polls of a replica, which is about the gap between commits under load.
 const POLL_GAP: Duration = Duration::from_millis(20);
-/// With very many partitions the pause grows, to keep a gateway under 4,000 polls a second.
-const POLL_GAP_PER_REPLICA: Duration = Duration::from_micros(250);
+/// With many replicas the pause grows, to keep a gateway under 1,000 polls a second...
+const POLL_GAP_PER_REPLICA: Duration = Duration::from_millis(1);
+/// ...but not so far that those which keep up seem to lag.
+const LONGEST_POLL_GAP: Duration = Duration::from_millis(120);
 /// Answers to searches say how far a replica is, so while they flow, polls are needed only this often.
 const BUSY_POLL_GAP: Duration = Duration::from_millis(250);
 /// A replica that gave more answers than this between two polls is busy...
@@ -145,7 +147,8 @@ impl Shards {
                 (true, true) => ANSWER_GAP,
                 (true, false) => POLL_GAP,
             };
-            let gap = gap.max(POLL_GAP_PER_REPLICA * self.followers.lock().len() as u32);
+            let gap =
+                gap.max(LONGEST_POLL_GAP.min(POLL_GAP_PER_REPLICA * self.followers.lock().len() as u32));
             loop {
                 sleep(gap).await;
                 let before = std::mem::replace(&mut last, replica.standing(Instant::now()));

@@ -29,6 +29,8 @@ use crate::{
 const PACE: Duration = Duration::from_millis(12);
 /// Few requests have little to share, so after a small wave the next waits only this long for each.
 const PACE_PER_REQUEST: Duration = Duration::from_millis(2);
+/// A wave costs packets for every partition. So with more than this many, both paces lengthen in proportion.
+const PARTITIONS_AT_PACE: u32 = 10;
 /// With no requests, waves still start this often. It bounds by how much staleness is overstated.
 const IDLE_PACE: Duration = Duration::from_millis(40);
 /// With the pace, it also bounds the barriers in flight.
@@ -158,7 +160,9 @@ impl Waves {
                 .collect();
             self.started.send_replace(Arc::new(Wave { number, requests, survey, routes }));
 
-            sleep_until(started + PACE.min(PACE_PER_REQUEST * requests as u32)).await;
+            let pace = PACE.min(PACE_PER_REQUEST * requests as u32);
+            let wide_pace = pace * shards.partitions().into() / PARTITIONS_AT_PACE;
+            sleep_until(started + wide_pace.clamp(pace, IDLE_PACE)).await;
             let _ = timeout_at(started + IDLE_PACE, self.boarded.notified()).await;
         }
     }
@@ -202,7 +206,7 @@ impl Waves {
         Now { monotonic: Instant::now(), wall: self.env.now() }
     }
 
-    /// Waits for the next wave, which is at most [`PACE`] away.
+    /// Waits for the next wave, which is at most [`IDLE_PACE`] away.
     pub async fn join(&self) -> Seat {
         let (answered, rose) = *self.answered.lock();
         let answered = if rose.elapsed() < ANSWERED_FOR { answered } else { Commits::default() };
