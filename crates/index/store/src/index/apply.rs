@@ -22,7 +22,7 @@ use crate::{
     documents::own_deletes,
     filings::Filings,
     formats::IndexFormat,
-    segment::{self, NewRow, Segment, Span, StoredRow, StoredTombstone},
+    segment::{self, NewRow, Segment, Span, StoredTombstone},
     table::{Ordinal, Version},
 };
 
@@ -69,9 +69,10 @@ impl Outcome {
         if self.winners.is_empty() && self.tombstones.is_empty() {
             return None;
         }
-        let row = |&Winner { ordinal, version, put }| {
-            let Put { key, id, content, .. } = &steps[self.place_of(version.born())].puts[put];
-            NewRow { ordinal, stored: StoredRow { key: *key, id, version }, content }
+        let row = |&Winner { ordinal, version, put }| NewRow {
+            ordinal,
+            version,
+            put: &steps[self.place_of(version.born())].puts[put],
         };
         let segment =
             segment::build(self.span, &Vec::from_iter(self.winners.iter().map(row)), &self.tombstones);

@@ -64,7 +64,7 @@ impl<F: IndexFormat> IndexStore<F> {
             // After a failure they go back to the merges in memory, or a full disk would pile them up.
             let thaw = |_: &StoreError| *self.frozen.lock() = Commit(unsaved[0].span().first.0 - 1);
             let merged = self.write_file(&mut merge).inspect_err(thaw)?;
-            self.replace(&merge, Arc::new(merged));
+            self.replace(&mut merge, Arc::new(merged));
         }
 
         let mut saved = self.saved.lock();

@@ -32,7 +32,7 @@ impl<F: IndexFormat> IndexStore<F> {
         merge.write(&mut bytes).expect("writing to memory cannot fail");
         let merged = Sections::open(bytes.into()).and_then(|sections| merge.open(&sections, None));
         let merged = merged.expect("a segment reads back as it was written");
-        self.replace(&merge, Arc::new(merged));
+        self.replace(&mut merge, Arc::new(merged));
         true
     }
 
@@ -72,14 +72,16 @@ impl<F: IndexFormat> IndexStore<F> {
         let merged = Arc::new(self.write_file(&mut merge)?);
         warm(&merged);
         let mut saved = self.saved.lock();
-        self.replace(&merge, merged);
+        self.replace(&mut merge, merged);
         let is_small = inputs.iter().map(|input| input.bytes).sum::<u64>() < PAUSE_AFTER_BYTES;
         replaced.extend(inputs);
         self.save(&mut saved).map(|()| is_small)
     }
 
     /// Publishes a merge's result in place of its inputs.
-    pub(super) fn replace(&self, merge: &Merge<'_, F>, merged: Arc<Segment<F>>) {
+    pub(super) fn replace(&self, merge: &mut Merge<'_, F>, merged: Arc<Segment<F>>) {
+        // A long merge has many deaths to catch up with, and applying should wait only for the last few.
+        merge.catch_up(&merged);
         let _writer = self.writer.lock();
         merge.catch_up(&merged);
         let mut next = Snapshot::clone(&self.snapshot());

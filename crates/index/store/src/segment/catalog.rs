@@ -1,6 +1,9 @@
 //! The store's own sections of a segment: whose each row is, and the deletes of the segment's commits.
 
-use std::{io, ops::Range};
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
 use tidemark_core::{Commit, DocKey};
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
@@ -23,20 +26,30 @@ impl Span {
     pub const MAX_COMMITS: u64 = u32::MAX as u64;
 }
 
-/// What the store keeps of a row.
-#[derive(Clone, Copy)]
-pub struct StoredRow<'a> {
-    pub key: DocKey,
-    pub id: &'a str,
-    pub version: Version,
-}
-
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub struct StoredTombstone {
     pub key: [u8; 16],
     pub commit: PackedCommit,
     pub revision: PackedRevision,
+}
+
+/// Gathers small items into long writes, which checksum and compress several times quicker.
+fn write_each<T>(
+    items: impl Iterator<Item = T>,
+    mut out: impl Write,
+    mut append: impl FnMut(T, &mut Vec<u8>),
+) -> io::Result<()> {
+    const WRITE_BYTES: usize = 64 << 10;
+    let mut buffer = Vec::new();
+    for item in items {
+        append(item, &mut buffer);
+        if buffer.len() >= WRITE_BYTES {
+            out.write_all(&buffer)?;
+            buffer.clear();
+        }
+    }
+    out.write_all(&buffer)
 }
 
 pub struct Catalog {
@@ -50,25 +63,36 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// `rows` come in the format's order.
+    /// Each of the three iterators gives the rows in the format's order. Only 4 bytes a row are held in memory.
     pub fn write<'a>(
         span: Span,
-        rows: impl Iterator<Item = StoredRow<'a>>,
+        keys: impl Iterator<Item = DocKey>,
+        versions: impl ExactSizeIterator<Item = Version>,
+        ids: impl ExactSizeIterator<Item = &'a str>,
         tombstones: &[StoredTombstone],
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
-        let (mut keys, mut versions, mut ids, mut id_ends) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for row in rows {
-            keys.push(row.key.0);
-            versions.push(row.version);
-            ids.extend_from_slice(row.id.as_bytes());
-            id_ends.push(U32::new(ids.len().try_into().map_err(io::Error::other)?));
-        }
         out.section("s.span", [PackedCommit::from(span.first), span.last.into()].as_bytes())?;
-        out.section("s.keys", keys.as_bytes())?;
-        out.section("s.vers", &zstd::bulk::compress(versions.as_bytes(), 1)?)?;
+        out.begin("s.keys")?;
+        write_each(keys, &mut *out, |key, buffer| buffer.extend_from_slice(&key.0))?;
+
+        out.begin("s.vers")?;
+        let mut compressed = zstd::Encoder::new(&mut *out, 1)?;
+        compressed.set_pledged_src_size(Some((versions.len() * size_of::<Version>()) as u64))?;
+        write_each(versions, &mut compressed, |version, buffer| {
+            buffer.extend_from_slice(version.as_bytes())
+        })?;
+        compressed.finish()?;
+
+        out.begin("s.ids")?;
+        let (mut id_ends, mut end) = (Vec::with_capacity(ids.len()), 0);
+        write_each(ids, &mut *out, |id, buffer| {
+            buffer.extend_from_slice(id.as_bytes());
+            end += id.len();
+            id_ends.push(U32::new(end as u32));
+        })?;
+        u32::try_from(end).map_err(io::Error::other)?;
         out.section("s.idends", id_ends.as_bytes())?;
-        out.section("s.ids", &ids)?;
         out.section("s.tombs", tombstones.as_bytes())
     }
 

@@ -8,15 +8,19 @@ use std::{
 use bytes::Bytes;
 use tidemark_core::Commit;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
+use tidemark_wire::record::Put;
 
-use super::{Catalog, Segment, Span, StoredRow, StoredTombstone};
-use crate::{retention::Retention, table::Ordinal};
+use super::{Catalog, Segment, Span, StoredTombstone};
+use crate::{
+    retention::Retention,
+    table::{Ordinal, Version},
+};
 
 /// A put that won.
 pub struct NewRow<'a> {
     pub ordinal: Ordinal,
-    pub stored: StoredRow<'a>,
-    pub content: &'a Bytes,
+    pub version: Version,
+    pub put: &'a Put,
 }
 
 /// Makes a segment in memory.
@@ -25,14 +29,15 @@ pub fn build<F: Format>(
     rows: &[NewRow<'_>],
     tombstones: &[StoredTombstone],
 ) -> io::Result<Segment<F>> {
-    let contents: Vec<Bytes> = rows.iter().map(|row| row.content.clone()).collect();
+    let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
     let mut bytes = Vec::new();
     let mut out = SectionWriter::new(&mut bytes);
     let order = F::build(&contents, &mut out)?;
     let ordered = order.iter().map(|&place| &rows[place as usize]);
-    Catalog::write(span, ordered.clone().map(|row| row.stored), tombstones, &mut out)?;
+    let (keys, ids) = (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| &row.put.id[..]));
+    Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, tombstones, &mut out)?;
     out.finish()?;
-    let lives = ordered.map(|row| (row.ordinal, row.stored.version.born(), Commit::NEVER));
+    let lives = ordered.map(|row| (row.ordinal, row.version.born(), Commit::NEVER));
     Sections::open(bytes.into_boxed_slice().into())
         .and_then(|sections| Segment::open(&sections, None, lives))
         .map_err(io::Error::other)
@@ -68,16 +73,12 @@ impl<'a, F: Format> Merge<'a, F> {
         self.origins = F::merge(&formats, &mut out)?;
         let versions = self.inputs.iter().map(|input| input.catalog.versions());
         let versions: Vec<_> = versions.collect::<Result<_, _>>().map_err(io::Error::other)?;
-        let rows = self.origins.iter().map(|&Origin { segment, row }| {
-            let catalog = &self.inputs[segment as usize].catalog;
-            StoredRow {
-                key: catalog.key(row),
-                id: catalog.id(row),
-                version: versions[segment as usize][row as usize],
-            }
-        });
+        let rows = || self.origins.iter().map(|origin| (origin.segment as usize, origin.row));
+        let keys = rows().map(|(input, row)| self.inputs[input].catalog.key(row));
+        let ids = rows().map(|(input, row)| self.inputs[input].catalog.id(row));
+        let versions = rows().map(|(input, row)| versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
-        Catalog::write(span, rows, &self.tombstones(), &mut out)?;
+        Catalog::write(span, keys, versions, ids, &self.tombstones(), &mut out)?;
         out.finish()
     }
 
@@ -105,11 +106,12 @@ impl<'a, F: Format> Merge<'a, F> {
         Segment::open(written, file, lives)
     }
 
-    /// Ends the merged rows that ended in the inputs while the merge ran.
-    pub fn catch_up(&self, merged: &Segment<F>) {
+    /// Ends the merged rows that have ended in the inputs since the merge began, or since the last call.
+    pub fn catch_up(&mut self, merged: &Segment<F>) {
         let mut deaths = Vec::new();
-        for (input, &count) in self.inputs.iter().zip(&self.death_counts) {
-            for row in input.deaths_after(count) {
+        for (input, count) in self.inputs.iter().zip(&mut self.death_counts) {
+            for row in input.deaths_after(*count) {
+                *count += 1;
                 deaths.extend(
                     merged.find(input.ordinal(row), input.born(row)).map(|new| (input.died(row), new)),
                 );
