@@ -42,7 +42,9 @@ five links' worth, while the busiest of nine log nodes fits in one. To repeat th
 - Repair, which Raft would have given for free. It became one rule that each node applies to itself: fetch the
   batches that belong here and are missing.
 - Deletes go through Raft and stay in the sequencer's memory until trimmed, so that sealing never waits for a batch.
-  While shards cannot checkpoint, that grows by 24 bytes a delete.
+  While shards cannot checkpoint, that grows by 24 bytes a delete. Unbounded, it filled the disk's reserve, after
+  which not even the trimming could be committed. Spilling them to files would need the same full disk, so past a limit
+  they are refused.
 
 ## What went wrong
 

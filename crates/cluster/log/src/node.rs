@@ -111,8 +111,10 @@ impl LogNode {
                 map: map.clone(),
                 trim_point: self.map.trim_point(),
                 room: room.clone(),
+                refuses_deletes: sequencers[index].refuses_deletes.clone(),
             };
             self.env.spawn(driver.run());
+            self.env.spawn(sequencers[index].clone().watch_untrimmed_deletes());
             Caretaker::start(&self.env, index, me.clone(), stores[index].clone(), client.clone(), map.clone())
         });
         route(&router, &caretakers, |call: &GetCopies| call.index, |it, _| async move { Ok(it.status()) });

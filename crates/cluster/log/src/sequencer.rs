@@ -4,7 +4,13 @@ mod driver;
 mod slack;
 mod state;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use tidemark_consensus::{Group, StateMachine};
 use tidemark_core::{Allowances, Commit, CommitStamp, Index};
@@ -14,7 +20,7 @@ use tidemark_wire::{
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use self::state::{Outcome, Tick, Ticked};
@@ -32,6 +38,9 @@ const POLL_CHECK: Duration = Duration::from_millis(500);
 
 /// A leader that cannot reach a majority in this time has probably been replaced.
 const LEADERSHIP_CHECK: Duration = Duration::from_secs(2);
+
+/// How often the untrimmed deletes are counted.
+const DELETES_CHECK: Duration = Duration::from_secs(1);
 
 impl StateMachine for State {
     type Command = Tick;
@@ -60,6 +69,7 @@ pub struct Sequencer {
     /// Bounded by `queue_room`.
     queue: mpsc::UnboundedSender<Waiting>,
     queue_room: Arc<Semaphore>,
+    pub refuses_deletes: Arc<AtomicBool>,
 }
 
 /// An order on its way to the driver.
@@ -79,7 +89,19 @@ impl Sequencer {
         store: BatchStore,
     ) -> (Self, mpsc::UnboundedReceiver<Waiting>) {
         let (queue, waiting) = mpsc::unbounded_channel();
-        (Self { index, me, group, store, queue, queue_room: Arc::new(Semaphore::new(QUEUE_WEIGHT)) }, waiting)
+        let queue_room = Arc::new(Semaphore::new(QUEUE_WEIGHT));
+        (Self { index, me, group, store, queue, queue_room, refuses_deletes: Arc::default() }, waiting)
+    }
+
+    pub async fn watch_untrimmed_deletes(self) {
+        loop {
+            sleep(DELETES_CHECK).await;
+            let free_bytes = self.store.free_bytes().await.unwrap_or(u64::MAX);
+            let is_full = !self.group.read(|state| state.has_room_for_deletes(free_bytes));
+            if !self.refuses_deletes.swap(is_full, Relaxed) && is_full {
+                tracing::error!(index = %self.index, "no room for more deletes until the log can be trimmed");
+            }
+        }
     }
 
     /// Answers only from a tick that a majority has applied, also for an order that is already in a commit.
@@ -91,6 +113,15 @@ impl Sequencer {
             && usize::from(write.copies) < needed
         {
             return Err(Refusal::Invalid(format!("a batch must be synced on {needed} log nodes")));
+        }
+        if matches!(&order.action, Action::Write(write) if !write.deletes.is_empty())
+            && self.refuses_deletes.load(Relaxed)
+        {
+            return Err(Refusal::Invalid(format!(
+                "the {} log has no room for more deletes until two replicas of every partition have saved the \
+                 earlier ones; bring back the shards that are down",
+                self.index
+            )));
         }
         if matches!(order.action, Action::PlaceHold { .. }) && self.store.is_filling().await {
             return Err(Refusal::DiskFull);

@@ -231,6 +231,12 @@ impl BatchStore {
         self.env.run(self.folder.lane(), move || folder.is_filling()).await
     }
 
+    /// The disk's free space, reserve included.
+    pub async fn free_bytes(&self) -> Option<u64> {
+        let folder = self.folder.clone();
+        self.env.run(self.folder.lane(), move || folder.free_bytes().ok()).await
+    }
+
     /// How many more bytes of batches the disk would take.
     pub async fn room(&self) -> u64 {
         let folder = self.folder.clone();

@@ -71,8 +71,8 @@ pub trait Disk: Send + Sync {
     fn replace(&self, path: &str, contents: &[u8]) -> io::Result<()> {
         let draft = format!("{path}.draft");
         let file = self.create(&draft)?;
-        file.append(contents)?;
-        file.sync()?;
+        // A draft that did not fit would otherwise take the last of the space from every other file.
+        file.append(contents).and_then(|()| file.sync()).inspect_err(|_| drop(self.remove(&draft)))?;
         self.rename(&draft, path)?;
         self.sync_dir(folder_of(path))
     }

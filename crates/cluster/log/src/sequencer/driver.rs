@@ -3,7 +3,13 @@
 //! Only one tick is in flight. Orders that arrive meanwhile share the next, so a slow disk or network makes
 //! commits larger, not queues longer.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use tidemark_consensus::{Group, Position, Voter};
 use tidemark_core::{Commit, Index, Timestamp};
@@ -45,6 +51,8 @@ pub struct Driver {
     pub trim_point: watch::Receiver<TrimPoint>,
     /// How many more bytes of batches this node's disk would take.
     pub room: watch::Receiver<u64>,
+    /// While deletes have no room, the log waits for no replica that it can do without.
+    pub refuses_deletes: Arc<AtomicBool>,
 }
 
 impl Driver {
@@ -68,12 +76,16 @@ impl Driver {
             let point = *self.trim_point.borrow();
             let (checkpointed, everyone) = (point.checkpointed[self.index], point.unwanted[self.index]);
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
+            let mut trim = slack.trim(proposed, checkpointed, everyone, free_bytes);
+            if self.refuses_deletes.load(Relaxed) {
+                trim.unwanted = checkpointed;
+            }
             let tick = Tick {
                 index: self.index,
                 time,
                 since,
                 retention_ms: self.map.borrow().settings.retention_ms,
-                trim: slack.trim(proposed, checkpointed, everyone, free_bytes),
+                trim,
                 orders: waiting.iter().map(|waiting| waiting.order.clone()).collect(),
                 leads: waiting.iter().flat_map(|waiting| waiting.leads.clone()).collect(),
                 readings: Readings { monotonic_ms: (proposed - started).as_millis() as u64, voters },

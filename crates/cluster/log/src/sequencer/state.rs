@@ -15,7 +15,7 @@ use tidemark_core::{Allowances, Commit, CommitStamp, Index, Timestamp};
 use tidemark_wire::{
     Address, Refusal, appended,
     log::{Action, Hold, Leads, Order, Records, Rejection, SequencerStatus, Write},
-    record::Record,
+    record::{Delete, Record},
 };
 
 use self::{clocks::Clocks, history::History, holds::Holds, retention::Retention};
@@ -26,6 +26,13 @@ pub const ORDER_LIFETIME_COMMITS: u64 = 1500;
 
 /// Several for each machine of the largest cluster. Every commit looks at each of them.
 pub const MAX_WRITERS: usize = 4096;
+
+/// Every voter keeps untrimmed deletes in memory, and in its snapshot. This is 480 MB of them, and about an hour's
+/// at full rate.
+const MAX_UNTRIMMED_DELETES: u64 = 20_000_000;
+
+/// Several times as long as a commit waits to be trimmed while the shards are well.
+const TRIMMING_BLOCKED_MS: u64 = 120_000;
 
 /// What the leader proposes. Each tick makes exactly one commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,6 +189,15 @@ impl State {
             oldest,
         })?;
         Ok(Records { records, newest: self.newest.commit, trimmed: self.history.trimmed(), waited: false })
+    }
+
+    /// False once trimming has been blocked for so long that more deletes would exhaust the memory, or the disk
+    /// space that Raft needs to commit the trimming itself.
+    pub fn has_room_for_deletes(&self, free_bytes: u64) -> bool {
+        let waited = |oldest: &Arc<Record>| self.newest.elapsed_ms - oldest.stamp.elapsed_ms;
+        let deletes = || self.history.untrimmed().map(|record| record.deletes.len() as u64).sum::<u64>();
+        self.history.untrimmed().next().map_or(0, waited) < TRIMMING_BLOCKED_MS
+            || deletes() <= MAX_UNTRIMMED_DELETES.min(free_bytes / size_of::<Delete>() as u64)
     }
 
     pub fn backlog_bytes(&self) -> u64 {

@@ -59,6 +59,10 @@ impl Folder {
         Ok(space.free_bytes.saturating_sub(reserve(space)))
     }
 
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.disk.space()?.free_bytes)
+    }
+
     /// Whether less than twice the reserve is free.
     pub fn is_filling(&self) -> bool {
         self.disk.space().is_ok_and(|space| space.free_bytes < 2 * reserve(space))

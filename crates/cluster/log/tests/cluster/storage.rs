@@ -2,7 +2,7 @@
 
 use tidemark_core::{Commit, SlotRange};
 use tidemark_env::MemoryDisk;
-use tidemark_log::LogError;
+use tidemark_log::{LogError, Submission};
 use tidemark_wire::{Refusal, batch, log::StoreBatch, record::BatchId};
 use tokio::time::sleep;
 
@@ -121,4 +121,27 @@ async fn full_disks_refuse_puts_but_not_deletes_and_recover_once_shards_catch_up
 
     cluster.checkpoint(sealed.commit);
     eventually(seconds(10), "puts are accepted again", async || write().await.is_ok()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_never_take_the_space_that_trimming_needs() {
+    let cluster = Cluster::start(6, 1, 0).await;
+    cluster.bed.disk(&cluster.logs[0]).set_capacity(40 << 20);
+    while cluster.client.submit(INDEX, puts([1], 1 << 20), soon()).await.is_ok() {}
+    sleep(seconds(130)).await;
+    let deletes = (1..=5000).flat_map(|number| delete(number).deletes).collect();
+    let seal = Submission { deletes, ..Submission::default() };
+    let mut sealed = cluster.submit(seal.clone()).await;
+    let refusal = loop {
+        sleep(seconds(1)).await;
+        match cluster.client.submit(INDEX, seal.clone(), soon()).await {
+            Ok(stamp) => sealed = stamp,
+            Err(refusal) => break refusal,
+        }
+    };
+    assert!(!refusal.maybe_saved() && refusal.to_string().contains("no room for more deletes"), "{refusal}");
+
+    cluster.checkpoint(sealed.commit);
+    let is_taken = async || cluster.client.submit(INDEX, seal.clone(), soon()).await.is_ok();
+    eventually(seconds(10), "deletes are accepted again", is_taken).await;
 }

@@ -100,6 +100,11 @@ impl History {
         self.followers.clone().into_iter().collect()
     }
 
+    /// The records that wait to be trimmed, oldest first.
+    pub fn untrimmed(&self) -> impl Iterator<Item = &Arc<Record>> {
+        self.records.range((self.trimmed.0 - self.dropped.0) as usize..)
+    }
+
     pub fn trimmed(&self) -> Commit {
         self.trimmed
     }
