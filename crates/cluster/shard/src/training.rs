@@ -54,12 +54,12 @@ pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
         };
         tracing::debug!(%directive, "sending a codebook directive");
         let submission = Submission { directives: vec![directive.encode()], ..Submission::default() };
-        let sent = Instant::now();
-        match shard.log.submit(Index::Dense, submission, sent + SUBMIT_PATIENCE).await {
+        match shard.log.submit(Index::Dense, submission, Instant::now() + SUBMIT_PATIENCE).await {
             // Resting as long as its own replica took leaves at least half of each shard's time for writes.
             Ok(stamp) => {
+                let saved = Instant::now();
                 replica.until(|state| state.applied.dense >= stamp.commit).await;
-                sleep(sent.elapsed()).await;
+                sleep(saved.elapsed()).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "a codebook directive was not saved; trying again");

@@ -5,7 +5,8 @@ use rand::{Rng, rngs::StdRng};
 use super::{Sample, Stop};
 use crate::{cells::Centroids, kernel::BLOCK_CELLS, quantize::narrowed};
 
-const ROUNDS: usize = 4;
+/// All but the last take half of the rows. Ten rounds on all of them gave no better cells.
+const ROUNDS: usize = 3;
 const SEEDING_STAGES: usize = 16;
 /// Each seed is the worst served of this many random rows.
 const SEED_CHOICES: usize = 8;
@@ -24,7 +25,10 @@ pub(super) fn centroids(
 ) -> Option<Vec<u8>> {
     let width = sample.width();
     let mut rows = seeds(sample, cells, random, stop)?;
+    let mut half = Sample::new(sample.dims);
+    half.extend(sample, (0..sample.len()).step_by(2));
     for rounds_left in (0..ROUNDS).rev() {
+        let sample = if rounds_left > 0 { &mut half } else { &mut *sample };
         let centroids = Centroids::new(&rows, width);
         sample.assign(&centroids, stop)?;
         let (mut sums, mut counts) = (vec![0.0; cells * width], vec![0; cells]);

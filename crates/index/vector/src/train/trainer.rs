@@ -31,10 +31,13 @@ const AUDIT_ROWS: usize = 768 << 10;
 const AUDIT_BYTES: usize = 192 << 20;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
-/// A step of a move files about this many bytes of rows again, which takes about a tenth of a second.
-const MOVE_BYTES: usize = 512 << 10;
+/// A step of a move files about this many bytes of rows again, which takes about a seventh of a second.
+const MOVE_BYTES: usize = 1 << 20;
 /// The largest step, in multiples of that.
-const LONGEST_STEP: usize = 12;
+const LONGEST_STEP: usize = 6;
+/// If a first load will bring enough rows for the largest codebook within this time, a smaller one would only
+/// hold that up.
+const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 /// An audit widens the reach when any kind of query falls this far below its target.
 const ALARM_SHORTFALL: f32 = 0.008;
 /// An audit narrows the reach when that would save this share of the scanning.
@@ -53,8 +56,8 @@ pub struct Trainer {
     dims: usize,
     version: CodebookVersion,
     random: StdRng,
-    /// As of the last step.
-    documents: Option<usize>,
+    /// The documents at the last step, and its time.
+    last_step: Option<(usize, Duration)>,
     next_audit: Duration,
     /// The number of documents and the newest rows at the last audit.
     audited: Option<(usize, Sample)>,
@@ -73,7 +76,7 @@ impl Trainer {
             dims,
             version: CodebookVersion::NEWEST,
             random: StdRng::seed_from_u64(seed),
-            documents: None,
+            last_step: None,
             next_audit: Duration::ZERO,
             audited: None,
             measured: None,
@@ -89,15 +92,16 @@ impl Trainer {
         self.version = version;
     }
 
-    /// Does the work that is due at `now`, by any monotonic clock; training can take half a minute. Commit
+    /// Does the work that is due at `now`, by any monotonic clock; training can take 15 seconds. Commit
     /// the directive, if there is one, and step again once it is applied. Otherwise wait a second or so.
     pub fn step(&mut self, corpus: &dyn Corpus, now: Duration, stop: &dyn Fn() -> bool) -> Option<Directive> {
         let ((filing, codebooks), documents) = (corpus.filing(), corpus.documents() as usize);
         let generation = filing.newest();
-        let before = self.documents.replace(documents).unwrap_or(documents);
+        let (before, then) = self.last_step.replace((documents, now)).unwrap_or((documents, now));
+        let added = documents.saturating_sub(before);
         if let Some(moved) = filing.moved() {
             // During a bulk load each step waits behind the backlog, so steps grow to outpace the load.
-            let (usual, added) = (MOVE_BYTES / row_width(self.dims), documents.saturating_sub(before));
+            let usual = MOVE_BYTES / row_width(self.dims);
             let shares = (2 * added).clamp(usual, LONGEST_STEP * usual) * usize::from(Filing::SHARES)
                 / documents.max(1);
             let below = (usize::from(moved) + shares.max(1)).min(Filing::SHARES.into()) as u16;
@@ -107,7 +111,13 @@ impl Trainer {
             let reach = Reach::EVERYTHING;
             return (filing.reach() != reach).then_some(Directive::Tune { generation, reach });
         }
-        let cells = self.cells_for(documents);
+        let (cells, most_cells) = (self.cells_for(documents), self.cells_for(usize::MAX));
+        let coming = added as f64
+            * LOAD_PATIENCE.div_duration_f64(now.saturating_sub(then).max(Duration::from_secs(1)));
+        let full_sample = self.sampled_rows(most_cells);
+        if generation == Generation(0) && (documents..documents + coming as usize).contains(&full_sample) {
+            return None;
+        }
         let Some(codebook) = codebooks.get(&generation) else {
             return self.retrain(corpus, generation, cells, now, stop);
         };
@@ -125,7 +135,7 @@ impl Trainer {
         }
         // During a load, a codebook for the present size would be outgrown as soon as it was in place.
         let growing = self.audited.as_ref().is_none_or(|(before, _)| documents > before + before / 50);
-        if 2 * cells >= 3 * codebook.cells() && (!growing || cells == self.cells_for(usize::MAX)) {
+        if 2 * cells >= 3 * codebook.cells() && (!growing || cells == most_cells) {
             return self.retrain(corpus, generation, cells, now, stop);
         }
         self.audit(corpus, &filing, codebook, now, stop)
@@ -139,6 +149,10 @@ impl Trainer {
         (documents / ROWS_A_CELL).min(most).next_multiple_of(BLOCK_CELLS)
     }
 
+    fn sampled_rows(&self, cells: usize) -> usize {
+        (cells * SAMPLED_ROWS_A_CELL).min(TRAINING_BYTES / row_width(self.dims))
+    }
+
     fn retrain(
         &mut self,
         corpus: &dyn Corpus,
@@ -147,7 +161,7 @@ impl Trainer {
         now: Duration,
         stop: Stop<'_>,
     ) -> Option<Directive> {
-        let rows = (cells * SAMPLED_ROWS_A_CELL).min(TRAINING_BYTES / row_width(self.dims));
+        let rows = self.sampled_rows(cells);
         let (mut spread, mut fresh) = (Sample::new(self.dims), Sample::new(self.dims));
         corpus.sample(rows, &mut spread);
         corpus.newest(rows / FRESH_SHARE, &mut fresh);

@@ -119,6 +119,18 @@ fn a_load_is_not_trained_at_every_size_and_is_caught_up_with_at_its_end() {
 }
 
 #[test]
+fn a_fast_load_gets_no_codebook_until_it_ends_or_needs_the_largest() {
+    let random = &mut StdRng::seed_from_u64(9);
+    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
+    let generations = [(0, 0), (1, 30_000), (2, 30_000), (3, 0)].map(|(second, added)| {
+        partition.add(&noise(random, added * DIMS, 1.0), true);
+        partition.settle(&mut trainer, second);
+        partition.filing().0.newest().0
+    });
+    assert_eq!(generations, [0, 0, 0, 1]);
+}
+
+#[test]
 fn a_move_takes_longer_steps_while_a_load_goes_on() {
     let random = &mut StdRng::seed_from_u64(7);
     let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
@@ -127,7 +139,7 @@ fn a_move_takes_longer_steps_while_a_load_goes_on() {
         partition.apply(&trainer.step(&partition, Duration::ZERO, &|| false).unwrap());
         partition.filing().0.moved()
     };
-    let [installed, calm, loading] = [40_000, 0, 20_000].map(&mut step_after);
+    let [installed, calm, loading] = [80_000, 0, 40_000].map(&mut step_after);
     assert_eq!((installed, calm), (Some(0), Some(104)));
     assert_eq!(loading, None, "a usual step would not have ended the move");
 }
