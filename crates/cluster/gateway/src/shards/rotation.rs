@@ -20,12 +20,14 @@ const USUAL_LAG_COMMITS: u64 = 35;
 
 /// Enough that a partition can lose two of them and still have one to hedge to.
 pub const MIN_FOLLOWED: usize = 4;
+/// Enough that load evens out among replicas of different speeds.
+const GATEWAYS_PER_REPLICA: usize = 5;
 
 /// The places, modulo `replicas`, of those of a partition's replicas that one gateway uses. The gateways
-/// start at even steps, so that every replica serves about two of them however large the cluster grows.
+/// start at even steps, so that every replica serves a few of them however large the cluster grows.
 pub fn followed(replicas: usize, gateway: usize, gateways: usize) -> Range<usize> {
     let start = gateway * replicas / gateways;
-    start..start + (2 * replicas).div_ceil(gateways).max(MIN_FOLLOWED).min(replicas)
+    start..start + (GATEWAYS_PER_REPLICA * replicas).div_ceil(gateways).max(MIN_FOLLOWED).min(replicas)
 }
 
 /// Picks a place with a chance in proportion to its weight.
