@@ -14,7 +14,7 @@ timed the steps of a write, so there was nothing to read afterwards.
 
 Files now go in a task of their own, with rests, and readers get half the threads. The stall was never reproduced,
 before the change or after, and trimming at the measured speed does not reach 13 s. So the cause is inferred, and each step
-now logs when it takes half a second. In 35 minutes of runs and a bulk load afterwards, no log node logged one.
+now logs when it takes half a second. In the runs afterwards, a bulk load among them, no log node logged one.
 
 ## A burst beside other indexes
 

@@ -25,6 +25,8 @@ use crate::{
 const BATCHES_IN_FLIGHT: usize = 24;
 const DOCUMENTS_PER_BATCH: u64 = 1000;
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
+/// Time enough for one machine to deliver all of a long run again.
+const REDELIVERY_PATIENCE: Duration = Duration::from_secs(30 * 60);
 
 /// The status and the ledger, once all that is saved can be read.
 async fn inspect(client: &Client) -> Result<(Status, Option<Ledger>)> {
@@ -78,7 +80,13 @@ pub async fn prepare(client: &Client, part: Part) -> Result<Option<Ledger>> {
     // Each writer delivers in order, so its last block vouches for the rest.
     let Range { start, end } = ledger.last_run;
     let last_blocks = end.saturating_sub(ledger.last_writers).max(start)..end;
-    if !holds_appends(client, &ledger.corpus, last_blocks.clone()).await? {
+    let give_up = Instant::now() + REDELIVERY_PATIENCE;
+    while !holds_appends(client, &ledger.corpus, last_blocks.clone()).await? {
+        if !part.is_first() {
+            ensure!(Instant::now() < give_up, "part 1 has not finished the last run's writes");
+            tokio::time::sleep(PROBE_PAUSE).await;
+            continue;
+        }
         let size = (batch_limit(&ledger.corpus) / (EVENTS_PER_BLOCK * BURST_FACTOR)).max(1);
         let (generator, bursts) = (Corpus::new(ledger.corpus), ledger.bursts.clone());
         let ops = Arc::new(move |index, block| {
@@ -90,6 +98,7 @@ pub async fn prepare(client: &Client, part: Part) -> Result<Option<Ledger>> {
                 (0..(blocks.end - blocks.start).div_ceil(size)).map(|n| batch(n, size, blocks.clone()));
             write_all(client, "finishing the last run", batches.collect(), ops.clone()).await?;
         }
+        break;
     }
     Ok(Some(ledger))
 }
