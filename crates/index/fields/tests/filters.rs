@@ -65,6 +65,14 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
     assert_eq!(segment.matcher(filter).rows(), matcher.rows(), "rows kept from the first time differ");
     assert!(matcher.at_most() >= expected.len());
 
+    for first in (0..rows.len()).step_by(37) {
+        let mut blocks = [0; 2];
+        matcher.mark(first as u32, &mut blocks);
+        for (bit, row) in rows[first..].iter().take(128).enumerate() {
+            assert_eq!(blocks[bit / 64] >> (bit % 64) & 1 == 1, passes(row), "{filter:?} from {first}");
+        }
+    }
+
     let (end, mut listed) = (rows.len() as u32, Vec::new());
     (0..end).step_by(128).for_each(|start| matcher.list(start..end.min(start + 128), &mut listed));
     assert!(listed.iter().map(|&row| row as usize).eq(expected), "{filter:?}");

@@ -1,10 +1,10 @@
 //! Filtered dense search gives the same answers through copied fields as through look-ups, while the two
 //! indexes are edited apart from each other.
 
-use std::sync::Arc;
+use std::{ops::Bound, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Condition, Filter, Index, Scalar};
 use tidemark_env::MemoryDisk;
 use tidemark_store::{Store, StoreConfig, Tier};
 
@@ -53,9 +53,31 @@ fn copied_fields_never_hide_a_match() {
             view.at[index] = Commit(view.at[index].0.saturating_sub(random.random_range(0..=back)).max(1));
         }
         let vector = coarse_vector(random, DENSE_DIMS);
-        let search = Search { vector, court: Some(random.random_range(0..4)), ..Search::default() };
-        let found = search.run(&copying, view).dense;
+        let search = Search { vector, ..Search::default() };
+        let mut request = search.request(view, search.statistics(&plain, view).unwrap());
+        request.filter = Arc::new(any_filter(random));
+        let [found, expected] =
+            [&copying, &plain].map(|store| store.gather(&request, &|| false, &mut |_| ()).unwrap().dense);
         assert!(found.candidates.len() > 200);
-        assert!(found == search.run(&plain, view).dense, "revision {revision} at {view:?}");
+        assert!(found == expected, "revision {revision} at {view:?}, {:?}", request.filter);
     }
+}
+
+/// Names one court, or some with one of them twice, or a range, or both.
+fn any_filter(random: &mut StdRng) -> Filter {
+    let (number, other) = (random.random_range(0..4_u8), random.random_range(0..6_u8));
+    let court = Scalar::Integer(number.into());
+    let some =
+        Condition::AnyOf(vec![court.clone(), Scalar::Float(number.into()), Scalar::Integer(other.into())]);
+    let range = Condition::Range(
+        Bound::Included(court.clone()),
+        Bound::Excluded(Scalar::Integer((number + 2).into())),
+    );
+    let conditions = match random.random_range(0..5) {
+        0 | 1 => vec![Condition::AnyOf(vec![court])],
+        2 => vec![some],
+        3 => vec![range],
+        _ => vec![some, range],
+    };
+    Filter(conditions.into_iter().map(|condition| ("court".into(), condition)).collect())
 }

@@ -1,4 +1,4 @@
-//! Commits filed under a codebook of the first version answer exactly as they did when it was the newest.
+//! Commits filed under each version of codebook answer exactly as they did when it was new, on any processor.
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::SectionWriter;
@@ -24,10 +24,10 @@ fn near_a_centroid(number: usize) -> Vec<f32> {
     values(number % CELLS).zip(values(CELLS + number)).map(|(a, b)| f32::from(a) + f32::from(b)).collect()
 }
 
-fn install(generation: u32) -> Directive {
+fn install(version: u32, generation: u32) -> Directive {
     let mut codebook = Vec::new();
     let mut out = SectionWriter::new(&mut codebook);
-    let header = [1, generation, DIMS as u32, 0.7_f32.to_bits()];
+    let header = [version, generation, DIMS as u32, 0.7_f32.to_bits()];
     out.section("c.header", &header.map(u32::to_le_bytes).concat()).unwrap();
     let centroids: Vec<u8> = (0..CELLS).flat_map(values).map(|value| value as u8).collect();
     out.section("c.cells", &centroids).unwrap();
@@ -37,13 +37,15 @@ fn install(generation: u32) -> Directive {
     Directive::Install { codebook: codebook.into(), reach: postcard::from_bytes(&floors).unwrap() }
 }
 
-#[test]
-fn the_first_codebook_version_gives_its_recorded_answers() {
+/// How many answers are not exact, and a digest of them all, as two generations of these versions come in.
+fn answers([first, second]: [u32; 2]) -> (usize, u64) {
     let mut partition = Partition::new(DIMS);
     partition.add(&(0..DOCUMENTS).flat_map(near_a_centroid).collect::<Vec<_>>(), true);
     let move_to = |generation, below| Directive::Move { generation: Generation(generation), below };
     let (mut digest, mut approximate) = (0, 0);
-    for directive in [install(1), move_to(1, 100), move_to(1, 256), install(2), move_to(2, 200)] {
+    for directive in
+        [install(first, 1), move_to(1, 100), move_to(1, 256), install(second, 2), move_to(2, 200)]
+    {
         partition.apply(&directive);
         for number in 0..60 {
             let query = Vectors::quantize(&near_a_centroid(DOCUMENTS + number), DIMS).unwrap();
@@ -57,5 +59,18 @@ fn the_first_codebook_version_gives_its_recorded_answers() {
             }
         }
     }
-    assert_eq!((approximate, digest), (174, 17_507_973_282_756_653_647));
+    (approximate, digest)
+}
+
+#[test]
+fn whole_cells_give_their_recorded_answers() {
+    assert_eq!(answers([1, 1]), (174, 17_507_973_282_756_653_647));
+}
+
+#[test]
+fn sketches_give_their_recorded_answers() {
+    assert_eq!(
+        [answers([1, 2]), answers([2, 2])],
+        [(177, 14_168_919_835_336_210_568), (187, 1_334_253_912_350_754_769)]
+    );
 }

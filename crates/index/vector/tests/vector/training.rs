@@ -4,7 +4,9 @@ use std::{cell::Cell, time::Duration};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_vector::{CodebookVersion, Corpus, Directive, Generation, Trainer, Vectors};
+use tidemark_vector::{
+    CodebookVersion, Corpus, Directive, Generation, Reach, Sample, Trainer, Vectors, train,
+};
 
 use crate::{
     Topics, noise,
@@ -181,5 +183,42 @@ fn a_first_version_codebook_is_replaced_only_once_that_is_allowed() {
         let (filing, codebooks) = partition.filing();
         assert_eq!(filing.generations(), [Generation(generation)]);
         assert_eq!(codebooks[&filing.newest()].version(), allowed);
+    }
+}
+
+#[test]
+fn sketches_hide_hardly_any_neighbour_on_awkward_shapes() {
+    const WIDE: usize = 150;
+    let random = &mut StdRng::seed_from_u64(10);
+    let topics = Topics::new(random, WIDE, 40);
+    type Change = fn(usize, f32) -> f32;
+    let shapes: [(&str, Change); 5] = [
+        ("sparse", |_, value| if value > 0.2 { value } else { 0.0 }),
+        ("a few dominant dimensions", |dim, value| if dim % 64 == 3 { 8.0 * value } else { value }),
+        ("common offset", |_, value| value + 0.3),
+        ("huge", |_, value| value * 1e17),
+        ("tiny", |_, value| value * 1e-17),
+    ];
+    for (shape, change) in shapes {
+        let mut vectors = topics.vectors(random, 17_040, 1.5);
+        vectors.iter_mut().enumerate().for_each(|(place, value)| *value = change(place % WIDE, *value));
+        let (queries, documents) = vectors.split_at(40 * WIDE);
+        let queries: Vec<_> =
+            queries.chunks(WIDE).map(|query| Vectors::quantize(query, WIDE).unwrap()).collect();
+        let mut partition = Partition::new(WIDE);
+        partition.add(documents, true);
+        let mut sample = Sample::new(WIDE);
+        partition.sample(4000, &mut sample);
+        let Some(Directive::Install { codebook, .. }) = train(Generation(1), &sample, 64, 1, &|| false)
+        else {
+            panic!("training gives a codebook");
+        };
+        // Every cell is probed, so whatever is missed, a sketch hid.
+        partition.apply(&Directive::Install { codebook, reach: Reach::EVERYTHING });
+        partition.apply(&Directive::Move { generation: Generation(1), below: 256 });
+        for partitions in [1, 12] {
+            let recall = recall_of(&partition, &queries, partitions, None);
+            assert!(recall >= 0.995, "{shape}, {partitions} partitions: {recall}");
+        }
     }
 }
