@@ -63,7 +63,8 @@ impl Run<'_> {
         if !is_selective {
             self.apply_filters(plan);
         }
-        self.candidates.sort_unstable();
+        // The stable sort merges runs that are in order already.
+        self.candidates.sort();
         for index in added..first_dense {
             if !self.probe(kernels, plan, index, self.window.rest_from(index + 1, plan.lists.len()))? {
                 return Ok(());

@@ -53,13 +53,13 @@ pub(super) struct Sweep {
     places: Vec<Range<usize>>,
 }
 
-/// For each tf up to 15, which stands for all higher ones too, at least its score on the window's scale.
+/// For each tf, at least its score on the window's scale.
 #[inline(always)]
-fn table(list: &List<'_>, zone: usize, window: &Window) -> Table {
+fn table<K: Kernels>(list: &List<'_>, zone: usize, window: &Window) -> Table {
     let (most, damping) = (list.zone_bound(zone), window.dampings[zone - window.zones.start]);
-    let mut table = [0; 16];
-    for (tf, entry) in (0..).zip(&mut table) {
-        let score = if tf == 15 { most } else { bm25::score(list.weight, tf, damping) };
+    let mut table = [0; 64];
+    for (tf, entry) in (0..).zip(&mut table[..=usize::from(K::TOP_TF)]) {
+        let score = if tf == u32::from(K::TOP_TF) { most } else { bm25::score(list.weight, tf, damping) };
         *entry = Candidate::bound_of(score * window.scale);
     }
     table
@@ -143,9 +143,9 @@ impl Sweep {
     }
 
     #[inline(always)]
-    fn add_with_bitmaps(
+    fn add_with_bitmaps<K: Kernels>(
         &mut self,
-        kernels: impl Kernels,
+        kernels: K,
         plan: &Plan<'_>,
         window: &Window,
         candidates: &mut Vec<Candidate>,
@@ -156,7 +156,7 @@ impl Sweep {
         for list in lists {
             let Rows::Dense(bitmap) = list.postings.rows else { unreachable!("dense lists come last") };
             let (tfs, posting) = (list.postings.small_tfs, bitmap.rank(window.rows.start));
-            dense.push(Dense { bitmap, tfs, table: Table::default(), posting });
+            dense.push(Dense { bitmap, tfs, table: [0; _], posting });
         }
         // Each zone's sums overwrite the last one's.
         let sums = &mut self.sums.0[..MAX_ZONE_ROWS / 64];
@@ -165,7 +165,7 @@ impl Sweep {
             let rows = plan.lengths.zone_rows(zone);
             let rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
             for (dense, list) in dense.iter_mut().zip(lists) {
-                dense.table = table(list, zone, window);
+                dense.table = table::<K>(list, zone, window);
             }
             let words = rows.len().div_ceil(64);
             kernels.sum_dense(&mut sums[..words], &mut dense, rows.start as usize / 64);
@@ -191,6 +191,15 @@ fn choose(kernels: impl Kernels, sums: &[[u8; 64]], need: u8, offset: u32, candi
     let mut chosen = [0; 64];
     chosen.iter_mut().zip(sums).for_each(|(chosen, sums)| *chosen = kernels.at_least(sums, need));
     let mut occupied = (0..64).fold(0_u64, |bits, word| bits | u64::from(chosen[word] != 0) << word);
+    if 2 * occupied.count_ones() as usize > sums.len() {
+        // So many are likely to be finalists, which have to be in order.
+        for (first, (&bits, sums)) in (offset..).step_by(64).zip(chosen.iter().zip(sums)) {
+            for bit in ones(bits) {
+                candidates.push(Candidate::new(first + bit, sums[bit as usize % 64]));
+            }
+        }
+        return;
+    }
     // Each round takes one row from each word that has any left, so that only the rounds' ends are unforeseen.
     while occupied != 0 {
         let (mut round, mut count) = ([Candidate::default(); 64], 0);

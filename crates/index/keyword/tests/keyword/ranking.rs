@@ -240,3 +240,31 @@ fn a_word_that_is_rare_here_and_in_all_other_documents_still_finds_its_rows() {
         assert_eq!(Vec::from_iter(hits.iter().map(|hit| hit.0)), [1, 1001, 2001, 3001, 0, 1000, 2000, 3000]);
     }
 }
+
+/// Only here does a window take many steps, and a segment many windows of the largest size.
+#[test]
+fn a_large_segment_ranks_as_an_unpruned_search_does() {
+    let random = &mut StdRng::seed_from_u64(7);
+    let text = |_| {
+        let words = random.random_range(1..6);
+        random_text(random, 20_000, words)
+    };
+    let texts = Vec::from_iter((0..600_000).map(text));
+    let parts = [0..3000, 3000..texts.len()].map(|documents| Part::build(&texts, &Vec::from_iter(documents)));
+    let visible = vec![true; texts.len()];
+    let searcher = Searcher::new(&parts, &visible);
+    for (words, share) in [(2, 1.0), (3, 1.0), (6, 1.0), (12, 1.0), (40, 1.0), (5, 0.1), (5, 0.002)] {
+        let (query, passes) =
+            (plain(&random_text(random, 3000, words)), random_flags(random, texts.len(), share));
+        let (statistics, all) = (searcher.statistics(&query), searcher.best(&query, usize::MAX));
+        let expected = Vec::from_iter(all.into_iter().filter(|hit| passes[hit.0]).take(60));
+        let filter = (share < 1.0).then_some(&passes[..]);
+        for instructions in Instructions::available() {
+            assert_eq!(
+                searcher.best_with(instructions, &query, &statistics, filter, 60),
+                expected,
+                "{query:?}"
+            );
+        }
+    }
+}

@@ -24,8 +24,8 @@ use crate::{
 /// The rows that are dealt with at a time.
 pub(super) const LANES: usize = 16;
 
-/// What a posting adds to its row's sum, by its tf; the last entry is for 15 and above.
-pub(super) type Table = [u8; 16];
+/// What a posting adds to its row's sum, by its tf. Entries past [`Kernels::TOP_TF`] are not used.
+pub(super) type Table = [u8; 64];
 
 /// The words that AVX-512 takes through all the lists at once, with their sums in registers.
 const LINE: usize = 8;
@@ -43,6 +43,9 @@ pub(super) struct Dense<'a> {
 }
 
 pub(super) trait Kernels: Copy {
+    /// The last entry of a [`Table`], which stands for all higher tfs too. Long texts need the finer bounds.
+    const TOP_TF: u8 = 15;
+
     /// Bounds the scores of some postings in a window, for a weight on its scale.
     #[inline(always)]
     fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
@@ -92,7 +95,7 @@ pub(super) trait Kernels: Copy {
     fn add_dense(self, sums: &mut [[u8; 64]], list: &Dense<'_>, first: usize) {
         list.bitmap.for_each(first..first + sums.len(), |posting, row| {
             let sum = &mut sums.as_flattened_mut()[row as usize - 64 * first];
-            *sum = sum.saturating_add(list.table[usize::from(list.tfs[posting].min(15))]);
+            *sum = sum.saturating_add(list.table[usize::from(list.tfs[posting].min(Self::TOP_TF))]);
         });
     }
 

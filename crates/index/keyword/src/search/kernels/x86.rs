@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use tidemark_segment::Stopped;
 use zerocopy::transmute;
 
-use super::{Dense, Kernels, LANES, LINE};
+use super::{Dense, Kernels, LANES, LINE, Table};
 use crate::{
     encoding::prefetch,
     postings::{BLOCK, Bitmap, LARGE_TF},
@@ -28,6 +28,7 @@ pub fn has_avx512() -> bool {
     has_avx2()
         && is_x86_feature_detected!("avx512bw")
         && is_x86_feature_detected!("avx512vl")
+        && is_x86_feature_detected!("avx512vbmi")
         && is_x86_feature_detected!("avx512vbmi2")
         && is_x86_feature_detected!("avx512vpopcntdq")
 }
@@ -37,7 +38,7 @@ pub fn run_avx2(run: &mut Run<'_>, plans: &mut [Plan<'_>]) -> Result<(), Stopped
     run.all(Avx2, plans)
 }
 
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,avx512bw,avx512vl,avx512vbmi2,avx512vpopcntdq")]
+#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,avx512vpopcntdq")]
 pub fn run_avx512(run: &mut Run<'_>, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
     run.all(Avx512, plans)
 }
@@ -144,6 +145,8 @@ impl Kernels for Avx2 {
 }
 
 impl Kernels for Avx512 {
+    const TOP_TF: u8 = 63;
+
     #[inline(always)]
     fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
         // SAFETY: the features are present.
@@ -214,7 +217,12 @@ impl Kernels for Avx512 {
             *stored = transmute!(line);
         }
         if !odd.is_empty() {
-            Avx2.sum_dense(odd, lists, odd_first);
+            odd.fill([0; 64]);
+            for list in lists {
+                for (word, tfs, sums) in dense_words(odd, &list.bitmap, list.tfs, odd_first) {
+                    *sums = transmute!(self.add_word(transmute!(*sums), word, tfs, &list.table));
+                }
+            }
         }
     }
 
@@ -272,16 +280,21 @@ impl Avx512 {
         prefetch(words, first + 16 * LINE);
         list.posting = end;
         prefetch(list.tfs, posting + 768);
-        // SAFETY: the features are present, `starts` ascends to what was just checked, and the table's load
-        // covers exactly an array.
+        for ((sums, word), start) in line.iter_mut().zip(own).zip(starts) {
+            // SAFETY: `starts` ascends to what was just checked.
+            let tfs = unsafe { &*list.tfs.as_ptr().add(start).cast() };
+            *sums = self.add_word(*sums, word.get(), tfs, &list.table);
+        }
+    }
+
+    /// Adds the postings of one word, whose tfs are the first of these.
+    #[inline(always)]
+    fn add_word(self, sums: __m512i, word: u64, tfs: &[u8; 64], table: &Table) -> __m512i {
+        // SAFETY: the features are present.
         unsafe {
-            let table = _mm512_broadcast_i32x4(_mm_loadu_si128(list.table.as_ptr().cast()));
-            for ((sums, word), start) in line.iter_mut().zip(own).zip(starts) {
-                let tfs = list.tfs.as_ptr().add(start);
-                let capped = _mm512_min_epu8(_mm512_loadu_si512(tfs.cast()), _mm512_set1_epi8(15));
-                let by_row = _mm512_maskz_expand_epi8(word.get(), _mm512_shuffle_epi8(table, capped));
-                *sums = _mm512_adds_epu8(*sums, by_row);
-            }
+            let capped = _mm512_min_epu8(transmute!(*tfs), _mm512_set1_epi8(Self::TOP_TF as i8));
+            let by_row = _mm512_maskz_expand_epi8(word, _mm512_permutexvar_epi8(capped, transmute!(*table)));
+            _mm512_adds_epu8(sums, by_row)
         }
     }
 }
