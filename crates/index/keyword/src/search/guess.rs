@@ -13,6 +13,9 @@ use super::{Ranking, plan::Plan};
 const DEVIATIONS: f32 = 1.5;
 const SPARE_PLACES: f32 = 0.7;
 
+/// With this many rows offered and still no guess, nearly all were ineligible.
+const VAIN_OFFERS: usize = 200;
+
 /// How many rows pass the filter, or how many of those hold a word.
 #[derive(Clone, Copy, Default)]
 struct Count {
@@ -26,6 +29,8 @@ pub(super) struct Guess {
     ahead: Option<usize>,
     /// Rows offered since the list was last looked at.
     offered: usize,
+    /// How many more may be offered before giving up on the small segments, unless that has been done.
+    patience: Option<usize>,
     places: f32,
     rows: Count,
     /// By rank.
@@ -37,13 +42,19 @@ impl Guess {
         score: f32::NEG_INFINITY,
         ahead: None,
         offered: 0,
+        patience: None,
         places: 0.0,
         rows: Count { entered: 0.0, total: 0.0 },
         words: Vec::new(),
     };
 
     pub fn new(plans: &[Plan<'_>], terms: usize, places: usize) -> Self {
-        let mut guess = Self { places: places as f32, words: vec![Count::default(); terms], ..Self::NONE };
+        let mut guess = Self {
+            places: places as f32,
+            patience: Some(VAIN_OFFERS),
+            words: vec![Count::default(); terms],
+            ..Self::NONE
+        };
         plans.iter().for_each(|plan| guess.count(plan, |count| &mut count.total));
         guess
     }
@@ -82,9 +93,16 @@ impl Guess {
     /// Follows the list as it gains rows. A look takes time in proportion to its length.
     pub fn note_offers(&mut self, rows: usize, ranking: &dyn Ranking) {
         self.offered += rows;
+        self.patience = self.patience.map(|left| left.saturating_sub(rows));
         if self.ahead.is_some_and(|ahead| self.offered > ahead / 4) {
             self.look(ranking);
         }
+    }
+
+    /// To be asked while there is no threshold. It says so once at most, and only while a guess was to be expected.
+    pub fn gives_up(&mut self) -> bool {
+        let expects_guess = self.ahead.is_some_and(|ahead| ahead < VAIN_OFFERS / 4);
+        self.patience.take_if(|left| *left == 0 && expects_guess).is_some()
     }
 
     fn look(&mut self, ranking: &dyn Ranking) {

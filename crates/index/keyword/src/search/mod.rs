@@ -9,7 +9,8 @@
 //! 3. The [finalists], which are still in reach after that, get their exact scores.
 //!
 //! All of it is cheaper the higher the threshold is, so segments are searched under a [guess] of where it will
-//! end. One whose guess turns out too high is searched again.
+//! end. One whose guess turns out too high is searched again. The guess comes from the smallest segments, which
+//! are the newest; if the ranking takes none of their rows, as when the other indexes lag, the largest go first.
 
 mod candidates;
 mod finalists;
@@ -134,15 +135,20 @@ impl Run<'_> {
                 } else {
                     continue;
                 }
-                self.segment(kernels, &mut plans[place])?;
-                plans[place].guess = self.guess.score();
+                if self.segment(kernels, &mut plans[place])? {
+                    plans[place].guess = self.guess.score();
+                } else {
+                    plans[place].guess = f32::INFINITY;
+                    plans[place + 1..].reverse();
+                }
             }
         }
         Ok(())
     }
 
+    /// Returns false if it gives up, because the small segments are no way to a threshold.
     #[inline(always)]
-    fn segment(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<(), Stopped> {
+    fn segment(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<bool, Stopped> {
         self.sweep.forget(plan.lists.len());
         self.probes.forget(plan.lists.len());
         plan.offered_before = plan.offered.len();
@@ -152,7 +158,8 @@ impl Run<'_> {
             // Whatever has a computed bound below this has a score below the threshold, rounding included.
             let cut = threshold * self.safety;
             if !self.window.advance(plan, next_row, self.damping, cut) {
-                return self.score_finalists(kernels, plan);
+                self.score_finalists(kernels, plan)?;
+                return Ok(true);
             }
             next_row = self.window.rows.end;
             let work = self.sweep.run(kernels, plan, &self.window, &mut self.candidates);
@@ -164,6 +171,10 @@ impl Run<'_> {
                 self.score_finalists(kernels, plan)?;
             }
             self.window.adapt(finalists, self.threshold() > threshold);
+            if self.threshold() == 0.0 && self.guess.gives_up() {
+                self.score_finalists(kernels, plan)?;
+                return Ok(false);
+            }
         }
     }
 

@@ -184,11 +184,12 @@ fn a_search_ends_when_its_collector_says_so() {
 /// With one length and equal weights, every bound is as tight as it can be and the threshold is a tie.
 #[test]
 fn no_tie_is_lost_where_bounds_have_no_slack() {
-    for seed in 0..12 {
+    // The words have bitmaps, and then blocks.
+    for (seed, share) in (0..12).flat_map(|seed| [(seed, 0.8), (seed, 0.015)]) {
         let random = &mut StdRng::seed_from_u64(seed);
         let terms: Vec<String> = (0..2 + seed % 6).map(|n| format!("w{n} ")).collect();
         let mut text =
-            || terms.iter().map(|term| if random.random_bool(0.8) { term } else { "other " }).collect();
+            || terms.iter().map(|term| if random.random_bool(share) { term } else { "other " }).collect();
         let texts: Vec<String> = (0..6000).map(|_| text()).collect();
         let (visible, query) = (vec![true; texts.len()], plain(&terms.concat()));
         let parts = random_layout(random, &texts, &visible);
@@ -223,6 +224,20 @@ fn segments_that_are_no_fair_sample_lose_no_row() {
             assert_eq!(searcher.best_with(instructions, &query, &statistics, None, 50), all[..50]);
         }
     }
+}
+
+/// The newest segments are the smallest, and while another index lags, none of their rows is eligible.
+#[test]
+fn small_segments_with_no_eligible_row_are_not_offered_whole() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let texts = Vec::from_iter((0..40_000).map(|_| random_text(random, 50, 12)));
+    let ranges = [0..1000, 1000..3000, 3000..6000, 6000..10_000, 10_000..texts.len()];
+    let parts = ranges.map(|documents| Part::build(&texts, &Vec::from_iter(documents)));
+    let visible = Vec::from_iter((0..texts.len()).map(|document| document >= 10_000));
+    let (searcher, query) = (Searcher::new(&parts, &visible), plain("w1 w3 w9"));
+    let all = searcher.best(&query, usize::MAX);
+    assert_eq!(searcher.best(&query, 20), all[..20]);
+    assert!(searcher.last_offers.get() < 2000, "{} rows were offered", searcher.last_offers.get());
 }
 
 /// Its weight is then too small to change a sum of the others' bounds.

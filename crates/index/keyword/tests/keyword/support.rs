@@ -1,6 +1,6 @@
 //! A small stand-in for the store: segments whose rows know their documents, and a collector.
 
-use std::collections::HashSet;
+use std::{cell::Cell, collections::HashSet};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -85,12 +85,19 @@ pub struct Searcher<'a> {
     parts: &'a [Part],
     visible: &'a [bool],
     tally: Tally,
+    /// How many rows the last search offered.
+    pub last_offers: Cell<usize>,
 }
 
 impl<'a> Searcher<'a> {
     pub fn new(parts: &'a [Part], visible: &'a [bool]) -> Self {
         let held = |place: usize| parts[place].row_set(|document| visible[document]);
-        Self { parts, visible, tally: Tally::rebuild(Commit(1), &segments(parts), held) }
+        Self {
+            parts,
+            visible,
+            tally: Tally::rebuild(Commit(1), &segments(parts), held),
+            last_offers: Cell::new(0),
+        }
     }
 
     pub fn statistics(&self, query: &Query) -> Statistics {
@@ -121,6 +128,7 @@ impl<'a> Searcher<'a> {
             .collect();
         let mut best = Best { searcher: self, limit, hits: Vec::new(), offered: HashSet::new() };
         search_with(instructions, &sources, query, statistics, &mut best).unwrap();
+        self.last_offers.set(best.offered.len());
         keep_best(&mut best.hits, limit);
         best.hits
     }

@@ -125,7 +125,9 @@ fn search_keyword(
     let segments = &reader.keyword.snapshot.segments;
     let mut collector = StageCollector::new(reader, segments, request, None, stop);
     let mut search = |pass, rows: Option<&[FixedBitSet]>| {
-        let sources = segments.iter().enumerate().map(|(place, segment)| Source {
+        // A replica may be well ahead of the view, and its newest segments then have nothing to offer.
+        let begun = segments.iter().take_while(|segment| segment.span().first <= reader.view.at.keyword);
+        let sources = begun.enumerate().map(|(place, segment)| Source {
             segment: &segment.format.text,
             filter: rows.map(|rows| &rows[place] as _).or(filters.map(|filters| filters.of_segment(place))),
         });
