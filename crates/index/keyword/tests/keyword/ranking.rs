@@ -114,8 +114,13 @@ fn compare_with_brute_force(seed: u64, documents: usize, queries: usize) {
             let expected: Vec<_> = passing.take(limit).collect();
             for instructions in Instructions::available() {
                 for layout in [&whole, &split] {
-                    let hits = layout.best_with(instructions, &query, &statistics, passes.as_deref(), limit);
-                    assert_eq!(hits, expected, "seed {seed}, {instructions:?}, {query:?}");
+                    // Starting from the final threshold leaves the last row's bounds no room to be too low.
+                    for floor in [expected.last().map_or(0.0, |last| last.1), f32::NEG_INFINITY] {
+                        layout.floor.set(floor);
+                        let hits =
+                            layout.best_with(instructions, &query, &statistics, passes.as_deref(), limit);
+                        assert_eq!(hits, expected, "seed {seed}, {instructions:?}, {floor}, {query:?}");
+                    }
                 }
             }
         }

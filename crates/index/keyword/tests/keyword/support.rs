@@ -85,6 +85,8 @@ pub struct Searcher<'a> {
     parts: &'a [Part],
     visible: &'a [bool],
     tally: Tally,
+    /// The threshold that searches start from.
+    pub floor: Cell<f32>,
     /// How many rows the last search offered.
     pub last_offers: Cell<usize>,
 }
@@ -96,6 +98,7 @@ impl<'a> Searcher<'a> {
             parts,
             visible,
             tally: Tally::rebuild(Commit(1), &segments(parts), held),
+            floor: Cell::new(f32::NEG_INFINITY),
             last_offers: Cell::new(0),
         }
     }
@@ -149,7 +152,7 @@ struct Best<'a> {
 
 impl Collector for Best<'_> {
     fn threshold(&self) -> f32 {
-        self.hits.get(self.limit - 1).map_or(f32::NEG_INFINITY, |hit| hit.1)
+        self.hits.get(self.limit - 1).map_or(self.searcher.floor.get(), |hit| hit.1)
     }
 
     fn offer(&mut self, segment: usize, rows: &[Scored]) {
