@@ -4,16 +4,22 @@
 //! for every replica in the rotation, so a search may go to any of them, or be hedged to another, without
 //! waiting. One that falls behind holds the watermark back for at most two [`MARK_EVERY`].
 //!
-//! In a burst of writes all replicas fall behind the log, each at its machine's pace. Keeping only the fastest
-//! would cost most of the capacity and gain little freshness, so the others may then trail it by part of its lag.
+//! In a burst of writes, replicas fall behind the log, each at its machine's pace. Keeping only the fastest would
+//! cost most of the capacity. So the others may trail it by part of its own lag, and by a few seconds while the
+//! partition is crowded, when the choice is between a staler answer and none.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use tidemark_core::{Commit, Commits};
 use tokio::time::Instant;
 
 /// Longer than the hiccups of a busy replica. Each exit hands its load to the others, and leaves its cores idle.
 const MARK_EVERY: Duration = Duration::from_millis(150);
+
+/// A crowded partition's replicas may trail by this many marks: 3 s, within the usual staleness limits.
+const MARKS_KEPT: usize = 20;
+/// Taking a laggard back ends the crowding, so that is remembered for about the length of a burst.
+const CROWDED_FOR: Duration = Duration::from_secs(15);
 
 /// In the ordinary way, the log is less than this far ahead of the older mark: 700 ms under load.
 const USUAL_LAG_COMMITS: u64 = 35;
@@ -45,9 +51,33 @@ pub fn pick(weights: &[f32], random: u32) -> usize {
 
 pub struct Rotation {
     watermark: Commits,
-    /// For each partition, the furthest that any replica had come at the last two marks, older first.
-    marks: Vec<[Commits; 2]>,
+    partitions: Vec<Pacing>,
     marked: Instant,
+}
+
+/// How far one partition's replicas should have come.
+#[derive(Clone)]
+struct Pacing {
+    /// The furthest that any replica had come at each of the last marks, newest first.
+    marks: VecDeque<Commits>,
+    crowded_until: Instant,
+}
+
+impl Pacing {
+    fn mark(&mut self, replicas: &[Option<Commits>]) {
+        self.marks.pop_back();
+        self.marks.push_front(replicas.iter().flatten().fold(self.marks[0], |most, &next| most.merge(next)));
+    }
+
+    /// What a replica needs to stay in the rotation: an earlier mark, less half of any unusual lag of the best.
+    fn standard(&self, saved: Commits, now: Instant) -> Commits {
+        let oldest = self.marks[if now < self.crowded_until { MARKS_KEPT - 1 } else { 1 }];
+        Commits::from_fn(|index| {
+            let best = self.marks[1][index].0;
+            let backlog = saved[index].0.saturating_sub(best + USUAL_LAG_COMMITS);
+            oldest[index].min(Commit(best.saturating_sub(backlog / 2)))
+        })
+    }
 }
 
 pub struct Decision {
@@ -67,21 +97,15 @@ pub fn commits_behind(applied: &Commits, wanted: &Commits) -> u64 {
     applied.iter().map(|(index, commit)| wanted[index].0.saturating_sub(commit.0)).sum()
 }
 
-/// What a replica needs to stay in the rotation: the mark, less half of any unusual lag of the mark itself.
-fn standard(mark: Commits, saved: Commits) -> Commits {
-    Commits::from_fn(|index| {
-        let backlog = saved[index].0.saturating_sub(mark[index].0 + USUAL_LAG_COMMITS);
-        Commit(mark[index].0.saturating_sub(backlog / 2))
-    })
-}
-
 impl Rotation {
     pub fn new(partitions: u16, now: Instant) -> Self {
-        Self {
-            watermark: Commits::default(),
-            marks: vec![Default::default(); partitions.into()],
-            marked: now,
-        }
+        let pacing = Pacing { marks: [Commits::default(); MARKS_KEPT].into(), crowded_until: now };
+        Self { watermark: Commits::default(), partitions: vec![pacing; partitions.into()], marked: now }
+    }
+
+    /// Notes that searches queue on all the replicas that the partition has in the rotation.
+    pub fn note_crowded(&mut self, partition: usize, now: Instant) {
+        self.partitions[partition].crowded_until = now + CROWDED_FOR;
     }
 
     /// `saved` is how far the log has come. `applied` has each partition's replicas, with `None` for one that is not answering.
@@ -92,11 +116,11 @@ impl Rotation {
         }
         let mut in_rotation = Vec::with_capacity(applied.len());
         let mut servable = Vec::with_capacity(applied.len());
-        for (replicas, marks) in applied.iter().zip(&mut self.marks) {
+        for (replicas, pacing) in applied.iter().zip(&mut self.partitions) {
             if marking {
-                *marks = [marks[1], replicas.iter().flatten().fold(marks[1], |most, &next| most.merge(next))];
+                pacing.mark(replicas);
             }
-            let (mark, previous) = (standard(marks[0], saved), self.watermark);
+            let (mark, previous) = (pacing.standard(saved, now), self.watermark);
             let distance = |applied: &Commits| (!applied.reaches(&previous), commits_behind(applied, &mark));
             let Some(nearest) = replicas.iter().flatten().copied().min_by_key(distance) else {
                 in_rotation.push(vec![false; replicas.len()]);

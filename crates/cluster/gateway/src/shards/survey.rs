@@ -1,6 +1,6 @@
 //! One look at all the followed replicas, shared by the requests of a wave.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tidemark_core::{CommitStamp, Commits, Index};
 use tidemark_wire::shard::{Progress, Room};
@@ -11,6 +11,9 @@ use super::{
     replica::Standing,
     rotation::{Rotation, pick},
 };
+
+/// Several times what a gather takes with no queue, and well short of where searches are shed.
+const CROWDED_LATENCY: Duration = Duration::from_millis(30);
 
 /// For each partition, the replica to ask first.
 pub type Route = Arc<[Option<Arc<Replica>>]>;
@@ -32,6 +35,13 @@ impl Shards {
             .map(|partition| partition.iter().map(|replica| replica.standing(now)).collect())
             .collect();
         let applied: Vec<_> = standings.iter().map(|partition| usable(partition)).collect();
+        for (number, partition) in standings.iter().enumerate() {
+            let latencies =
+                partition.iter().filter(|standing| standing.in_rotation).map(|standing| standing.latency);
+            if latencies.min().is_some_and(|least| least > CROWDED_LATENCY) {
+                rotation.note_crowded(number, now);
+            }
+        }
         let decision = rotation.decide(&applied, saved, now);
         let decided = standings.iter_mut().flatten().zip(decision.in_rotation.into_iter().flatten());
         for (replica, (standing, in_rotation)) in replicas.iter().flatten().zip(decided) {

@@ -60,6 +60,23 @@ fn while_all_replicas_trail_the_log_only_one_that_is_much_further_behind_leaves(
 }
 
 #[test]
+fn a_crowded_partition_keeps_a_laggard_for_a_few_seconds_and_no_longer() {
+    let mut now = Instant::now();
+    let mut rotation = Rotation::new(1, now);
+    let mut kept = Vec::new();
+    for newest in 5..60 {
+        now += MARK_EVERY;
+        if newest == 30 {
+            rotation.note_crowded(0, now);
+        }
+        let applied = [newest, newest.min(30)].map(|commit| Some(Commits::from_fn(|_| Commit(commit))));
+        let decision = rotation.decide(&[applied.into()], Commits::default(), now);
+        kept.extend(decision.in_rotation[0][1].then_some(newest));
+    }
+    assert_eq!(kept, Vec::from_iter(5..30 + MARKS_KEPT as u64));
+}
+
+#[test]
 fn every_replica_serves_a_few_gateways() {
     for (replicas, gateways) in [(1, 1), (3, 2), (3, 40), (100, 1), (100, 7), (100, 150)] {
         let mut users = vec![0; replicas];
