@@ -26,7 +26,7 @@ const FULL_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// The mean time between the writes of a busy, paced connection.
-const PACE: Duration = Duration::from_micros(1500);
+const PACE: Duration = Duration::from_millis(3);
 
 /// The writes that a quiet connection may make without waiting: all the steps of two searches.
 const BURST: u32 = 6;

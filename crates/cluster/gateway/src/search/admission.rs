@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The mean latency to hold under overload. Below it, the slowest 1% can still be within 200 ms.
-const TARGET: Duration = Duration::from_millis(100);
+const TARGET: Duration = Duration::from_millis(120);
 /// Slowness beyond this is shed whatever its cause.
 const HIGHEST_TARGET: Duration = Duration::from_secs(1);
 /// A queue shrinks within a window or two of a cut taking effect.
@@ -188,7 +188,7 @@ mod tests {
     fn overload_is_shed_and_the_rest_stay_fast() {
         let (refused, answered, worst) = serve(|_| 12, |_| 10);
         assert!(refused > 7000 && answered == 4000, "{refused} refused, {answered} answered");
-        assert!(worst < Duration::from_millis(130), "{worst:?}");
+        assert!(worst < Duration::from_millis(150), "{worst:?}");
     }
 
     #[test]
@@ -208,7 +208,7 @@ mod tests {
 
     #[test]
     fn a_slow_link_is_not_taken_for_overload() {
-        for slow_ms in [110, 160, 400] {
+        for slow_ms in [130, 160, 400] {
             assert_eq!(serve(|_| 2, |tick| if tick < 1000 { 10 } else { slow_ms }).0, 0, "{slow_ms} ms");
         }
     }
@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn overload_after_a_slow_link_is_still_shed() {
         let (.., worst) = serve(|_| 12, |tick| if tick < 1500 { 160 } else { 10 });
-        assert!(worst < Duration::from_millis(130), "{worst:?}");
+        assert!(worst < Duration::from_millis(150), "{worst:?}");
     }
 
     #[test]

@@ -24,8 +24,8 @@ use crate::{
 const REPLY_MARGIN: Duration = Duration::from_millis(10);
 /// Fetching this many hits takes about as long as waking another thread.
 const TRIVIAL_HITS: usize = 16;
-/// About a second under load, which the store's table of recent statistics reaches well beyond.
-const RECENT_COMMITS: u64 = 48;
+/// About four seconds under load. Further back, even a look-up walks through too many changes.
+const RECENT_COMMITS: u64 = 200;
 
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     route(router, shard, answer::<Prepare>);

@@ -54,7 +54,7 @@ impl StopFlag {
 /// What is known of a job's cost before it runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Weight {
-    /// Bounded, and cheaper than handing it to another thread.
+    /// Cheaper than handing it to another thread, unless it asks whether to stop. Then it is ordinary.
     Trivial,
     Ordinary,
     Heavy,
@@ -78,11 +78,14 @@ impl Scheduler {
         job: impl Fn(&dyn Fn() -> bool) -> Result<T, Refusal> + Send + Sync + 'static,
     ) -> Result<T, Refusal> {
         if weight == Weight::Trivial {
-            return job(&|| false);
+            match job(&|| true) {
+                Err(Refusal::DeadlinePassed) => {}
+                outcome => return outcome,
+            }
         }
         let env = &self.env;
         let (job, guard) = (Arc::new(job), StopOnDrop::default());
-        if weight == Weight::Ordinary {
+        if weight != Weight::Heavy {
             if env.load(Lane::Search).oldest_wait > LONGEST_QUICK_WAIT {
                 return Err(Refusal::Overloaded);
             }
@@ -152,6 +155,15 @@ mod tests {
         let scheduler = with_cores(4);
         assert_eq!(lanes_used(&scheduler, 2 * LONG_ALLOWANCE).await, ["search", "heavy"]);
         assert_eq!(lanes_used(&scheduler, 2 * QUICK_ALLOWANCE).await, ["search"]);
+    }
+
+    #[tokio::test]
+    async fn a_trivial_job_that_turns_out_to_need_time_moves_to_the_search_lane() {
+        let lane = |stop: &dyn Fn() -> bool| match stop() {
+            true => Err(Refusal::DeadlinePassed),
+            false => Ok(std::thread::current().name().unwrap().to_owned()),
+        };
+        assert_eq!(with_cores(1).run(Weight::Trivial, lane).await.unwrap(), "search");
     }
 
     #[tokio::test]

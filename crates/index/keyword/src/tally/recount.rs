@@ -79,6 +79,8 @@ impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
     }
 
     pub fn frequency(&self, term: &Term, stop: Stop<'_>) -> Result<u64, Stopped> {
+        // Before any rows are counted, for a caller that has time only for a look-up.
+        stop()?;
         let question = Question::Frequency { word: WordKey::of(term.text.as_bytes()), root: term.root };
         self.sum(question, |segment, shown| {
             stop()?;
