@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 
+use tidemark_core::SlotRange;
 use tidemark_vector::{Codebooks, Corpus, Filing, Sample};
 
 use crate::Store;
@@ -16,6 +17,10 @@ impl Corpus for Store {
 
     fn documents(&self) -> u64 {
         self.dense.snapshot().documents
+    }
+
+    fn slots(&self) -> SlotRange {
+        self.config.shape.slots
     }
 
     fn sample(&self, rows: usize, into: &mut Sample) {

@@ -1,6 +1,6 @@
 //! Trains one partition's dense index, then measures its searches' recall and time on one thread.
 //!
-//!     cargo run --release -p tidemark-vector --example recall -- SHAPE ROWS
+//!     cargo run --release -p tidemark-vector --example recall -- SHAPE ROWS PARTITIONS
 //!
 //! SHAPE is standard, uniform, duplicates, wide, lengths, offset or drift.
 
@@ -55,6 +55,7 @@ fn main() {
     };
 
     let (mut partition, mut trainer) = (Partition::new(dims), Trainer::new(dims, 1));
+    partition.partitions = arguments.get(3).map_or(8, |count| count.parse().expect("PARTITIONS is a number"));
     let mut settle = |partition: &mut Partition, second: u64| {
         let start = Instant::now();
         let directives: Vec<String> =
@@ -78,15 +79,12 @@ fn main() {
         println!("encoding and filing, {size} at a time: {:.1?} a vector", start.elapsed() / 4096);
     }
 
-    for partitions in [8, 1] {
-        measure("all rows", &partition, &usual, partitions, 1.0);
-    }
+    measure("all rows", &partition, &usual, 1.0);
     if shape == "duplicates" {
         measure(
             "near the duplicates",
             &partition,
             &queries(&mut (0..rows).step_by((rows / 100_000) as usize)),
-            8,
             1.0,
         );
     }
@@ -94,23 +92,24 @@ fn main() {
         partition.add(&(rows..rows + rows / 5).flat_map(vector).collect::<Vec<_>>(), true);
         let fresh = queries(&mut (rows..).step_by(97));
         for second in [60, 120, 180] {
-            measure("drifted rows", &partition, &fresh, 8, 1.0);
+            measure("drifted rows", &partition, &fresh, 1.0);
             settle(&mut partition, second);
         }
-        measure("drifted rows", &partition, &fresh, 8, 1.0);
-        return measure("old rows", &partition, &usual, 8, 1.0);
+        measure("drifted rows", &partition, &fresh, 1.0);
+        return measure("old rows", &partition, &usual, 1.0);
     }
     let foreign: Vec<_> = (0..QUERIES as u64)
         .map(|q| Vectors::quantize(&noise(!q, dims).collect::<Vec<_>>(), dims).unwrap())
         .collect();
-    measure("random queries", &partition, &foreign, 8, 1.0);
+    measure("random queries", &partition, &foreign, 1.0);
     for share in [0.5, 0.17, 0.05, 0.02, 0.005, 0.001, 0.0001] {
-        measure("filtered", &partition, &usual, 8, share);
+        measure("filtered", &partition, &usual, share);
     }
 }
 
 /// Prints the recall, and the median of three timings for each way to search.
-fn measure(name: &str, partition: &Partition, queries: &[Vectors], partitions: u16, share: f64) {
+fn measure(name: &str, partition: &Partition, queries: &[Vectors], share: f64) {
+    let partitions = partition.partitions;
     let (random, documents) = (&mut StdRng::seed_from_u64(7), partition.documents() as usize);
     let sets: Vec<FixedBitSet> =
         (0..16).map(|_| (0..documents).filter(|_| random.random_bool(share)).collect()).collect();
@@ -119,7 +118,7 @@ fn measure(name: &str, partition: &Partition, queries: &[Vectors], partitions: u
         .map(|((query, probes), set)| {
             let eligible = (share < 1.0).then_some(set);
             let (depth, listing_cost) =
-                (if partitions == 1 { 100 } else { 30 }, eligible.map(|set| 8 * set.count_ones(..)));
+                (if partitions < 8 { 100 } else { 30 }, eligible.map(|set| 8 * set.count_ones(..)));
             Search { probes, partitions, depth, eligible, listing_cost, ..Search::new(query) }
         })
         .collect();

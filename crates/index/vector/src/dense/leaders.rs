@@ -1,5 +1,9 @@
 //! What the probing rule needs to know of the eligible rows scored so far. None of it depends on their order.
 
+use tidemark_core::{SLOTS, SlotRange};
+
+/// Recall is promised for this many candidates.
+pub(crate) const PROMISED_CANDIDATES: usize = 100;
 /// The k-th score of fewer rows than this is too noisy a guide.
 const LEAST_K: usize = 8;
 /// A partition seldom has more of the cluster's best than its share and this many standard deviations.
@@ -15,11 +19,20 @@ pub(super) struct Leaders {
     lacking: usize,
 }
 
+fn part_of_all(slots: SlotRange) -> f64 {
+    f64::from(slots.end - slots.start) / f64::from(SLOTS)
+}
+
+/// How many scores a partition follows for the cluster's `best`.
+pub(crate) fn share_of(best: usize, slots: SlotRange) -> usize {
+    ((best as f64 * part_of_all(slots)).ceil() as usize).max(LEAST_K)
+}
+
 impl Leaders {
-    /// `part` is this partition's part of all documents.
-    pub fn new(candidates: usize, part: f64) -> Self {
-        let share = candidates as f64 * part;
-        let k = (share.ceil() as usize).max(LEAST_K);
+    /// Follows this partition's share of the cluster's `best`, and counts eligible rows up to `candidates`.
+    pub fn new(best: usize, candidates: usize, slots: SlotRange) -> Self {
+        let (part, k) = (part_of_all(slots), share_of(best, slots));
+        let share = best as f64 * part;
         let kept = ((share + SHARE_MARGIN * (share * (1.0 - part)).sqrt()).ceil() as usize).max(k);
         Self { scores: Vec::with_capacity(kept + 1), k, kept, lacking: candidates }
     }

@@ -11,11 +11,12 @@
 
 use std::ops::Range;
 
-use tidemark_core::{SLOTS, SlotRange};
+use tidemark_core::SlotRange;
 use tidemark_segment::{Collector, Stopped};
 
 use super::{
-    DenseSegment, Matching, directory::CellSet, layer::Layer, leaders::Leaders, matching::Lists, scan::Scan,
+    DenseSegment, Matching, PROMISED_CANDIDATES, directory::CellSet, layer::Layer, leaders::Leaders,
+    matching::Lists, scan::Scan,
 };
 use crate::{Codebooks, Filing, Generation, Probes, Vectors};
 
@@ -70,11 +71,14 @@ impl DenseSearch<'_> {
         };
         let rows: usize = segments.iter().map(|segment| segment.rows() as usize).sum();
         let listing_cost = collector.listing_cost();
-        let part = f64::from(self.slots.end - self.slots.start) / f64::from(SLOTS);
+        // The reach is fitted for no fewer than were promised, so a search for fewer goes as far as that would.
+        let newest = self.codebooks.get(&self.filing.newest());
+        let least = if newest.is_some_and(|newest| newest.has_sketches()) { PROMISED_CANDIDATES } else { 0 };
+        let candidates = self.candidates as usize;
         let (leaders, lists_at_once) = match self.exact {
             true => (Leaders::none(), listing_cost.is_some_and(|cost| cost < rows / 2)),
             false => (
-                Leaders::new(self.candidates as usize, part),
+                Leaders::new(candidates.max(least), candidates, self.slots),
                 listing_cost.is_some_and(|cost| cost * USUAL_SCAN < rows),
             ),
         };

@@ -1,5 +1,7 @@
 //! The trainer's copy of some of a partition's rows.
 
+use tidemark_core::SlotRange;
+
 use super::Stop;
 use crate::{
     Codebooks, DenseSegment, Filing,
@@ -15,6 +17,8 @@ pub trait Corpus {
     fn filing(&self) -> (Filing, Codebooks);
 
     fn documents(&self) -> u64;
+
+    fn slots(&self) -> SlotRange;
 
     /// Adds about this many live rows, evenly spread.
     fn sample(&self, rows: usize, into: &mut Sample);

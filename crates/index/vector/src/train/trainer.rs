@@ -11,7 +11,9 @@ use super::{
     trial::{Trial, mean},
 };
 use crate::{
-    Codebook, CodebookVersion, Directive, Filing, Generation, Reach, cells::Centroids, dense::row_width,
+    Codebook, CodebookVersion, Directive, Filing, Generation, Reach,
+    cells::Centroids,
+    dense::{PROMISED_CANDIDATES, row_width, share_of},
     kernel::BLOCK_CELLS,
 };
 
@@ -38,6 +40,8 @@ const LONGEST_STEP: usize = 6;
 /// If a first load will bring enough rows for the largest codebook within this time, a smaller one would only
 /// hold that up.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
+/// A reach is fitted for an index this much larger, and measured again by the time it has grown half that way.
+const GROWTH_ALLOWED: f64 = 1.4;
 /// An audit widens the reach when any kind of query falls this far below its target.
 const ALARM_SHORTFALL: f32 = 0.008;
 /// An audit narrows the reach when that would save this share of the scanning.
@@ -58,11 +62,13 @@ pub struct Trainer {
     random: StdRng,
     /// The documents at the last step, and its time.
     last_step: Option<(usize, Duration)>,
+    /// The documents that would come within [`LOAD_PATIENCE`] at the pace of the last step.
+    coming: usize,
     next_audit: Duration,
     /// The number of documents and the newest rows at the last audit.
     audited: Option<(usize, Sample)>,
-    /// The filing under which recall was last measured, and when.
-    measured: Option<(Filing, Duration)>,
+    /// The filing under which recall was last measured, when, and on how many documents.
+    measured: Option<(Filing, Duration, usize)>,
     /// Rows have changed since then.
     unmeasured: bool,
     drifted: bool,
@@ -77,6 +83,7 @@ impl Trainer {
             version: CodebookVersion::NEWEST,
             random: StdRng::seed_from_u64(seed),
             last_step: None,
+            coming: 0,
             next_audit: Duration::ZERO,
             audited: None,
             measured: None,
@@ -112,10 +119,11 @@ impl Trainer {
             return (filing.reach() != reach).then_some(Directive::Tune { generation, reach });
         }
         let (cells, most_cells) = (self.cells_for(documents), self.cells_for(usize::MAX));
-        let coming = added as f64
-            * LOAD_PATIENCE.div_duration_f64(now.saturating_sub(then).max(Duration::from_secs(1)));
-        let full_sample = self.sampled_rows(most_cells);
-        if generation == Generation(0) && (documents..documents + coming as usize).contains(&full_sample) {
+        let since = now.saturating_sub(then).max(Duration::from_secs(1));
+        self.coming = (added as f64 * LOAD_PATIENCE.div_duration_f64(since)) as usize;
+        // A load that began since the last step is faster than it seems.
+        let expected = if 2 * added > documents { usize::MAX } else { documents + self.coming };
+        if generation == Generation(0) && (documents..expected).contains(&self.sampled_rows(most_cells)) {
             return None;
         }
         let Some(codebook) = codebooks.get(&generation) else {
@@ -165,8 +173,10 @@ impl Trainer {
         let (mut spread, mut fresh) = (Sample::new(self.dims), Sample::new(self.dims));
         corpus.sample(rows, &mut spread);
         corpus.newest(rows / FRESH_SHARE, &mut fresh);
+        // No audit runs until the rows have moved, so the reach must suit what a load will have added by then.
+        let (generation, wanted) = (Generation(last.0 + 1), wanted_share(corpus, self.version, self.coming));
         let directive =
-            install(self.version, Generation(last.0 + 1), spread, fresh, cells, &mut self.random, stop)?;
+            install(self.version, generation, (spread, fresh), cells, wanted, &mut self.random, stop)?;
         (self.drifted, self.trained_at) = (false, Some(now));
         Some(directive)
     }
@@ -194,8 +204,9 @@ impl Trainer {
             distance > factor * (1.0 - codebook.fit()) + 1e-4
         };
         let fresh = fresh.halves().1;
-        if let Some((measured, then)) = self.measured
+        if let Some((measured, then, size)) = self.measured
             && measured == *filing
+            && (documents as f64) < size as f64 * GROWTH_ALLOWED.sqrt()
             && !(self.unmeasured && (now >= then + CALM_PAUSE || has_drifted(&fresh, SLIGHT_DRIFT)))
         {
             return None;
@@ -212,13 +223,24 @@ impl Trainer {
         if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
             self.retraining_pause = RETRAINING_PAUSE.0;
         }
+        let wanted_share = wanted_share(corpus, codebook.version(), 0);
         sample.extend(&fresh, 0..fresh.len());
-        let trial = Trial::run(codebook, &sample, fresh.len(), &mut self.random, stop)?;
+        let trial = Trial::run(codebook, &sample, fresh.len(), wanted_share, &mut self.random, stop)?;
         let (current, reach) = (filing.reach(), trial.fit());
         let too_narrow = trial.worst_shortfall(&current) > ALARM_SHORTFALL;
         let too_wide = trial.cost(&reach) < (1.0 - WORTHWHILE_SAVING) * trial.cost(&current);
-        (self.measured, self.unmeasured) = (Some((*filing, now)), false);
+        (self.measured, self.unmeasured) = (Some((*filing, now, documents)), false);
         (too_narrow || too_wide).then_some(Directive::Tune { generation: filing.newest(), reach })
+    }
+}
+
+/// The least share of a partition's rows that any search follows, once it has grown a little.
+fn wanted_share(corpus: &dyn Corpus, version: CodebookVersion, coming: usize) -> f64 {
+    let documents = (corpus.documents() as usize + 2 * coming) as f64 * GROWTH_ALLOWED;
+    match version {
+        // Its searches follow as few rows as they are asked for.
+        CodebookVersion::WholeCells => 0.0,
+        CodebookVersion::Sketches => share_of(PROMISED_CANDIDATES, corpus.slots()) as f64 / documents,
     }
 }
 
@@ -235,9 +257,9 @@ pub fn train(
     install(
         CodebookVersion::NEWEST,
         generation,
-        sample.clone(),
-        Sample::new(sample.dims),
+        (sample.clone(), Sample::new(sample.dims)),
         cells,
+        0.0,
         &mut StdRng::seed_from_u64(seed),
         stop,
     )
@@ -247,9 +269,9 @@ pub fn train(
 fn install(
     version: CodebookVersion,
     generation: Generation,
-    spread: Sample,
-    fresh: Sample,
+    (spread, fresh): (Sample, Sample),
     cells: usize,
+    wanted_share: f64,
     random: &mut StdRng,
     stop: Stop<'_>,
 ) -> Option<Directive> {
@@ -268,6 +290,6 @@ fn install(
     let lengths: Vec<f32> =
         k_means::lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)).collect();
     let codebook = Codebook::new(version, generation, training.dims, &rows, &lengths, fit);
-    let reach = Trial::run(&codebook, &unseen, fresh_unseen.len(), random, stop)?.fit();
+    let reach = Trial::run(&codebook, &unseen, fresh_unseen.len(), wanted_share, random, stop)?.fit();
     Some(Directive::Install { codebook: codebook.bytes().clone(), reach })
 }

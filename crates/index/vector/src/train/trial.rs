@@ -3,6 +3,9 @@
 //! The trainer never sees real queries, so it makes up several kinds, and follows each to several depths: a
 //! deep list in the sample stands for a filtered search, or for many candidates. Each kind must reach the
 //! target at each depth on its own, so that easy queries cannot hide hard ones.
+//!
+//! No list is shallower than the whole index makes possible. In a larger index a query like no document would
+//! score as well as an easy one does in this, and allowing for it would make the easy one scan far too much.
 
 use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
 
@@ -14,7 +17,11 @@ const BAND_RECALL: f32 = 0.95;
 /// A band is widened beyond that while each further 1% of the cells would add this many points of recall.
 /// Easy queries then make up for hard ones at almost no cost.
 const BARGAIN: f32 = 5.0;
-const DEPTHS: [usize; 6] = [4, 12, 48, 200, 800, 3200];
+/// Each list is about this much deeper than the last, within these bounds.
+const DEPTH_STEP: f64 = 3.8;
+const DEPTHS: (f64, usize) = (4.0, 4000);
+/// A list of the least depth also stands for an index too large for the sample to show, so it needs more recall.
+const BEYOND_MARGIN: f32 = 0.005;
 const QUERIES_OF_A_KIND: usize = 400;
 /// A band of levels is fitted only if it has this many outcomes.
 const LEAST_OUTCOMES: usize = 50;
@@ -45,8 +52,8 @@ impl Kind {
     /// Each half point more costs about a fifth more rows.
     fn target_recall(self) -> f32 {
         match self {
-            Self::Document | Self::Noisy | Self::Fresh => 0.97,
-            Self::Blend => 0.965,
+            Self::Document | Self::Fresh => 0.97,
+            Self::Noisy | Self::Blend => 0.965,
             Self::Difference | Self::Random => 0.96,
         }
     }
@@ -85,7 +92,7 @@ impl Outcome {
 
 /// One kind of query at one depth.
 struct Class {
-    kind: Kind,
+    target_recall: f32,
     /// One for each level of list that occurred.
     outcomes: Vec<Outcome>,
 }
@@ -111,7 +118,7 @@ impl Class {
 
     /// How far its recall is below the target, or above it if negative.
     fn shortfall(&self, floors: &Floors) -> f32 {
-        self.kind.target_recall() - 1.0 + self.mean(|outcome| outcome.missed[outcome.floor(floors)])
+        self.target_recall - 1.0 + self.mean(|outcome| outcome.missed[outcome.floor(floors)])
     }
 }
 
@@ -133,14 +140,20 @@ pub(super) struct Trial {
 
 impl Trial {
     /// Searches a sample that is filed under `codebook`, and whose last `fresh` rows are the newest.
+    /// A search with no filter wants the best `wanted_share` of all rows.
     pub fn run(
         codebook: &Codebook,
         sample: &Sample,
         fresh: usize,
+        wanted_share: f64,
         random: &mut StdRng,
         stop: Stop<'_>,
     ) -> Option<Self> {
-        let depths: Vec<usize> = DEPTHS.into_iter().filter(|depth| depth * 4 <= sample.len()).collect();
+        let least = (wanted_share * sample.len() as f64).max(DEPTHS.0);
+        let depths = std::iter::successors(Some(least), |depth| Some(depth * DEPTH_STEP));
+        let most = DEPTHS.1.min(sample.len() / 4);
+        let depths: Vec<usize> =
+            depths.map(|depth| depth as usize).take_while(|&depth| depth <= most).collect();
         let Some(&deepest) = depths.last() else { return Some(Self { classes: Vec::new() }) };
 
         let sources = sources(sample, codebook.cells());
@@ -148,7 +161,11 @@ impl Trial {
         for kind in KINDS {
             let queries: Vec<Query> =
                 (0..QUERIES_OF_A_KIND).map(|_| Query::new(kind, sample, fresh, &sources, random)).collect();
-            let mut own: Vec<Class> = depths.iter().map(|_| Class { kind, outcomes: Vec::new() }).collect();
+            let class = |&depth| {
+                let margin = if depth == DEPTHS.0 as usize { BEYOND_MARGIN } else { 0.0 };
+                Class { target_recall: kind.target_recall() + margin, outcomes: Vec::new() }
+            };
+            let mut own: Vec<Class> = depths.iter().map(class).collect();
             for (query, best) in queries.iter().zip(best_rows(&queries, sample, deepest, stop)?) {
                 let (ruler, levels) = codebook.levels(&query.vector);
                 let scanned = shares_below(levels.iter().copied()).map(|below| 1.0 - below);

@@ -30,6 +30,8 @@ fn line_aligned(file: &[u8]) -> Bytes {
 
 /// Documents are numbered in the order in which they were added.
 pub struct Partition {
+    /// How many the trainer is told that the cluster has. A search may take it to have fewer.
+    pub partitions: u16,
     dims: usize,
     filing: Filing,
     codebooks: Codebooks,
@@ -72,6 +74,7 @@ impl<'a> Search<'a> {
 impl Partition {
     pub fn new(dims: usize) -> Self {
         Self {
+            partitions: 8,
             dims,
             filing: Filing::default(),
             codebooks: Codebooks::new(),
@@ -205,6 +208,10 @@ impl Corpus for Partition {
 
     fn documents(&self) -> u64 {
         self.homes.len() as u64
+    }
+
+    fn slots(&self) -> SlotRange {
+        SlotRange::of_partition(0, self.partitions)
     }
 
     fn sample(&self, rows: usize, into: &mut Sample) {

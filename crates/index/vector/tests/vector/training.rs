@@ -222,3 +222,22 @@ fn sketches_hide_hardly_any_neighbour_on_awkward_shapes() {
         }
     }
 }
+
+#[test]
+fn a_reach_fitted_to_the_indexs_size_holds_for_few_candidates_and_as_it_grows() {
+    let random = &mut StdRng::seed_from_u64(11);
+    let topics = Topics::new(random, DIMS, 100);
+    let queries = [topics.queries(random, 200), Topics::new(random, DIMS, 200).queries(random, 200)];
+    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
+    partition.partitions = 1;
+    // The steps are too close for audits that go by the clock.
+    for (second, added) in [(0, 20_000), (20, 8000), (40, 12_000), (60, 16_000)] {
+        partition.add(&topics.vectors(random, added, 0.7), true);
+        partition.settle(&mut trainer, second);
+        for (queries, candidates) in queries.iter().flat_map(|queries| [(queries, 100), (queries, 10)]) {
+            let search = |query| Search { candidates, depth: candidates as usize, ..Search::new(query) };
+            let recall = recall(&partition, &queries.iter().map(search).collect::<Vec<_>>());
+            assert!(recall >= 0.95, "{candidates} candidates at {second} s: {recall}");
+        }
+    }
+}
