@@ -102,10 +102,14 @@ impl<'a> Postings<'a> {
     /// Starts loading the places where a search enters the list.
     pub fn prefetch(&self) {
         prefetch(self.zone_impacts, 64);
-        if let Rows::Sparse(blocks) = &self.rows {
-            prefetch(self.small_tfs, 0);
-            prefetch(self.small_tfs, 64.min(self.count));
-            blocks.prefetch();
+        prefetch(self.small_tfs, 0);
+        prefetch(self.small_tfs, 64.min(self.count));
+        match &self.rows {
+            Rows::Sparse(blocks) => blocks.prefetch(),
+            Rows::Dense(bitmap) => {
+                prefetch(bitmap.words, 0);
+                prefetch(bitmap.ranks, 0);
+            }
         }
     }
 

@@ -112,6 +112,7 @@ impl<'a> Plan<'a> {
     }
 
     pub fn prefetch(&self) {
+        self.lengths.prefetch_start();
         self.lists.iter().for_each(|list| list.postings.prefetch());
     }
 }

@@ -9,9 +9,12 @@ use super::{
 };
 use crate::postings::{BLOCK, Blocks, rank_in_block};
 
+/// The rows that are added up between two tests for the end.
+const GROUP: usize = 4;
+
 #[derive(Default)]
 pub(super) struct Stream {
-    /// The rows of whole blocks, and then at least [`LANES`] of padding.
+    /// The rows of whole blocks, and then [`LANES`] times `u32::MAX`.
     rows: Vec<u32>,
     blocks: Range<usize>,
     /// The places of the window's own.
@@ -55,6 +58,7 @@ impl Stream {
         let end = (last - first) * BLOCK + rank_in_block(&decoded[last - first], window.rows.end);
         let start = rank_in_block(&decoded[0], window.rows.start);
         self.begin(start..end);
+        self.rows[self.blocks.len() * BLOCK..][..LANES].fill(u32::MAX);
         let tfs = &list.postings.small_tfs[first * BLOCK + self.own.start..];
         let groups = self.rows[self.own.start..].as_chunks().0.iter().zip(tfs.as_chunks().0);
         let bounds = self.bounds[..self.own.len().next_multiple_of(LANES)].as_chunks_mut().0;
@@ -70,7 +74,7 @@ impl Stream {
         list(&mut self.rows);
         self.begin(0..self.rows.len());
         self.bounds[self.own.clone()].fill(1);
-        self.rows.extend([0; LANES]);
+        self.rows.extend([u32::MAX; LANES]);
     }
 
     #[inline(always)]
@@ -93,25 +97,25 @@ impl Stream {
         (&self.rows[self.own.start..], &self.bounds)
     }
 
-    /// Visits the next rows, up to `end`, each with its bound. Returns their places.
+    /// Visits the next rows, up to `end`, each with its bound, and returns their places. It also visits a few more
+    /// with bounds of 0, which spares a branch that could not be foreseen. `end` must be within the window.
     #[inline(always)]
     pub fn advance(&mut self, end: u32, mut visit: impl FnMut(u32, u8)) -> Range<usize> {
-        let start = self.done;
-        let (rows, bounds) = (&self.rows[self.own.clone()][start..], &self.bounds[start..self.own.len()]);
-        let mut count = 0;
-        for (rows, bounds) in rows.as_chunks::<4>().0.iter().zip(bounds.as_chunks::<4>().0) {
-            if rows[3] >= end {
+        let (start, mut done) = (self.done, self.done);
+        let rows = self.rows[self.own.start + start..].as_chunks::<GROUP>().0;
+        for (rows, bounds) in rows.iter().zip(self.bounds[start..].as_chunks::<GROUP>().0) {
+            if rows[GROUP - 1] >= end {
+                for at in 0..GROUP - 1 {
+                    visit(rows[at], std::hint::select_unpredictable(rows[at] < end, bounds[at], 0));
+                    done += usize::from(rows[at] < end);
+                }
                 break;
             }
-            (0..4).for_each(|at| visit(rows[at], bounds[at]));
-            count += 4;
+            (0..GROUP).for_each(|at| visit(rows[at], bounds[at]));
+            done += GROUP;
         }
-        for (&row, &bound) in rows[count..].iter().zip(&bounds[count..]).take_while(|&(&row, _)| row < end) {
-            visit(row, bound);
-            count += 1;
-        }
-        self.done += count;
-        start..self.done
+        self.done = done;
+        start..done
     }
 
     /// Gives new bounds to the rows at these places.

@@ -123,9 +123,8 @@ impl Sweep {
         }
         let (leaving, others) = self.streams[streams].split_at_mut(leaving);
         for start in window.rows.clone().step_by(STEP) {
-            let end = start + STEP as u32;
-            self.places[0] = leaving[0].advance(end, |row, bound| *self.sums.of(row) = bound);
-            for (stream, places) in leaving.iter_mut().zip(&mut self.places).skip(1) {
+            let end = window.rows.end.min(start + STEP as u32);
+            for (stream, places) in leaving.iter_mut().zip(&mut self.places) {
                 *places = stream.advance(end, |row, bound| self.sums.add(row, bound));
             }
             for stream in others.iter_mut() {
@@ -172,7 +171,7 @@ impl Sweep {
             let sums_by_row = &mut sums.as_flattened_mut()[..MAX_ZONE_ROWS];
             for stream in &mut self.streams[1..=plan.sparse] {
                 stream.advance(rows.end, |row, bound| {
-                    let sum = &mut sums_by_row[(row - rows.start) as usize % MAX_ZONE_ROWS];
+                    let sum = &mut sums_by_row[row.wrapping_sub(rows.start) as usize % MAX_ZONE_ROWS];
                     *sum = sum.saturating_add(bound);
                 });
             }

@@ -108,6 +108,12 @@ impl Lengths {
         1 + usize::from(row >= self.wide_from[0]) + 2 * usize::from(row >= self.wide_from[1])
     }
 
+    /// Starts loading what a search reads first.
+    pub fn prefetch_start(&self) {
+        (0..3).for_each(|line| prefetch(&self.shortest, 16 * line));
+        prefetch(&self.runs, 0);
+    }
+
     /// Starts loading what [`Self::of`] is likely to read. The stored array is read only where lengths change fast.
     #[inline(always)]
     pub fn prefetch(&self, row: u32) {
