@@ -1,8 +1,8 @@
 //! Applies keyword steps with several in hand, since one thread cannot follow a burst or a bulk load.
 //!
 //! Steps are decided and published in order, and built side by side. One build at a time runs on the index's own
-//! lane, at its guaranteed share of the CPU. Others start only while no search is waiting for a thread, and run at
-//! a low priority, so they take just the cores that nothing else wants.
+//! lane, at its guaranteed share of the CPU. Others start only when the replica is well behind and no search is
+//! waiting for a thread. They run at a low priority, so they take just the cores that nothing else wants.
 
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use tidemark_core::Index;
@@ -14,6 +14,9 @@ use super::{Follower, Step};
 use crate::usage::Work;
 
 const OWN_LANE: Lane = Lane::Apply(Index::Keyword);
+/// On a busy machine a build at a low priority takes several times as long, and holds up all after it. So a step
+/// that trails the log by less than this, as after a hiccup, waits for its turn.
+const BEHIND_MS: u64 = 250;
 
 impl Follower<'_> {
     /// Returns only if the store is damaged.
@@ -40,9 +43,11 @@ impl Follower<'_> {
 
     /// Whoever has the `turn` builds on the index's own lane.
     async fn build(&self, step: Decided, turn: &Mutex<()>) -> Result<Built, StoreError> {
+        let sealed = self.replica.store.sealed_stamp(self.index);
+        let is_behind = sealed.elapsed_ms > step.first_stamp().elapsed_ms + BEHIND_MS;
         let turn = match turn.try_lock() {
             Ok(turn) => Some(turn),
-            Err(_) if self.shard.env.load(Lane::Search).queued == 0 => None,
+            Err(_) if is_behind && self.shard.env.load(Lane::Search).queued == 0 => None,
             Err(_) => Some(turn.lock().await),
         };
         let lane = if turn.is_some() { OWN_LANE } else { Lane::CatchUp };

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use tidemark_core::CommitStamp;
 use tidemark_keyword::Change;
 use tidemark_wire::record::{Changes, Record};
 
@@ -23,6 +24,12 @@ type Keyword = Arc<Segment<KeywordFormat>>;
 pub struct Decided {
     commits: Vec<(Record, Changes)>,
     outcome: Outcome,
+}
+
+impl Decided {
+    pub fn first_stamp(&self) -> CommitStamp {
+        self.commits[0].0.stamp
+    }
 }
 
 /// A run of keyword commits that is ready to be published.
