@@ -62,6 +62,7 @@ The choice is 3 ms. Most of what is left is the 13-16 MB/s of writes that each s
 | One or two network threads instead of one a core | On different machines, about a quarter less CPU in those threads, or 2% of the cluster. But look-ups run on them, and one that waits for a page or a lock would stall the node |
 | Waves every 20 ms instead of 12 | 4 ms more latency; no gain showed through the noise |
 | Returning hits with the gather, to save a round | Not built. By arithmetic, fetching four times the documents costs shards what the packets do |
+| Whole-program optimisation in one unit | One pair side by side at 700,000 documents: the three stages 1.39 ms against 1.44. The build takes over five minutes |
 | Starting every slow search again on the heavy lane | It throws away 20 ms each time. A quarter of the threads may now carry on. Not timed apart |
 
 ## The idle third
