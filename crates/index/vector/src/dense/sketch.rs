@@ -22,7 +22,7 @@ const MIXING_PASSES: u64 = 3;
 const ERROR_SPREAD: f32 = 0.324;
 /// A row passes if its estimate is within this many spreads of the bar. Its cell's score counts as the highest
 /// of the round, which adds about 0.7 more.
-const MARGIN: f32 = 1.9;
+const MARGIN: f32 = 1.5;
 
 /// A sketch is its codes, then the top 16 bits of its `f32` factor.
 pub(crate) fn sketch_bytes(dims: usize) -> usize {

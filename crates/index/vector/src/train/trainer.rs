@@ -69,7 +69,9 @@ pub struct Trainer {
     audited: Option<(usize, Sample)>,
     /// The filing under which recall was last measured, when, and on how many documents.
     measured: Option<(Filing, Duration, usize)>,
-    /// Rows have changed since then.
+    /// What [`wanted_share`] was when this trainer last fitted a reach.
+    fitted_share: Option<f64>,
+    /// Rows have changed since recall was measured.
     unmeasured: bool,
     drifted: bool,
     trained_at: Option<Duration>,
@@ -87,6 +89,7 @@ impl Trainer {
             next_audit: Duration::ZERO,
             audited: None,
             measured: None,
+            fitted_share: None,
             unmeasured: true,
             drifted: false,
             trained_at: None,
@@ -177,7 +180,7 @@ impl Trainer {
         let (generation, wanted) = (Generation(last.0 + 1), wanted_share(corpus, self.version, self.coming));
         let directive =
             install(self.version, generation, (spread, fresh), cells, wanted, &mut self.random, stop)?;
-        (self.drifted, self.trained_at) = (false, Some(now));
+        (self.drifted, self.trained_at, self.fitted_share) = (false, Some(now), Some(wanted));
         Some(directive)
     }
 
@@ -228,9 +231,14 @@ impl Trainer {
         let trial = Trial::run(codebook, &sample, fresh.len(), wanted_share, &mut self.random, stop)?;
         let (current, reach) = (filing.reach(), trial.fit());
         let too_narrow = trial.worst_shortfall(&current) > ALARM_SHORTFALL;
-        let too_wide = trial.cost(&reach) < (1.0 - WORTHWHILE_SAVING) * trial.cost(&current);
+        // A reach for growth that never came costs only unfiltered searches more, which hardly shows in the mean.
+        let oversized = self.fitted_share.is_some_and(|fitted| fitted * GROWTH_ALLOWED < wanted_share);
+        let too_wide = oversized || trial.cost(&reach) < (1.0 - WORTHWHILE_SAVING) * trial.cost(&current);
         (self.measured, self.unmeasured) = (Some((*filing, now, documents)), false);
-        (too_narrow || too_wide).then_some(Directive::Tune { generation: filing.newest(), reach })
+        (too_narrow || too_wide).then(|| {
+            self.fitted_share = Some(wanted_share);
+            Directive::Tune { generation: filing.newest(), reach }
+        })
     }
 }
 

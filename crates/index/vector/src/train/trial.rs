@@ -19,7 +19,7 @@ const BAND_RECALL: f32 = 0.95;
 const BARGAIN: f32 = 5.0;
 /// Each list is about this much deeper than the last, within these bounds.
 const DEPTH_STEP: f64 = 3.8;
-const DEPTHS: (f64, usize) = (4.0, 4000);
+const DEPTHS: (f64, usize) = (4.0, 3200);
 /// A list of the least depth also stands for an index too large for the sample to show, so it needs more recall.
 const BEYOND_MARGIN: f32 = 0.005;
 const QUERIES_OF_A_KIND: usize = 400;
@@ -152,8 +152,9 @@ impl Trial {
         let least = (wanted_share * sample.len() as f64).max(DEPTHS.0);
         let depths = std::iter::successors(Some(least), |depth| Some(depth * DEPTH_STEP));
         let most = DEPTHS.1.min(sample.len() / 4);
+        let shallower = depths.map(|depth| depth as usize).take_while(|&depth| 3 * depth <= 2 * most);
         let depths: Vec<usize> =
-            depths.map(|depth| depth as usize).take_while(|&depth| depth <= most).collect();
+            shallower.chain(Some(most).filter(|&most| most >= DEPTHS.0 as usize)).collect();
         let Some(&deepest) = depths.last() else { return Some(Self { classes: Vec::new() }) };
 
         let sources = sources(sample, codebook.cells());

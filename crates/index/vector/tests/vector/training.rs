@@ -241,3 +241,20 @@ fn a_reach_fitted_to_the_indexs_size_holds_for_few_candidates_and_as_it_grows() 
         }
     }
 }
+
+#[test]
+fn a_reach_fitted_during_a_load_is_fitted_again_when_the_load_ends() {
+    let random = &mut StdRng::seed_from_u64(12);
+    let topics = Topics::new(random, DIMS, 100);
+    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
+    partition.partitions = 1;
+    partition.add(&topics.vectors(random, 16_000, 0.7), true);
+    assert!(partition.settle(&mut trainer, 0).is_empty());
+    partition.add(&topics.vectors(random, 4000, 0.7), true);
+    assert!(matches!(
+        partition.settle(&mut trainer, 1)[..],
+        [Directive::Install { .. }, Directive::Tune { .. }]
+    ));
+    assert!(partition.settle(&mut trainer, 500).is_empty());
+    assert!(recall_of(&partition, &topics.queries(random, 100), 1, None) >= 0.95);
+}
