@@ -265,6 +265,19 @@ async fn a_folder_from_another_cluster_or_role_is_refused_but_a_damaged_one_rejo
     assert!(matches!(other.joined("shard2:1").await, Err(JoinError::UnknownFolder)));
     assert_eq!(disk.snapshot(), damaged);
 
+    // Nor may too little be left to tell, or the role change.
+    for length in [0, 12] {
+        other.bed.crash("shard2:1");
+        for path in ["membership", "membership.copy"] {
+            disk.replace(path, &folder["membership"][..length]).unwrap();
+        }
+        other.start("shard2:1").await.unwrap();
+        assert!(matches!(other.joined("shard2:1").await, Err(JoinError::UnknownFolder)));
+    }
+    cluster.bed.disk("gateway2:1").restore(&damaged);
+    cluster.start("gateway2:1").await.unwrap();
+    assert!(matches!(cluster.joined("gateway2:1").await, Err(JoinError::UnknownFolder)));
+
     // In its own cluster, the same folder needs no operator.
     cluster.bed.crash("shard1:1");
     cluster.bed.disk("shard1:1").restore(&damaged);

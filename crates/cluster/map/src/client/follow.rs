@@ -75,7 +75,7 @@ async fn publish(
     map: Arc<ClusterMap>,
     published: &mut Option<watch::Sender<Arc<ClusterMap>>>,
 ) -> Result<(), JoinError> {
-    if !shared.remnants.fit(map.cluster) {
+    if !shared.remnants.fit(map.cluster, shared.me.role) {
         return Err(JoinError::UnknownFolder);
     }
     if !shared.rpc.set_cluster(map.cluster) {

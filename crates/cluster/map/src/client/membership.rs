@@ -30,14 +30,17 @@ pub(super) struct Membership {
 pub(super) struct Remnants(Vec<Bytes>);
 
 impl Remnants {
-    /// Whether they may have named this cluster. Another's id differs in nearly all of its 19 bytes.
-    pub fn fit(&self, cluster: u128) -> bool {
+    /// Whether there are none, or one names this cluster and role. Another cluster's id differs in nearly all of
+    /// its 19 bytes, but another role in only one.
+    pub fn fit(&self, cluster: u128, role: Role) -> bool {
         const MAX_DAMAGED_BYTES: usize = 4;
-        let file = state_file::encode(VERSION, &cluster);
-        let start = &file[..file.len() - size_of::<u32>()];
-        let differences =
-            |remnant: &Bytes| remnant.iter().zip(start).filter(|(left, right)| left != right).count();
-        self.0.iter().all(|remnant| differences(remnant) <= MAX_DAMAGED_BYTES)
+        let file = state_file::encode(VERSION, &(cluster, role));
+        let role_at = file.len() - size_of::<u32>() - 1;
+        let fits = |remnant: &Bytes| {
+            let differences = remnant.iter().zip(&file[..role_at]).filter(|(left, right)| left != right);
+            remnant.get(role_at) == Some(&file[role_at]) && differences.count() <= MAX_DAMAGED_BYTES
+        };
+        self.0.is_empty() || self.0.iter().any(fits)
     }
 }
 

@@ -33,8 +33,8 @@ pub enum JoinError {
     #[error("the data folder belongs to a {0} node; start it in that role, or use an empty folder")]
     OtherRole(Role),
     #[error(
-        "the data folder's `membership` is damaged, and what is left does not name this cluster; use an empty \
-         folder, or delete `membership` and `membership.copy` if you are sure of this node's cluster and role"
+        "the data folder's `membership` is damaged, and what is left does not name this cluster and role; \
+         use an empty folder, or delete `membership` and `membership.copy` if you are sure of both"
     )]
     UnknownFolder,
     #[error("cannot join through {0}: {1}")]
