@@ -146,7 +146,7 @@ class View:
             query = unpack(self.request["vector"])
             scores = {doc: dot(query, self.content("dense", doc).vector) for doc in self.possible}
             yield from self.gathered("dense", scores, lambda _: VECTOR_ERROR, self.request["exact"])
-        yield from self.order()
+        yield from ordering(self.request, self.answer["hits"])
 
     def wanted(self, doc: str) -> bool:
         colours = self.request["filter"].get("outside_colour")
@@ -222,23 +222,23 @@ class View:
             better = [doc for doc in sure if doc not in got and scores[doc] - error(scores[doc]) > floor]
             yield f"full.{stage}_best", not better, better
 
-    def order(self) -> Iterator[Verdict]:
-        hits = self.answer["hits"]
-        scores = [hit["score"] for hit in hits]
-        distinct = len({hit["id"] for hit in hits}) == len(hits)
-        yield "full.order", distinct and scores == sorted(scores, reverse=True), scores
-        if "tokens" in self.request or not ("text" in self.request and "vector" in self.request):
-            stage = "token" if "tokens" in self.request else "keyword" if "text" in self.request else "dense"
-            yield "full.order", scores == [hit["scores"][stage] for hit in hits], stage
-            return
-        for hit in hits:
-            low = high = 0.0
-            for stage in INDEXES[:2]:
-                if (own := hit["scores"][stage]) is not None:
-                    others = [other["scores"][stage] for other in hits if other["scores"][stage] is not None]
-                    high += 1 / (61 + sum(score > own for score in others))
-                    low += 1 / (60 + sum(score >= own for score in others))
-            yield "full.fusion", low - 1e-6 <= hit["score"] <= high + 1e-6, (hit, low, high)
+
+def ordering(request: Json, hits: list[Json]) -> Iterator[Verdict]:
+    scores = [hit["score"] for hit in hits]
+    distinct = len({hit["id"] for hit in hits}) == len(hits)
+    yield "full.order", distinct and scores == sorted(scores, reverse=True), scores
+    if "tokens" in request or not ("text" in request and "vector" in request):
+        stage = "token" if "tokens" in request else "keyword" if "text" in request else "dense"
+        yield "full.order", scores == [hit["scores"][stage] for hit in hits], stage
+        return
+    for hit in hits:
+        low = high = 0.0
+        for stage in INDEXES[:2]:
+            if (own := hit["scores"][stage]) is not None:
+                others = [other["scores"][stage] for other in hits if other["scores"][stage] is not None]
+                high += 1 / (61 + sum(score > own for score in others))
+                low += 1 / (60 + sum(score >= own for score in others))
+        yield "full.fusion", low - 1e-6 <= hit["score"] <= high + 1e-6, (hit, low, high)
 
 
 def bm25(text: list[str], words: list[str], idf: dict[str, float], mean_length: float) -> float:

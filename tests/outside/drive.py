@@ -11,6 +11,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from corpus import COLOURS, INDEXES, WORDS, Corpus, Json, pack, unit_vector
@@ -218,7 +219,7 @@ class Run:
         docs = list(self.revisions)
         for url, index, first in itertools.product(self.client.urls, INDEXES, range(0, len(docs), 200)):
             body = {"ids": docs[first : first + 200], "session": self.acknowledged}
-            while self.read(index, body, url=url, final=True)["status"] != 200:
+            while self.read(index, body, url=url, final=url)["status"] != 200:
                 if time.monotonic() > self.give_up:
                     break
                 time.sleep(0.5)
@@ -239,17 +240,22 @@ def pinned(old: Json) -> Json:
     return body | {"at": commits(old["answer"])}
 
 
-def arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def shared_arguments(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("history", type=Path, help="the .jsonl.gz file to write")
     parser.add_argument("--url", required=True, help="every gateway, joined by commas")
     parser.add_argument("--key-file", type=Path, help="a file that holds an admin key's secret")
     parser.add_argument("--ca", help="the PEM certificate to trust")
     parser.add_argument("--seconds", type=float, default=60, help="SIGINT or SIGTERM ends the load early")
     parser.add_argument("--patience", type=float, default=180, help="seconds allowed for the last reads")
-    parser.add_argument("--alone", action="store_true", help="the keyword index holds nothing of others'")
     parser.add_argument("--analysts", type=int, default=6)
     parser.add_argument("--think", type=float, default=0.1, help="an analyst's mean pause in seconds")
+    return parser
+
+
+def arguments() -> argparse.Namespace:
+    parser = shared_arguments(__doc__)
+    parser.add_argument("--alone", action="store_true", help="the keyword index holds nothing of others'")
     parser.add_argument("--changes", type=float, default=15, help="changes a second")
     parser.add_argument("--lag", type=float, default=0.4, help="the longest delay of a delivery in seconds")
     parser.add_argument("--dense-dims", type=int, default=64)
@@ -257,32 +263,39 @@ def arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def connect(options: argparse.Namespace, header: Json) -> Client:
+    key = options.key_file.read_text().strip() if options.key_file else None
+    header = header | {"began": time.time() - time.monotonic()}
+    return Client(options.url.split(","), key, options.ca, options.history, header)
+
+
+def supervise(run: Json, jobs: list[Callable[[], None]]) -> None:
+    """Runs each job on a thread until the time is up, a signal comes or one of them fails."""
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: run.stop.set())
+    with ThreadPoolExecutor(len(jobs)) as pool:
+        tasks = [pool.submit(job) for job in jobs]
+        end = time.monotonic() + run.options.seconds
+        while time.monotonic() < end and not run.stop.is_set() and not any(task.done() for task in tasks):
+            time.sleep(1)
+            run.client.flush()
+        run.give_up = time.monotonic() + run.options.patience
+        run.stop.set()
+    for task in tasks:
+        task.result()
+
+
 def main() -> None:
     options = arguments()
     name = "out" + "".join(random.choices(string.ascii_lowercase, k=6))
     corpus = Corpus(name, options.dense_dims, options.token_dims)
-    key = options.key_file.read_text().strip() if options.key_file else None
-    header = {"corpus": vars(corpus), "alone": options.alone, "began": time.time() - time.monotonic()}
-    client = Client(options.url.split(","), key, options.ca, options.history, header)
-    run = Run(client, corpus, options)
-    for number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, lambda *_: run.stop.set())
-    with ThreadPoolExecutor(1 + 3 * WRITERS_PER_INDEX + options.analysts) as pool:
-        tasks = [pool.submit(run.source)]
-        tasks += [pool.submit(run.writer, index) for index in INDEXES * WRITERS_PER_INDEX]
-        tasks += [pool.submit(run.analyst) for _ in range(options.analysts)]
-        end = time.monotonic() + options.seconds
-        while time.monotonic() < end and not run.stop.is_set() and not any(task.done() for task in tasks):
-            time.sleep(1)
-            client.flush()
-        run.give_up = time.monotonic() + options.patience
-        run.stop.set()
+    run = Run(connect(options, {"corpus": vars(corpus), "alone": options.alone}), corpus, options)
+    writers = [partial(run.writer, index) for index in INDEXES * WRITERS_PER_INDEX]
+    supervise(run, [run.source, *writers, *[run.analyst] * options.analysts])
     run.read_back()
     run.give_up = time.monotonic() + options.patience
     run.clean_up()
-    client.close()
-    for task in tasks:
-        task.result()
+    run.client.close()
 
 
 if __name__ == "__main__":

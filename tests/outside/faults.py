@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import random
 import shutil
 import signal
@@ -14,15 +15,17 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from corpus import Json
+from corpus import INDEXES, Json
 
 LOGS, PARTITIONS, REPLICAS, GATEWAYS = 3, 2, 3, 2
 RECOVERY_SECONDS = 120
 # Long enough that the status no longer shows what a node was before its fault.
 STATUS_SECONDS = 4
+# Enough that a search soon reads one, and few enough that most reads before it are sound.
+ROTTEN_BITS = 40
 DISK_FAULTS = ("empty", "old", "flip", "flip_live", "truncate")
 PROCESS_FAULTS = ("kill", "pause", "kill_leader", "pause_leader", "kill_many", "pause_many", "kill_all")
-FAULTS = (*DISK_FAULTS, *PROCESS_FAULTS, "betray_old", "betray_empty", "betray_truncate")
+FAULTS = (*DISK_FAULTS, *PROCESS_FAULTS, "rot", "betray_old", "betray_empty", "betray_truncate")
 
 
 def free_address(host: str) -> str:
@@ -62,10 +65,10 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, binary: str, folder: Path, host: str, seed: int) -> None:
+    def __init__(self, binary: str, folder: Path, host: str, seed: int, shards: int) -> None:
         self.binary, self.rng, self.nodes, self.urls = binary, random.Random(seed), [], []
         self.counts: Counter[str] = Counter()
-        roles = ["log"] * LOGS + ["shard"] * PARTITIONS * REPLICAS + ["gateway"] * GATEWAYS
+        roles = ["log"] * LOGS + ["shard"] * shards + ["gateway"] * GATEWAYS
         addresses = [free_address(host) for _ in roles]
         self.join = ",".join(addresses[:LOGS])
         for number, (role, address) in enumerate(zip(roles, addresses, strict=True)):
@@ -134,7 +137,7 @@ class Cluster:
         if fault.endswith("_leader"):
             leaders = {index["leader"] for index in self.status()["indexes"].values()}
             return [node for node in self.nodes if node.address in leaders][:1]
-        role = self.rng.choice(("log", "shard") * 3 + ("gateway",))
+        role = "shard" if fault == "rot" else self.rng.choice(("log", "shard") * 3 + ("gateway",))
         return [self.rng.choice([node for node in self.nodes if node.role == role])]
 
     def inflict(self, fault: str) -> None:
@@ -144,6 +147,8 @@ class Cluster:
         if fault.startswith("betray"):
             self.betray(victims[0], fault.removeprefix("betray_"))
             victims = []
+        if fault == "rot":
+            self.rot(victims.pop())
         if fault == "flip_live":
             self.damage(victims[0], "flip")
             time.sleep(STATUS_SECONDS)
@@ -175,6 +180,24 @@ class Cluster:
         peers[0].start()
         time.sleep(6)
 
+    def rot(self, node: Node) -> None:
+        """Damages an index's largest segment, and leaves the shard running to find out."""
+        node.signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        segments = (node.folder / "store" / self.rng.choice(INDEXES)).glob("*.segment")
+        path = max(segments, key=lambda path: path.stat().st_size)
+        for _ in range(ROTTEN_BITS):
+            self.flip(path, self.rng.randrange(path.stat().st_size))
+        node.signal(signal.SIGCONT)
+        time.sleep(STATUS_SECONDS)
+
+    def flip(self, path: Path, place: int) -> None:
+        with path.open("r+b") as file:
+            file.seek(place)
+            byte = file.read(1)[0] ^ (1 << self.rng.randrange(8))
+            file.seek(place)
+            file.write(bytes([byte]))
+
     def damage(self, node: Node, fault: str) -> None:
         if fault in ("empty", "old"):
             shutil.rmtree(node.folder)
@@ -188,15 +211,16 @@ class Cluster:
         )
         place = self.rng.randrange(path.stat().st_size)
         print(f"    {path.relative_to(node.folder)} at {place} of {path.stat().st_size}", flush=True)
-        with path.open("r+b") as file:
-            if fault == "truncate":
-                file.truncate(place)
-            else:
-                file.seek(place)
-                byte = file.read(1)[0] ^ (1 << self.rng.randrange(8))
-                file.seek(place)
-                file.write(bytes([byte]))
+        if fault == "truncate":
+            os.truncate(path, place)
+        else:
+            self.flip(path, place)
         node.signal(signal.SIGCONT)
+
+
+def drive(script: str, history: Path, urls: str, seconds: str, *rest: str) -> subprocess.Popen[bytes]:
+    program = [sys.executable, Path(__file__).with_name(script), history]
+    return subprocess.Popen([*program, "--url", urls, "--seconds", seconds, *rest], stdout=subprocess.PIPE)
 
 
 def main() -> None:
@@ -207,27 +231,33 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
+    parser.add_argument("--shards", type=int, default=PARTITIONS * REPLICAS, help="over 6 makes relay trees")
+    parser.add_argument("--large", action="store_true", help="also run drive_large.py, into large.jsonl.gz")
     options, rest = parser.parse_known_args()
     options.folder.mkdir(parents=True)
-    cluster = Cluster(options.binary, options.folder, options.host, options.seed)
+    cluster = Cluster(options.binary, options.folder, options.host, options.seed, options.shards)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    driver = None
+    drivers = []
     try:
         cluster.start()
         urls = ",".join(cluster.urls)
         print(urls, flush=True)
-        program = [sys.executable, Path(__file__).with_name("drive.py"), options.folder / "history.jsonl.gz"]
-        driver = subprocess.Popen([*program, "--url", urls, "--seconds", "inf", *rest])
+        if options.large:
+            longest = str(options.seconds + 2 * RECOVERY_SECONDS)
+            drivers.append(drive("drive_large.py", options.folder / "large.jsonl.gz", urls, longest))
+            drivers[0].stdout.readline()
+        drivers.append(drive("drive.py", options.folder / "history.jsonl.gz", urls, "inf", *rest))
         end = time.monotonic() + options.seconds
         faults: list[str] = []
         while time.monotonic() < end:
             faults = faults or cluster.rng.sample(options.faults, len(options.faults))
             cluster.inflict(faults.pop())
         cluster.inflict("kill_all")
-        driver.terminate()
-        driver.wait()
+        for driver in drivers:
+            driver.terminate()
+            driver.wait()
     finally:
-        if driver:
+        for driver in drivers:
             driver.kill()
         for node in cluster.nodes:
             node.kill()

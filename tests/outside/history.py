@@ -8,7 +8,7 @@ import random
 import ssl
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -30,17 +30,19 @@ class Client:
         self.numbers = itertools.count()
         self.shunned_until = dict.fromkeys(urls, 0.0)
         self.lock = threading.Lock()
-        self.file = gzip.open(path, "wt")  # noqa: SIM115
+        self.file = gzip.open(path, "wt", compresslevel=5)  # noqa: SIM115
         self.file.write(json.dumps(header | {"format": FORMAT}) + "\n")
 
-    def call(self, kind: str, method: str, path: str, body: Json = None, **notes: Json) -> Json:
-        """Sends one request, never twice, and returns its record."""
+    def call(self, kind: str, method: str, path: str, body: Json = None, keep: Callable[[Json], Json] | None = None, **notes: Json) -> Json:
+        """Sends one request, never twice, and returns its record. `keep` shortens a good answer."""
         awake = [url for url in self.urls if self.shunned_until[url] < time.monotonic()]
         url = notes.pop("url", None) or random.choice(awake or self.urls)
         record = {"n": next(self.numbers), "kind": kind, "url": url, "path": path, "request": body, **notes}
         record["start"] = time.monotonic()
         record |= self.exchange(url, method, path, body)
         record["end"] = time.monotonic()
+        if keep and record["status"] == 200:
+            record["answer"] = keep(record["answer"])
         if record["status"] in (LOST, UNSENT):
             self.shunned_until[url] = record["end"] + SHUN_SECONDS
         line = json.dumps(record) + "\n"

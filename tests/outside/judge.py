@@ -33,9 +33,12 @@ def sent_session(record: Json) -> str | None:
 
 class Judge:
     def __init__(self, header: Json, records: list[Json]) -> None:
-        self.corpus, self.alone, self.records = Corpus(**header["corpus"]), header["alone"], records
-        self.numbered = {record["n"]: record for record in records}
+        self.corpus, self.alone = Corpus(**header["corpus"]), header["alone"]
         self.model = Model(records)
+        self.begin(records)
+
+    def begin(self, records: list[Json]) -> None:
+        self.records, self.numbered = records, {record["n"]: record for record in records}
         self.times: dict[str, dict[int, str]] = {index: {} for index in INDEXES}
         self.made_after: dict[tuple[str, int], float] = defaultdict(lambda: -math.inf)
         self.checks: Counter[str] = Counter()
@@ -47,9 +50,7 @@ class Judge:
         for times in self.times.values():
             pairs = itertools.pairwise(sorted(times.items()))
             self.count(-1, (("commit.time_order", one[1] <= two[1], (one, two)) for one, two in pairs))
-        last_reads = {
-            (r["url"], r["index"], r["request"]["ids"][0]): r for r in self.records if r.get("final")
-        }
+        last_reads = {(r["final"], r["index"], r["request"]["ids"][0]): r for r in self.records if r.get("final")}
         answered = bool(last_reads) and all(record["status"] == 200 for record in last_reads.values())
         self.count(-1, iter([("saved.recovers", answered, "the last reads did not all get an answer")]))
         return self

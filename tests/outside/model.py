@@ -91,39 +91,53 @@ def reported(record: Json) -> dict[str, Json]:
 @dataclass
 class Batch:
     index: str
-    ops: list[Json]
+    request: Json
     sent: float
     in_doubt: bool = False
     acknowledged: float = math.inf
     commit: float = math.inf
 
+    @property
+    def ops(self) -> list[Json]:
+        return self.request["ops"]
+
+
+def gather(records: list[Json]) -> tuple[dict[str, Sightings], list[Batch]]:
+    """When each index's commits were seen, and every batch that may have been saved."""
+    sightings = defaultdict(list)
+    batches: dict[int, Batch] = {}
+    for record in records:
+        for index, stage in reported(record).items():
+            sightings[index].append(
+                (record["end"], max(stage["commit"], stage.get("deletes_through", 0)))
+            )
+        status = record["status"]
+        if record["kind"] == "write" and (status in (200, LOST) or status >= 500):
+            fresh = Batch(record["index"], record["request"], record["start"])
+            batch = batches.setdefault(record["batch"], fresh)
+            if status == 200:
+                batch.acknowledged, batch.commit = record["end"], record["answer"]["commit"]
+            else:
+                batch.in_doubt = True
+    return {index: Sightings(sightings[index]) for index in INDEXES}, list(batches.values())
+
+
+def subsets(items: list[Json]) -> Iterator[tuple[Json, ...]]:
+    for count in range(1, len(items) + 1):
+        yield from itertools.combinations(items, count)
+
 
 class Model:
     def __init__(self, records: list[Json]) -> None:
-        sightings = defaultdict(list)
-        batches: dict[int, Batch] = {}
-        for record in records:
-            for index, stage in reported(record).items():
-                sightings[index].append(
-                    (record["end"], max(stage["commit"], stage.get("deletes_through", 0)))
-                )
-            status = record["status"]
-            if record["kind"] == "write" and (status in (200, LOST) or status >= 500):
-                fresh = Batch(record["index"], record["request"]["ops"], record["start"])
-                batch = batches.setdefault(record["batch"], fresh)
-                if status == 200:
-                    batch.acknowledged, batch.commit = record["end"], record["answer"]["commit"]
-                else:
-                    batch.in_doubt = True
-        self.seen = {index: Sightings(sightings[index]) for index in INDEXES}
+        self.seen, batches = gather(records)
         self.saved, self.doubts, self.delete_commits = {}, {}, {}
         self.first_put: dict[tuple[str, str], float] = defaultdict(lambda: math.inf)
-        deletes = [(batch, [op for op in batch.ops if op["op"] == "delete"]) for batch in batches.values()]
+        deletes = [(batch, [op for op in batch.ops if op["op"] == "delete"]) for batch in batches]
         deletes = [(batch, ops) for batch, ops in deletes if ops]
         self.seals_acknowledged = Timeline((batch.acknowledged, ops) for batch, ops in deletes)
         self.seals_sent = Timeline((batch.sent, ops) for batch, ops in deletes)
         for index in INDEXES:
-            own = [batch for batch in batches.values() if batch.index == index]
+            own = [batch for batch in batches if batch.index == index]
             self.saved[index] = Timeline((batch.commit, batch.ops) for batch in own)
             self.doubts[index] = [(self.seen[index].highest_by(b.sent), b) for b in own if b.in_doubt]
             self.delete_commits[index] = Sightings(
@@ -131,7 +145,7 @@ class Model:
                 for batch, _ in deletes
                 if batch.index == index and batch.commit < math.inf and not batch.in_doubt
             )
-        for batch in batches.values():
+        for batch in batches:
             for op in batch.ops:
                 if op["op"] == "put":
                     key = batch.index, op["id"]
@@ -142,6 +156,5 @@ class Model:
         certain = self.saved[index].through(commit)
         yield certain
         unsure = [batch.ops for before, batch in self.doubts[index] if before < commit < batch.commit]
-        for count in range(1, len(unsure) + 1):
-            for landed in itertools.combinations(unsure, count):
-                yield applied(certain, landed)
+        for landed in subsets(unsure):
+            yield applied(certain, landed)
