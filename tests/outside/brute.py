@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
-
 from answers import EXACT_BM25_ERROR, VECTOR_ERROR, Verdict, ordering
 from corpus import INDEXES, Json
 from stream import DENSE_DIMS, POOL, PREFIX, TOKEN_DIMS, Flags, Numbers, Pool, Scores, unpacked, variant

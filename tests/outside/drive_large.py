@@ -11,7 +11,6 @@ from functools import partial
 from threading import Event
 
 import numpy as np
-
 from corpus import INDEXES, Json
 from drive import connect, delete, merge, pinned, shared_arguments, supervise
 from history import Client
@@ -29,7 +28,6 @@ from stream import (
     units,
     variant,
 )
-
 
 BATCH_CHANGES = 4000
 # How far each fleet's clock is ahead, in seconds. The token fleet sends no watermarks.
@@ -113,7 +111,9 @@ class Writer:
 
     def follow(self) -> None:
         run, options = self.run, self.run.options
-        while not run.stop.wait(random.uniform(1, 4) if random.random() < 0.005 else random.uniform(0.05, 0.2)):
+        while not run.stop.wait(
+            random.uniform(1, 4) if random.random() < 0.005 else random.uniform(0.05, 0.2)
+        ):
             due = options.documents + int((time.monotonic() - run.began) * options.changes)
             through = min(due, self.position + BATCH_CHANGES, len(run.stream.docs))
             self.deliver(through, run.began + (through - options.documents) / options.changes)

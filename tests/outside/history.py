@@ -33,7 +33,15 @@ class Client:
         self.file = gzip.open(path, "wt", compresslevel=5)  # noqa: SIM115
         self.file.write(json.dumps(header | {"format": FORMAT}) + "\n")
 
-    def call(self, kind: str, method: str, path: str, body: Json = None, keep: Callable[[Json], Json] | None = None, **notes: Json) -> Json:
+    def call(
+        self,
+        kind: str,
+        method: str,
+        path: str,
+        body: Json = None,
+        keep: Callable[[Json], Json] | None = None,
+        **notes: Json,
+    ) -> Json:
         """Sends one request, never twice, and returns its record. `keep` shortens a good answer."""
         awake = [url for url in self.urls if self.shunned_until[url] < time.monotonic()]
         url = notes.pop("url", None) or random.choice(awake or self.urls)

@@ -50,7 +50,9 @@ class Judge:
         for times in self.times.values():
             pairs = itertools.pairwise(sorted(times.items()))
             self.count(-1, (("commit.time_order", one[1] <= two[1], (one, two)) for one, two in pairs))
-        last_reads = {(r["final"], r["index"], r["request"]["ids"][0]): r for r in self.records if r.get("final")}
+        last_reads = {
+            (r["final"], r["index"], r["request"]["ids"][0]): r for r in self.records if r.get("final")
+        }
         answered = bool(last_reads) and all(record["status"] == 200 for record in last_reads.values())
         self.count(-1, iter([("saved.recovers", answered, "the last reads did not all get an answer")]))
         return self

@@ -11,7 +11,6 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import numpy as np
-
 from answers import CLOCK_SLACK_MS, Verdict
 from brute import Holdings, Search, Texts, own_hits
 from corpus import INDEXES, Corpus, Json
@@ -45,7 +44,9 @@ class Ledger:
             changes = self.stream.batch(batch.index, writer, batch.request["first"], batch.request["end"])
             np.maximum.at(state.puts, changes.docs, changes.puts.astype(np.int32))
             np.maximum.at(state.deletes, changes.docs, changes.deletes.astype(np.int32))
-            state.last_batches[writer] = max(batch.request, state.last_batches[writer], key=lambda b: b["end"])
+            state.last_batches[writer] = max(
+                batch.request, state.last_batches[writer], key=lambda b: b["end"]
+            )
         return state
 
     def through(self, key: float) -> Holdings:
@@ -83,7 +84,7 @@ class LargeModel:
 class LargeJudge(Judge):
     """Sessions, commits and refusals are judged as in a small run; content is judged by several processes."""
 
-    def __init__(self, header: Json, records: list[Json], beside: Path | None) -> None:
+    def __init__(self, header: Json, records: list[Json], beside: Path | None = None) -> None:
         self.begin(records)
         self.model = LargeModel(Stream(**header["shape"]), records)
         self.texts = Texts(Pool(header["shape"]["seed"]))
@@ -93,7 +94,7 @@ class LargeJudge(Judge):
             small_header, small_records = load(beside)
             self.neighbour = Corpus(**small_header["corpus"]), Model(small_records)
 
-    def run(self, processes: int = 1) -> "LargeJudge":
+    def run(self, processes: int = 4) -> "LargeJudge":
         global FORKED
         FORKED = self
         super().run()
@@ -135,7 +136,9 @@ class LargeJudge(Judge):
                 tried.append(list(read(record, states[0], seals)))
             else:
                 search = Search(self.texts, record, views, seals)
-                tried.append([*watermarks(record, views), *search.verdicts(others), *self.same(record, search)])
+                tried.append(
+                    [*watermarks(record, views), *search.verdicts(others), *self.same(record, search)]
+                )
             if all(passed for _, passed, _ in tried[-1]):
                 break
         return min(tried, key=lambda verdicts: sum(not passed for _, passed, _ in verdicts))
@@ -164,7 +167,11 @@ class LargeJudge(Judge):
             yield f"repeatable.{kind}", first["answer"]["hits"] == record["answer"]["hits"], first["n"]
         for doc in before.keys() & now.keys():
             pairs = zip(before[doc]["scores"].values(), now[doc]["scores"].values(), strict=True)
-            yield "repeatable.bits", all(None in pair or pair[0] == pair[1] for pair in pairs), (doc, first["n"])
+            yield (
+                "repeatable.bits",
+                all(None in pair or pair[0] == pair[1] for pair in pairs),
+                (doc, first["n"]),
+            )
 
     def missing(self, record: Json) -> Iterator[Verdict]:
         model, index, entries = self.model, record["index"], record["answer"]["documents"]
@@ -199,15 +206,21 @@ FORKED: LargeJudge
 
 
 def examine(number: int) -> tuple[int, Counter[str], list[Verdict]]:
-    """What passed is only counted, since sending it between processes would cost more than judging it."""
+    """What passed is only counted: sending it between processes would cost more than judging it."""
     verdicts = FORKED.examine(FORKED.numbered[number])
     passed = Counter(name for name, passed, _ in verdicts if passed and not name.startswith("recall."))
-    return number, passed, [verdict for verdict in verdicts if not verdict[1] or verdict[0].startswith("recall.")]
+    return (
+        number,
+        passed,
+        [verdict for verdict in verdicts if not verdict[1] or verdict[0].startswith("recall.")],
+    )
 
 
 def read(record: Json, state: Holdings, seals: tuple[Numbers, Numbers]) -> Iterator[Verdict]:
     holding, name = state.held(), "saved.read_back" if record.get("final") else "saved.read"
-    for id_, (revision, deleted, right) in zip(record["request"]["ids"], record["answer"]["documents"], strict=True):
+    for id_, (revision, deleted, right) in zip(
+        record["request"]["ids"], record["answer"]["documents"], strict=True
+    ):
         doc = int(id_.removeprefix(PREFIX))
         yield name, (revision, deleted) == (holding[doc], state.deletes[doc]), (doc, revision, holding[doc])
         if revision and revision <= seals[0][doc]:
@@ -217,7 +230,7 @@ def read(record: Json, state: Holdings, seals: tuple[Numbers, Numbers]) -> Itera
 
 
 def watermarks(record: Json, views: dict[str, Holdings]) -> Iterator[Verdict]:
-    """A batch's `source` is the true moment, on the driver's monotonic clock, that its watermark stands for."""
+    """A batch's `source` is the moment that its watermark stands for, on the driver's monotonic clock."""
     limit = record["request"].get("max_staleness_ms", math.inf)
     for index, stage in record["answer"]["stages"].items():
         marked = [batch for batch in views[index].last_batches if "watermark" in batch]
@@ -237,7 +250,7 @@ def main() -> None:
     judge = LargeJudge(*load(options.history), options.beside).run(options.processes)
     report(judge)
     for name, recalls in sorted(judge.recalls.items()):
-        print(f"{name}: mean {statistics.mean(recalls):.4f} of {len(recalls)} searches, least {min(recalls):.2f}")
+        print(f"{name}: mean {statistics.mean(recalls):.4f} of {len(recalls)}, least {min(recalls):.2f}")
     raise SystemExit(bool(judge.violations))
 
 

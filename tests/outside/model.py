@@ -108,9 +108,7 @@ def gather(records: list[Json]) -> tuple[dict[str, Sightings], list[Batch]]:
     batches: dict[int, Batch] = {}
     for record in records:
         for index, stage in reported(record).items():
-            sightings[index].append(
-                (record["end"], max(stage["commit"], stage.get("deletes_through", 0)))
-            )
+            sightings[index].append((record["end"], max(stage["commit"], stage.get("deletes_through", 0))))
         status = record["status"]
         if record["kind"] == "write" and (status in (200, LOST) or status >= 500):
             fresh = Batch(record["index"], record["request"], record["start"])

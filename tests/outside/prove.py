@@ -2,6 +2,7 @@
 
 import argparse
 import copy
+import random
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -9,6 +10,7 @@ from pathlib import Path
 from corpus import INDEXES, Json
 from history import load
 from judge import Judge
+from judge_large import LargeJudge
 
 # Changes one record in place. Records that lack what it changes are left as they were.
 Lie = Callable[[Json], object]
@@ -105,23 +107,58 @@ LIES: dict[str, Lie] = {
     "repeatable.retention": refused("repeats", 410, "view_expired"),
     "errors.code": refused("repeats", 500, "internal"),
 }
+# The large run's own checks. It shares the rest, or proves them with the same lies.
+LARGE_LIES: dict[str, Lie] = {
+    **{name: LIES[name] for name in LIES if name.startswith(("commit.", "session.", "repeatable.ident"))},
+    **{name: LIES[name] for name in LIES if name.endswith(("_count", "_best", ".held", ".fusion"))},
+    "saved.read": lambda record: record["answer"]["documents"][0].__setitem__(0, 1),
+    "saved.read_back": lambda record: record["answer"]["documents"][0].__setitem__(0, 0),
+    "saved.content": in_hits(lambda hits: hits[0]["fields"].update(year=0)),
+    "intersection.not_deleted": in_hits(lambda hits: hits[0].update(id=f"large-{random.randrange(900)}")),
+    "sealed.shown": in_hits(lambda hits: hits[0].update(id=f"large-{random.randrange(900)}")),
+    "sealed.read": lambda record: [row.__setitem__(2, True) for row in record["answer"]["documents"]],
+    "sealed.missing": in_answer(
+        "missing", documents=[{"id": f"large-{n}", "since": OLD} for n in range(900)]
+    ),
+    "missing.only_missing": in_answer(
+        "missing", documents=[{"id": f"large-{n}", "since": OLD} for n in range(900)]
+    ),
+    "missing.complete": in_answer("missing", documents=[]),
+    "missing.order": lambda record: record["kind"] == "missing" and record["answer"]["documents"].reverse(),
+    "full.filter": lambda record: record["request"]["filter"].update(court=["c999"]),
+    "full.legal_syntax": lambda record: record["request"].update(
+        text=record["request"]["text"].replace(" /3 ", " +2 ")
+    ),
+    "full.recall": in_hits(lambda hits: hits.__delitem__(slice(30))),
+    "full.tie_order": in_hits(list.reverse, "repeats"),
+    "repeatable.identical_approximate": LIES["repeatable.identical"],
+    "repeatable.bits": in_hits(
+        lambda hits: hits[0]["scores"].update(dense=hits[0]["scores"]["dense"] + 1e-7), "repeats"
+    ),
+    "staleness.source_time": in_stages(source_time=OLD),
+    "staleness.covers_source": lambda record: record["answer"]["stages"]["dense"].update(
+        staleness_ms=record["answer"]["stages"]["dense"]["staleness_ms"] - 200
+    ),
+}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("history", type=Path, help="about 20 s of drive.py")
+    parser.add_argument("history", type=Path, help="about 20 s of drive.py, or 90 s of a slow drive_large.py")
     header, records = load(parser.parse_args().history)
-    honest = Judge(header, records).run()
+    is_large = "shape" in header
+    judge, lies = (LargeJudge, LARGE_LIES) if is_large else (Judge, LIES)
+    honest = judge(header, records).run()
     if honest.violations:
         raise SystemExit("this history fails already; give one that passes")
-    missed = sorted(honest.checks.keys() - LIES.keys())
-    for name, lie in LIES.items():
+    missed = sorted(honest.checks.keys() - LIES.keys() - lies.keys())
+    for name, lie in lies.items():
         planted = copy.deepcopy(records)
         for record in planted:
-            with suppress(LookupError, StopIteration, TypeError, ValueError):
+            with suppress(AttributeError, LookupError, StopIteration, TypeError, ValueError):
                 lie(record)
-        caught = len(Judge(header, planted).run().violations[name])
-        print(f"{name:28} {caught:6} caught")
+        caught = len(judge(header, planted).run().violations[name])
+        print(f"{name:32} {caught:6} caught", flush=True)
         if not caught:
             missed.append(name)
     raise SystemExit(f"not shown to fail: {', '.join(missed)}" if missed else 0)

@@ -1,6 +1,6 @@
 """Loads a cluster with an old program, replaces its nodes one by one, and replays held searches bit for bit.
 
-Each replay is made once for each replica, with the others stopped. Afterwards judge_large.py checks the history.
+Each replay is made once for each replica, with the others stopped. judge_large.py can check the history.
 """
 
 import itertools
@@ -32,17 +32,25 @@ def replay(cluster: Cluster, run: LargeRun, cited: list[Json], when: str) -> int
     differing = 0
     for turn in range(REPLICAS):
         shards = sorted(
-            (entry["partition"], entry["address"]) for entry in cluster.status()["nodes"] if entry["role"] == "shard"
+            (entry["partition"], entry["address"])
+            for entry in cluster.status()["nodes"]
+            if entry["role"] == "shard"
         )
         stopped = {address for place, (_, address) in enumerate(shards) if place % REPLICAS != turn}
         for node in cluster.nodes:
             if node.address in stopped:
                 node.kill()
         for old in cited:
-            differing += answered(run, pinned(old), repeats=old["n"])["answer"]["hits"] != old["answer"]["hits"]
+            differing += (
+                answered(run, pinned(old), repeats=old["n"])["answer"]["hits"] != old["answer"]["hits"]
+            )
         cluster.recover()
     print(f"{when}: {differing} of {REPLICAS * len(cited)} replays differ", flush=True)
     return differing
+
+
+def codebook_names(folder: Path) -> set[str]:
+    return {path.name for path in folder.rglob("*.codebook")}
 
 
 def work(run: LargeRun) -> None:
@@ -61,15 +69,25 @@ def main() -> None:
     cluster = Cluster(old, folder, "127.0.0.1", 1, PARTITIONS * REPLICAS)
     try:
         cluster.start()
-        settings = ["--url", ",".join(cluster.urls), "--no-watermarks", "--documents", "100000", "--seconds", "200"]
+        settings = [
+            "--url",
+            ",".join(cluster.urls),
+            "--no-watermarks",
+            "--documents",
+            "100000",
+            "--seconds",
+            "200",
+        ]
         run = begin(arguments().parse_args([str(folder / "large.jsonl.gz"), *settings]))
         holds = []
         for _ in range(3):
-            holds.append(run.client.call("hold", "POST", "/v1/holds", {"ttl_seconds": HOLD_SECONDS, "label": "old"}))
+            holds.append(
+                run.client.call("hold", "POST", "/v1/holds", {"ttl_seconds": HOLD_SECONDS, "label": "old"})
+            )
             work(run)
         # Nothing is deleted from here to the last replay, so no difference has an excuse.
         cited = list(itertools.chain.from_iterable(cite(run, hold) for hold in holds))
-        codebooks = {path.name for path in folder.rglob("*.codebook")}
+        codebooks = codebook_names(folder)
         differing = 0
         for node in cluster.rng.sample(cluster.nodes, len(cluster.nodes)):
             node.kill()
@@ -80,10 +98,10 @@ def main() -> None:
         print(f"during the upgrade: {differing} of {100 * len(cluster.nodes)} replays differ", flush=True)
         differing += replay(cluster, run, cited, "upgraded")
         deadline = time.monotonic() + CODEBOOK_SECONDS
-        while {path.name for path in folder.rglob("*.codebook")} <= codebooks and time.monotonic() < deadline:
+        while codebook_names(folder) <= codebooks and time.monotonic() < deadline:
             time.sleep(1)
         time.sleep(WORK_SECONDS)
-        print(f"codebooks: {sorted(codebooks)}, then {sorted({path.name for path in folder.rglob('*.codebook')})}")
+        print(f"codebooks: {sorted(codebooks)}, then {sorted(codebook_names(folder))}")
         differing += replay(cluster, run, cited, "after new training")
         work(run)
         run.read_back()
