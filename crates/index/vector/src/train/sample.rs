@@ -2,9 +2,9 @@
 
 use tidemark_core::SlotRange;
 
-use super::Stop;
+use super::{Stop, trial::mean};
 use crate::{
-    Codebooks, DenseSegment, Filing,
+    Codebook, Codebooks, DenseSegment, Filing,
     cells::Centroids,
     dense::{Row, row_width},
 };
@@ -113,5 +113,11 @@ impl Sample {
     /// The cosine between each row and its centroid.
     pub(super) fn fits(&self, centroids: &Centroids) -> Vec<f32> {
         self.cells.iter().enumerate().map(|(row, &cell)| centroids.cosine(self.row(row), cell)).collect()
+    }
+
+    /// Whether the rows lie more than `factor` times as far from their centroids as the trained ones did.
+    pub(super) fn has_drifted(&self, codebook: &Codebook, factor: f32) -> bool {
+        let distance = mean(self.fits(codebook.centroids()).into_iter().map(|fit| 1.0 - fit));
+        distance > factor * (1.0 - codebook.fit()) + 1e-4
     }
 }

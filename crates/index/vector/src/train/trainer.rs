@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
-    Corpus, Sample, Stop, k_means,
+    Corpus, SLIGHT_DRIFT, Sample, Stop, k_means,
     trial::{Trial, mean},
 };
 use crate::{
@@ -48,9 +48,8 @@ const ALARM_SHORTFALL: f32 = 0.008;
 const WORTHWHILE_SAVING: f32 = 0.25;
 /// Rows have drifted when they lie this much further from their centroids than the trained ones did.
 const DRIFT: f32 = 1.15;
-/// Measuring recall takes seconds, so it waits this long unless the newest rows lie this much further out.
+/// Measuring recall takes seconds, so it waits this long unless the newest rows show a slight drift.
 const CALM_PAUSE: Duration = Duration::from_secs(120);
-const SLIGHT_DRIFT: f32 = 1.03;
 /// The pause after an audit: from the first for a small sample to the sum for the largest.
 const AUDIT_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 /// Training for drift waits this long after the last, doubling while the drift goes on.
@@ -202,15 +201,11 @@ impl Trainer {
         self.unmeasured |= self.audited.as_ref() != Some(&state);
         (self.audited, self.next_audit) = (Some(state), now + AUDIT_PAUSE.0);
 
-        let has_drifted = |rows: &Sample, factor: f32| {
-            let distance = mean(rows.fits(codebook.centroids()).into_iter().map(|fit| 1.0 - fit));
-            distance > factor * (1.0 - codebook.fit()) + 1e-4
-        };
         let fresh = fresh.halves().1;
         if let Some((measured, then, size)) = self.measured
             && measured == *filing
             && (documents as f64) < size as f64 * GROWTH_ALLOWED.sqrt()
-            && !(self.unmeasured && (now >= then + CALM_PAUSE || has_drifted(&fresh, SLIGHT_DRIFT)))
+            && !(self.unmeasured && (now >= then + CALM_PAUSE || fresh.has_drifted(codebook, SLIGHT_DRIFT)))
         {
             return None;
         }
@@ -222,13 +217,13 @@ impl Trainer {
             return None;
         }
         let mut sample = sample.halves().1;
-        self.drifted = has_drifted(&fresh, DRIFT) || has_drifted(&sample, DRIFT);
+        self.drifted = fresh.has_drifted(codebook, DRIFT) || sample.has_drifted(codebook, DRIFT);
         if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
             self.retraining_pause = RETRAINING_PAUSE.0;
         }
         let wanted_share = wanted_share(corpus, codebook.version(), 0);
         sample.extend(&fresh, 0..fresh.len());
-        let trial = Trial::run(codebook, &sample, fresh.len(), wanted_share, &mut self.random, stop)?;
+        let trial = Trial::run(codebook, &sample, &fresh, wanted_share, &mut self.random, stop)?;
         let (current, reach) = (filing.reach(), trial.fit());
         let too_narrow = trial.worst_shortfall(&current) > ALARM_SHORTFALL;
         // A reach for growth that never came costs only unfiltered searches more, which hardly shows in the mean.
@@ -283,21 +278,21 @@ fn install(
     random: &mut StdRng,
     stop: Stop<'_>,
 ) -> Option<Directive> {
-    let ((mut training, mut unseen), (fresh_training, fresh_unseen)) = (spread.halves(), fresh.halves());
-    let spread_rows = unseen.len();
+    let ((mut training, mut unseen), (fresh_training, mut fresh_unseen)) = (spread.halves(), fresh.halves());
     training.extend(&fresh_training, 0..fresh_training.len());
-    unseen.extend(&fresh_unseen, 0..fresh_unseen.len());
     if training.is_empty() {
         return None;
     }
     let rows = k_means::centroids(&mut training, cells, random, stop)?;
     let centroids = Centroids::new(&rows, training.width());
     unseen.assign(&centroids, stop)?;
-    let fit = mean(unseen.fits(&centroids).into_iter().take(spread_rows));
+    fresh_unseen.assign(&centroids, stop)?;
+    let fit = mean(unseen.fits(&centroids).into_iter());
+    unseen.extend(&fresh_unseen, 0..fresh_unseen.len());
     // A row's own direction is only partly its centroid's.
     let lengths: Vec<f32> =
         k_means::lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)).collect();
     let codebook = Codebook::new(version, generation, training.dims, &rows, &lengths, fit);
-    let reach = Trial::run(&codebook, &unseen, fresh_unseen.len(), wanted_share, random, stop)?.fit();
+    let reach = Trial::run(&codebook, &unseen, &fresh_unseen, wanted_share, random, stop)?.fit();
     Some(Directive::Install { codebook: codebook.bytes().clone(), reach })
 }

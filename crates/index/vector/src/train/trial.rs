@@ -4,12 +4,15 @@
 //! deep list in the sample stands for a filtered search, or for many candidates. Each kind must reach the
 //! target at each depth on its own, so that easy queries cannot hide hard ones.
 //!
+//! Rows from a region that the codebook never saw are filed far from the queries that want them, yet are too
+//! few to move any kind's mean. So while the newest rows fit worse, their own recall must reach a target too.
+//!
 //! No list is shallower than the whole index makes possible. In a larger index a query like no document would
 //! score as well as an easy one does in this, and allowing for it would make the easy one scan far too much.
 
 use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
 
-use super::{Sample, Stop};
+use super::{SLIGHT_DRIFT, Sample, Stop};
 use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
 
 /// The least recall in any one band of levels, over all kinds of query.
@@ -22,6 +25,8 @@ const DEPTH_STEP: f64 = 3.8;
 const DEPTHS: (f64, usize) = (4.0, 3200);
 /// A list of the least depth also stands for an index too large for the sample to show, so it needs more recall.
 const BEYOND_MARGIN: f32 = 0.005;
+/// The recall wanted among the newest rows alone, while they have drifted.
+const DRIFTED_RECALL: f32 = 0.97;
 const QUERIES_OF_A_KIND: usize = 400;
 /// A band of levels is fitted only if it has this many outcomes.
 const LEAST_OUTCOMES: usize = 50;
@@ -93,6 +98,9 @@ impl Outcome {
 /// One kind of query at one depth.
 struct Class {
     target_recall: f32,
+    depth: usize,
+    /// Only the sample's rows from this one on count.
+    first_row: usize,
     /// One for each level of list that occurred.
     outcomes: Vec<Outcome>,
 }
@@ -139,12 +147,12 @@ pub(super) struct Trial {
 }
 
 impl Trial {
-    /// Searches a sample that is filed under `codebook`, and whose last `fresh` rows are the newest.
+    /// Searches a sample that is filed under `codebook`, and whose last rows are `fresh`, the newest.
     /// A search with no filter wants the best `wanted_share` of all rows.
     pub fn run(
         codebook: &Codebook,
         sample: &Sample,
-        fresh: usize,
+        fresh: &Sample,
         wanted_share: f64,
         random: &mut StdRng,
         stop: Stop<'_>,
@@ -158,23 +166,39 @@ impl Trial {
         let Some(&deepest) = depths.last() else { return Some(Self { classes: Vec::new() }) };
 
         let sources = sources(sample, codebook.cells());
+        let drifted = fresh.has_drifted(codebook, SLIGHT_DRIFT);
         let mut classes = Vec::new();
         for kind in KINDS {
-            let queries: Vec<Query> =
-                (0..QUERIES_OF_A_KIND).map(|_| Query::new(kind, sample, fresh, &sources, random)).collect();
-            let class = |&depth| {
+            let query = |_| Query::new(kind, sample, fresh.len(), &sources, random);
+            let queries: Vec<Query> = (0..QUERIES_OF_A_KIND).map(query).collect();
+            let mut own = Vec::new();
+            for &depth in &depths {
                 let margin = if depth == DEPTHS.0 as usize { BEYOND_MARGIN } else { 0.0 };
-                Class { target_recall: kind.target_recall() + margin, outcomes: Vec::new() }
-            };
-            let mut own: Vec<Class> = depths.iter().map(class).collect();
+                let class = |target_recall, first_row| Class {
+                    target_recall,
+                    depth,
+                    first_row,
+                    outcomes: Vec::new(),
+                };
+                own.push(class(kind.target_recall() + margin, 0));
+                if drifted && matches!(kind, Kind::Document | Kind::Fresh) {
+                    own.push(class(DRIFTED_RECALL, sample.len() - fresh.len()));
+                }
+            }
             for (query, best) in queries.iter().zip(best_rows(&queries, sample, deepest, stop)?) {
                 let (ruler, levels) = codebook.levels(&query.vector);
                 let scanned = shares_below(levels.iter().copied()).map(|below| 1.0 - below);
-                for (class, &depth) in own.iter_mut().zip(&depths) {
+                for class in &mut own {
+                    let depth = class.depth;
                     let Some(best) = best.get(..depth) else { break };
-                    let filed = best.iter().map(|&(_, row)| levels[usize::from(sample.cells[row as usize])]);
+                    let counted =
+                        best.iter().map(|&(_, row)| row as usize).filter(|&row| row >= class.first_row);
+                    let filed: Vec<u8> = counted.map(|row| levels[usize::from(sample.cells[row])]).collect();
+                    if filed.is_empty() {
+                        continue;
+                    }
                     let row_level = ruler.list_level(best[depth / 2].0, best[depth - 1].0);
-                    class.at(row_level).add(&shares_below(filed), &scanned);
+                    class.at(row_level).add(&shares_below(filed.into_iter()), &scanned);
                 }
             }
             classes.extend(own.into_iter().filter(|class| !class.outcomes.is_empty()));

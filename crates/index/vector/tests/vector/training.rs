@@ -107,6 +107,33 @@ fn after_a_drift_probing_widens_and_then_a_new_codebook_is_trained() {
 }
 
 #[test]
+fn drifted_rows_are_found_even_where_they_are_few_of_a_querys_neighbours() {
+    let random = &mut StdRng::seed_from_u64(13);
+    let (old, new) = (Topics::new(random, DIMS, 400), Topics::new(random, DIMS, 400));
+    let (mut partition, mut trainer) = trained(&old.vectors(random, 30_000, 0.6));
+    partition.add(&new.vectors(random, 2500, 0.6), true);
+    let queries = old.queries(random, 500);
+    let recall_of_drifted = |partition: &Partition| {
+        let (mut found, mut wanted) = (0, 0);
+        for search in queries.iter().map(Search::new) {
+            let (hits, truth) =
+                (partition.search(search), partition.search(Search { exact: true, ..search }));
+            for hit in truth.iter().filter(|&&(_, document)| document >= 30_000) {
+                found += u32::from(hits.contains(hit));
+                wanted += 1;
+            }
+        }
+        f64::from(found) / f64::from(wanted)
+    };
+    assert!(recall_of_drifted(&partition) < 0.95, "the drift does no harm");
+    for second in [10, 30] {
+        partition.settle(&mut trainer, second);
+        let recall = recall_of_drifted(&partition);
+        assert!(recall >= 0.95, "{recall} at {second} s");
+    }
+}
+
+#[test]
 fn a_load_is_not_trained_at_every_size_and_is_caught_up_with_at_its_end() {
     let random = &mut StdRng::seed_from_u64(4);
     let topics = Topics::new(random, DIMS, 100);
