@@ -26,13 +26,10 @@ over visible rows as a bitmap.
 ## The words of a dying row
 
 Keeping each row's words would take about 290 B a document (a prototype measured 729 MB). We decompress the stored
-text and read it again instead. New rows need no second reading, as their segment's dictionary has the counts. A
-put and a death together cost 12-15 µs. The first version took about 25 µs, when every word was hashed and the table
-of counts could not be prefetched; the two were timed under different load.
+text and read it again instead. New rows need no second reading, as their segment's postings have the counts.
+[applying-writes.md](applying-writes.md) has the costs.
 
 ## What the gateway prepares
 
 It compresses the text, and nothing else. zstd at level 1 takes 8 µs and turns a stand-in put of 638 B into 364 B,
-on the network and on three disks; merges then copy the frame. Sending the words as well was not built. It
-would add to those bytes, and in the profile splitting is a small part of a replica's 14-16 µs to build a row: most
-is the cost for each distinct word in a small segment, which depends on how the shard groups its commits.
+on the network and on three disks; merges then copy the frame. Sending the words as well [lost](shipping-words.md).
