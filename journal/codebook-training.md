@@ -84,6 +84,13 @@ is begun at 524,000 rows, when few have to move. Three more things were wrong:
 - During a load each step waited behind the backlog, so steps now grow with the rows added.
 - Measuring recall every 12 s took a third of a core. It now waits two minutes unless the newest rows fit worse.
 
+Once a million documents loaded in 5 s, their codebook settled 65 s later: 12 s moving to a small one, 23 training and 33
+moving. A fast first load now skips the small one, training takes 16 to 18 s, and steps are twice as large (236c069). On a
+busy machine the move still took 28 to 41 s. With 2.5 million documents in two partitions it ended 60 s after the load, and
+with a million 47 to 57 s after. Those loads of a million began within a second of the cluster, before the trainer had a
+pace to go by, so they still got the small codebook. On a saturated machine, dense writes took up to 1.5 s to become
+searchable during one move, and keyword writes over half a second. [dense-sketches.md](dense-sketches.md) has the later changes to the fit.
+
 ## Results
 
 The `recall` example at d207c09, whose targets were 0.965 and 0.955, as one partition of eight: 200 queries, each a document
@@ -111,7 +118,5 @@ codebooks later. Every remaining hit had its old score and order, and nothing ne
 orthogonal at that width. On 600,000 rows, a search took 17 ms with those cells, and 0.17 ms with the 8,816 now allowed
 (89a60e6). Training and filing take 89 s instead of 36. Data with more clusters than cells will be as slow as before.
 
-**Misses.** We have not tried real embeddings. A later seal lowers the best scores at a held commit, so a replay may probe
+**Misses.** A later seal lowers the best scores at a held commit, so a replay may probe
 further and find a neighbour that the first search missed; the replays above showed none.
-As the only partition of 2.5 million rows, a search scans over 100,000 of them
-for recall 0.984, which is more than it needs.

@@ -79,5 +79,30 @@ On a virtual machine with four busy AMD EPYC threads and 5 to 6 million rows, as
 a smaller recall margin took a filtered dense stage from 2.4 ms to between 1.5 and 2.0 over several runs, and an unfiltered
 one from 0.49 ms to between 0.34 and 0.47.
 
-**Left to try.** A range's pass covers the whole column, though only a tenth of it lies in the scanned cells. And a filtered
-search ranks all cells again on each shard, as the gateway's hint is too short for it.
+## Only the probed cells
+
+A bitmap of each whole segment was still made for each search. Since 9516570 a named value's rows are kept with their own
+directory of cells, and a range is tested only in the probed cells. Rows are also screened by their
+[sketches](dense-sketches.md), so the gains below are of both together. One partition of two, with 10 million rows, under
+writes; µs, the median of three alternating runs.
+
+| Filter | Passing | Whole bitmaps | Only the probed cells |
+| --- | --- | --- | --- |
+| The largest courts | Over 5% | 2,433 | 894 |
+| Middling courts | About 1 to 5% | 2,076 | 779 |
+| Small courts | Under 1% | 1,830 | 718 |
+| 1 to 10 years | About 11% | 3,433 | 1,318 |
+
+| The ways, as they stand | Cost grows with | Best for |
+| --- | --- | --- |
+| Whole cells, testing good rows | The probed rows, and tests in inverse proportion to the share passing | No copy, and many matches |
+| Look up every match | The matches in all cells | Rare values and phrases |
+| A bitmap of the whole segment | The segment | Nothing; removed |
+| Test a column in the probed cells | The probed rows, at 1 or 2 bytes each | Ranges |
+| A value's own directory | The matches in the probed cells | Named values |
+| A value's own copy of the sketches | The same, with fewer misses | Not built: 18 more bytes a row for perhaps 4% of the stage |
+
+Rows whose fields might have changed used to be kept for a minute, for the sake of later pages, and sorted twice a second.
+Now only the living are, and a later page uses the lists of its own time.
+
+**Left to try.** A filtered search ranks all cells again on each shard, in about 30 µs, as the gateway's hint is too short for it.
