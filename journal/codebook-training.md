@@ -118,5 +118,16 @@ codebooks later. Every remaining hit had its old score and order, and nothing ne
 orthogonal at that width. On 600,000 rows, a search took 17 ms with those cells, and 0.17 ms with the 8,816 now allowed
 (89a60e6). Training and filing take 89 s instead of 36. Data with more clusters than cells will be as slow as before.
 
-**Misses.** A later seal lowers the best scores at a held commit, so a replay may probe
-further and find a neighbour that the first search missed; the replays above showed none.
+## Later seals
+
+A later seal lowered the best scores at a held commit, so a replay probed further, and could find a neighbour that the
+first search had missed. We knew, saw none in twenty replays, and let it be. That was wrong: the newcomer pushes out an
+unsealed hit. An outside check met it twice in about 8,900 replays, and sealing 20 near misses did it to 1 to 3% of searches.
+
+| Option | Verdict |
+| --- | --- |
+| Fix the rows by the pinned commits, and go further only if too few are left | Sealing a query's best 1,000 would leave the dregs of a narrow search. Not built |
+| Go further by an exact scan below a fixed score | Scans a whole partition whenever a gateway asks again in full. Not built |
+| Bands of scores, each from a search for four times as many | Chosen. The usual search is one pass as before. With the best 1,000 sealed, the test's recall is 0.99 |
+
+Near the end of a band, rows come from a search meant for fewer, so recall there is probably under 0.95. That was not measured.

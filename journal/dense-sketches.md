@@ -78,7 +78,9 @@ Mean µs for one partition, in three alternating runs of 9516570's parent and d0
 | | After | 381; 400; 426 | 332 | 605 | 996 | 1,126 | 0.973, 0.985 |
 
 The other columns are medians. That makes 0.96 to 1.07 ms at 20 million, so **0.9 was missed**. A real shard spends more
-than this benchmark in much the same proportions, probably because its caches are cold: FINAL
+than this benchmark in much the same proportions, probably because its caches are cold. At a million documents,
+on a machine with more runnable threads than cores, `tidemark bench` gave 0.89 ms for the stage, recall 0.976 unfiltered,
+0.988 filtered and 0.976 for fresh neighbours, and a top-10 overlap of 0.977.
 
 Recall on other shapes at d066c06, as the only partition, from 400 queries of each kind:
 

@@ -8,7 +8,7 @@ use std::{cmp::Ordering, collections::BinaryHeap, sync::Arc};
 use tidemark_core::{Commit, DocKey, Index, PerIndex};
 use tidemark_keyword::Ranking;
 use tidemark_segment::{Collector, Scored, Stopped};
-use tidemark_wire::shard::{Gather, LeftOut};
+use tidemark_wire::shard::{Gather, LeftOut, View};
 
 use super::{Reader, check, conditions::Conditions, scarce::Pass};
 use crate::{
@@ -57,6 +57,7 @@ impl PartialEq for Ranked {
 impl Eq for Ranked {}
 
 /// The best few, with the worst of them on top.
+#[derive(Clone)]
 struct Best {
     heap: BinaryHeap<Ranked>,
     capacity: usize,
@@ -80,6 +81,10 @@ impl Best {
     }
 }
 
+/// What a collector held at some moment.
+#[derive(Clone)]
+pub struct Held(f32, Best, PerIndex<Best>);
+
 pub struct StageCollector<'a, F> {
     pub(super) reader: &'a Reader<'a>,
     pub segments: &'a [Arc<Segment<F>>],
@@ -89,6 +94,8 @@ pub struct StageCollector<'a, F> {
     /// A test was cut short, so the list may be wrong.
     pub is_stopped: bool,
     pub pass: Pass,
+    /// How many of the dense rows offered were touched by seals after the pinned commits.
+    pub sealed_since: usize,
     threshold: f32,
     best: Best,
     /// By an index that lacks them.
@@ -111,26 +118,48 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             stop,
             is_stopped: false,
             pass: Pass::All,
+            sealed_since: 0,
             threshold: if request.depth == 0 { f32::INFINITY } else { f32::NEG_INFINITY },
             best: Best::new(request.depth),
             left_out: PerIndex::from_fn(|_| Best::new(request.candidates)),
         }
     }
 
-    /// Whether the row is of the kind that this pass is after.
+    pub fn depth(&self) -> usize {
+        self.best.capacity
+    }
+
+    pub fn held(&self) -> Held {
+        Held(self.threshold, self.best.clone(), self.left_out.clone())
+    }
+
+    pub fn go_back_to(&mut self, held: Held) {
+        Held(self.threshold, self.best, self.left_out) = held;
+    }
+
+    /// The view as it was before any later seal.
+    fn as_pinned(&self) -> View {
+        View { at: self.reader.view.at, seals: self.reader.view.at }
+    }
+
+    /// Whether the row is of the kind that this pass is after, but for seals after the pinned commits.
     pub fn is_eligible(&mut self, segment: usize, row: u32) -> bool {
         let segment = &self.segments[segment];
         segment.is_visible(row, self.reader.view.at[F::INDEX])
             && self
-                .judge(segment.ordinal(row), 0.0)
+                .judge(segment.ordinal(row), 0.0, self.as_pinned())
                 .is_some_and(|ranked| ranked.is_eligible() || matches!(self.pass, Pass::Plentiful(_)))
     }
 
     /// Takes a document that this stage's view holds. Returns it if it is eligible, or would be had the
     /// other indexes received it.
-    fn judge(&mut self, ordinal: Ordinal, score: f32) -> Option<Ranked> {
-        let document = self.reader.documents.table.sight(ordinal, &self.reader.view);
+    fn judge(&mut self, ordinal: Ordinal, score: f32, view: View) -> Option<Ranked> {
+        let table = &self.reader.documents.table;
+        let document = table.sight(ordinal, &view);
         let born = document.born;
+        if F::INDEX == Index::Dense && born.values().any(Option::is_none) {
+            self.sealed_since += usize::from(table.sight(ordinal, &self.as_pinned()).born != born);
+        }
         if born[F::INDEX].is_none() || self.same_revision && document.has_mixed_revisions {
             return None;
         }
@@ -210,7 +239,7 @@ impl<F: IndexFormat> Collector for StageCollector<'_, F> {
 
             for &(ordinal, score) in &visible[..count] {
                 if score >= self.threshold
-                    && let Some(ranked) = self.judge(ordinal, score)
+                    && let Some(ranked) = self.judge(ordinal, score, self.reader.view)
                 {
                     self.keep(ranked);
                 }

@@ -6,7 +6,7 @@ use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Matching, Subse
 use tidemark_wire::shard::DenseStage;
 
 use super::{
-    collector::StageCollector,
+    collector::{Held, StageCollector},
     scarce::{Pass, Scarcity},
 };
 use crate::{
@@ -55,11 +55,11 @@ pub fn search(
             Matching::only(Subset::new(segment, rows.ones().map(|row| row as u32).collect()))
         });
         let listing = Listing { cost: 0, known: Some(rare.collect()), look_up_after: None };
-        Dense { collector, listing: Some(listing) }.run(&search, &segments)?;
+        Dense::new(collector, Some(listing)).run(&search, &segments)?;
         collector.pass = Pass::Plentiful(scarcity.lacks_plenty);
     }
     let Some(conditions) = &mut collector.conditions else {
-        return Dense { collector, listing: None }.run(&search, &segments);
+        return Dense::new(collector, None).run(&search, &segments);
     };
 
     let matches = conditions.at_most()?;
@@ -70,7 +70,7 @@ pub fn search(
         let tested = rows * USUAL_PASSES / passes.max(USUAL_PASSES);
         if matches * POSITIONS_COST + passes * LOOK_UP_COST < tested * TEST_COST {
             let listing = Some(Listing::by_look_up(0));
-            return Dense { collector, listing }.run(&search, &segments);
+            return Dense::new(collector, listing).run(&search, &segments);
         }
     }
     let projections = store.projector.at(at.dense);
@@ -86,7 +86,7 @@ pub fn search(
     } else {
         Listing::by_look_up(matches * LOOK_UP_COST)
     };
-    Dense { collector, listing: Some(listing) }.run(&search, &segments)
+    Dense::new(collector, Some(listing)).run(&search, &segments)
 }
 
 /// How the rows that pass a search's conditions will be found, if they are asked for.
@@ -107,9 +107,15 @@ impl Listing<'_> {
 struct Dense<'c, 'a> {
     collector: &'c mut StageCollector<'a, DenseSegment>,
     listing: Option<Listing<'c>>,
+    /// From an earlier pass.
+    before: Held,
 }
 
-impl Dense<'_, '_> {
+impl<'c, 'a> Dense<'c, 'a> {
+    fn new(collector: &'c mut StageCollector<'a, DenseSegment>, listing: Option<Listing<'c>>) -> Self {
+        Self { before: collector.held(), collector, listing }
+    }
+
     fn run(mut self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
         if search.query.is_zero() {
             self.offer_lowest_keys(segments)
@@ -160,6 +166,18 @@ impl Collector for Dense<'_, '_> {
 impl DenseCollector for Dense<'_, '_> {
     fn eligible(&mut self, segment: usize, row: u32) -> bool {
         self.collector.is_eligible(segment, row)
+    }
+
+    fn depth(&self) -> usize {
+        self.collector.depth()
+    }
+
+    fn sealed_since(&self) -> usize {
+        self.collector.sealed_since
+    }
+
+    fn start_over(&mut self) {
+        self.collector.go_back_to(self.before.clone());
     }
 
     fn listing_cost(&self) -> Option<usize> {

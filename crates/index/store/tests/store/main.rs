@@ -6,6 +6,7 @@ mod history;
 mod model;
 mod queries;
 mod random;
+mod replays;
 mod retention;
 mod rot;
 mod scenarios;

@@ -10,11 +10,13 @@ const LEAST_K: usize = 8;
 const SHARE_MARGIN: f64 = 2.0;
 
 pub(super) struct Leaders {
-    /// Descending, and at most `kept`.
+    /// Descending, and at most `tracked`.
     scores: Vec<f32>,
     /// This partition's share of the candidates.
     k: usize,
+    /// The most of them that it is likely to have.
     kept: usize,
+    tracked: usize,
     /// How many more eligible rows must be seen before the search is surely not short.
     lacking: usize,
 }
@@ -28,18 +30,30 @@ pub(crate) fn share_of(best: usize, slots: SlotRange) -> usize {
     ((best as f64 * part_of_all(slots)).ceil() as usize).max(LEAST_K)
 }
 
+/// How many of its best rows a partition may put forward from a search for the cluster's `best`. It is more than
+/// a gateway first asks for, with room for a few to be sealed.
+pub(super) fn trusted_rows(best: usize, slots: SlotRange) -> usize {
+    let (part, share) = (part_of_all(slots), best as f64 * part_of_all(slots));
+    (1.1 * share + 2.0 * SHARE_MARGIN * (share * (1.0 - part)).sqrt()).ceil() as usize + LEAST_K
+}
+
 impl Leaders {
     /// Follows this partition's share of the cluster's `best`, and counts eligible rows up to `candidates`.
     pub fn new(best: usize, candidates: usize, slots: SlotRange) -> Self {
         let (part, k) = (part_of_all(slots), share_of(best, slots));
         let share = best as f64 * part;
         let kept = ((share + SHARE_MARGIN * (share * (1.0 - part)).sqrt()).ceil() as usize).max(k);
-        Self { scores: Vec::with_capacity(kept + 1), k, kept, lacking: candidates }
+        Self { scores: Vec::with_capacity(kept + 1), k, kept, tracked: kept, lacking: candidates }
+    }
+
+    /// Also follows the best `count` scores, for [`Self::lowest`].
+    pub fn tracking(self, count: usize) -> Self {
+        Self { tracked: count.max(self.kept), ..self }
     }
 
     /// Follows nothing, for a scan that has no decision to make.
     pub fn none() -> Self {
-        Self { scores: Vec::new(), k: 0, kept: 0, lacking: 0 }
+        Self { scores: Vec::new(), k: 0, kept: 0, tracked: 0, lacking: 0 }
     }
 
     /// The middle and last of the k best scores, once there are k.
@@ -49,8 +63,22 @@ impl Leaders {
 
     /// A row that scores no more than this is unlikely to be among the cluster's best.
     pub fn least(&self) -> f32 {
-        let last = |last| self.scores.get(last).copied().unwrap_or(f32::NEG_INFINITY);
-        self.kept.checked_sub(1).map_or(f32::INFINITY, last)
+        self.score_at(self.kept)
+    }
+
+    /// A row that scores no more than this changes none of the scores.
+    pub fn gate(&self) -> f32 {
+        self.score_at(self.tracked)
+    }
+
+    /// The last of the scores followed, however few there are.
+    pub fn lowest(&self) -> f32 {
+        self.score_at(self.scores.len().max(1))
+    }
+
+    fn score_at(&self, rank: usize) -> f32 {
+        let score = |place| self.scores.get(place).copied().unwrap_or(f32::NEG_INFINITY);
+        rank.checked_sub(1).map_or(f32::INFINITY, score)
     }
 
     pub fn lacking(&self) -> usize {
@@ -58,13 +86,13 @@ impl Leaders {
     }
 
     pub fn wants(&self, score: f32) -> bool {
-        self.lacking > 0 || score > self.least()
+        self.lacking > 0 || score > self.gate()
     }
 
-    /// Takes an eligible row's score, or any number below [`Self::least`] if it is below that.
+    /// Takes an eligible row's score, or any number below [`Self::gate`] if it is below that.
     pub fn add(&mut self, score: f32) {
         self.lacking = self.lacking.saturating_sub(1);
         self.scores.insert(self.scores.partition_point(|&other| other >= score), score);
-        self.scores.truncate(self.kept);
+        self.scores.truncate(self.tracked);
     }
 }

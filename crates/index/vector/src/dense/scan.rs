@@ -4,7 +4,7 @@
 //! plane, its fine plane, and the collector's tests. Rows wait between steps, so that their cache misses
 //! overlap, and reach the collector best first, so that its threshold rises after the fewest tests.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, ops::Range};
 
 use tidemark_segment::{Scored, Stopped};
 
@@ -28,6 +28,8 @@ const CHECK_BYTES: usize = 1 << 20;
 /// Testing a hopeful row takes about as long as scoring this many bytes.
 const HOPEFUL_BYTES: usize = 1024;
 
+pub(super) const ALL_SCORES: Range<f32> = f32::NEG_INFINITY..f32::INFINITY;
+
 /// A row that could matter, going by its coarse plane.
 #[derive(Clone, Copy)]
 struct Hopeful {
@@ -40,6 +42,8 @@ struct Hopeful {
 pub(super) struct Scan<'a, C> {
     pub collector: &'a mut C,
     pub leaders: Leaders,
+    /// Only rows with these scores are offered.
+    pub band: Range<f32>,
     /// How many rows the collector has been given to test.
     pub tested: usize,
     /// If a row may be listed twice: those that have been tested.
@@ -64,13 +68,13 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         query: &Vectors,
         width: usize,
         segments: &'a [&'a DenseSegment],
-        leaders: Leaders,
         collector: &'a mut C,
     ) -> Self {
         let (query, query_scale) = query.first(width);
         Self {
             collector,
-            leaders,
+            leaders: Leaders::none(),
+            band: ALL_SCORES,
             tested: 0,
             seen: None,
             segments,
@@ -84,6 +88,12 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             passed: vec![Vec::new(); segments.len()],
             hopeful: Vec::with_capacity(MOST_HOPEFUL + BLOCK_ROWS),
         }
+    }
+
+    /// Begins a pass over the rows.
+    pub fn begin(&mut self, leaders: Leaders, band: Range<f32>) {
+        (self.leaders, self.band, self.bar) = (leaders, band, None);
+        self.seen.iter_mut().for_each(HashSet::clear);
     }
 
     /// From now on, skips rows whose sketches do not put them this far above the centres of their cells.
@@ -129,7 +139,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 
     /// A row that scores less matters neither to the collector nor to the leaders' scores.
     fn score_gate(&self) -> f32 {
-        self.collector.threshold().min(self.leaders.least())
+        self.collector.threshold().max(self.band.start).min(self.leaders.gate())
     }
 
     /// A row that scores less need not even be counted.
@@ -231,7 +241,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             }
             let score =
                 if hopeful.at_most < self.score_gate() { hopeful.at_most } else { self.score(hopeful) };
-            if score >= self.collector.threshold() {
+            if score >= self.collector.threshold() && self.band.contains(&score) {
                 self.collector.offer(place, &[Scored { row, score }]);
             }
             if self.leaders.wants(score) && self.collector.eligible(place, row) {

@@ -4,19 +4,28 @@
 //! choices rest on two facts: the best scores among the eligible rows of the set so far, and whether those rows
 //! number `candidates`. They say whether to go on, and what a row's sketch must promise for it to join the set.
 //! Both follow from the query and the pinned commits. Segment layout, dead rows, the gateway's hints and the
-//! collector's depth have no say.
+//! collector's depth have no say. Nor have later seals: their rows count as eligible here, and the collector
+//! drops them.
+//!
+//! If it drops many, the set's next best are too poor a guess. So the set serves only a **band** of scores, down to
+//! a fixed rank, and a search for four times as many serves the next band. A neighbour that the first search missed
+//! stays missed, and so never displaces a hit. The bands too follow from the query and the pinned commits.
 //!
 //! **How** it finds those rows is then free to depend on anything. It scans whole cells and tests the few rows
 //! that score well, or gets the set of rows that pass the filter and scores only those.
 
 use std::ops::Range;
 
-use tidemark_core::SlotRange;
+use tidemark_core::{SLOTS, SlotRange};
 use tidemark_segment::{Collector, Stopped};
 
 use super::{
-    DenseSegment, Matching, PROMISED_CANDIDATES, directory::CellSet, layer::Layer, leaders::Leaders,
-    matching::Lists, scan::Scan,
+    DenseSegment, Matching, PROMISED_CANDIDATES,
+    directory::CellSet,
+    layer::Layer,
+    leaders::{Leaders, trusted_rows},
+    matching::Lists,
+    scan::{ALL_SCORES, Scan},
 };
 use crate::{Codebooks, Filing, Generation, Probes, Vectors};
 
@@ -25,10 +34,24 @@ const USUAL_SCAN: usize = 24;
 /// Testing a row against a filter takes about as long as scanning this many.
 const TEST_COST: usize = 24;
 
+/// Each band's search is for this many times as many rows as the last.
+const BAND_GROWTH: usize = 4;
+/// Past this many, following the best scores takes longer than scoring every row, so the last band is exact.
+const MOST_BANDED: usize = 10_000;
+
 /// What the dense stage asks of the store, beyond collecting.
 pub trait DenseCollector: Collector {
-    /// Whether the row may become a candidate: in every pinned view, unsealed and passing the filter.
+    /// Whether the row is in every pinned view, passes the filter, and was not sealed by the pinned commits.
     fn eligible(&mut self, segment: usize, row: u32) -> bool;
+
+    /// How many rows it keeps.
+    fn depth(&self) -> usize;
+
+    /// No fewer than the eligible rows that it has been offered, and has dropped because of later seals.
+    fn sealed_since(&self) -> usize;
+
+    /// Forgets the rows that this search has offered.
+    fn start_over(&mut self);
 
     /// Says that these rows, each with its segment, are about to be offered or tested one by one.
     fn expect(&mut self, _rows: impl Iterator<Item = (usize, u32)> + Clone) {}
@@ -71,19 +94,10 @@ impl DenseSearch<'_> {
         };
         let rows: usize = segments.iter().map(|segment| segment.rows() as usize).sum();
         let listing_cost = collector.listing_cost();
-        // The reach is fitted for no fewer than were promised, so a search for fewer goes as far as that would.
-        let newest = self.codebooks.get(&self.filing.newest());
-        let least = if newest.is_some_and(|newest| newest.has_sketches()) { PROMISED_CANDIDATES } else { 0 };
-        let candidates = self.candidates as usize;
-        let (leaders, lists_at_once) = match self.exact {
-            true => (Leaders::none(), listing_cost.is_some_and(|cost| cost < rows / 2)),
-            false => (
-                Leaders::new(candidates.max(least), candidates, self.slots),
-                listing_cost.is_some_and(|cost| cost * USUAL_SCAN < rows),
-            ),
-        };
+        let lists_at_once = listing_cost
+            .is_some_and(|cost| if self.exact { cost < rows / 2 } else { cost * USUAL_SCAN < rows });
         let mut rounds = Rounds {
-            scan: Scan::new(self.query, width, segments, leaders, collector),
+            scan: Scan::new(self.query, width, segments, collector),
             segments,
             rows_before_listing: listing_cost.filter(|_| !self.exact),
             matching: segments.iter().map(|_| Matching::default()).collect(),
@@ -92,9 +106,59 @@ impl DenseSearch<'_> {
         if lists_at_once {
             rounds.list_matches();
         }
-        if self.exact {
-            return rounds.scan(None);
+        if self.exact { rounds.scan_all(ALL_SCORES) } else { self.approximate(&mut rounds) }
+    }
+
+    fn approximate(&self, rounds: &mut Rounds<'_, impl DenseCollector>) -> Result<(), Stopped> {
+        let (candidates, depth) = (self.candidates as usize, rounds.scan.collector.depth());
+        let (mut best, mut trusted) = match self.codebooks.get(&self.filing.newest()) {
+            // The reach is fitted for no fewer than were promised, so a search for fewer goes as far as that would.
+            Some(newest) if newest.has_sketches() => {
+                let best = candidates.max(PROMISED_CANDIDATES);
+                (best, trusted_rows(best, self.slots))
+            }
+            _ => (candidates, trusted_rows(candidates, SlotRange { start: 0, end: SLOTS })),
+        };
+
+        // Nearly always, one pass shows that all that is wanted lies in the first band.
+        self.pass(rounds, Leaders::new(best, candidates, self.slots), ALL_SCORES)?;
+        let sealed = rounds.scan.collector.sealed_since();
+        let has_enough = rounds.is_full() || sealed == 0 && depth <= candidates;
+        if rounds.scan.leaders.lacking() > 0 || has_enough && depth + sealed <= trusted {
+            return Ok(());
         }
+
+        rounds.scan.collector.start_over();
+        let (mut least_rows, mut above) = (candidates, f32::INFINITY);
+        while rounds.scan.collector.threshold() < above {
+            if best > MOST_BANDED {
+                rounds.scan_all(f32::NEG_INFINITY..above)?;
+                break;
+            }
+            let leaders = || Leaders::new(best, least_rows, self.slots);
+            self.pass(rounds, leaders().tracking(trusted), f32::INFINITY..f32::INFINITY)?;
+            let found = &rounds.scan.leaders;
+            let lowest = if found.lacking() > 0 { f32::NEG_INFINITY } else { found.lowest().min(above) };
+            self.pass(rounds, leaders(), lowest..above)?;
+            best = BAND_GROWTH * best.max(1);
+            (trusted, least_rows, above) = (trusted_rows(best, self.slots), best, lowest);
+        }
+        // So much is sealed that only the neighbours that were missed can keep the list from being short.
+        if !rounds.is_full() && depth <= candidates {
+            rounds.scan.collector.start_over();
+            return rounds.scan_all(ALL_SCORES);
+        }
+        Ok(())
+    }
+
+    /// Probes as these leaders call for, and offers the rows whose scores are in the band.
+    fn pass(
+        &self,
+        rounds: &mut Rounds<'_, impl DenseCollector>,
+        leaders: Leaders,
+        band: Range<f32>,
+    ) -> Result<(), Stopped> {
+        rounds.scan.begin(leaders, band);
         let layer = |(generation, reach)| Layer::new(self, generation, reach);
         rounds.probe(&mut self.filing.reaches().map(layer).collect::<Vec<_>>())
     }
@@ -111,6 +175,10 @@ struct Rounds<'a, C> {
 }
 
 impl<C: DenseCollector> Rounds<'_, C> {
+    fn is_full(&self) -> bool {
+        self.scan.collector.threshold() > f32::NEG_INFINITY
+    }
+
     /// It ends with `candidates` eligible rows or all of them, so the cluster's list cannot be short even if no
     /// other partition has any.
     fn probe(&mut self, layers: &mut [Layer<'_>]) -> Result<(), Stopped> {
@@ -147,6 +215,11 @@ impl<C: DenseCollector> Rounds<'_, C> {
         let centres = layer.sketched_centres_at_most(levels).filter(|_| leaders.lacking() == 0);
         self.scan.screen_for(centres.map(|centres| f64::from(leaders.least()) - centres));
         self.scan(Some((layer.generation, &cells)))
+    }
+
+    fn scan_all(&mut self, band: Range<f32>) -> Result<(), Stopped> {
+        self.scan.begin(Leaders::none(), band);
+        self.scan(None)
     }
 
     /// Scans these cells, or all.

@@ -52,6 +52,8 @@ pub struct Search<'a> {
     pub depth: usize,
     /// The eligible documents, if not all are.
     pub eligible: Option<&'a FixedBitSet>,
+    /// Eligible documents that were sealed after the pinned commits.
+    pub sealed: Option<&'a FixedBitSet>,
     /// What the search is told that listing them costs.
     pub listing_cost: Option<usize>,
 }
@@ -66,6 +68,7 @@ impl<'a> Search<'a> {
             partitions: 1,
             depth: 100,
             eligible: None,
+            sealed: None,
             listing_cost: None,
         }
     }
@@ -181,7 +184,7 @@ impl Partition {
     pub fn search(&self, search: Search<'_>) -> Vec<(f32, u32)> {
         let Search { query, probes, exact, candidates, .. } = search;
         let slots = SlotRange::of_partition(0, search.partitions);
-        let mut top = Top { partition: self, search, best: Vec::new() };
+        let mut top = Top { partition: self, search, best: Vec::new(), sealed_since: 0 };
         DenseSearch {
             query,
             probes,
@@ -228,6 +231,7 @@ struct Top<'a> {
     partition: &'a Partition,
     search: Search<'a>,
     best: Vec<(f32, u32)>,
+    sealed_since: usize,
 }
 
 impl Collector for Top<'_> {
@@ -239,6 +243,10 @@ impl Collector for Top<'_> {
         for &Scored { row, score } in rows {
             if score >= self.threshold() && self.eligible(segment, row) {
                 let document = self.partition.segments[segment].1[row as usize];
+                if self.search.sealed.is_some_and(|sealed| sealed.contains(document as usize)) {
+                    self.sealed_since += 1;
+                    continue;
+                }
                 let place = self.best.partition_point(|&(s, d)| s > score || s == score && d < document);
                 self.best.insert(place, (score, document));
                 self.best.truncate(self.search.depth);
@@ -256,6 +264,18 @@ impl DenseCollector for Top<'_> {
         let document = self.partition.segments[segment].1[row as usize];
         self.search.eligible.is_none_or(|set| set.contains(document as usize))
             && self.partition.live_document(segment, row).is_some()
+    }
+
+    fn depth(&self) -> usize {
+        self.search.depth
+    }
+
+    fn sealed_since(&self) -> usize {
+        self.sealed_since
+    }
+
+    fn start_over(&mut self) {
+        self.best.clear();
     }
 
     fn listing_cost(&self) -> Option<usize> {

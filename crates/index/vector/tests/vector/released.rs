@@ -71,6 +71,6 @@ fn whole_cells_give_their_recorded_answers() {
 fn sketches_give_their_recorded_answers() {
     assert_eq!(
         [answers([1, 2]), answers([2, 2])],
-        [(177, 14_323_738_464_535_244_165), (190, 7_617_429_337_164_050_308)]
+        [(150, 10_009_633_462_087_596_623), (132, 14_261_998_542_725_838_085)]
     );
 }

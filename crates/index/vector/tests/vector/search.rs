@@ -7,7 +7,7 @@ use tidemark_vector::{Corpus, Directive, Effect, Filing, Generation, Reach, Samp
 
 use crate::{
     Topics, noise,
-    partition::{Partition, Search},
+    partition::{Partition, Search, recall},
 };
 
 const DIMS: usize = 20;
@@ -146,4 +146,49 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
 
     assert!(matches!(Filing::default().apply(&newer_directive.into(), DIMS), Effect::Unreadable(2)));
     assert!(matches!(Filing::default().apply(&install.encode(), DIMS), Effect::Unreadable(9)));
+}
+
+#[test]
+fn later_seals_only_remove_hits_and_the_list_stays_full_and_good() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let topics = Topics::new(random, DIMS, 60);
+    let mut partition = Partition::new(DIMS);
+    partition.add(&topics.vectors(random, DOCUMENTS, 0.8), true);
+    partition.apply(&install(&partition, 1, 256));
+    partition.apply(&move_to(1, 256));
+
+    let (mut inexact, mut recalls) = (0, Vec::new());
+    for (number, query) in topics.queries(random, 200).iter().enumerate() {
+        let (candidates, partitions, depth) =
+            [(100, 1, 100), (10, 1, 10), (100, 2, 70), (100, 16, 17)][number % 4];
+        let hints = partition.hints(query);
+        let search = Search { candidates, partitions, depth, probes: &hints, ..Search::new(query) };
+        let truth = partition.search(Search { exact: true, depth: 1000, ..search });
+        let (mut sealed, mut hits) = (FixedBitSet::with_capacity(DOCUMENTS), partition.search(search));
+        inexact += usize::from(hits != truth[..depth]);
+        // Near misses, then more and more of the best, and in the end all of the best thousand.
+        for (ranks, share) in [(depth..depth + 30, 1.0), (0..200, 0.1), (0..400, 0.6), (0..1000, 1.0)] {
+            sealed
+                .extend(truth[ranks].iter().map(|hit| hit.1 as usize).filter(|_| random.random_bool(share)));
+            hits.retain(|hit| !sealed.contains(hit.1 as usize));
+            let search = Search { sealed: Some(&sealed), ..search };
+            let later = partition.search(search);
+            assert!(later.len() == depth && later.starts_with(&hits), "query {number}, share {share}");
+            assert_eq!(partition.search(Search { depth: 5, ..search }), later[..5]);
+            hits = later;
+        }
+        recalls.push(recall(&partition, &[Search { sealed: Some(&sealed), ..search }]));
+
+        // Only the neighbours that were missed, and a few far rows, are left.
+        let first = partition.search(search);
+        sealed.insert_range(5..);
+        truth[..depth]
+            .iter()
+            .filter(|hit| !first.contains(hit))
+            .for_each(|hit| sealed.remove(hit.1 as usize));
+        let left = partition.search(Search { sealed: Some(&sealed), ..search });
+        assert_eq!(left.len(), sealed.count_zeroes(..).min(depth));
+    }
+    let mean = recalls.iter().sum::<f64>() / recalls.len() as f64;
+    assert!(inexact > 30 && mean >= 0.95, "{inexact} were inexact, and recall after sealing is {mean}");
 }
