@@ -165,6 +165,8 @@ class LargeJudge(Judge):
         if all_own and not sealed[[*before, *now]].any():
             kind = "identical_approximate" if record["request"].get("exact") is False else "identical"
             yield f"repeatable.{kind}", first["answer"]["hits"] == record["answer"]["hits"], first["n"]
+        for doc in before:
+            yield "repeatable.less_sealed", doc in now or sealed[doc], (doc, first["n"])
         for doc in before.keys() & now.keys():
             pairs = zip(before[doc]["scores"].values(), now[doc]["scores"].values(), strict=True)
             yield (

@@ -131,6 +131,7 @@ LARGE_LIES: dict[str, Lie] = {
     ),
     "full.recall": in_hits(lambda hits: hits.__delitem__(slice(30))),
     "full.tie_order": in_hits(list.reverse, "repeats"),
+    "repeatable.less_sealed": LIES["repeatable.less_sealed"],
     "repeatable.identical_approximate": LIES["repeatable.identical"],
     "repeatable.bits": in_hits(
         lambda hits: hits[0]["scores"].update(dense=hits[0]["scores"]["dense"] + 1e-7), "repeats"
