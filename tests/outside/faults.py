@@ -1,134 +1,38 @@
-"""Runs drive.py against a cluster of local processes while they are killed, paused and lose disks."""
+"""Runs the drivers against local nodes while they are killed, paused, cut off and lose disks."""
 
 import argparse
+import itertools
 import json
 import os
-import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
-import urllib.request
-from collections import Counter
-from dataclasses import dataclass
 from pathlib import Path
 
-from corpus import INDEXES, Json
+from corpus import INDEXES
+from nodes import RECOVERY_SECONDS, STATUS_SECONDS, Cluster, Layout, Node
 
-LOGS, PARTITIONS, REPLICAS, GATEWAYS = 3, 2, 3, 2
-RECOVERY_SECONDS = 120
-# Long enough that the status no longer shows what a node was before its fault.
-STATUS_SECONDS = 4
 # Enough that a search soon reads one, and few enough that most reads before it are sound.
 ROTTEN_BITS = 40
 DISK_FAULTS = ("empty", "old", "flip", "flip_live", "truncate")
 PROCESS_FAULTS = ("kill", "pause", "kill_leader", "pause_leader", "kill_many", "pause_many", "kill_all")
-FAULTS = (*DISK_FAULTS, *PROCESS_FAULTS, "rot", "betray_old", "betray_empty", "betray_truncate")
+NETWORK_FAULTS = ("cut", "cut_leader", "cut_many", "deaf", "mute_leader", "slow", "slow_many")
+# In seconds. Most are small, because after a large one staleness is overstated too far to be tested.
+CLOCK_LEADS = (0, 0, 0, 0, 1, -1, 3, -3)
+FAULTS = (
+    *DISK_FAULTS,
+    *PROCESS_FAULTS,
+    *NETWORK_FAULTS,
+    "rot",
+    "betray_old",
+    "betray_empty",
+    "betray_truncate",
+)
 
 
-def free_address(host: str) -> str:
-    with socket.create_server((host, 0)) as listener:
-        return f"{host}:{listener.getsockname()[1]}"
-
-
-@dataclass
-class Node:
-    role: str
-    address: str
-    folder: Path
-    command: list[str]
-    process: subprocess.Popen[bytes] | None = None
-
-    def start(self) -> None:
-        with self.folder.with_suffix(".log").open("a") as log:
-            self.process = subprocess.Popen(self.command, stdout=log, stderr=log)
-
-    def signal(self, number: int) -> None:
-        if self.process:
-            self.process.send_signal(number)
-
-    def kill(self) -> None:
-        if self.process:
-            self.process.kill()
-            self.process.wait()
-            self.process = None
-
-    def back_up(self) -> None:
-        """Copies the folder as a power cut would leave it."""
-        shutil.rmtree(self.folder.with_suffix(".old"), ignore_errors=True)
-        self.signal(signal.SIGSTOP)
-        time.sleep(0.2)
-        shutil.copytree(self.folder, self.folder.with_suffix(".old"))
-        self.signal(signal.SIGCONT)
-
-
-class Cluster:
-    def __init__(self, binary: str, folder: Path, host: str, seed: int, shards: int) -> None:
-        self.binary, self.rng, self.nodes, self.urls = binary, random.Random(seed), [], []
-        self.counts: Counter[str] = Counter()
-        roles = ["log"] * LOGS + ["shard"] * shards + ["gateway"] * GATEWAYS
-        addresses = [free_address(host) for _ in roles]
-        self.join = ",".join(addresses[:LOGS])
-        for number, (role, address) in enumerate(zip(roles, addresses, strict=True)):
-            data = folder / f"{role}-{number}"
-            command = [
-                binary,
-                "node",
-                "--role",
-                role,
-                "--data",
-                str(data),
-                "--listen",
-                address,
-                "--join",
-                self.join,
-            ]
-            if role == "gateway":
-                command += ["--http", free_address(host)]
-                self.urls.append(f"http://{command[-1]}")
-            self.nodes.append(Node(role, address, data, command))
-
-    def start(self) -> None:
-        self.start_stopped()
-        sizes = ["--partitions", str(PARTITIONS), "--replicas", str(REPLICAS)]
-        subprocess.run([self.binary, "init", "--join", self.join, *sizes], check=True)
-        self.recover()
-        for node in self.nodes:
-            node.back_up()
-
-    def start_stopped(self) -> None:
-        for node in self.nodes:
-            if node.process and node.process.poll() is not None:
-                self.note(
-                    f"exit {node.role}", f"{node.folder.name} ended itself with {node.process.returncode}"
-                )
-                node.process = None
-            if not node.process:
-                node.start()
-
-    def status(self) -> Json:
-        try:
-            with urllib.request.urlopen(f"{self.rng.choice(self.urls)}/v1/status", timeout=5) as response:
-                return json.load(response)
-        except OSError:
-            return {"nodes": [], "indexes": {}}
-
-    def recover(self) -> None:
-        """Waits until every node is ready, since the promises allow one lost disk at a time."""
-        deadline = time.monotonic() + RECOVERY_SECONDS
-        while time.monotonic() < deadline:
-            self.start_stopped()
-            time.sleep(STATUS_SECONDS)
-            if [node["state"] for node in self.status()["nodes"]] == ["ready"] * len(self.nodes):
-                return
-        raise SystemExit(f"the cluster did not recover: {self.status()}")
-
-    def note(self, kind: str, detail: str) -> None:
-        self.counts[kind] += 1
-        print(f"{time.monotonic():.1f} {time.strftime('%X')} {kind}: {detail}", flush=True)
-
+class Ordeal(Cluster):
     def victims(self, fault: str) -> list[Node]:
         if fault.endswith("_all"):
             return self.nodes
@@ -147,6 +51,9 @@ class Cluster:
         if fault.startswith("betray"):
             self.betray(victims[0], fault.removeprefix("betray_"))
             victims = []
+        if fault in NETWORK_FAULTS:
+            self.disturb(fault.split("_")[0], {node.address for node in victims})
+            victims = []
         if fault == "rot":
             self.rot(victims.pop())
         if fault == "flip_live":
@@ -164,6 +71,21 @@ class Cluster:
             node.signal(signal.SIGCONT)
         self.recover()
         self.rng.choice(self.nodes).back_up()
+
+    def disturb(self, how: str, side: set[str]) -> None:
+        outward = set(itertools.product(side, {node.address for node in self.nodes} - side))
+        inward = {(other, own) for own, other in outward}
+        cut = {"cut": outward | inward, "mute": outward, "deaf": inward, "slow": set()}[how]
+        self.network.disturb(cut, side if how == "slow" else set(), self.rng.choice((2, 5, 10, 15)))
+
+    def skew_clocks(self, leads: tuple[int, ...]) -> None:
+        """Sets each clock by itself or, one time in four, all alike, so that no vote can tell."""
+        chosen = self.rng.choices(leads, k=len(self.nodes))
+        chosen = chosen[:1] * len(chosen) if self.rng.random() < 0.25 else chosen
+        for node, lead in zip(self.nodes, chosen, strict=True):
+            node.set_clock(lead)
+        self.note("clocks", str(chosen))
+        time.sleep(2)
 
     def betray(self, node: Node, fault: str) -> None:
         """The node takes writes that a peer misses, then returns without them while only that peer is up."""
@@ -218,39 +140,45 @@ class Cluster:
         node.signal(signal.SIGCONT)
 
 
-def drive(script: str, history: Path, urls: str, seconds: str, *rest: str) -> subprocess.Popen[bytes]:
+def drive(script: str, history: Path, access: list[str], seconds: str, *rest: str) -> subprocess.Popen[bytes]:
     program = [sys.executable, Path(__file__).with_name(script), history]
-    return subprocess.Popen([*program, "--url", urls, "--seconds", seconds, *rest], stdout=subprocess.PIPE)
+    return subprocess.Popen([*program, *access, "--seconds", seconds, *rest], stdout=subprocess.PIPE)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to drive.py.")
     parser.add_argument("binary", help="the tidemark program")
     parser.add_argument("folder", type=Path, help="a new folder for data, logs and history.jsonl.gz")
-    parser.add_argument("--host", default="127.0.0.1", help="a loopback address")
+    parser.add_argument("--host", default=Layout.host, help="a loopback address")
+    parser.add_argument("--logs", type=int, choices=(3, 5), default=Layout.logs)
+    parser.add_argument("--faketime", metavar="LIBRARY", help="libfaketimeMT.so.1, to make clocks wrong")
     parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
-    parser.add_argument("--shards", type=int, default=PARTITIONS * REPLICAS, help="over 6 makes relay trees")
+    parser.add_argument("--shards", type=int, default=Layout.shards, help="over 6 makes relay trees")
     parser.add_argument("--large", action="store_true", help="also run drive_large.py, into large.jsonl.gz")
     options, rest = parser.parse_known_args()
     options.folder.mkdir(parents=True)
-    cluster = Cluster(options.binary, options.folder, options.host, options.seed, options.shards)
+    layout = Layout(options.logs, options.shards, options.host, options.faketime)
+    cluster = Ordeal(os.path.abspath(options.binary), options.folder, layout, options.seed)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     drivers = []
     try:
         cluster.start()
-        urls = ",".join(cluster.urls)
-        print(urls, flush=True)
+        access = cluster.client_options()
+        print(*access, flush=True)
         if options.large:
             longest = str(options.seconds + 2 * RECOVERY_SECONDS)
-            drivers.append(drive("drive_large.py", options.folder / "large.jsonl.gz", urls, longest))
+            drivers.append(drive("drive_large.py", options.folder / "large.jsonl.gz", access, longest))
             drivers[0].stdout.readline()
-        drivers.append(drive("drive.py", options.folder / "history.jsonl.gz", urls, "inf", *rest))
+        drivers.append(drive("drive.py", options.folder / "history.jsonl.gz", access, "inf", *rest))
         end = time.monotonic() + options.seconds
         faults: list[str] = []
         while time.monotonic() < end:
             faults = faults or cluster.rng.sample(options.faults, len(options.faults))
+            if options.faketime and cluster.rng.random() < 0.5:
+                is_late = end - time.monotonic() < options.seconds / 5
+                cluster.skew_clocks((*CLOCK_LEADS, 60, -60) if is_late else CLOCK_LEADS)
             cluster.inflict(faults.pop())
         cluster.inflict("kill_all")
         for driver in drivers:

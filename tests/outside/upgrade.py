@@ -4,6 +4,7 @@ Each replay is made once for each replica, with the others stopped. judge_large.
 """
 
 import itertools
+import os
 import sys
 import time
 from pathlib import Path
@@ -11,7 +12,7 @@ from pathlib import Path
 from corpus import Json
 from drive import pinned, supervise
 from drive_large import HOLD_SECONDS, LargeRun, arguments, begin, query
-from faults import PARTITIONS, REPLICAS, Cluster
+from nodes import REPLICAS, Cluster, Layout
 
 SEARCHES, WORK_SECONDS, CODEBOOK_SECONDS = 400, 25, 180
 
@@ -64,14 +65,13 @@ def work(run: LargeRun) -> None:
 def main() -> None:
     if len(sys.argv) != 4:
         raise SystemExit("usage: upgrade.py OLD_PROGRAM NEW_PROGRAM NEW_FOLDER")
-    old, new, folder = sys.argv[1], sys.argv[2], Path(sys.argv[3])
+    old, new, folder = os.path.abspath(sys.argv[1]), os.path.abspath(sys.argv[2]), Path(sys.argv[3])
     folder.mkdir(parents=True)
-    cluster = Cluster(old, folder, "127.0.0.1", 1, PARTITIONS * REPLICAS)
+    cluster = Cluster(old, folder, Layout(), 1)
     try:
         cluster.start()
         settings = [
-            "--url",
-            ",".join(cluster.urls),
+            *cluster.client_options(),
             "--no-watermarks",
             "--documents",
             "100000",
