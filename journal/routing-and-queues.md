@@ -41,7 +41,7 @@ not separate the two.
 In a keyword burst, the fastest machine kept up with the log and the other two did not. They left the rotation, and two
 thirds of the searches were shed while they stood nearly idle. While a partition is crowded, its replicas may now trail
 by 3 s. That cut exits from 19 to 3-5 a second, and exposed the next cost: a search pinned that far back scored every row
-of the segments born since, and was 2.4 times dearer until those were skipped (8a6dc7c).
+of the segments born since, and was 2.4 times dearer until those were skipped (a612fcb).
 
 ## Packets
 
