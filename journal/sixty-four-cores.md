@@ -34,16 +34,34 @@ to have three that were a quarter slower, and it was saturated while the others 
 which one keyword thread for each partition limits. Its slower replicas were still applying the load two minutes after
 the fastest had finished, and a run started then sent every search to one replica.
 
-The same thread makes it lose in a keyword burst, which it can't follow. Applying a partition's keyword commits on
-several threads would mend both, and has not been built.
+Keyword commits are now applied on several threads, which took a load from about 350 s to 200.
 
 The layouts ran on different machines, so part of the gap may be the machines'.
+
+## The disks decide
+
+The workload's deletes often pick a document that is already gone, so 30 minutes take the corpus from 20 to about 24.5
+million. Half of that is 22 GiB, and a machine had 24. So we tried three partitions, on the same 64 cores:
+
+| Layout | Machines | Seen |
+| --- | --- | --- |
+| 2 x 3 | Six shards of 8 cores; three of 5-6 cores, each a log node and a gateway | The second three use 9 of their 16 cores. Writes acknowledged in 55-100 ms |
+| 3 x 3 | A shard on all nine, beside the log nodes and gateways | No idle machines, but writes acknowledged in 150-300 ms, and a search p99 near 150 ms well below capacity |
+
+Sharing was a mistake here. The 5-core machines had 20 GB for 12 GB of files, the log and the merges' output, and paged.
+A machine with every core busy also stalls now and then, which a replica can hide and a gateway cannot. And a gather
+cost little less in a third of the corpus than in a half. The plan for the last run was therefore 2 x 3, with the dense
+index on a second disk. We lost the machines before it, so the final code has not run on 64 cores.
+
+The machines differed more than we had thought: 1.7 to 3.6 million reads a second for each core, in a small test of memory
+with all cores busy. The slowest was in the partition that shed at 6,000/s, while the other two partitions were about
+two thirds busy. Routing evens out a partition's own replicas, but nothing places replicas by speed.
 
 ## Wrong guesses
 
 - **That replicas were dropping out of the rotation for being a beat behind.** We quadrupled the tolerance, from 75 to
   300 ms, and alternated the two at 2,800/s. It answered 2,070 and 2,210 a second, against 2,510 and 2,280 before.
-  The slow partition was the cause.
+  The slow partition was the cause then. With that gone, [the tolerance did matter](routing-and-queues.md).
 - **That the cores were ours.** Between these machines, traffic passes through a tunnel that runs on the same cores. It
   took about 12 of the 64: 0.45 on a shard, 0.7 on a log node, 0.9 on a gateway.
 - **That a kernel's time alone carries over.** The keyword executor takes 0.6 ms on a 5-million partition with all cores
@@ -59,6 +77,6 @@ arithmetic, not a measurement. Gateways already do once what is cheap to ship: c
 
 ## What is left
 
-A saturated shard spends 26% of its time in the keyword executor, 17% scanning dense rows and 4% sweeping date ranges.
-Nothing else is over 3%. Reaching 6,000 needs about 4.5 ms a search on the shards, against 6.5 now. Latency also climbs
-well before the cores are full: with a third of them idle, the network's threads waited for a core for longer than they ran.
+At `fca060e`, a busy shard spent 20% of its time in the keyword executor, 9% screening dense rows, and 5-10% in the
+kernel, clearing pages for merges' output. Nothing else was over 2%. Network threads and tunnels were a quarter of the
+cluster. Both kernels and the links' pace have been improved since, but measured only on one machine.
