@@ -19,6 +19,8 @@ use crate::{
 const LOOK_UP_COST: usize = 12;
 /// A copy's column is tested at about this many rows in the time that one is scanned.
 const SWEEP_SPEED: usize = 100;
+/// Starting on a cell's part of the column costs this much more. A narrow filter has most cells swept.
+const CELL_COST: usize = 1;
 /// Testing a keyword row's positions, in order, takes about as long as scanning this many rows.
 const POSITIONS_COST: usize = 10;
 /// So does testing a dense row for eligibility and required words, which a scan does for all that score well.
@@ -74,14 +76,17 @@ pub fn search(
         }
     }
     let projections = store.projector.at(at.dense);
-    let (mut known, mut named, mut swept) = (Vec::new(), 0, 0);
+    let (mut known, mut named, mut sweep_cost) = (Vec::new(), 0, 0);
     for segment in collector.segments {
         let projected = projections.project(segment, filter, at.keyword);
-        (named, swept) = (named + projected.at_most, swept + projected.swept);
+        named += projected.at_most;
+        if projected.swept > 0 {
+            sweep_cost += projected.swept / SWEEP_SPEED + segment.format.cells() * CELL_COST;
+        }
         known.push(projected.matching);
     }
     // Rows that the copies name in vain have to be scanned, if they lie in the chosen cells.
-    let listing = if swept / SWEEP_SPEED + named.saturating_sub(matches) / 2 < matches * LOOK_UP_COST {
+    let listing = if sweep_cost + named.saturating_sub(matches) / 2 < matches * LOOK_UP_COST {
         Listing { cost: 0, known: Some(known), look_up_after: Some(projections.keyword_through) }
     } else {
         Listing::by_look_up(matches * LOOK_UP_COST)

@@ -128,6 +128,10 @@ impl Directory {
         self.bounds[self.bounds.len() - 1]
     }
 
+    pub fn runs(&self) -> usize {
+        self.bounds.len() - 1
+    }
+
     pub fn rows_in(&self, generation: Generation, cells: &CellSet) -> usize {
         let mut ranges = Vec::new();
         self.find(generation, cells, &mut ranges);

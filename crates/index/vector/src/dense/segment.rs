@@ -56,6 +56,11 @@ impl DenseSegment {
         content.into()
     }
 
+    /// How many cells have rows here.
+    pub fn cells(&self) -> usize {
+        self.directory.runs()
+    }
+
     pub(super) fn width(&self) -> usize {
         row_width(self.dims.into())
     }
