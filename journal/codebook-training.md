@@ -130,4 +130,6 @@ unsealed hit. An outside check met it twice in about 8,900 replays, and sealing 
 | Go further by an exact scan below a fixed score | Scans a whole partition whenever a gateway asks again in full. Not built |
 | Bands of scores, each from a search for four times as many | Chosen. The usual search is one pass as before. With the best 1,000 sealed, the test's recall is 0.99 |
 
-Near the end of a band, rows come from a search meant for fewer, so recall there is probably under 0.95. That was not measured.
+That 0.99 hid a dip. A search misses most among its last rows, and seals can leave only those. Over 60 queries on 12,000
+rows, recall@100 was 0.938 with the best 340 sealed and 0.952 with 1,600. Each later band now ends at half its search's
+depth, and recall is 0.98 or more at twelve counts from 0 to 3,400.

@@ -71,9 +71,9 @@ impl Leaders {
         self.score_at(self.tracked)
     }
 
-    /// The last of the scores followed, however few there are.
-    pub fn lowest(&self) -> f32 {
-        self.score_at(self.scores.len().max(1))
+    /// The last of the best `count` scores, however few there are.
+    pub fn lowest(&self, count: usize) -> f32 {
+        self.score_at(self.scores.len().clamp(1, count))
     }
 
     fn score_at(&self, rank: usize) -> f32 {

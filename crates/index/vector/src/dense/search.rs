@@ -138,10 +138,12 @@ impl DenseSearch<'_> {
             let leaders = || Leaders::new(best, least_rows, self.slots);
             self.pass(rounds, leaders().tracking(trusted), f32::INFINITY..f32::INFINITY)?;
             let found = &rounds.scan.leaders;
-            let lowest = if found.lacking() > 0 { f32::NEG_INFINITY } else { found.lowest().min(above) };
+            let lowest =
+                if found.lacking() > 0 { f32::NEG_INFINITY } else { found.lowest(trusted).min(above) };
             self.pass(rounds, leaders(), lowest..above)?;
             best = BAND_GROWTH * best.max(1);
-            (trusted, least_rows, above) = (trusted_rows(best, self.slots), best, lowest);
+            // A search misses most among its last rows, and seals may leave only those. So half of them go unused.
+            (trusted, least_rows, above) = (trusted_rows(best / 2, self.slots), best, lowest);
         }
         // So much is sealed that only the neighbours that were missed can keep the list from being short.
         if !rounds.is_full() && depth <= candidates {

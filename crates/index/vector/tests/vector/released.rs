@@ -71,6 +71,6 @@ fn whole_cells_give_their_recorded_answers() {
 fn sketches_give_their_recorded_answers() {
     assert_eq!(
         [answers([1, 2]), answers([2, 2])],
-        [(150, 10_009_633_462_087_596_623), (132, 14_261_998_542_725_838_085)]
+        [(148, 4_205_225_316_321_166_911), (126, 6_915_476_912_637_408_905)]
     );
 }

@@ -192,3 +192,28 @@ fn later_seals_only_remove_hits_and_the_list_stays_full_and_good() {
     let mean = recalls.iter().sum::<f64>() / recalls.len() as f64;
     assert!(inexact > 30 && mean >= 0.95, "{inexact} were inexact, and recall after sealing is {mean}");
 }
+
+#[test]
+fn recall_holds_however_many_of_the_best_are_sealed_later() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let topics = Topics::new(random, DIMS, 60);
+    let mut partition = Partition::new(DIMS);
+    partition.add(&topics.vectors(random, DOCUMENTS, 0.8), true);
+    partition.apply(&install(&partition, 1, 256));
+    partition.apply(&move_to(1, 256));
+
+    let queries = topics.queries(random, 60);
+    // These leave the last rows of a band, or of the search that serves it.
+    for best in [18, 130, 340, 790, 1600] {
+        let recall_of = |query| {
+            let hints = partition.hints(query);
+            let search = Search { probes: &hints, ..Search::new(query) };
+            let truth = partition.search(Search { exact: true, depth: best + 1, ..search });
+            let mut sealed = FixedBitSet::with_capacity(DOCUMENTS);
+            sealed.extend(truth[..best].iter().map(|hit| hit.1 as usize));
+            recall(&partition, &[Search { sealed: Some(&sealed), ..search }])
+        };
+        let mean = queries.iter().map(recall_of).sum::<f64>() / queries.len() as f64;
+        assert!(mean >= 0.95, "recall is {mean} with the best {best} sealed");
+    }
+}
