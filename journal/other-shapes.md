@@ -46,3 +46,7 @@ column once into a list might beat both ways around 1%, and was not tried.
 At 300 searches/s, the median was higher than a838651's on neighbouring cores: 16 and 27 ms against 10 for plain searches, 12-13
 against 6 for phrases, and 14 against 8 for connectors. Plain searches took a third less CPU. The [pacing of search
 links](routing-and-queues.md) is the likely cause, but we did not switch it off to see.
+
+On real opinions, two of our first three runs missed 14-52 of 600 connector searches, while a838651, run in turn, missed none. The
+machine's load average was near 290 at the time. In three more pairs on a calmer machine neither build missed any, and their CPU
+was about the same. So we put it down to starved cores, but have not ruled out that the new build sheds sooner when starved.
