@@ -34,6 +34,22 @@ train the next and move every row while searches scan both. That is our reading 
 and training time in those runs; the generations were not logged. More cores did not help, as we had guessed they
 would. None of these runs gave a wrong answer.
 
+## Later commits against it
+
+Each comparison alternated the two commits three times on 16 cores, with 1,000 searches/s for 40 s.
+
+| Against | Documents | Warm-up | CPU ms per search: baseline | The later commit | Reading |
+| --- | --- | --- | --- | --- | --- |
+| `7040927` | 1 million | 40 s | 6.62, 4.90, 5.00 | 7.47, 4.66, 5.48 | No gain |
+| `3077ea2` | 2.5 million | 150 s | 12.9, 12.6, 15.8, and shedding | 5.5, 4.6, 4.3, with p99 of 45, 34 and 33 ms | Unfair to the baseline |
+| `f910e0a` | 2.5 million | 260 s | 6.38, 7.40, 6.60 | 4.27, 3.76, 4.68 | 35% less |
+
+The second looks like a gain of almost three times, but the baseline's codebook had not settled after 150 s. It shows
+only that the later commit is ready sooner after a load. The third is the one in
+[performance.md](../docs/performance.md#against-the-baseline). Of its 2.3 ms, the dense stage gave 1.4, the keyword stage
+0.3, and the shards' other work 0.4. Writes did not get cheaper: applying a keyword write fell from 13 to 9 µs, but the
+whole rose from 138 to 145 µs, and we did not find out why.
+
 ## Skew, burst and paging
 
 Each case had 8 cores, and ran once for each row. Skew and burst use a twentieth of the workload: 1 million documents,

@@ -6,7 +6,33 @@ prototypes' figures: 0.5 ms for our kernels, and 14-17 ms for the Qdrant server 
 
 ## Results
 
-They are in [performance.md](../docs/performance.md#beside-other-engines).
+The current table is in [performance.md](../docs/performance.md#beside-other-engines). There have been two runs at
+1 million documents, on different machines of one kind, so the peers' figures show how far machines differ.
+
+| | First run, `7040927` | Second run, `297b642` |
+| --- | --- | --- |
+| CPU ms per search at rest: Tidemark | 2.57 | 1.77 |
+| Qdrant Edge; OpenSearch; LanceDB with HNSW | 7.17; 2.11; 26.6 | 6.78; 2.30; 31.4 |
+| Tidemark's share of Qdrant's | 1/2.8 | 1/3.8 |
+| Tidemark, one search at a time, plain | 4.6 | 3.9 |
+| Tidemark's searches/s per core: at rest; under writes | 320; 242 | 557; 398 |
+| CPU µs per changed document: Tidemark; Qdrant | 932; 453 | 774; 433 |
+
+The first run was interrupted: Tidemark's figures with writes and one at a time came from a repeat of it alone, and time
+limits cut off its and Qdrant's last checks. The second ran through in about 20 minutes, and every check passed.
+
+Both miss the aim, which would now need 1.36 ms. Our recall is 0.98 against the 0.95 that Qdrant is tuned down to; we
+kept the default rather than tune it for the comparison.
+
+The second run found Tidemark's highest rate at the very edge of its five cores. These are its trials at rest, in order:
+
+| Answered/s | 2,290 | 2,576 | 2,628 | 2,785 | 2,684 | 2,756 | 2,782 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Cores used | 4.60 | 5.00 | 4.69 | 4.89 | 4.94 | 4.87 | 4.92 |
+| p99, ms | 81 | Over 1% missed | 74 | 101 | Over 1% missed | Over 1% missed | 109 |
+
+The last three are the repeats, whose CPU is divided by the searches answered. A search gets cheaper as load rises:
+2.01 ms in the first trial, which would be 1/3.4 of Qdrant's, and 3.9 ms alone.
 
 ## Choices
 
