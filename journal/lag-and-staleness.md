@@ -105,3 +105,10 @@ check had two faults that each give such a report, and a test now shows each. It
 the batch that appends it arrived, though another writer's edit can bring it first, which is likeliest when a throttle
 pulls the writers apart; the cluster then rightly names the next document, a commit later. And it subtracted commit
 times, on the cluster's clock, from its own. Which of the two it was is not known.
+
+## A lead that grew in transit
+
+The independent check found `clock_lead_ms` too small in 2 of 31,328 stages. Commit times had stood still after the writer
+measured its lead and before its batch landed. With all clocks set back 10 s and a batch 12 s late, staleness read 2.4 s.
+The sequencer now adds the time lost since the writer's last watermark arrived. Counting from that watermark's own time needs no
+new state, but after an unmeasured outage the writer would have stayed ten years stale for good.

@@ -21,7 +21,10 @@ pub(crate) struct CommitTimes(Mutex<PerIndex<Option<(Timestamp, Instant)>>>);
 
 impl CommitTimes {
     pub fn note(&self, index: Index, time: Timestamp) {
-        self.0.lock()[index] = Some((time, Instant::now()));
+        let latest = &mut self.0.lock()[index];
+        if latest.is_none_or(|(known, _)| known <= time) {
+            *latest = Some((time, Instant::now()));
+        }
     }
 
     fn now_at_least(&self, index: Index) -> Option<Timestamp> {

@@ -30,6 +30,8 @@ pub struct Clocks {
     last: Readings,
     /// How far each writer's watermark may be ahead of the moment that it stands for.
     leads_ms: BTreeMap<String, u64>,
+    /// The commit time at which each writer's watermark arrived.
+    arrivals: BTreeMap<String, Timestamp>,
     pub allowances: Allowances,
 }
 
@@ -49,6 +51,9 @@ impl Clocks {
 
     /// Notes a watermark that arrived by `now`, from a clock that is said to be at most `lead_ms` ahead.
     /// Whatever it says, it stands for no later moment than its arrival.
+    ///
+    /// The writer measured its lead against an answer no older than that to its last watermark, if it had one.
+    /// Whatever commit times have lost since then has added to the lead.
     pub fn note_watermark(
         &mut self,
         writer: &str,
@@ -60,6 +65,8 @@ impl Clocks {
         // Sent again, a watermark is no fresher than it was the first time.
         if before.is_none_or(|before| before < watermark) {
             let earlier = before.map(|before| self.vouched(writer, before));
+            let answered = self.arrivals.insert(writer.into(), now).unwrap_or_default();
+            let lead_ms = lead_ms.saturating_add(self.allowances.lost_since_ms(answered));
             let vouched = watermark.minus_millis(lead_ms).min(now);
             let lead_ms = watermark.millis_since(earlier.map_or(vouched, |earlier| earlier.max(vouched)));
             self.leads_ms.insert(writer.into(), lead_ms);
@@ -68,6 +75,7 @@ impl Clocks {
 
     pub fn remove_writer(&mut self, writer: &str) {
         self.leads_ms.remove(writer);
+        self.arrivals.remove(writer);
     }
 
     pub fn note_commit(&mut self, stamp: &CommitStamp, writers: &BTreeMap<String, Timestamp>) {

@@ -285,6 +285,29 @@ fn a_watermark_stands_for_no_later_than_its_arrival_or_its_lead_allows() {
     assert_eq!((log.state.newest().source_time, lead_ms(&log)), (Some(Timestamp(7000)), 23));
 }
 
+#[test]
+fn a_late_watermark_is_aged_by_the_time_lost_since_its_writer_was_answered() {
+    let age_ms = |log: &Log| {
+        let (newest, allowances) = (log.state.newest(), log.state.clock_allowances());
+        let complete = newest.source_time.unwrap().minus_millis(allowances.lead_ms(newest.commit));
+        newest.time.millis_since(complete) + allowances.lost_since_ms(complete)
+    };
+    for is_new in [false, true] {
+        let mut log = Log::default();
+        log.idle(1000);
+        log.run(if is_new { write(1) } else { watermark("late", 1000) }).unwrap();
+        // The writer reads its clock 300 ms after that answer, and its batch takes 12 s. Meanwhile the voters'
+        // clocks are set back, and commit times stand still for 10 s.
+        log.state.tick(Tick { time: Timestamp(0), ..log.next_tick(10_000, &[]) });
+        log.idle(2300);
+        log.run(watermark("late", 1320)).unwrap();
+        assert!(age_ms(&log) >= 12_020, "{} ms", age_ms(&log));
+
+        log.run(watermark("late", log.state.newest().time.0)).unwrap();
+        assert_eq!(age_ms(&log), 20);
+    }
+}
+
 /// How old the commit before an outage seems after it, given three voters' clocks on either side.
 fn age_across_an_outage(before: [i64; 3], after: [i64; 3]) -> u64 {
     let mut log = Log::default();
