@@ -20,7 +20,7 @@ def main() -> None:
     arguments = parser.parse_args()
 
     pyplot.rcParams["svg.fonttype"] = "none"
-    figure, axes = pyplot.subplots(figsize=(7, 3.6), layout="constrained")
+    figure, axes = pyplot.subplots(figsize=(7, 4.2), layout="constrained")
     for number, report in enumerate(arguments.reports):
         steps = sorted(json.loads(report.read_text())["steps"], key=lambda step: step["offered_rate"])
         rates = [step["offered_rate"] for step in steps]
@@ -30,7 +30,7 @@ def main() -> None:
             axes.plot(rates, times, style, color=f"C{number}", label=f"{report.stem}, {share}")
     axes.axhline(LIMIT_MS, color="grey", linewidth=0.8)
     axes.set(xlabel="Searches a second", ylabel="Latency (ms)", xlim=(0, None), ylim=(0, None))
-    axes.legend(frameon=False, loc="upper left", bbox_to_anchor=(0, 0.9))
+    figure.legend(frameon=False, loc="outside lower center", ncols=2)
     figure.savefig(arguments.picture, metadata={"Date": None})
 
 

@@ -68,15 +68,15 @@ two thirds busy. Routing evens out a partition's own replicas, but nothing place
   running it, and about 1 ms among filters, writes and merges.
 - **That more replicas are the way to 6,000.** Each copy repeats all the indexing, about 4 cores of it.
 
-## Not built: shipping segments
-
-Every replica tokenises, inverts and merges the keyword index: about 6.2 cores over three copies. If one built the
-segments and the others copied them, at most 4.1 cores would be saved, about 500 searches/s, less the cost of moving
-every merge's output through the tunnel at 3 ms a megabyte. It would also make a replica wait for another. This is
-arithmetic, not a measurement. Gateways already do once what is cheap to ship: compressing, quantising and choosing a cell.
+[Shipping words or segments](shipping-words.md) to replicas has a page of its own.
 
 ## What is left
 
 At `fca060e`, a busy shard spent 20% of its time in the keyword executor, 9% screening dense rows, and 5-10% in the
 kernel, clearing pages for merges' output. Nothing else was over 2%. Network threads and tunnels were a quarter of the
 cluster. Both kernels and the links' pace have been improved since, but measured only on one machine.
+
+There, one copy on two 7-core shards held 2,250 searches/s and saturated near 3,200. Two things stood out. A keyword burst
+still sheds searches at half of that load; the cap on applying, 15% of the cores, is too high to bind, and a cap relative
+to the lane's own usual work is untried. And near capacity, searches were shed in windows whose slowest answer took
+under 200 ms, so admission may still be too eager.
