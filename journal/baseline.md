@@ -50,6 +50,15 @@ only that the later commit is ready sooner after a load. The third is the one in
 0.3, and the shards' other work 0.4. Writes did not get cheaper: applying a keyword write fell from 13 to 9 µs, but the
 whole rose from 138 to 145 µs, and we did not find out why.
 
+We also timed `1bc7174` against the release `a838651` under a keyword burst; the table is on the same page. We expected
+gains throughout. CPU per search fell by a third, but two things got worse, and neither has been traced:
+
+- The median search rose from 23.4 to 26.4 ms, in all three pairs. `f910e0a` had 20.6 ms at 2.5 million documents without
+  a burst, so the commits between the two are the first place to look. Those runs are not like for like.
+- The other indexes' write p99 during the burst was 42/35, 106/92 and 51/43 ms (dense/token), against the release's 47/39,
+  46/40 and 50/42. The third misses 20% only because its calm p99 is lower than the release's. The second is a real
+  stall, with a slowest write of about 175 ms in all three indexes. Calm windows differed by 2.3 ms at most, and the host was quiet.
+
 ## Skew, burst and paging
 
 Each case had 8 cores, and ran once for each row. Skew and burst use a twentieth of the workload: 1 million documents,
