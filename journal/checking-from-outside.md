@@ -49,3 +49,36 @@ answers stale, and one that is killed would do so for good. So it sends watermar
 - The oracle raised one false alarm, found in simulation: two batches in one commit with different content for one
   revision. Such answers go unjudged, and the source now avoids making them. Before that, 2-9% of answers were
   unjudged in long runs, and after it none of 81,102.
+
+## A corpus large enough to be approximate
+
+Both checkers used about a hundred documents of their own. Under 16,384 rows a partition has no codebook, and a filter on
+a hundred documents leaves nothing to approximate. So promise 8 had passed millions of checks without meeting the code
+most likely to break it. The benchmark has the size, but never repeats a search.
+
+| Option | Why, or why not |
+| --- | --- |
+| More documents in the small run | Its model copies a dictionary for each state, and scores in plain Python. |
+| Compare replicas with each other under the benchmark's load | Finds differences, but not an answer that is wrong on all of them. |
+| A seeded stream and a pool of contents, scored with numpy | Chosen. A history names ranges of the stream, and a search takes about 25 ms to judge against every document. |
+
+The large run asks for every candidate as a hit. A repeat then has an excuse only if one of its own hits may have been
+sealed, which at 120 deletes a second leaves most repeats to be compared bit for bit.
+
+### What it found
+
+- **A seal changed a replay that it was no part of.** Two of 9,265 approximate repeats lost an unsealed hit. In each, a
+  near miss (ranks 19 and 82) had been sealed since, which widened the probe and found a better neighbour. The first
+  attempt to reproduce it showed nothing, because it sealed the missed neighbours too. Sealing only worse ones lost a hit in
+  13 of 100 replays, and after 297b642 in none.
+- **That fix changes some answers once.** Of 1,200 searches that 0.1.0 ran on a hold after later seals, 12 differ under the new
+  program, alike on every replica. Before the fix none did. `upgrade.py` still fails on them, from 0.1.0 only. Searches
+  first run before the seals replay unchanged.
+- **Staleness was understated by 375 ms** in 2 of 31,328 stages, after every clock went back 4 s while a link was slow.
+  Commit times stand still until the clock catches up, so a lead that a writer measures then is too small by the time that its
+  batch lands. With a step of 10 s and a writer 12 s behind, 2.4 s was reported.
+- **An emptied `membership` file fitted every cluster,** since only the bytes that were left were compared. With a wrong
+  `--join` a shard replaced another cluster's store. This came from reading the change, not from a run; db67caa mends it.
+
+The first proxy for partitions looked up each connection's caller in `/proc` as it arrived. That was slow enough for the
+nodes to time out and connect again, without end. It now looks up all callers at once, and only during a fault.
