@@ -76,7 +76,7 @@ sealed, which at 120 deletes a second leaves most repeats to be compared bit for
   first run before the seals replay unchanged.
 - **Staleness was understated by 375 ms** in 2 of 31,328 stages, after every clock went back 4 s while a link was slow.
   Commit times stand still until the clock catches up, so a lead that a writer measures then is too small by the time that its
-  batch lands. With a step of 10 s and a writer 12 s behind, 2.4 s was reported.
+  batch lands. With a step of 10 s and a writer 12 s behind, 2.4 s was reported, and after 2982e0d 14.3 s.
 - **An emptied `membership` file fitted every cluster,** since only the bytes that were left were compared. With a wrong
   `--join` a shard replaced another cluster's store. This came from reading the change, not from a run; db67caa mends it.
 
