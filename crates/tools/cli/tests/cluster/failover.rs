@@ -125,12 +125,21 @@ async fn replicas_that_are_older_than_the_log_empty_or_damaged_refill_from_a_pee
 
 #[tokio::test]
 async fn a_file_that_goes_bad_under_a_running_shard_is_found_and_replaced() {
+    damage_is_found_and_replaced(|_| b"rot".into()).await;
+}
+
+#[tokio::test]
+async fn half_a_file_that_goes_bad_under_a_running_shard_reaches_no_answer() {
+    damage_is_found_and_replaced(|file_bytes| vec![1; file_bytes / 2]).await;
+}
+
+async fn damage_is_found_and_replaced(rot: fn(usize) -> Vec<u8>) {
     let mut cluster = Cluster::start_with(PAIR, |_| {}).await;
     let expected =
         cluster.search(json!({"session": cluster.load(&ranked(0..500)).await, "limit": 500})).await;
     let shard = cluster.node("shard-2");
     let path = eventually("a segment is on disk", async || largest_segment(&shard.folder)).await;
-    let (log_file, rot) = (shard.log_file.clone(), vec![1; fs::metadata(&path).unwrap().len() as usize / 2]);
+    let (log_file, rot) = (shard.log_file.clone(), rot(fs::metadata(&path).unwrap().len() as usize));
     fs::File::options().write(true).open(path).unwrap().write_all_at(&rot, 1000).unwrap();
     for _ in 0..20 {
         assert_eq!(cluster.search(json!({"limit": 500})).await["hits"], expected["hits"]);
