@@ -7,7 +7,9 @@ mod filter;
 mod index;
 pub mod limits;
 mod models;
+pub mod record;
 mod time;
+mod view;
 
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
@@ -16,3 +18,7 @@ pub use filter::{Condition, Filter, Scalar};
 pub use index::{Index, PerIndex, UnknownIndex};
 pub use models::{Model, Models};
 pub use time::{InvalidTime, Timestamp};
+pub use view::View;
+
+/// A node's advertised `HOST:PORT`, which is also its name in the cluster map.
+pub type Address = std::sync::Arc<str>;

@@ -15,13 +15,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, DocKey, Revision, SLOTS, SlotRange, limits};
+use tidemark_core::{
+    Commit, DocKey, Revision, SLOTS, SlotRange, limits,
+    record::{BatchId, Changes, Put},
+};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout,
     little_endian::{U16, U32, U64},
 };
-
-use crate::record::{BatchId, Changes, Put};
 
 /// What every batch starts with.
 pub const MAGIC: [u8; 4] = *b"TMBA";

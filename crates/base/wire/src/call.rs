@@ -1,14 +1,10 @@
 //! What all calls share.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Address, Commit, Index};
+use tidemark_requests::ReadError;
 
-pub const PROTOCOL_VERSION: u32 = 1;
-
-/// A node's advertised `HOST:PORT`, which is also its name in the cluster map.
-pub type Address = Arc<str>;
+pub const PROTOCOL_VERSION: u32 = 2;
 
 /// Which of the connections to a peer carries a call, so that bulk data never delays small calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,4 +56,16 @@ pub enum Refusal {
     /// No node will accept this request.
     #[error("{0}")]
     Invalid(String),
+}
+
+impl From<ReadError> for Refusal {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Behind { index, wanted, reached } => Self::Behind { index, wanted, reached },
+            ReadError::Expired { index, wanted, oldest } => Self::Expired { index, wanted, oldest },
+            ReadError::Stopped => Self::DeadlinePassed,
+            ReadError::Unsound(cause) => Self::NotReady(cause),
+            ReadError::Invalid(cause) => Self::Invalid(cause),
+        }
+    }
 }

@@ -8,11 +8,11 @@ pub mod batch;
 mod call;
 pub mod log;
 pub mod map;
-pub mod record;
 pub mod replica;
 pub mod shard;
 
-pub use call::{Address, Call, Link, PROTOCOL_VERSION, Refusal};
+pub use call::{Call, Link, PROTOCOL_VERSION, Refusal};
+pub use tidemark_core::Address;
 
 /// Reads a field that was added at the very end of a message or file. An older reader stops before it, and what
 /// an older writer made gives the default.

@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Commits, Index, SlotRange, Timestamp};
-
-use crate::{
-    Address, Call, Link,
-    batch::Slice,
+use tidemark_core::{
+    Commit, CommitStamp, Commits, Index, SlotRange, Timestamp,
     record::{BatchId, BatchRef, Delete, Record},
 };
+
+use crate::{Address, Call, Link, batch::Slice};
 
 /// Asks a log node to keep an encoded batch. The reply comes once it is synced.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Index, SlotRange};
-
-use crate::{
-    Call, Link,
+use tidemark_core::{
+    Commit, Index, SlotRange,
     record::{Changes, Record},
 };
+
+use crate::{Call, Link};
 
 /// Asks a peer to set its last checkpoint aside for the caller. Asking again replaces it with a newer one.
 #[derive(Clone, Debug, Serialize, Deserialize)]

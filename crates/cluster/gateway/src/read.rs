@@ -12,12 +12,12 @@ use tidemark_api::{
     ReadRequest, ReadResponse, Session,
 };
 use tidemark_core::{
-    Commit, Commits, DocKey, Index, PerIndex, Timestamp,
+    Commit, Commits, DocKey, Index, PerIndex, Timestamp, View,
     limits::{MAX_ID_BYTES, MAX_READ_IDS},
 };
 use tidemark_wire::{
     Call,
-    shard::{Content, Fetched, GetDocument, Held, Missing, Prepare, Read, View},
+    shard::{Content, Fetched, GetDocument, Held, Missing, Prepare, Read},
 };
 use tokio::{
     sync::{Semaphore, SemaphorePermit},

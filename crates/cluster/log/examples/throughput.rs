@@ -7,7 +7,10 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use bytes::Bytes;
 use clap::Parser;
 use futures::future::try_join_all;
-use tidemark_core::{Commit, Commits, DocKey, Index, Revision, SlotRange};
+use tidemark_core::{
+    Commit, Commits, DocKey, Index, Revision, SlotRange,
+    record::{Delete, Put},
+};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogNode, Submission};
 use tidemark_map::{Identity, MapClient};
@@ -15,7 +18,6 @@ use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Address,
     map::{Report, Role, Settings},
-    record::{Delete, Put},
 };
 use tokio::time::{Instant, sleep, sleep_until};
 

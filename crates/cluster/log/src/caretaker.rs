@@ -13,13 +13,12 @@ use std::{
 
 use futures::future;
 use parking_lot::Mutex;
-use tidemark_core::Index;
+use tidemark_core::{Index, record::BatchRef};
 use tidemark_env::Env;
 use tidemark_wire::{
     Address, Refusal,
     log::{CopiesStatus, Records},
     map::{ClusterMap, Member},
-    record::BatchRef,
 };
 use tokio::{
     sync::watch,

@@ -1,9 +1,9 @@
 //! Which log nodes should hold a batch.
 
+use tidemark_core::record::BatchRef;
 use tidemark_wire::{
     Address,
     map::{ClusterMap, Member, NodeState, Role},
-    record::BatchRef,
 };
 
 /// How many copies of a batch are kept, if the cluster has that many log nodes.
@@ -59,7 +59,7 @@ pub fn keepers<'a>(batch: &BatchRef, nodes: &'a [Member]) -> impl Iterator<Item 
 mod tests {
     use std::collections::BTreeSet;
 
-    use tidemark_wire::record::BatchId;
+    use tidemark_core::record::BatchId;
 
     use super::*;
 

@@ -13,12 +13,11 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Index, SlotRange};
+use tidemark_core::{Commit, Index, SlotRange, record::BatchId};
 use tidemark_env::{Env, Lane, warn_if_slow};
 use tidemark_wire::{
     Refusal,
     batch::{self, Layout, Slice},
-    record::BatchId,
 };
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot},

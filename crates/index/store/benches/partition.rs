@@ -26,15 +26,15 @@ use rustix::{
     fs::{self, fadvise},
     mm::{self, madvise},
 };
-use tidemark_core::{Commit, CommitStamp, DocKey, Index, SlotRange};
+use tidemark_core::{
+    Commit, CommitStamp, DocKey, Index, SlotRange, View,
+    record::{Changes, Delete, Put, Record},
+};
 use tidemark_env::Env;
+use tidemark_requests::{DenseStage, Fetch, Gather, GetDocument, KeywordStage, Prepare};
 use tidemark_store::{Store, StoreConfig, Tier};
 use tidemark_text::Syntax;
 use tidemark_vector::{Corpus as _, Trainer, Vectors};
-use tidemark_wire::{
-    record::{Changes, Delete, Put, Record},
-    shard::{DenseStage, Fetch, Gather, GetDocument, KeywordStage, Prepare, View},
-};
 use tidemark_workload::{
     Block, Corpus, CorpusShape, EVENTS_PER_BLOCK, EventKind, Query, QueryShape, Version, document_id,
 };

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 
 use history::{Filing, History, Op, compact, open};
 use queries::Search;
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, View};
 use tidemark_env::MemoryDisk;
+use tidemark_requests::{GetDocument, Missing};
 use tidemark_store::{Store, Tier};
-use tidemark_wire::shard::{GetDocument, Missing, View};
 
 const COMMIT_DOCUMENTS: u32 = 1000;
 const RUNS: u64 = 21;

@@ -1,7 +1,9 @@
 //! What the three indexes share: the document table, and the gaps that are kept in step with it.
 
-use tidemark_core::{Commit, CommitStamp, Index, Revision, SlotRange};
-use tidemark_wire::record::{Delete, Record};
+use tidemark_core::{
+    Commit, CommitStamp, Index, Revision, SlotRange,
+    record::{Delete, Record},
+};
 
 use crate::{
     gaps::{Gaps, OpenGaps},

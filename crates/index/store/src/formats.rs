@@ -6,9 +6,9 @@ use bytes::Bytes;
 use tidemark_core::Index;
 use tidemark_fields::FieldsSegment;
 use tidemark_keyword::KeywordSegment;
+use tidemark_requests::Content;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 use tidemark_vector::{DenseSegment, TokenSegment};
-use tidemark_wire::shard::Content;
 
 pub trait IndexFormat: Format {
     const INDEX: Index;

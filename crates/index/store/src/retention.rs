@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::Commit;
-use tidemark_wire::record::Record;
+use tidemark_core::{Commit, record::Record};
 
 /// A commit that stops being readable never becomes readable again. So a reader that finds its commit
 /// readable *after* it has finished knows that nothing it needed was forgotten meanwhile.

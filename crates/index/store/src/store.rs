@@ -7,9 +7,9 @@ use parking_lot::Mutex;
 use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex};
 use tidemark_env::Disk;
 use tidemark_keyword::Tally;
+use tidemark_requests::Progress;
 use tidemark_segment::Guard;
 use tidemark_vector::{DenseSegment, Generation, TokenSegment};
-use tidemark_wire::shard::Progress;
 
 use crate::{
     StoreConfig, StoreError,

@@ -7,11 +7,11 @@
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{CommitStamp, Index, PerIndex, Timestamp};
-use tidemark_wire::{
-    map::Settings,
+use tidemark_core::{
+    CommitStamp, Index, PerIndex, Timestamp,
     record::{Delete, Put},
 };
+use tidemark_wire::map::Settings;
 
 use crate::{
     Archive,

@@ -8,11 +8,10 @@
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, Index, Model, Timestamp};
+use tidemark_core::{Commit, Index, Model, Timestamp, record::Put};
 use tidemark_log::Submission;
 use tidemark_wire::{
     map::Settings,
-    record::Put,
     shard::{Progress, Room},
 };
 

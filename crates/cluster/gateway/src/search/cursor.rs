@@ -7,7 +7,7 @@
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_api::ApiError;
-use tidemark_wire::shard::View;
+use tidemark_core::View;
 
 const VERSION: u8 = 1;
 const CHECKSUM_BYTES: usize = 12;

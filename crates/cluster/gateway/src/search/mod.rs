@@ -13,10 +13,10 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use tidemark_api::{ApiError, Fields, Hit, SearchRequest, SearchResponse, Session, Snippet};
-use tidemark_core::{CommitStamp, Index, PerIndex};
+use tidemark_core::{CommitStamp, Index, PerIndex, View};
 use tidemark_env::Lane;
 use tidemark_text::Statistics;
-use tidemark_wire::shard::{DenseStage, Fetch, Fetched, Gather, Gathered, KeywordStage, Prepare, View};
+use tidemark_wire::shard::{DenseStage, Fetch, Fetched, Gather, Gathered, KeywordStage, Prepare};
 use tokio::time::{Instant, timeout_at};
 
 pub use admission::Admission;

@@ -10,12 +10,9 @@ use std::{
 
 use futures::future::try_join_all;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, Commits, DocKey, PerIndex, SlotRange};
+use tidemark_core::{Commit, Commits, DocKey, PerIndex, SlotRange, View};
 use tidemark_rpc::CallError;
-use tidemark_wire::{
-    Call, Refusal,
-    shard::{Addressed, View},
-};
+use tidemark_wire::{Call, Refusal, shard::Addressed};
 use tokio::time::{Instant, sleep};
 
 use super::waves::{Seat, Seen};

@@ -9,10 +9,10 @@ use tidemark_core::{
     limits::{
         MAX_BATCH_OPS, MAX_DOCUMENT_TOKENS, MAX_FIELDS_BYTES, MAX_ID_BYTES, MAX_REVISION, MAX_TEXT_BYTES,
     },
+    record::{Delete, Put},
 };
 use tidemark_log::Submission;
 use tidemark_vector::{Codebook, InvalidVector};
-use tidemark_wire::record::{Delete, Put};
 
 use super::fields;
 use crate::error::check_at_most;

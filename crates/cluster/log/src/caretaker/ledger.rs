@@ -6,8 +6,10 @@ use std::{
     time::Duration,
 };
 
-use tidemark_core::Commit;
-use tidemark_wire::record::{BatchId, BatchRef, Record};
+use tidemark_core::{
+    Commit,
+    record::{BatchId, BatchRef, Record},
+};
 use tokio::time::Instant;
 
 /// A batch is ordered once two copies are synced. The third gets this long to arrive from the gateway.

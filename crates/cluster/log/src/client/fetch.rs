@@ -4,12 +4,14 @@ use std::{borrow::Borrow, collections::BTreeMap};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidemark_core::{Commit, Index, SLOTS, SlotRange};
+use tidemark_core::{
+    Commit, Index, SLOTS, SlotRange,
+    record::{BatchId, BatchRef, Changes, Record},
+};
 use tidemark_wire::{
     Address, Refusal,
     batch::{BatchError, Slice},
     log::FetchBatches,
-    record::{BatchId, BatchRef, Changes, Record},
 };
 use tokio::time::{Instant, sleep, sleep_until};
 

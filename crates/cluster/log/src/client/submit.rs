@@ -7,13 +7,15 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidemark_core::{CommitStamp, Index, Timestamp};
+use tidemark_core::{
+    CommitStamp, Index, Timestamp,
+    record::{BatchId, BatchRef, Delete, Put},
+};
 use tidemark_env::warn_if_slow;
 use tidemark_wire::{
     Address, Refusal,
     batch::{self, BatchError},
     log::{Action, Leads, Order, StoreBatch, Write},
-    record::{BatchId, BatchRef, Delete, Put},
 };
 use tokio::time::{Instant, sleep_until, timeout};
 

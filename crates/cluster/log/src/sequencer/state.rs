@@ -11,11 +11,13 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Allowances, Commit, CommitStamp, Index, Timestamp};
+use tidemark_core::{
+    Allowances, Commit, CommitStamp, Index, Timestamp,
+    record::{Delete, Record},
+};
 use tidemark_wire::{
     Address, Refusal, appended,
     log::{Action, Hold, Leads, Order, Records, Rejection, SequencerStatus, Write},
-    record::{Delete, Record},
 };
 
 use self::{clocks::Clocks, history::History, holds::Holds, retention::Retention};

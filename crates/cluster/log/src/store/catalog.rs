@@ -6,8 +6,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidemark_core::Commit;
-use tidemark_wire::{batch::Layout, record::BatchId};
+use tidemark_core::{Commit, record::BatchId};
+use tidemark_wire::batch::Layout;
 
 /// About a second of an index's writes: shards that keep up never cause a read.
 const CACHE_BYTES: usize = 24 << 20;

@@ -2,9 +2,8 @@ use std::time::Duration;
 
 use futures::future;
 use proptest::{collection::vec, prelude::*};
-use tidemark_core::{DocKey, Revision};
+use tidemark_core::{DocKey, Revision, record::Put};
 use tidemark_env::{Disk, Testbed};
-use tidemark_wire::record::Put;
 
 use super::*;
 

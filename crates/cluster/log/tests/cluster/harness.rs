@@ -1,6 +1,9 @@
 use std::{sync::Arc, time::Duration};
 
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, Revision, SlotRange};
+use tidemark_core::{
+    Commit, CommitStamp, Commits, DocKey, Index, Revision, SlotRange,
+    record::{BatchId, Delete, Put, Record},
+};
 use tidemark_env::{Disk, Testbed};
 use tidemark_log::{LogClient, LogNode, Submission};
 use tidemark_map::{Identity, MapClient};
@@ -9,7 +12,6 @@ use tidemark_wire::{
     Address,
     log::FetchBatches,
     map::{NodeState, Report, Role, Settings},
-    record::{BatchId, Delete, Put, Record},
 };
 use tokio::time::{Instant, sleep};
 

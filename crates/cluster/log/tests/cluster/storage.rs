@@ -1,9 +1,9 @@
 //! Spreading, trimming and repair of batches.
 
-use tidemark_core::{Commit, SlotRange};
+use tidemark_core::{Commit, SlotRange, record::BatchId};
 use tidemark_env::MemoryDisk;
 use tidemark_log::{LogError, Submission};
-use tidemark_wire::{Refusal, batch, log::StoreBatch, record::BatchId};
+use tidemark_wire::{Refusal, batch, log::StoreBatch};
 use tokio::time::sleep;
 
 use crate::harness::*;

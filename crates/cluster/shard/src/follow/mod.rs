@@ -16,10 +16,12 @@ use futures::{StreamExt, stream};
 pub(crate) use relay::Relay;
 use source::Source;
 use steps::{Steps, Waiting};
-use tidemark_core::Index;
+use tidemark_core::{
+    Index,
+    record::{Changes, Record},
+};
 use tidemark_env::Lane;
 use tidemark_store::Tier;
-use tidemark_wire::record::{Changes, Record};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{Instant, sleep},

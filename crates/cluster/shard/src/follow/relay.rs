@@ -9,11 +9,11 @@ use std::{
     time::Duration,
 };
 
-use tidemark_core::{Commit, Index};
-use tidemark_wire::{
-    Refusal,
+use tidemark_core::{
+    Commit, Index,
     record::{Changes, Record},
 };
+use tidemark_wire::Refusal;
 use tokio::{sync::watch, time::timeout};
 
 /// A minute under load, which covers a peer's restart or the end of its copy. One that is further behind reads

@@ -6,11 +6,13 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use tidemark_core::{Commit, Index};
+use tidemark_core::{
+    Commit, Index,
+    record::{Changes, Record},
+};
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Call, Refusal,
-    record::{Changes, Record},
     replica::{RelayChanges, RelayRecords},
 };
 use tokio::time::{Instant, sleep};

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_wire::record::Record;
+use tidemark_core::record::Record;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
     time::{Instant, sleep_until, timeout_at},
@@ -70,8 +70,10 @@ impl Steps {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::CommitStamp;
-    use tidemark_wire::record::{BatchId, BatchRef};
+    use tidemark_core::{
+        CommitStamp,
+        record::{BatchId, BatchRef},
+    };
     use tokio::{sync::mpsc::unbounded_channel, time::sleep};
 
     use super::*;

@@ -2,14 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_core::{Commit, Commits, Index};
+use tidemark_core::{Commit, Commits, Index, View};
 use tidemark_rpc::Router;
 use tidemark_store::Store;
 use tidemark_wire::{
     Call, Refusal,
     shard::{
         Addressed, Answer, ExportPuts, Fetch, Gather, GetDocument, HoldCosts, Inventory, List, Missing,
-        Prepare, Read, View,
+        Prepare, Read, ReadError,
     },
 };
 use tokio::time::Instant;
@@ -48,7 +48,7 @@ trait StoreCall: Call {
         Weight::Heavy
     }
 
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal>;
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError>;
 }
 
 async fn answer<C: StoreCall>(
@@ -70,7 +70,7 @@ async fn answer<C: StoreCall>(
     let (store, meter) = (replica.store.clone(), shard.meter.clone());
     let reply = shard
         .scheduler
-        .run(call.weight(replica.state().applied), move |stop| call.run(&store, &meter, stop))
+        .run(call.weight(replica.state().applied), move |stop| Ok(call.run(&store, &meter, stop)?))
         .await?;
     Ok(Answer { applied: replica.state().applied, reply })
 }
@@ -89,7 +89,7 @@ impl StoreCall for Prepare {
         }
     }
 
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Prepare, || store.prepare(self, stop))
     }
 }
@@ -105,7 +105,7 @@ impl StoreCall for Gather {
         if heavy { Weight::Heavy } else { Weight::Ordinary }
     }
 
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         let mut lap = meter.laps();
         store.gather(self, stop, &mut |stage| lap(Work::Stage(stage)))
     }
@@ -124,7 +124,7 @@ impl StoreCall for Fetch {
         }
     }
 
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Fetch, || store.fetch(self, stop))
     }
 }
@@ -138,7 +138,7 @@ impl StoreCall for GetDocument {
         Weight::Ordinary
     }
 
-    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.get_document(self))
     }
 }
@@ -153,7 +153,7 @@ impl StoreCall for Read {
         if self.seals.is_some() && self.keys.len() > TRIVIAL_HITS { Weight::Heavy } else { Weight::Ordinary }
     }
 
-    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.read(self))
     }
 }
@@ -163,7 +163,7 @@ impl StoreCall for Missing {
         self.view
     }
 
-    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.missing(self))
     }
 }
@@ -173,7 +173,7 @@ impl StoreCall for List {
         self.view
     }
 
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.list(self, stop))
     }
 }
@@ -183,7 +183,7 @@ impl StoreCall for HoldCosts {
         View { at: Commits::default(), seals: Commits::default() }
     }
 
-    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.hold_costs(self))
     }
 }
@@ -200,7 +200,7 @@ impl StoreCall for Inventory {
         only(self.index, self.at)
     }
 
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.inventory(self, stop))
     }
 }
@@ -210,7 +210,7 @@ impl StoreCall for ExportPuts {
         only(self.index, self.at)
     }
 
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, Refusal> {
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.export_puts(self, stop))
     }
 }

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use parking_lot::RwLock;
-use tidemark_core::{Commit, Commits, Index, Timestamp};
-use tidemark_wire::shard::View;
+use tidemark_core::{Commit, Commits, Index, Timestamp, View};
 
 use crate::table::{Ordinal, packed::PackedCommit};
 

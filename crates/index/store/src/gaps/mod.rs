@@ -16,8 +16,7 @@ mod log;
 mod tests;
 
 use log::{Event, GapLog};
-use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp};
-use tidemark_wire::shard::View;
+use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp, View};
 
 use crate::table::{Document, Ordinal, Version};
 

@@ -1,8 +1,7 @@
 //! The gaps' one duty, tried on every view of many short histories of a single document.
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::{CommitStamp, DocKey};
-use tidemark_wire::record::Delete;
+use tidemark_core::{CommitStamp, DocKey, record::Delete};
 
 use super::*;
 use crate::documents::Documents;

@@ -14,8 +14,10 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use tidemark_core::Commit;
-use tidemark_wire::record::{Put, Record};
+use tidemark_core::{
+    Commit,
+    record::{Put, Record},
+};
 
 use super::{IndexStore, Snapshot};
 use crate::{

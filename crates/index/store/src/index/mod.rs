@@ -34,10 +34,10 @@ pub use files::{FOLDER, is_manifest, verify};
 use parking_lot::{Mutex, RwLock};
 use pruner::Pruner;
 pub use soundness::checked;
-use tidemark_core::{Commit, CommitStamp};
+use tidemark_core::{Commit, CommitStamp, record::Record};
 use tidemark_env::Disk;
+use tidemark_requests::ReadError;
 use tidemark_segment::{Guard, GuardedFile};
-use tidemark_wire::{Refusal, record::Record};
 
 use crate::{
     StoreConfig,
@@ -72,13 +72,13 @@ impl<F> Clone for Snapshot<F> {
 }
 
 impl<F: IndexFormat> Snapshot<F> {
-    pub fn check_readable(&self, wanted: Commit) -> Result<(), Refusal> {
+    pub fn check_readable(&self, wanted: Commit) -> Result<(), ReadError> {
         if wanted > self.applied.commit {
-            Err(Refusal::Behind { index: F::INDEX, wanted, reached: self.applied.commit })
+            Err(ReadError::Behind { index: F::INDEX, wanted, reached: self.applied.commit })
         } else if self.retention.keeps(wanted) {
             Ok(())
         } else {
-            Err(Refusal::Expired { index: F::INDEX, wanted, oldest: self.retention.floor })
+            Err(ReadError::Expired { index: F::INDEX, wanted, oldest: self.retention.floor })
         }
     }
 
@@ -169,12 +169,12 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 
     /// Refuses seals that have not been noted yet, or whose tombstones may have been forgotten.
-    pub fn check_seals(&self, wanted: Commit) -> Result<(), Refusal> {
+    pub fn check_seals(&self, wanted: Commit) -> Result<(), ReadError> {
         let (reached, oldest) = (self.sealed(), self.snapshot().retention.oldest());
         if wanted > reached {
-            Err(Refusal::Behind { index: F::INDEX, wanted, reached })
+            Err(ReadError::Behind { index: F::INDEX, wanted, reached })
         } else if wanted < oldest {
-            Err(Refusal::Expired { index: F::INDEX, wanted, oldest })
+            Err(ReadError::Expired { index: F::INDEX, wanted, oldest })
         } else {
             Ok(())
         }

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use tidemark_core::Index;
+use tidemark_requests::ReadError;
 use tidemark_segment::{Damaged, Guard};
-use tidemark_wire::Refusal;
 
 use super::{IndexStore, files};
 use crate::{Store, StoreError, formats::IndexFormat, store::with_index};
@@ -32,8 +32,8 @@ impl Store {
     }
 
     /// The refusal sends the gateway to another replica.
-    pub(crate) fn answer<T>(&self, job: impl FnOnce() -> Result<T, Refusal>) -> Result<T, Refusal> {
-        self.checked(job).map_err(|error| Refusal::NotReady(error.to_string()))?
+    pub(crate) fn answer<T>(&self, job: impl FnOnce() -> Result<T, ReadError>) -> Result<T, ReadError> {
+        self.checked(job).map_err(|error| ReadError::Unsound(error.to_string()))?
     }
 
     /// A job would notice a write at its end, but nonsense or a shortened file might stop the process first.

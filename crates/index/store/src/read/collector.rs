@@ -5,10 +5,10 @@
 
 use std::{cmp::Ordering, collections::BinaryHeap, sync::Arc};
 
-use tidemark_core::{Commit, DocKey, Index, PerIndex};
+use tidemark_core::{Commit, DocKey, Index, PerIndex, View};
 use tidemark_keyword::Ranking;
+use tidemark_requests::{Gather, LeftOut};
 use tidemark_segment::{Collector, Scored, Stopped};
-use tidemark_wire::shard::{Gather, LeftOut, View};
 
 use super::{Reader, check, conditions::Conditions, scarce::Pass};
 use crate::{
@@ -16,6 +16,9 @@ use crate::{
     segment::{self, Segment},
     table::Ordinal,
 };
+
+/// A gathering stage's best documents, and those that it left out.
+pub(super) type Stage = (Vec<Ranked>, Vec<LeftOut>);
 
 /// Rows are tested this many at a time, with their cache misses overlapped.
 const BATCH: usize = 32;

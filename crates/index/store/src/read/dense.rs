@@ -1,9 +1,9 @@
 //! The dense stage, and the two ways from a filter to the dense rows that pass it.
 
 use tidemark_core::{Commit, Filter, Index};
+use tidemark_requests::DenseStage;
 use tidemark_segment::{Collector, Scored, Stopped};
 use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Matching, Subset};
-use tidemark_wire::shard::DenseStage;
 
 use super::{
     collector::{Held, StageCollector},

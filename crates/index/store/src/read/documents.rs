@@ -1,11 +1,10 @@
 //! Requests that name their documents.
 
 use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision};
-use tidemark_text::{Snippet, snippet};
-use tidemark_wire::{
-    Refusal,
-    shard::{Content, DocumentReply, Fetch, Fetched, GetDocument, Held, Read, ReadReply},
+use tidemark_requests::{
+    Content, DocumentReply, Fetch, Fetched, GetDocument, Held, Read, ReadError, ReadReply,
 };
+use tidemark_text::{Snippet, snippet};
 
 use super::{Halt, Pinned, Reader, check};
 use crate::{
@@ -61,7 +60,7 @@ impl Reader<'_> {
 }
 
 impl Store {
-    pub fn fetch(&self, request: &Fetch, stop: &dyn Fn() -> bool) -> Result<Vec<Option<Fetched>>, Refusal> {
+    pub fn fetch(&self, request: &Fetch, stop: &dyn Fn() -> bool) -> Result<Vec<Option<Fetched>>, ReadError> {
         self.with_view(request.view, |reader| {
             let fetch = |&key| {
                 let Some(found) = reader.find_eligible(key)? else { return Ok(None) };
@@ -73,7 +72,7 @@ impl Store {
         })
     }
 
-    pub fn get_document(&self, request: &GetDocument) -> Result<DocumentReply, Refusal> {
+    pub fn get_document(&self, request: &GetDocument) -> Result<DocumentReply, ReadError> {
         self.with_view(request.view, |reader| {
             let found = request.key.map(|key| reader.find_eligible(key)).transpose()?.flatten();
             let document = found.map(|found| (found.fetched(None), found.text()));
@@ -82,7 +81,7 @@ impl Store {
     }
 
     /// Answers for the first keys only, at least one, if their content is large.
-    pub fn read(&self, request: &Read) -> Result<ReadReply, Refusal> {
+    pub fn read(&self, request: &Read) -> Result<ReadReply, ReadError> {
         let seals = request.seals.map(|mut seals| {
             seals[request.index] = seals[request.index].max(request.at);
             seals
@@ -102,8 +101,8 @@ impl Store {
         store: &IndexStore<F>,
         request: &Read,
         seals: Option<Commits>,
-        check_seals: impl Fn() -> Result<(), Refusal>,
-    ) -> Result<ReadReply, Refusal> {
+        check_seals: impl Fn() -> Result<(), ReadError>,
+    ) -> Result<ReadReply, ReadError> {
         let pinned = Pinned::new(store, request.at)?;
         check_seals()?;
         let mut bytes = 0;

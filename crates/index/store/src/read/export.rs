@@ -1,11 +1,7 @@
 //! One index at one commit, in pages for a backup. They go by key, so any replica can serve the next one.
 
-use tidemark_core::{Commit, DocKey, Index};
-use tidemark_wire::{
-    Refusal,
-    record::Put,
-    shard::{ExportPuts, Inventory, Stocked},
-};
+use tidemark_core::{Commit, DocKey, Index, record::Put};
+use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
 
 use super::{Halt, Pinned, check};
 use crate::{Store, formats::IndexFormat, index::IndexStore, store::with_index};
@@ -17,7 +13,7 @@ const EXPORT_REPLY_BYTES: usize = 4 << 20;
 
 impl Store {
     /// One pass over the document table, with memory for two pages.
-    pub fn inventory(&self, request: &Inventory, stop: &dyn Fn() -> bool) -> Result<Vec<Stocked>, Refusal> {
+    pub fn inventory(&self, request: &Inventory, stop: &dyn Fn() -> bool) -> Result<Vec<Stocked>, ReadError> {
         let &Inventory { index, at, after, limit } = request;
         let limit = limit as usize;
         let check_readable = || with_index!(self, index, |store| store.snapshot().check_readable(at));
@@ -50,7 +46,7 @@ impl Store {
     }
 
     /// The puts of the first keys: at least one, and as many as fit in a reply.
-    pub fn export_puts(&self, request: &ExportPuts, stop: &dyn Fn() -> bool) -> Result<Vec<Put>, Refusal> {
+    pub fn export_puts(&self, request: &ExportPuts, stop: &dyn Fn() -> bool) -> Result<Vec<Put>, ReadError> {
         let ExportPuts { index, at, keys } = request;
         self.answer(|| with_index!(self, *index, |store| self.export_index(store, *at, keys, stop)))
     }
@@ -61,7 +57,7 @@ impl Store {
         at: Commit,
         keys: &[DocKey],
         stop: &dyn Fn() -> bool,
-    ) -> Result<Vec<Put>, Refusal> {
+    ) -> Result<Vec<Put>, ReadError> {
         let (pinned, table) = (Pinned::new(store, at)?, &self.documents.table);
         let put_of = |key| {
             let ordinal = table.find(key)?;
@@ -74,7 +70,10 @@ impl Store {
             check(stop).map_err(Halt::from)?;
             let Some(put) = put_of(key) else {
                 store.snapshot().check_readable(at)?;
-                return Err(Refusal::Invalid(format!("{} commit {at} lacks a document asked for", F::INDEX)));
+                return Err(ReadError::Invalid(format!(
+                    "{} commit {at} lacks a document asked for",
+                    F::INDEX
+                )));
             };
             bytes += put.id.len() + put.content.len();
             puts.push(put);

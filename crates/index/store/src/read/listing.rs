@@ -2,10 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_wire::{
-    Refusal,
-    shard::{List, Listed},
-};
+use tidemark_requests::{List, Listed, ReadError};
 
 use super::check;
 use crate::Store;
@@ -14,7 +11,7 @@ use crate::Store;
 const ROWS_BETWEEN_CHECKS: usize = 1 << 14;
 
 impl Store {
-    pub fn list(&self, request: &List, stop: &dyn Fn() -> bool) -> Result<Vec<Listed>, Refusal> {
+    pub fn list(&self, request: &List, stop: &dyn Fn() -> bool) -> Result<Vec<Listed>, ReadError> {
         self.with_view(request.view, |reader| {
             let limit = request.limit as usize;
             let mut page = BTreeMap::new();

@@ -3,11 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use parking_lot::Mutex;
-use tidemark_core::{Index, PerIndex, Timestamp};
-use tidemark_wire::{
-    Refusal,
-    shard::{Missing, MissingDocument, View},
-};
+use tidemark_core::{Index, PerIndex, Timestamp, View};
+use tidemark_requests::{Missing, MissingDocument, ReadError};
 
 use super::{Halt, Reader};
 use crate::{Store, store::with_index, table::Ordinal};
@@ -74,7 +71,7 @@ impl Reader<'_> {
 }
 
 impl Store {
-    pub fn missing(&self, request: &Missing) -> Result<Vec<MissingDocument>, Refusal> {
+    pub fn missing(&self, request: &Missing) -> Result<Vec<MissingDocument>, ReadError> {
         self.with_view(request.view, |reader| {
             let from = Timestamp(request.after.map_or(0, |after| after.0.0.max(0)));
             let limit = request.limit as usize;

@@ -10,19 +10,22 @@ mod dense;
 mod documents;
 mod export;
 mod gather;
+mod keyword;
 mod listing;
 mod missing;
+mod prepare;
 mod scarce;
+mod token;
 mod upkeep;
 
 use std::sync::Arc;
 
 use arc_swap::Guard;
 pub use missing::RecentViews;
-use tidemark_core::{Commit, CommitStamp, Index, PerIndex};
+use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
+use tidemark_requests::ReadError;
 use tidemark_segment::Stopped;
 use tidemark_vector::{DenseSegment, TokenSegment};
-use tidemark_wire::{Refusal, shard::View};
 
 use crate::{
     Store,
@@ -45,10 +48,10 @@ impl From<Stopped> for Halt {
     }
 }
 
-impl From<Halt> for Refusal {
+impl From<Halt> for ReadError {
     fn from(halt: Halt) -> Self {
         match halt {
-            Halt::Stopped => Self::DeadlinePassed,
+            Halt::Stopped => Self::Stopped,
             Halt::RowGone => panic!("a version that a readable commit holds has no row"),
         }
     }
@@ -65,13 +68,16 @@ struct Pinned<F> {
 }
 
 impl<F: IndexFormat> Pinned<F> {
-    fn new(store: &IndexStore<F>, commit: Commit) -> Result<Self, Refusal> {
+    fn new(store: &IndexStore<F>, commit: Commit) -> Result<Self, ReadError> {
         let snapshot = store.snapshot();
         snapshot.check_readable(commit)?;
         let stamp =
             if commit == snapshot.applied.commit { Some(snapshot.applied) } else { store.stamp(commit) };
-        let expired =
-            || Refusal::Expired { index: F::INDEX, wanted: commit, oldest: store.snapshot().retention.floor };
+        let expired = || ReadError::Expired {
+            index: F::INDEX,
+            wanted: commit,
+            oldest: store.snapshot().retention.floor,
+        };
         Ok(Self { stamp: stamp.ok_or_else(expired)?, snapshot })
     }
 }
@@ -97,7 +103,7 @@ impl Store {
         &self,
         view: View,
         answer: impl FnOnce(&Reader<'_>) -> Result<T, Halt>,
-    ) -> Result<T, Refusal> {
+    ) -> Result<T, ReadError> {
         let view = View { at: view.at, seals: view.seals.merge(view.at) };
         let reader = Reader {
             view,

@@ -1,13 +1,13 @@
 //! What holds cost.
 
 use tidemark_core::Index;
-use tidemark_wire::{Refusal, shard::HoldCosts};
+use tidemark_requests::{HoldCosts, ReadError};
 
 use crate::{Store, store::with_index};
 
 impl Store {
     /// One pass over the dead rows, however many holds there are.
-    pub fn hold_costs(&self, request: &HoldCosts) -> Result<Vec<u64>, Refusal> {
+    pub fn hold_costs(&self, request: &HoldCosts) -> Result<Vec<u64>, ReadError> {
         self.answer(|| Ok(self.count_hold_costs(request)))
     }
 

@@ -19,9 +19,8 @@ pub use catalog::{Catalog, Span, StoredTombstone};
 use fixedbitset::FixedBitSet;
 use locator::Locator;
 use parking_lot::Mutex;
-use tidemark_core::Commit;
+use tidemark_core::{Commit, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch};
-use tidemark_wire::record::Put;
 pub use write::{Merge, NewRow, build};
 
 use crate::{

@@ -6,9 +6,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidemark_core::Commit;
+use tidemark_core::{Commit, record::Put};
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
-use tidemark_wire::record::Put;
 
 use super::{Catalog, Segment, Span, StoredTombstone};
 use crate::{

@@ -4,8 +4,7 @@
 //! forgetting a version stretches the one before it over commits that nobody can read any more.
 
 use smallvec::SmallVec;
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, Timestamp};
-use tidemark_wire::shard::View;
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, Timestamp, View};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::packed::{PackedCommit, PackedRevision, PackedTime};

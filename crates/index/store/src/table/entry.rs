@@ -8,8 +8,7 @@
 use std::ops::{Deref, DerefMut};
 
 use parking_lot::{Mutex, MutexGuard};
-use tidemark_core::{Commit, DocKey, Index, PerIndex, Revision};
-use tidemark_wire::shard::View;
+use tidemark_core::{Commit, DocKey, Index, PerIndex, Revision, View};
 use zerocopy::{Unalign, little_endian::U32};
 
 use super::document::{Document, PACKED_PAST, Tombstone, Version};

@@ -17,9 +17,8 @@ pub use document::{Born, Document, Version};
 use entry::{Entry, Locked, Sighting};
 use hashbrown::HashTable;
 use parking_lot::RwLock;
-use tidemark_core::{Commit, DocKey, Index};
+use tidemark_core::{Commit, DocKey, Index, View};
 use tidemark_segment::prefetch;
-use tidemark_wire::shard::View;
 
 /// A document's place in the table. It differs between replicas and restarts, so no answer may depend on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

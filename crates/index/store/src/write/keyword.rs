@@ -6,9 +6,11 @@
 
 use std::sync::Arc;
 
-use tidemark_core::CommitStamp;
+use tidemark_core::{
+    CommitStamp,
+    record::{Changes, Record},
+};
 use tidemark_keyword::Change;
-use tidemark_wire::record::{Changes, Record};
 
 use super::steps;
 use crate::{

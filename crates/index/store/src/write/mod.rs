@@ -5,9 +5,11 @@ mod keyword;
 use std::sync::Arc;
 
 pub use keyword::{Built, Decided};
-use tidemark_core::{Commit, Index};
+use tidemark_core::{
+    Commit, Index,
+    record::{Changes, Put, Record},
+};
 use tidemark_vector::{DenseSegment, Moved};
-use tidemark_wire::record::{Changes, Put, Record};
 
 use crate::{
     Store,

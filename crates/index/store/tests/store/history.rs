@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, SlotRange, Timestamp};
+use tidemark_core::{
+    Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, SlotRange, Timestamp, View,
+    record::{Changes, Delete, Put, Record},
+};
 use tidemark_env::MemoryDisk;
 use tidemark_store::{Store, StoreConfig, Tier};
-use tidemark_wire::{
-    record::{Changes, Delete, Put, Record},
-    shard::View,
-};
 
 pub const DENSE_DIMS: usize = 8;
 pub const TOKEN_DIMS: usize = 4;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tidemark_core::{CommitStamp, DocKey, Index, PerIndex, Revision, Timestamp};
+use tidemark_core::{CommitStamp, DocKey, Index, PerIndex, Revision, Timestamp, View};
+use tidemark_requests::{Content, Fetch, Missing, MissingDocument, StageList};
 use tidemark_store::Store;
 use tidemark_text::Statistics;
-use tidemark_wire::shard::{Content, Fetch, Missing, MissingDocument, StageList, View};
 
 use crate::{
     history::{Filing, Op, TOKEN_DIMS, id, key},

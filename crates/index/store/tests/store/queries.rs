@@ -2,14 +2,13 @@
 
 use std::sync::Arc;
 
-use tidemark_core::{Condition, DocKey, Filter, Index, Scalar};
+use tidemark_core::{Condition, DocKey, Filter, Index, Scalar, View};
+use tidemark_requests::{
+    DenseStage, Gather, Gathered, Held, KeywordStage, Prepare, Read, ReadError, StageList,
+};
 use tidemark_store::Store;
 use tidemark_text::{Query, Statistics, Syntax};
 use tidemark_vector::Vectors;
-use tidemark_wire::{
-    Refusal,
-    shard::{DenseStage, Gather, Gathered, Held, KeywordStage, Prepare, Read, StageList, View},
-};
 
 use crate::history::{DENSE_DIMS, TOKEN_DIMS, key};
 
@@ -45,7 +44,7 @@ impl Search {
         Arc::new(Query::parse(&self.text, Syntax::Legal).unwrap())
     }
 
-    pub fn statistics(&self, store: &Store, view: View) -> Result<Statistics, Refusal> {
+    pub fn statistics(&self, store: &Store, view: View) -> Result<Statistics, ReadError> {
         Ok(store.prepare(&Prepare { at: view.at, query: Some(self.query()) }, &|| false)?.statistics.unwrap())
     }
 
@@ -64,7 +63,7 @@ impl Search {
         }
     }
 
-    pub fn try_run(&self, store: &Store, view: View) -> Result<Gathered, Refusal> {
+    pub fn try_run(&self, store: &Store, view: View) -> Result<Gathered, ReadError> {
         store.gather(&self.request(view, self.statistics(store, view)?), &|| false, &mut |_| ())
     }
 

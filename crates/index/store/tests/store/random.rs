@@ -10,16 +10,15 @@ use rand::{
     rngs::StdRng,
     seq::{IndexedRandom, SliceRandom},
 };
-use tidemark_core::{Commit, Commits, Index, PerIndex, SlotRange, Timestamp};
+use tidemark_core::{
+    Commit, Commits, Index, PerIndex, SlotRange, Timestamp, View,
+    record::{Changes, Record},
+};
 use tidemark_env::MemoryDisk;
+use tidemark_requests::{Candidate, Gathered, ReadError};
 use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_text::Statistics;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
-use tidemark_wire::{
-    Refusal,
-    record::{Changes, Record},
-    shard::{Candidate, Gathered, View},
-};
 
 use crate::{
     history::{
@@ -270,7 +269,7 @@ impl World {
         old.at[index] = Commit(self.random.random_range(0..=view.at[index].0));
         match search.try_run(&self.store, old) {
             Ok(gathered) => assert_eq!(gathered, search.run(&self.reference, old)),
-            Err(Refusal::Expired { .. }) if !self.promised(index).contains(&old.at[index]) => {
+            Err(ReadError::Expired { .. }) if !self.promised(index).contains(&old.at[index]) => {
                 self.mark("an expired view")
             }
             Err(refusal) => panic!("{refusal}"),

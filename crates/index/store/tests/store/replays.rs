@@ -1,10 +1,9 @@
 //! An approximate dense search at old commits loses the candidates that were sealed since, and no others.
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::Index;
+use tidemark_core::{Index, View};
 use tidemark_env::MemoryDisk;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
-use tidemark_wire::shard::View;
 
 use crate::{
     history::{DENSE_DIMS, History, Op, coarse_vector, key, open, put},

@@ -2,13 +2,10 @@
 
 use std::sync::Arc;
 
-use tidemark_core::Index;
+use tidemark_core::{Index, View};
 use tidemark_env::MemoryDisk;
+use tidemark_requests::{HoldCosts, ReadError};
 use tidemark_store::{Store, StoreConfig};
-use tidemark_wire::{
-    Refusal,
-    shard::{HoldCosts, View},
-};
 
 use crate::{
     history::{History, Op, compact, eager_config, key, put, restart},
@@ -54,7 +51,7 @@ fn a_hold_keeps_exactly_its_own_rows_through_rewrites_and_restarts() {
     history.feed(&store);
     compact(&store);
     assert_eq!((rows(&store), store.progress().held_bytes), ([200; 3], 0));
-    assert!(matches!(Search::default().try_run(&store, held), Err(Refusal::Expired { .. })));
+    assert!(matches!(Search::default().try_run(&store, held), Err(ReadError::Expired { .. })));
 }
 
 #[test]
@@ -83,7 +80,7 @@ fn a_search_whose_commit_expires_while_it_runs_is_refused() {
                 rewrite(&mut history, &store, 100, 2);
             }
         });
-        assert!(matches!(outcome, Err(Refusal::Expired { .. })), "{outcome:?}");
+        assert!(matches!(outcome, Err(ReadError::Expired { .. })), "{outcome:?}");
     }
 }
 

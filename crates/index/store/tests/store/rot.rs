@@ -5,14 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use tidemark_core::{Condition, Filter, Index, Scalar};
+use tidemark_core::{Condition, Filter, Index, Scalar, View};
 use tidemark_env::{Disk, MemoryDisk, RealDisk};
+use tidemark_requests::{ExportPuts, Fetch, List, ReadError};
 use tidemark_store::{Store, StoreError, Tier};
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
-use tidemark_wire::{
-    Refusal,
-    shard::{ExportPuts, Fetch, List, View},
-};
 
 use crate::{
     history::{DENSE_DIMS, Filing, History, Op, compact, eager_config, key, open},
@@ -39,10 +36,10 @@ fn saved() -> (History, MemoryDisk) {
     (history, disk)
 }
 
-type Request = Box<dyn Fn(&Store) -> Result<String, Refusal>>;
+type Request = Box<dyn Fn(&Store) -> Result<String, ReadError>>;
 
 fn requests(view: View) -> Vec<Request> {
-    fn shown(answer: Result<impl std::fmt::Debug, Refusal>) -> Result<String, Refusal> {
+    fn shown(answer: Result<impl std::fmt::Debug, ReadError>) -> Result<String, ReadError> {
         answer.map(|answer| format!("{answer:?}"))
     }
     let searches = [("court of case7", None), ("\"of the\"", None), ("docket1!", None), ("the", Some(700))];
@@ -101,7 +98,7 @@ fn no_bad_page_reaches_an_answer() {
                 continue;
             }
             assert!(matches!(store.ensure_sound(), Err(StoreError::Damaged { file, .. }) if file == path));
-            assert!(matches!(request(&store), Err(Refusal::NotReady(_))), "caches may hold the damage");
+            assert!(matches!(request(&store), Err(ReadError::Unsound(_))), "caches may hold the damage");
             refused += 1;
             store = open(&disk);
         }
@@ -163,7 +160,7 @@ fn a_real_file_that_is_overwritten_or_cut_short_is_refused_at_once() {
         assert_eq!(Search::default().run(&store, history.view()), expected);
 
         damage(&file);
-        assert!(matches!(Search::default().try_run(&store, history.view()), Err(Refusal::NotReady(_))));
+        assert!(matches!(Search::default().try_run(&store, history.view()), Err(ReadError::Unsound(_))));
         assert!(store.export().is_err() && store.maintain(Index::Token, Tier::Disk).is_err());
     }
 }

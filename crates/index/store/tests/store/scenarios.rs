@@ -2,14 +2,10 @@
 
 use std::{cell::Cell, sync::Arc};
 
-use tidemark_core::{Index, PerIndex, Revision, SlotRange};
+use tidemark_core::{Index, PerIndex, Revision, SlotRange, View};
 use tidemark_env::MemoryDisk;
+use tidemark_requests::{ExportPuts, Fetch, GetDocument, Inventory, Missing, Read, ReadError, Stocked};
 use tidemark_store::{Store, StoreConfig};
-use tidemark_wire::shard::{ExportPuts, Inventory, Stocked};
-use tidemark_wire::{
-    Refusal,
-    shard::{Fetch, GetDocument, Missing, Read, View},
-};
 
 use crate::{
     history::{
@@ -55,7 +51,7 @@ fn a_delete_that_is_sealed_but_not_applied_hides_a_filing_on_every_route() {
         let first_page = history.view();
         history.commit(index, [Op::Delete(1, 1)]);
         let view = View { seals: history.newest(), ..first_page };
-        assert!(matches!(Search::default().try_run(&store, view), Err(Refusal::Behind { .. })));
+        assert!(matches!(Search::default().try_run(&store, view), Err(ReadError::Behind { .. })));
 
         store.seal(index, &history.commits[index][1].0);
         assert_eq!(store.applied(), first_page.at);
@@ -154,7 +150,7 @@ fn a_list_is_full_though_its_best_hundred_thousand_rows_are_ineligible() {
     let checks = Cell::new(0);
     let request = search.request(history.view(), search.statistics(&store, history.view()).unwrap());
     let stopped = store.gather(&request, &|| checks.replace(checks.get() + 1) >= 2, &mut |_| ());
-    assert_eq!((stopped, checks.get()), (Err(Refusal::DeadlinePassed), 3));
+    assert_eq!((stopped, checks.get()), (Err(ReadError::Stopped), 3));
 }
 
 #[test]

@@ -12,10 +12,10 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_core::{Commit, Index, PerIndex};
+use tidemark_core::{Commit, Index, PerIndex, View};
 use tidemark_env::{Disk, File, MemoryDisk, Space};
+use tidemark_requests::ReadError;
 use tidemark_store::{Store, Tier};
-use tidemark_wire::{Refusal, shard::View};
 
 use crate::{
     history::{History, Op, compact, eager_config, open, put, restart},
@@ -70,7 +70,7 @@ fn searches_racing_all_upkeep_are_right_or_refused() {
         };
         match search.try_run(&store, view) {
             Ok(gathered) => assert_eq!(gathered, search.run(&reference, view), "at {view:?}"),
-            Err(refusal) => return assert!(matches!(refusal, Refusal::Expired { .. }), "{refusal}"),
+            Err(refusal) => return assert!(matches!(refusal, ReadError::Expired { .. }), "{refusal}"),
         }
         answered.fetch_add(1, Relaxed);
     };

@@ -5,7 +5,10 @@ use std::{future::ready, time::Duration};
 use bytes::Bytes;
 use rand::Rng;
 use tidemark_check::Gateway;
-use tidemark_core::{Commit, DocKey, Index, Revision, SlotRange};
+use tidemark_core::{
+    Commit, DocKey, Index, Revision, SlotRange,
+    record::{BatchId, Put},
+};
 use tidemark_env::Testbed;
 use tidemark_rpc::{MAX_MESSAGE_BYTES, Router, Rpc};
 use tidemark_sim::{Cluster, Shape, block_on, filings, within};
@@ -13,7 +16,6 @@ use tidemark_vector::{Codebook, Generation, Vectors};
 use tidemark_wire::{
     batch::{self, Layout},
     map::{Heartbeat, HeartbeatReply, Identity, Report, Role},
-    record::{BatchId, Put},
     shard::GetCodebook,
 };
 use tokio::{

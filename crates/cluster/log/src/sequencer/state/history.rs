@@ -6,8 +6,8 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Index};
-use tidemark_wire::{log::Rejection, record::Record};
+use tidemark_core::{Commit, Index, record::Record};
+use tidemark_wire::log::Rejection;
 
 /// A follower is a backup, and a cluster has few.
 const MAX_FOLLOWERS: usize = 16;

@@ -1,6 +1,8 @@
 use proptest::{collection::vec, prelude::*};
-use tidemark_core::{Commits, DocKey, Revision};
-use tidemark_wire::record::{BatchId, BatchRef, Delete};
+use tidemark_core::{
+    Commits, DocKey, Revision,
+    record::{BatchId, BatchRef, Delete},
+};
 
 use super::{holds::MAX_HOLDS, *};
 

@@ -2,9 +2,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, DocKey, Revision};
 
-use crate::Address;
+use crate::{Address, Commit, CommitStamp, DocKey, Revision};
 
 /// One commit of one index. Puts travel apart, in batches; deletes are all here.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

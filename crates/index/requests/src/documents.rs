@@ -1,0 +1,70 @@
+//! Requests that name their documents.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, Timestamp, View};
+use tidemark_text::{Query, Snippet};
+use tidemark_vector::Vectors;
+
+/// Asks for the hits of one page. A document that is not eligible in `view` comes back as `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub view: View,
+    pub keys: Vec<DocKey>,
+    pub snippets: Option<Arc<Query>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fetched {
+    pub id: String,
+    pub revisions: PerIndex<Revision>,
+    /// A JSON object.
+    pub fields: String,
+    pub snippet: Option<Snippet>,
+}
+
+/// Asks every partition for its `missing_since`, and the one that holds `key` for the document.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetDocument {
+    pub view: View,
+    pub key: Option<DocKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DocumentReply {
+    pub stamps: PerIndex<CommitStamp>,
+    pub missing_since: PerIndex<Option<Timestamp>>,
+    /// The document and its text, if it is eligible.
+    pub document: Option<(Fetched, String)>,
+}
+
+/// Reads documents as one index has them at one commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub index: Index,
+    pub at: Commit,
+    /// Content is returned only under a barrier's commits; without them, revisions alone.
+    pub seals: Option<Commits>,
+    pub keys: Vec<DocKey>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReadReply {
+    pub stamp: CommitStamp,
+    pub documents: Vec<Held>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Held {
+    pub revision: Option<Revision>,
+    pub deleted_revision: Option<Revision>,
+    /// Absent if the held revision is sealed.
+    pub content: Option<Content>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Content {
+    Keyword { text: String, fields: String },
+    Vectors(Vectors),
+}

@@ -1,0 +1,35 @@
+//! One index at one commit, in pages for a backup.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, DocKey, Index, Revision, record::Delete};
+
+/// Lists, by key, the documents that one index holds or has deleted at a commit. Seals are not applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub index: Index,
+    pub at: Commit,
+    pub after: Option<DocKey>,
+    pub limit: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stocked {
+    pub key: DocKey,
+    pub is_held: bool,
+    pub deleted_revision: Option<Revision>,
+}
+
+impl Stocked {
+    pub fn delete(&self) -> Option<Delete> {
+        self.deleted_revision.map(|revision| Delete { key: self.key, revision })
+    }
+}
+
+/// Asks for the puts that would make these documents again, which the index must hold at the commit.
+/// A large reply stops early.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportPuts {
+    pub index: Index,
+    pub at: Commit,
+    pub keys: Vec<DocKey>,
+}

@@ -1,0 +1,25 @@
+//! What can be asked of one partition's store, and what it answers.
+//!
+//! They stand apart from the store so that a gateway can make requests without depending on it.
+
+mod dense;
+mod documents;
+mod error;
+mod export;
+mod gather;
+mod keyword;
+mod listing;
+mod missing;
+mod prepare;
+mod progress;
+
+pub use dense::DenseStage;
+pub use documents::{Content, DocumentReply, Fetch, Fetched, GetDocument, Held, Read, ReadReply};
+pub use error::ReadError;
+pub use export::{ExportPuts, Inventory, Stocked};
+pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};
+pub use keyword::KeywordStage;
+pub use listing::{List, Listed};
+pub use missing::{Missing, MissingDocument};
+pub use prepare::{Prepare, Prepared};
+pub use progress::{HoldCosts, Progress, Room};

@@ -1,0 +1,37 @@
+//! How far a partition is, and what it keeps.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{CommitStamp, Commits, PerIndex, SlotRange};
+use tidemark_vector::Generation;
+
+/// For each hold, the bytes of the dead rows that its commits can see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldCosts {
+    pub holds: Vec<Commits>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub slots: Option<SlotRange>,
+    /// The shard has all its data and has caught up since it started.
+    pub ready: bool,
+    pub applied: PerIndex<CommitStamp>,
+    /// Every commit from here to `applied` is readable.
+    pub oldest: Commits,
+    pub documents: PerIndex<u64>,
+    /// The dense codebooks in use at `applied`, newest last.
+    pub generations: Vec<Generation>,
+    pub room: Room,
+    pub disk_bytes: u64,
+    /// The part of `disk_bytes` that only holds keep.
+    pub held_bytes: u64,
+}
+
+/// What a disk still has space for. As it fills, new holds go first and then puts; deletes never.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Room {
+    DeletesOnly,
+    Puts,
+    #[default]
+    Holds,
+}

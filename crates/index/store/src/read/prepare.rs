@@ -1,0 +1,25 @@
+//! The first round of a search: this partition's statistics for the query's words.
+
+use tidemark_core::View;
+use tidemark_requests::{Prepare, Prepared, ReadError};
+
+use super::check;
+use crate::Store;
+
+impl Store {
+    pub fn prepare(&self, request: &Prepare, stop: &dyn Fn() -> bool) -> Result<Prepared, ReadError> {
+        self.with_view(View { at: request.at, seals: request.at }, |reader| {
+            let (commit, segments) = (request.at.keyword, &reader.keyword.snapshot.segments);
+            let statistics = request.query.as_ref().map(|query| {
+                let texts: Vec<_> = segments.iter().map(|segment| &segment.format.text).collect();
+                let visible = |place: usize| segments[place].visible_set(commit);
+                self.tally.statistics(query, commit, &texts, visible, &mut || check(stop))
+            });
+            Ok(Prepared {
+                stamps: reader.stamps(),
+                statistics: statistics.transpose()?,
+                generations: reader.dense.snapshot.filings.at(request.at.dense).generations(),
+            })
+        })
+    }
+}
