@@ -167,3 +167,29 @@ fn another_programs_use_of_a_mapped_file_changes_its_epoch() {
     std::fs::write(folder.path().join("f"), b"Contents").unwrap();
     assert!(disk.foreign_writes() > 0 && watch.was_written());
 }
+
+#[test]
+fn a_file_is_allocated_and_shrinks_again() {
+    on_both_disks(|disk| {
+        let file = disk.create("room").unwrap();
+        file.allocate(10_000).unwrap();
+        file.allocate(5_000).unwrap();
+        assert_eq!(file.size().unwrap(), 10_000);
+        file.truncate(4_000).unwrap();
+        assert_eq!(file.size().unwrap(), 4_000);
+    });
+}
+
+#[test]
+fn what_a_failed_sync_covered_is_only_in_the_cache() {
+    let disk = MemoryDisk::default();
+    let file = disk.create("f").unwrap();
+    file.append(b"ab").and_then(|()| file.sync()).and_then(|()| file.append(b"c")).unwrap();
+    disk.fail_after(0);
+    file.sync().unwrap_err();
+    disk.fail_after(u64::MAX);
+    file.sync().unwrap();
+    assert_eq!(&disk.read("f").unwrap()[..], b"abc");
+    file.forget_cached().unwrap();
+    assert_eq!(&disk.read("f").unwrap()[..], b"ab\0");
+}

@@ -32,6 +32,8 @@ struct State {
     /// Applied in order to `synced_names`, these give `names`.
     unsynced_names: Vec<NameChange>,
     capacity: u64,
+    /// What another program has taken.
+    taken: u64,
     /// How many more changes succeed, if a failure is planned.
     changes_left: Option<u64>,
     changes: u64,
@@ -55,6 +57,10 @@ struct Contents {
     synced: usize,
     /// The durable contents, if an unsynced truncation has cut into them.
     before_truncation: Option<Vec<u8>>,
+    /// A sync failed. As on Linux, the bytes past `synced` stay readable but no later sync writes them.
+    sync_failed: bool,
+    /// Allocated zeros after `bytes`. They take room but no memory, can't be read, and a crash frees them.
+    allocated: u64,
     mappings: Vec<Weak<Pages>>,
     watch: Arc<Watch>,
 }
@@ -94,6 +100,7 @@ impl MemoryDisk {
             synced_names: BTreeMap::new(),
             unsynced_names: Vec::new(),
             capacity: 1 << 40,
+            taken: 0,
             changes_left: None,
             changes: 0,
             crashes: 0,
@@ -128,11 +135,25 @@ impl MemoryDisk {
         self.0.lock().changes
     }
 
-    /// Appends past this many bytes in all fail with `StorageFull`.
+    /// Makes it a disk of this size, with nothing allocated on it. Appends past it fail with `StorageFull`.
     pub fn set_capacity(&self, bytes: u64) {
-        self.0.lock().capacity = bytes;
+        let mut state = self.0.lock();
+        state.capacity = bytes;
+        state.names.values().for_each(|inode| inode.lock().allocated = 0);
     }
 
+    /// Another program takes all the space that is free just now.
+    pub fn fill(&self) {
+        let mut state = self.0.lock();
+        state.taken += state.free_bytes();
+    }
+
+    /// Gives back what [`Self::fill`] took.
+    pub fn unfill(&self) {
+        self.0.lock().taken = 0;
+    }
+
+    /// What has been written to the files.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().used_bytes()
     }
@@ -203,6 +224,11 @@ impl State {
         self.names.values().map(|inode| inode.lock().bytes.len() as u64).sum()
     }
 
+    fn free_bytes(&self) -> u64 {
+        let occupied: u64 = self.names.values().map(|inode| inode.lock().size()).sum();
+        self.capacity.saturating_sub(self.taken + occupied)
+    }
+
     fn restore(&mut self, image: DiskImage) {
         let durable = |bytes: Vec<u8>| Contents { synced: bytes.len(), bytes, ..Contents::default() };
         self.names =
@@ -228,6 +254,10 @@ impl NameChange {
 }
 
 impl Contents {
+    fn size(&self) -> u64 {
+        self.bytes.len() as u64 + self.allocated
+    }
+
     fn flip_bit(&mut self, bit: u64) -> io::Result<()> {
         let place = (bit / 8).checked_rem(self.bytes.len() as u64).ok_or(ErrorKind::UnexpectedEof)? as usize;
         self.bytes[place] ^= 1 << (bit % 8);
@@ -338,10 +368,7 @@ impl Disk for MemoryDisk {
 
     fn space(&self) -> io::Result<Space> {
         let state = self.0.lock();
-        Ok(Space {
-            total_bytes: state.capacity,
-            free_bytes: state.capacity.saturating_sub(state.used_bytes()),
-        })
+        Ok(Space { total_bytes: state.capacity, free_bytes: state.free_bytes() })
     }
 }
 
@@ -365,7 +392,7 @@ impl File for MemoryFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
         let mut disk = self.disk()?;
         disk.count_change()?;
-        let fits = disk.capacity.saturating_sub(disk.used_bytes()).min(bytes.len() as u64) as usize;
+        let fits = disk.free_bytes().min(bytes.len() as u64) as usize;
         self.inode.lock().bytes.extend_from_slice(&bytes[..fits]);
         if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
@@ -379,12 +406,18 @@ impl File for MemoryFile {
 
     fn size(&self) -> io::Result<u64> {
         let _disk = self.disk()?;
-        Ok(self.inode.lock().bytes.len() as u64)
+        Ok(self.inode.lock().size())
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.disk()?.count_change()?;
         let contents = &mut *self.inode.lock();
+        if contents.allocated > 0 && size >= contents.bytes.len() as u64 {
+            contents.allocated = size - contents.bytes.len() as u64;
+            return Ok(());
+        }
+        contents.allocated = 0;
+        contents.sync_failed &= size as usize > contents.synced;
         if (size as usize) < contents.synced {
             contents.before_truncation.get_or_insert_with(|| contents.bytes[..contents.synced].to_vec());
             contents.synced = size as usize;
@@ -394,10 +427,33 @@ impl File for MemoryFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.disk()?.count_change()?;
+        let outcome = self.disk()?.count_change();
         let mut contents = self.inode.lock();
-        contents.synced = contents.bytes.len();
-        contents.before_truncation = None;
+        contents.sync_failed |= outcome.is_err() && contents.bytes.len() > contents.synced;
+        if outcome.is_ok() && !contents.sync_failed {
+            contents.synced = contents.bytes.len();
+            contents.before_truncation = None;
+        }
+        outcome
+    }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        let mut disk = self.disk()?;
+        disk.count_change()?;
+        let more = size.saturating_sub(self.inode.lock().size());
+        if more > disk.free_bytes() {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        self.inode.lock().allocated += more;
+        Ok(())
+    }
+
+    fn forget_cached(&self) -> io::Result<()> {
+        let _disk = self.disk()?;
+        let contents = &mut *self.inode.lock();
+        if std::mem::take(&mut contents.sync_failed) {
+            contents.bytes[contents.synced..].fill(0);
+        }
         Ok(())
     }
 }

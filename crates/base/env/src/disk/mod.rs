@@ -94,6 +94,12 @@ pub trait File: Send + Sync {
     /// Makes the contents and size survive a power loss. After an error, assume that unsynced data is lost,
     /// even if a later sync succeeds.
     fn sync(&self) -> io::Result<()>;
+
+    /// Grows the file to `size` with zeros that take room on the disk, without writing them if it can.
+    fn allocate(&self, size: u64) -> io::Result<()>;
+
+    /// Drops the system's cached copy of what is synced and not mapped, so that reads show what the device holds.
+    fn forget_cached(&self) -> io::Result<()>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -188,6 +188,22 @@ impl File for RealFile {
     fn sync(&self) -> io::Result<()> {
         excused(|| self.file.sync_data()).map_err(naming(&self.path))
     }
+
+    fn allocate(&self, size: u64) -> io::Result<()> {
+        match excused(|| rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, size)) {
+            Err(rustix::io::Errno::OPNOTSUPP) => {
+                self.append(&vec![0; size.saturating_sub(self.size()?) as usize])
+            }
+            outcome => outcome.map_err(|error| naming(&self.path)(error.into())),
+        }
+    }
+
+    fn forget_cached(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)
+            .map_err(|error| naming(&self.path)(error.into()))?;
+        Ok(())
+    }
 }
 
 /// Makes a folder and those above it, syncing each new name.

@@ -45,9 +45,18 @@ struct Conditions {
     /// Pairs of sender and receiver.
     cuts: BTreeSet<(String, String)>,
     isolated: BTreeSet<String>,
+    /// Nodes that can call others, but can't be called.
+    deaf: BTreeSet<String>,
     delay: Duration,
     /// Added to what these nodes send.
     extra_delays: BTreeMap<String, Duration>,
+}
+
+/// Of a connection.
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Client,
+    Server,
 }
 
 impl Conditions {
@@ -80,14 +89,22 @@ impl MemoryNetwork {
         self.conditions.send_modify(|conditions| conditions.isolated.extend([address.into()]));
     }
 
+    /// Holds back all that others send on their connections to this node. Its own calls are still answered.
+    pub fn deafen(&self, address: &str) {
+        self.conditions.send_modify(|conditions| conditions.deaf.extend([address.into()]));
+    }
+
     /// Ends one cut.
     pub fn mend(&self, from: &str, to: &str) {
         self.conditions.send_modify(|conditions| conditions.cuts.retain(|cut| cut.0 != from || cut.1 != to));
     }
 
-    /// Ends one node's isolation.
+    /// Ends one node's isolation or deafness.
     pub fn reconnect(&self, address: &str) {
-        self.conditions.send_modify(|conditions| conditions.isolated.retain(|node| node != address));
+        self.conditions.send_modify(|conditions| {
+            conditions.isolated.remove(address);
+            conditions.deaf.remove(address);
+        });
     }
 
     /// What this node sends takes this much longer.
@@ -107,10 +124,11 @@ impl MemoryNetwork {
         self.conditions.send_modify(|conditions| conditions.delay = delay);
     }
 
-    async fn passable(&self, from: &str, to: &str) {
+    async fn passable(&self, from: &str, to: &str, towards: End) {
         let open = |conditions: &Conditions| {
             let isolated = from != to && [from, to].iter().any(|node| conditions.isolated.contains(*node));
-            !isolated && !conditions.cuts.iter().any(|cut| cut.0 == from && cut.1 == to)
+            let unheard = towards == End::Server && conditions.deaf.contains(to);
+            !isolated && !unheard && !conditions.cuts.iter().any(|cut| cut.0 == from && cut.1 == to)
         };
         let mut conditions = self.conditions.subscribe();
         while !open(&conditions.borrow_and_update()) {
@@ -123,6 +141,7 @@ impl MemoryNetwork {
         &self,
         from: &str,
         to: &str,
+        towards: End,
         mut source: ReadHalf<DuplexStream>,
         mut sink: WriteHalf<DuplexStream>,
     ) {
@@ -144,12 +163,12 @@ impl MemoryNetwork {
                 if arrival > Instant::now() {
                     sleep_until(arrival).await;
                 }
-                self.passable(from, to).await;
+                self.passable(from, to, towards).await;
                 if sink.write_all(&packet).await.is_err() {
                     return;
                 }
             }
-            self.passable(from, to).await;
+            self.passable(from, to, towards).await;
             let _ = sink.shutdown().await;
         };
         futures::join!(send, deliver);
@@ -186,8 +205,8 @@ impl Network for Endpoint {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
         Box::pin(async move {
             let (network, from, to) = (self.network.clone(), self.address.clone(), address.to_owned());
-            network.passable(&from, &to).await;
-            network.passable(&to, &from).await;
+            network.passable(&from, &to, End::Server).await;
+            network.passable(&to, &from, End::Client).await;
             self.check_alive()?;
 
             let (client, client_wire) = tokio::io::duplex(PACKET_BYTES);
@@ -200,8 +219,8 @@ impl Network for Endpoint {
             tokio::spawn(async move {
                 let (from_client, to_client) = tokio::io::split(client_wire);
                 let (from_server, to_server) = tokio::io::split(server_wire);
-                let up = network.carry(&from, &to, from_client, to_server);
-                let down = network.carry(&to, &from, from_server, to_client);
+                let up = network.carry(&from, &to, End::Server, from_client, to_server);
+                let down = network.carry(&to, &from, End::Client, from_server, to_client);
                 tokio::select! {
                     biased;
                     () = client_killed.cancelled() => {}
