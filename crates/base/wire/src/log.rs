@@ -53,7 +53,6 @@ impl Call for FetchBatches {
 pub struct Submit {
     pub index: Index,
     pub order: Arc<Order>,
-    #[serde(deserialize_with = "crate::appended")]
     pub leads: Leads,
 }
 

@@ -8,13 +8,26 @@ use tidemark_core::{Allowances, CommitStamp, Index};
 use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{ProposeError, raft::Encoded, replica::Replica};
+use crate::{FormatError, ProposeError, format, raft::Encoded, replica::Replica};
 
 /// State that every replica derives from the same commands. Its serde form is its snapshot, which is
 /// encoded from a clone while later commands are applied.
 pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned;
     type Output: Serialize + DeserializeOwned;
+
+    /// Stored with each command and snapshot. It rises when their types change after a release.
+    const FORMAT: u8 = 2;
+
+    /// Reads a command of another format. Applying it must do what it did when it was written.
+    fn read_older_command(format: u8, _bytes: &[u8]) -> Result<Self::Command, FormatError> {
+        Err(FormatError::Unknown(format))
+    }
+
+    /// Reads a snapshot of another format.
+    fn read_older_snapshot(format: u8, _bytes: &[u8]) -> Result<Self, FormatError> {
+        Err(FormatError::Unknown(format))
+    }
 
     /// Must be quick, depend on nothing but its arguments, and make at most one commit.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
@@ -87,7 +100,7 @@ impl<M: StateMachine> Group<M> {
         command: &M::Command,
         deadline: Instant,
     ) -> impl Future<Output = Result<M::Output, ProposeError>> + use<'a, M> {
-        let command = Encoded::of(command);
+        let command = format::encode::<M>(command);
         async move {
             let (log_id, output) = self.replica.commit(command, deadline).await?;
             self.replica.confirm(log_id.index, deadline).await?;
@@ -101,7 +114,7 @@ impl<M: StateMachine> Group<M> {
         command: &M::Command,
         deadline: Instant,
     ) -> impl Future<Output = Result<(M::Output, Position), ProposeError>> + use<'a, M> {
-        let command = Encoded::of(command);
+        let command = format::encode::<M>(command);
         async move {
             let (log_id, output) = self.replica.commit(command, deadline).await?;
             Ok((Self::decode(&output), Position(log_id.index)))

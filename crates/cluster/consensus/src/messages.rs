@@ -183,7 +183,6 @@ pub(crate) struct Answer {
     /// None for a sequencer that has not recovered.
     pub indexes: PerIndex<Option<Knowledge>>,
     /// As of each index's stamp.
-    #[serde(deserialize_with = "tidemark_wire::appended")]
     pub allowances: PerIndex<Arc<Allowances>>,
 }
 

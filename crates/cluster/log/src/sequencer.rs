@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use tidemark_consensus::{Group, StateMachine};
+use tidemark_consensus::{FormatError, Group, StateMachine};
 use tidemark_core::{Allowances, Commit, CommitStamp, Index};
 use tidemark_wire::{
     Address, Refusal,
@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::state::{Outcome, Tick, Ticked};
+use self::state::{Outcome, Tick, Ticked, format1};
 pub use self::{
     driver::Driver,
     state::{ORDER_LIFETIME_COMMITS, State},
@@ -45,6 +45,14 @@ const DELETES_CHECK: Duration = Duration::from_secs(1);
 impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
+
+    fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
+        if format == 1 { Ok(format1::tick(bytes)?) } else { Err(FormatError::Unknown(format)) }
+    }
+
+    fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
+        if format == 1 { Ok(format1::state(bytes)?) } else { Err(FormatError::Unknown(format)) }
+    }
 
     fn apply(&mut self, tick: Tick) -> Ticked {
         self.tick(tick)

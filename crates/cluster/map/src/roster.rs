@@ -1,9 +1,11 @@
 //! The map as the Raft group keeps it.
 
+mod format1;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidemark_consensus::StateMachine;
+use tidemark_consensus::{FormatError, StateMachine};
 use tidemark_wire::{
     Address,
     map::{ClusterMap, Identity, InitCluster, MapUpdate, Member, NodeState, Role, Settings},
@@ -150,6 +152,14 @@ impl StateMachine for MapState {
     type Command = Command;
     /// Whether the command has taken effect.
     type Output = bool;
+
+    fn read_older_command(format: u8, bytes: &[u8]) -> Result<Command, FormatError> {
+        if format == 1 { Ok(format1::command(bytes)?) } else { Err(FormatError::Unknown(format)) }
+    }
+
+    fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
+        if format == 1 { Ok(format1::state(bytes)?) } else { Err(FormatError::Unknown(format)) }
+    }
 
     fn apply(&mut self, command: Command) -> bool {
         match (command, &mut self.0) {

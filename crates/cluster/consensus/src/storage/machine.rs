@@ -21,7 +21,7 @@ use tokio::sync::watch;
 
 use super::{FORMAT_VERSION, writer::persist};
 use crate::{
-    StateMachine,
+    FormatError, StateMachine, format,
     raft::{Encoded, LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
     roster::Roster,
 };
@@ -30,16 +30,16 @@ type Frozen = Box<dyn FnOnce() -> Bytes + Send + Sync>;
 
 /// A [`StateMachine`] with its types hidden, so that all groups share one set of Raft types.
 pub(crate) trait Application: Send + Sync {
-    fn apply(&self, command: &Encoded) -> postcard::Result<Encoded>;
+    fn apply(&self, command: &Encoded) -> Result<Encoded, FormatError>;
     fn stamp(&self) -> (CommitStamp, Allowances);
     /// Copies the state now, to be encoded later.
     fn freeze(&self) -> Frozen;
-    fn restore(&self, snapshot: &[u8]) -> postcard::Result<()>;
+    fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError>;
 }
 
 impl<M: StateMachine> Application for RwLock<M> {
-    fn apply(&self, command: &Encoded) -> postcard::Result<Encoded> {
-        let command = postcard::from_bytes(&command.0)?;
+    fn apply(&self, command: &Encoded) -> Result<Encoded, FormatError> {
+        let command = format::decode::<M, _>(&command.0, M::read_older_command)?;
         let output = self.write().apply(command);
         Ok(Encoded::of(&output))
     }
@@ -51,11 +51,11 @@ impl<M: StateMachine> Application for RwLock<M> {
 
     fn freeze(&self) -> Frozen {
         let state = self.read().clone();
-        Box::new(move || Encoded::of(&state).0)
+        Box::new(move || format::encode::<M>(&state).0)
     }
 
-    fn restore(&self, snapshot: &[u8]) -> postcard::Result<()> {
-        let state = postcard::from_bytes(snapshot)?;
+    fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError> {
+        let state = format::decode::<M, _>(snapshot, M::read_older_snapshot)?;
         *self.write() = state;
         Ok(())
     }
@@ -124,7 +124,7 @@ impl Machine {
     }
 
     /// Takes on the state of a snapshot that is already on the disk.
-    pub(super) fn restore(&self, (meta, data): SavedSnapshot) -> postcard::Result<()> {
+    pub(super) fn restore(&self, (meta, data): SavedSnapshot) -> Result<(), FormatError> {
         self.become_state(meta.clone(), &data)?;
         *self.0.snapshot.lock() = Some((meta, data));
         Ok(())
@@ -139,7 +139,7 @@ impl Machine {
         self.become_state(SnapshotMeta::default(), &self.0.initial).map_err(io::Error::other)
     }
 
-    fn become_state(&self, meta: SnapshotMeta, data: &[u8]) -> postcard::Result<()> {
+    fn become_state(&self, meta: SnapshotMeta, data: &[u8]) -> Result<(), FormatError> {
         self.0.application.restore(data)?;
         self.publish(meta.last_log_id, Some(meta.last_membership));
         Ok(())

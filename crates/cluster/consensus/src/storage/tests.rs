@@ -13,7 +13,7 @@ use super::*;
 use crate::{
     StateMachine,
     messages::Lineage,
-    raft::{self, Ballot, Encoded, Entry, LogId, Name, Types},
+    raft::{self, Ballot, Entry, LogId, Name, Types},
 };
 
 const NODE: &str = "a:1";
@@ -41,7 +41,7 @@ async fn open(testbed: &Testbed) -> Result<Storage, StateFileError> {
 
 fn entry(term: u64, index: u64) -> Entry {
     let log_id = LogId::new(Ballot { term, node_id: 1.into() }, index);
-    Entry { log_id, payload: EntryPayload::Normal(Encoded(vec![index as u8; 20].into())) }
+    Entry { log_id, payload: EntryPayload::Normal(crate::format::encode::<Nothing>(&[index as u8; 17])) }
 }
 
 async fn append(storage: &Storage, entry: Entry) {

@@ -26,7 +26,7 @@ use tokio::{
 use super::{
     Waiting,
     slack::Slack,
-    state::{Outcome, Readings, State, Tick},
+    state::{Outcome, Readings, Rules, State, Tick},
 };
 
 /// Each commit costs every shard a call and some indexing, so commits are never closer than this.
@@ -81,6 +81,7 @@ impl Driver {
                 trim.unwanted = checkpointed;
             }
             let tick = Tick {
+                rules: Rules::Format2,
                 index: self.index,
                 time,
                 since,

@@ -1,6 +1,7 @@
 //! One index's replicated state: a pure function of the ticks that its Raft group has committed.
 
 mod clocks;
+pub mod format1;
 mod history;
 mod holds;
 mod retention;
@@ -16,7 +17,7 @@ use tidemark_core::{
     record::{Delete, Record},
 };
 use tidemark_wire::{
-    Address, Refusal, appended,
+    Address, Refusal,
     log::{Action, Hold, Leads, Order, Records, Rejection, SequencerStatus, Write},
 };
 
@@ -36,9 +37,18 @@ const MAX_UNTRIMMED_DELETES: u64 = 20_000_000;
 /// Several times as long as a commit waits to be trimmed while the shards are well.
 const TRIMMING_BLOCKED_MS: u64 = 120_000;
 
+/// The rules that a tick was proposed under. Replaying it must make the same record, so a change to what ticks do
+/// leaves those of older formats as they were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rules {
+    Format1,
+    Format2,
+}
+
 /// What the leader proposes. Each tick makes exactly one commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tick {
+    pub rules: Rules,
     pub index: Index,
     pub time: Timestamp,
     /// The leader's last commit, and the milliseconds that its monotonic clock has counted since. They are
@@ -48,9 +58,7 @@ pub struct Tick {
     pub trim: Trim,
     pub orders: Vec<Arc<Order>>,
     /// For the orders' watermarks.
-    #[serde(deserialize_with = "appended")]
     pub leads: Leads,
-    #[serde(deserialize_with = "appended")]
     pub readings: Readings,
 }
 
@@ -74,7 +82,6 @@ pub struct State {
     /// Every order that was decided and has not expired, by expiry and id.
     decided: BTreeMap<(Commit, u128), Outcome>,
     /// No record depends on it.
-    #[serde(deserialize_with = "appended")]
     clocks: Clocks,
 }
 

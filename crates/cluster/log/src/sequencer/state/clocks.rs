@@ -27,11 +27,11 @@ pub struct Readings {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Clocks {
-    last: Readings,
+    pub(super) last: Readings,
     /// How far each writer's watermark may be ahead of the moment that it stands for.
-    leads_ms: BTreeMap<String, u64>,
+    pub(super) leads_ms: BTreeMap<String, u64>,
     /// The commit time at which each writer's watermark arrived.
-    arrivals: BTreeMap<String, Timestamp>,
+    pub(super) arrivals: BTreeMap<String, Timestamp>,
     pub allowances: Allowances,
 }
 

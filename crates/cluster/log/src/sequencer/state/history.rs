@@ -33,14 +33,14 @@ pub struct Trim {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
     /// The records after `dropped`, up to the newest.
-    records: VecDeque<Arc<Record>>,
+    pub(super) records: VecDeque<Arc<Record>>,
     /// At most `trimmed`, and at most what each follower within [`MAX_FOLLOWER_COMMITS`] has copied.
-    dropped: Commit,
+    pub(super) dropped: Commit,
     /// The batches up to this commit may be deleted.
-    trimmed: Commit,
+    pub(super) trimmed: Commit,
     /// The size of the batches after `trimmed`.
-    backlog_bytes: u64,
-    followers: BTreeMap<String, Commit>,
+    pub(super) backlog_bytes: u64,
+    pub(super) followers: BTreeMap<String, Commit>,
 }
 
 impl History {

@@ -15,11 +15,11 @@ pub const MAX_HOLDS: usize = 10_000;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holds {
     /// Each hold with the `elapsed_ms` at which it ends. No wall clock has a say in that.
-    by_id: BTreeMap<String, (Hold, u64)>,
+    pub(super) by_id: BTreeMap<String, (Hold, u64)>,
     /// The commits that the records have announced as held.
-    announced: BTreeSet<Commit>,
+    pub(super) announced: BTreeSet<Commit>,
     /// Nothing changes before this `elapsed_ms`.
-    next_change_ms: u64,
+    pub(super) next_change_ms: u64,
 }
 
 impl Holds {
