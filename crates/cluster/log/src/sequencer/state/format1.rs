@@ -9,11 +9,11 @@ use std::{
 };
 
 use serde::{Deserialize, de::DeserializeOwned};
-use tidemark_core::{Allowances, Commit, CommitStamp, Commits, Index, Timestamp};
-use tidemark_wire::{
-    Address, log,
+use tidemark_core::{
+    Allowances, Commit, CommitStamp, Commits, Index, Timestamp,
     record::{self, BatchRef, Delete},
 };
+use tidemark_wire::{Address, log};
 
 use super::{Rules, clocks, history, holds, retention::Retention};
 
