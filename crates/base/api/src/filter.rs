@@ -98,7 +98,7 @@ impl<'de> Visitor<'de> for ConditionVisitor {
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, mut bounds: A) -> Result<Condition, A::Error> {
-        let (mut low, mut high, mut is_text) = (Bound::Unbounded, Bound::Unbounded, None);
+        let (mut low, mut high) = (Bound::Unbounded, Bound::Unbounded);
         while let Some(key) = bounds.next_key::<String>()? {
             let (end, bound): (_, fn(Scalar) -> Bound<Scalar>) = match key.as_str() {
                 "gt" => (&mut low, Bound::Excluded),
@@ -114,15 +114,14 @@ impl<'de> Visitor<'de> for ConditionVisitor {
             if *end != Bound::Unbounded {
                 return Err(Error::custom("a range takes one of gt and gte, and one of lt and lte"));
             }
-            let value = bounds.next_value_seed(ScalarVisitor)?;
-            let this_is_text = matches!(value, Scalar::Text(_));
-            if *is_text.get_or_insert(this_is_text) != this_is_text {
-                return Err(Error::custom("the ends of a range must both be strings or both be numbers"));
-            }
-            *end = bound(value);
+            *end = bound(bounds.next_value_seed(ScalarVisitor)?);
         }
-        is_text.ok_or_else(|| Error::custom("a range needs at least one of gt, gte, lt and lte"))?;
-        Ok(Condition::Range(low, high))
+        if matches!((&low, &high), (Bound::Unbounded, Bound::Unbounded)) {
+            return Err(Error::custom("a range needs at least one of gt, gte, lt and lte"));
+        }
+        let range = Condition::Range(low, high);
+        range.check().map_err(Error::custom)?;
+        Ok(range)
     }
 }
 

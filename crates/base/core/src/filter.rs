@@ -1,17 +1,27 @@
-//! Conditions on a document's fields.
+//! Conditions on a document's fields, and what they mean.
+//!
+//! Writers spell one value in several ways: `2019` and `"2019"`, a day with a time and without. A seal by filter
+//! must find them all, so values are compared by what they say and not by their JSON type. The functions here
+//! are the definition. The index's matcher finds the same documents faster.
 
-use std::ops::Bound;
+use std::{
+    cmp::Ordering,
+    ops::{Bound, RangeBounds, RangeInclusive},
+};
 
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
-/// One field value, or one element of a list field. Values of different kinds never match each other.
+use crate::spelling::{self, DAY_BYTES};
+
+/// One field value, or one element of a list field.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Scalar {
     Bool(bool),
     /// Equal to the `Float` of the same value; apart so that large whole numbers compare exactly.
     Integer(i128),
     Float(f64),
-    /// Ordered by bytes, which orders ISO dates by time.
     Text(String),
 }
 
@@ -25,6 +35,29 @@ pub enum Condition {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Filter(pub Vec<(String, Condition)>);
 
+impl Filter {
+    /// Whether a document with these fields passes. They are a JSON object, or empty for none.
+    pub fn matches_json(&self, fields: &str) -> bool {
+        self.matches(&serde_json::from_str(fields).unwrap_or_default())
+    }
+
+    /// As [`Self::matches_json`], for fields that are parsed once and tested against many filters.
+    pub fn matches(&self, fields: &Map<String, Value>) -> bool {
+        self.0.iter().all(|(name, condition)| {
+            let values = fields.get(name).map(Scalar::all_of).unwrap_or_default();
+            match condition {
+                Condition::AnyOf(wanted) => {
+                    values.iter().any(|value| wanted.iter().any(|wanted| wanted.names(value)))
+                }
+                Condition::Range(low, high) => {
+                    let range = Between::new(low, high);
+                    values.iter().any(|value| range.contains(value))
+                }
+            }
+        })
+    }
+}
+
 impl Condition {
     /// How much it counts towards the limit on a filter's values.
     pub fn values(&self) -> usize {
@@ -32,5 +65,235 @@ impl Condition {
             Self::AnyOf(values) => values.len().max(1),
             Self::Range(..) => 2,
         }
+    }
+
+    /// Refuses a range that would be compared as something other than what its writer meant.
+    pub fn check(&self) -> Result<(), String> {
+        let Self::Range(low, high) = self else { return Ok(()) };
+        let ends: Vec<_> = [low, high].into_iter().filter_map(end).collect();
+        for text in ends.iter().filter_map(|end| end.text()) {
+            let has_day = text.get(..DAY_BYTES).and_then(spelling::day).is_some();
+            let is_bad_time = has_day && text.len() > DAY_BYTES && spelling::instant(text).is_none();
+            let is_short_month = text.split_once(['/', '-']).is_some_and(|(a, b)| {
+                let lengths =
+                    if text.contains('/') { &[[1, 4], [2, 4], [4, 1], [4, 2]][..] } else { &[[4, 1]] };
+                [a, b].into_iter().all(spelling::is_digits) && lengths.contains(&[a.len(), b.len()])
+            });
+            if is_bad_time || is_short_month || spelling::is_other_date(text) {
+                return Err(format!(
+                    "{text:?} is not a date as filters take it; write 2010-01-31, 2010-01, 2010 or 2010-01-31T09:30:00Z"
+                ));
+            } else if spelling::is_other_number(text) {
+                return Err(format!("{text:?} is not a number as filters take it; write it as 1234.5"));
+            }
+        }
+        let Between { numbers, dates, texts, flags } = Between::new(low, high);
+        match numbers.is_some() || dates.is_some() || texts.is_some() || flags.is_some() {
+            true => Ok(()),
+            false => {
+                Err("the ends of a range must both be numbers, both be dates or both be other strings".into())
+            }
+        }
+    }
+}
+
+impl Scalar {
+    /// A value, or a list's elements. Nulls and objects have none, so they never match.
+    pub fn all_of(value: &Value) -> Vec<Self> {
+        match value {
+            Value::Bool(value) => vec![Self::Bool(*value)],
+            Value::Number(value) => {
+                value.as_i128().map(Self::Integer).or(value.as_f64().map(Self::Float)).into_iter().collect()
+            }
+            Value::String(value) => vec![Self::Text(value.clone())],
+            Value::Array(elements) => elements.iter().flat_map(Self::all_of).collect(),
+            Value::Null | Value::Object(_) => Vec::new(),
+        }
+    }
+
+    /// The number that a numeral stands for.
+    pub fn of_numeral(text: &str) -> Option<Self> {
+        let number = || text.parse().map(Self::Integer).or(text.parse().map(Self::Float)).ok();
+        spelling::is_numeral(text).then(number)?
+    }
+
+    /// Text without the space around it, and anything else in its shortest spelling.
+    pub fn spelled(&self) -> String {
+        match self {
+            Self::Bool(value) => value.to_string(),
+            Self::Integer(value) => value.to_string(),
+            // Adding zero turns -0 into 0.
+            Self::Float(value) if value.fract() == 0.0 => format!("{:.0}", value + 0.0),
+            Self::Float(value) => value.to_string(),
+            Self::Text(text) => text.trim().into(),
+        }
+    }
+
+    /// The number or boolean that has this one's spelling. The docket `1.10` and the code `007` have none.
+    pub fn typed(&self) -> Option<Self> {
+        let Some(text) = self.text() else { return Some(self.clone()) };
+        let typed = text.parse().ok().map(Self::Bool).or_else(|| Self::of_numeral(text));
+        typed.filter(|typed| typed.spelled() == text)
+    }
+
+    /// Whether a filter with this value finds a stored one: they are spelled alike, or it is a time on this day.
+    pub fn names(&self, stored: &Self) -> bool {
+        let (wanted, stored) = (self.spelled(), stored.spelled());
+        wanted == stored
+            || (wanted.len() == DAY_BYTES && stored.starts_with(&wanted) && spelling::day(&stored).is_some())
+    }
+
+    fn text(&self) -> Option<&str> {
+        if let Self::Text(text) = self { Some(text.trim()) } else { None }
+    }
+
+    fn number(&self) -> Option<Self> {
+        match self {
+            Self::Bool(_) => None,
+            Self::Text(text) => Self::of_numeral(text.trim()),
+            number => Some(number.clone()),
+        }
+    }
+
+    /// The nearest float and then the distance from it, which orders numbers exactly.
+    fn magnitude(&self) -> Option<(f64, i128)> {
+        match *self {
+            Self::Integer(value) => Some((value as f64, value - value as f64 as i128)),
+            Self::Float(value) => Some((value, 0)),
+            _ => None,
+        }
+    }
+}
+
+type Ends<T> = (Bound<T>, Bound<T>);
+
+fn end<T>(bound: &Bound<T>) -> Option<&T> {
+    match bound {
+        Bound::Included(value) | Bound::Excluded(value) => Some(value),
+        Bound::Unbounded => None,
+    }
+}
+
+fn read_end<T>(bound: &Bound<Scalar>, read: impl Fn(&Scalar) -> Option<T>) -> Option<Bound<T>> {
+    Some(match bound {
+        Bound::Included(value) => Bound::Included(read(value)?),
+        Bound::Excluded(value) => Bound::Excluded(read(value)?),
+        Bound::Unbounded => Bound::Unbounded,
+    })
+}
+
+fn read_ends<T>(
+    low: &Bound<Scalar>,
+    high: &Bound<Scalar>,
+    read: impl Fn(&Scalar) -> Option<T>,
+) -> Option<Ends<T>> {
+    read_end(low, &read).zip(read_end(high, &read))
+}
+
+/// A range, in each way that both of its ends can be read. `2010` is a number and also a year.
+pub struct Between {
+    pub numbers: Option<Ends<Scalar>>,
+    pub dates: Option<Dates>,
+    /// Ordered by bytes.
+    pub texts: Option<Ends<String>>,
+    pub flags: Option<Ends<bool>>,
+}
+
+impl Between {
+    pub fn new(low: &Bound<Scalar>, high: &Bound<Scalar>) -> Self {
+        Self {
+            numbers: read_ends(low, high, Scalar::number),
+            dates: read_ends(low, high, Period::of).map(Dates),
+            texts: read_ends(
+                low,
+                high,
+                |end| if let Scalar::Text(text) = end { Some(text.clone()) } else { None },
+            ),
+            flags: read_ends(low, high, |end| if let Scalar::Bool(flag) = end { Some(*flag) } else { None }),
+        }
+    }
+
+    /// Whether its ends are text that says neither numbers nor dates.
+    pub fn is_plain_text(&self) -> bool {
+        self.texts.is_some() && self.numbers.is_none() && self.dates.is_none()
+    }
+
+    pub fn contains(&self, value: &Scalar) -> bool {
+        if let Scalar::Bool(flag) = value {
+            return self.flags.is_some_and(|flags| flags.contains(flag));
+        } else if let Some(((low, high), number)) = self.numbers.as_ref().zip(value.number()) {
+            let [low, high] = [low, high].map(|end| end.as_ref().map(Scalar::magnitude));
+            return (low, high).contains(&number.magnitude());
+        } else if let Some((dates, period)) = self.dates.as_ref().zip(Period::of(value)) {
+            return dates.contains(&period);
+        }
+        let (Some(texts), Some(text)) = (&self.texts, value.text()) else { return false };
+        // Numerals in quotes also bound codes such as 24-1138. A date is only ever compared as a date.
+        let is_code = || text.starts_with(|c: char| c.is_ascii_digit()) && !spelling::is_other_date(text);
+        (self.is_plain_text() || (self.numbers.is_some() && is_code()))
+            && spelling::day(text).is_none()
+            && texts.contains(&text.to_owned())
+    }
+}
+
+/// A year, a month, a day or a time.
+struct Period {
+    days: RangeInclusive<Date>,
+    time: Option<jiff::Timestamp>,
+}
+
+impl Period {
+    fn of(value: &Scalar) -> Option<Self> {
+        let text = value.spelled();
+        let days = spelling::days(&text)?;
+        Some(Self { days, time: (text.len() > DAY_BYTES).then(|| spelling::instant(&text)).flatten() })
+    }
+
+    /// How one of its days, or its time, compares with a bound. Against a time, a bare day is its midnight.
+    fn compare(&self, day: Date, bound: &Self) -> Ordering {
+        match bound.time {
+            Some(time) => {
+                let own = self.time.map(|own| jiff::tz::Offset::UTC.to_datetime(own));
+                own.unwrap_or(day.into()).cmp(&jiff::tz::Offset::UTC.to_datetime(time))
+            }
+            None => day.cmp(&day.clamp(*bound.days.start(), *bound.days.end())),
+        }
+    }
+}
+
+/// A range of dates. Each end covers its whole year, month or day.
+pub struct Dates(Ends<Period>);
+
+impl Dates {
+    /// A stored year or month must lie wholly inside.
+    fn contains(&self, period: &Period) -> bool {
+        let passes = |bound: &Bound<Period>, day: Date, inward: Ordering| match bound {
+            Bound::Included(bound) => period.compare(day, bound) != inward.reverse(),
+            Bound::Excluded(bound) => period.compare(day, bound) == inward,
+            Bound::Unbounded => true,
+        };
+        passes(&self.0.0, *period.days.start(), Ordering::Greater)
+            && passes(&self.0.1, *period.days.end(), Ordering::Less)
+    }
+
+    /// Two ranges of written days: all values of the first are inside, and none beyond the second is.
+    pub fn days(&self) -> [Ends<String>; 2] {
+        /// Two offsets from UTC differ by less than this many days.
+        const ZONE_DAYS: i32 = 3;
+        let day = |bound: &Bound<Period>, is_low: bool, inward: i32| {
+            let takes_first = matches!(bound, Bound::Included(_)) == is_low;
+            bound.as_ref().map(|period| {
+                let day = if takes_first { period.days.start() } else { period.days.end() };
+                let shift = if period.time.is_none() {
+                    0
+                } else if is_low {
+                    inward
+                } else {
+                    -inward
+                };
+                day.saturating_add(jiff::Span::new().days(shift)).to_string()
+            })
+        };
+        [ZONE_DAYS, -ZONE_DAYS].map(|inward| (day(&self.0.0, true, inward), day(&self.0.1, false, inward)))
     }
 }

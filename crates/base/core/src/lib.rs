@@ -8,13 +8,14 @@ mod index;
 pub mod limits;
 mod models;
 pub mod record;
+pub mod spelling;
 mod time;
 mod view;
 
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
 pub use document::{DocKey, Revision, SLOTS, SlotRange};
-pub use filter::{Condition, Filter, Scalar};
+pub use filter::{Between, Condition, Dates, Filter, Scalar};
 pub use index::{Index, PerIndex, UnknownIndex};
 pub use models::{Model, Models};
 pub use time::{InvalidTime, Timestamp};

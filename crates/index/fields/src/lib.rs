@@ -4,6 +4,7 @@
 //! dictionary places. A field that most rows have once, with few distinct values, is a column of one or
 //! two bytes a row. Any other field lists its rows by value, and so costs nothing in the rows that lack it.
 
+mod dictionary;
 mod known;
 mod matcher;
 mod segment;

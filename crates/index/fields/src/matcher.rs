@@ -1,21 +1,16 @@
 //! A filter compiled against one segment.
 
-use std::{
-    cell::OnceCell,
-    ops::{Bound, Range},
-    sync::Arc,
-};
+use std::{cell::OnceCell, ops::Range, sync::Arc};
 
 use fixedbitset::{Block, FixedBitSet};
-use tidemark_core::{Condition, Filter};
+use tidemark_core::Filter;
 use tidemark_segment::{RowFilter, list_bits, prefetch_far};
 
 use crate::{
     FieldsSegment,
     known::Rows,
-    segment::{Field, Layout},
+    segment::Layout,
     sweep::{self, Code, CodeRange},
-    term,
 };
 
 /// Up to this many ranges of terms, a pass over the column for each beats a table look-up for each row.
@@ -66,7 +61,7 @@ impl FieldsSegment {
         let (rows, mut tests) = (self.rows(), Vec::new());
         let mut listed: Option<(usize, FixedBitSet)> = None;
         for (name, condition) in &filter.0 {
-            let wanted = self.field(name).map(|field| (field, terms_matching(&field, condition)));
+            let wanted = self.field(name).map(|field| (field, self.shapes.terms_matching(&field, condition)));
             let Some((field, terms)) = wanted.filter(|(_, terms)| !terms.is_empty()) else {
                 return Matcher { rows, at_most: 0, tests: vec![Test::Rows(FixedBitSet::new())] };
             };
@@ -320,44 +315,4 @@ impl Codes {
             Self::Set(set) => set.contains(code.into()),
         }
     }
-}
-
-/// The places of the field's terms that meet the condition, as ranges that are disjoint and not empty.
-fn terms_matching(field: &Field<'_>, condition: &Condition) -> Vec<Range<usize>> {
-    let mut ranges = match condition {
-        Condition::AnyOf(values) => {
-            values.iter().map(|value| locate(field, &term::of_scalar(value))).collect()
-        }
-        Condition::Range(lower, upper) => {
-            let [lower, upper] = [lower, upper].map(|bound| bound.as_ref().map(term::of_scalar));
-            let [low_kind, high_kind] = [&lower, &upper].map(|bound| match bound {
-                Bound::Included(term) | Bound::Excluded(term) => Some(term[0]),
-                Bound::Unbounded => None,
-            });
-            // An open side ends where the other side's kind does, and no value lies between two kinds.
-            let start = match &lower {
-                _ if low_kind.zip(high_kind).is_some_and(|(low, high)| low != high) => return Vec::new(),
-                Bound::Included(term) => locate(field, term).start,
-                Bound::Excluded(term) => locate(field, term).end,
-                Bound::Unbounded => high_kind.map_or(0, |kind| field.seek(|term| term[0] < kind)),
-            };
-            let end = match &upper {
-                Bound::Included(term) => locate(field, term).end,
-                Bound::Excluded(term) => locate(field, term).start,
-                Bound::Unbounded => field.seek(|term| low_kind.is_none_or(|kind| term[0] <= kind)),
-            };
-            let range = start..end;
-            Vec::from([range])
-        }
-    };
-    ranges.retain(|range| !range.is_empty());
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup();
-    ranges
-}
-
-/// The place of a term, or an empty range where it would be.
-fn locate(field: &Field<'_>, wanted: &[u8]) -> Range<usize> {
-    let place = field.seek(|term| term < wanted);
-    place..place + usize::from(place < field.term_count() && field.term(place) == wanted)
 }

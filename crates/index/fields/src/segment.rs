@@ -9,7 +9,7 @@ use zerocopy::{
     little_endian::{U16, U32, U64},
 };
 
-use crate::known::KnownRows;
+use crate::{dictionary::KnownShapes, known::KnownRows};
 
 pub(crate) const ROWS: &str = "f.rows";
 /// One [`FieldEntry`] a field, sorted by name.
@@ -49,6 +49,7 @@ pub struct FieldsSegment {
     term_bytes: Paged,
     data: Paged,
     pub(crate) known: KnownRows,
+    pub(crate) shapes: KnownShapes,
 }
 
 /// A column holds each row's place in the dictionary, or its largest value where the row lacks the field.
@@ -85,6 +86,7 @@ impl FieldsSegment {
             term_bytes: sections.paged(TERM_BYTES)?,
             data: sections.paged(DATA)?,
             known: KnownRows::default(),
+            shapes: KnownShapes::default(),
         };
         let last = entries::<FieldEntry>(&segment.fields).last().copied().unwrap_or_default();
         let lengths = [segment.names.len(), segment.terms.count::<TermEntry>(), segment.data.len()];

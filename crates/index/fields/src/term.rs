@@ -1,11 +1,10 @@
 //! Terms: field values as bytes that sort as the values do, each kind apart from the others.
 
-use serde_json::Value;
 use tidemark_core::Scalar;
 
-const BOOL: u8 = 0;
-const NUMBER: u8 = 1;
-const TEXT: u8 = 2;
+pub(crate) const BOOL: u8 = 0;
+pub(crate) const NUMBER: u8 = 1;
+pub(crate) const TEXT: u8 = 2;
 
 /// The first byte of a term names its kind.
 pub(crate) fn of_scalar(scalar: &Scalar) -> Vec<u8> {
@@ -29,16 +28,26 @@ fn number(nearest: f64, remainder: i16) -> Vec<u8> {
     [&[NUMBER][..], &ordered.to_be_bytes(), &(remainder as u16 ^ 1 << 15).to_be_bytes()].concat()
 }
 
-/// The terms of a value, or of a list's elements. Nulls and objects have none, so they never match.
-pub(crate) fn of_json(value: Value, found: &mut impl FnMut(Vec<u8>)) {
-    let scalar = match value {
-        Value::Bool(value) => Some(Scalar::Bool(value)),
-        Value::Number(value) => value.as_i128().map(Scalar::Integer).or(value.as_f64().map(Scalar::Float)),
-        Value::String(value) => Some(Scalar::Text(value)),
-        Value::Array(elements) => return elements.into_iter().for_each(|element| of_json(element, found)),
-        Value::Null | Value::Object(_) => None,
-    };
-    if let Some(scalar) = scalar {
-        found(of_scalar(&scalar));
+pub(crate) fn to_scalar(term: &[u8]) -> Scalar {
+    match *term {
+        [BOOL, value] => Scalar::Bool(value != 0),
+        [NUMBER, ref ordered @ .., high, low] => {
+            let ordered = u64::from_be_bytes(ordered.try_into().unwrap_or_default());
+            let nearest = f64::from_bits(if ordered >> 63 == 1 { ordered ^ 1 << 63 } else { !ordered });
+            match (u16::from_be_bytes([high, low]) ^ 1 << 15) as i16 {
+                0 => Scalar::Float(nearest),
+                remainder => Scalar::Integer((nearest as i128).saturating_add(remainder.into())),
+            }
+        }
+        _ => Scalar::Text(text(term).into()),
     }
+}
+
+/// The text of a term of that kind.
+pub(crate) fn text(term: &[u8]) -> &str {
+    term.get(1..).and_then(|bytes| str::from_utf8(bytes).ok()).unwrap_or_default()
+}
+
+pub(crate) fn precedes_text(term: &[u8], text: &str) -> bool {
+    term.split_first() < Some((&TEXT, text.as_bytes()))
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde_json::{Map, Value};
+use tidemark_core::Scalar;
 use tidemark_segment::{Origin, SectionWriter};
 use zerocopy::{IntoBytes, little_endian::U32};
 
@@ -28,7 +29,7 @@ impl FieldsSegment {
             // The gateway has checked the JSON. Failing here would stop the index at this commit for good.
             for (name, value) in serde_json::from_str::<Map<String, Value>>(json).unwrap_or_default() {
                 let values = fields.entry(name).or_default();
-                term::of_json(value, &mut |term| values.push((term, row)));
+                values.extend(Scalar::all_of(&value).iter().map(|scalar| (term::of_scalar(scalar), row)));
             }
             row += 1;
         }

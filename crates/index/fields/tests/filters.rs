@@ -1,6 +1,6 @@
-//! Filters on built and merged segments agree with a plain reading of the JSON.
+//! Filters on built and merged segments agree with their definition, which tests one document's JSON.
 
-use std::{cmp::Ordering, io, ops::Bound};
+use std::{io, ops::Bound};
 
 use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
@@ -21,43 +21,8 @@ fn built(rows: &[Value]) -> (FieldsSegment, Vec<u8>) {
     written(|out| FieldsSegment::build(rows.iter().map(String::as_str), out))
 }
 
-/// Every number in these tests is a whole number of halves.
-fn halves(scalar: &Scalar) -> Option<i128> {
-    match scalar {
-        Scalar::Integer(value) => Some(value * 2),
-        Scalar::Float(value) => Some((value * 2.0) as i128),
-        _ => None,
-    }
-}
-
-fn compare(value: &Value, scalar: &Scalar) -> Option<Ordering> {
-    match (value, scalar) {
-        (Value::Bool(a), Scalar::Bool(b)) => Some(a.cmp(b)),
-        (Value::String(a), Scalar::Text(b)) => Some(a.cmp(b)),
-        (Value::Number(a), _) => {
-            let a = a.as_i128().map_or(Scalar::Float(a.as_f64()?), Scalar::Integer);
-            Some(halves(&a)?.cmp(&halves(scalar)?))
-        }
-        _ => None,
-    }
-}
-
-fn meets(value: &Value, condition: &Condition) -> bool {
-    let within = |bound: &Bound<Scalar>, side| match bound {
-        Bound::Included(scalar) => compare(value, scalar).is_some_and(|order| order == side || order.is_eq()),
-        Bound::Excluded(scalar) => compare(value, scalar) == Some(side),
-        Bound::Unbounded => true,
-    };
-    match (value, condition) {
-        (Value::Null, _) => false,
-        (Value::Array(elements), _) => elements.iter().any(|element| meets(element, condition)),
-        (_, Condition::AnyOf(scalars)) => scalars.iter().any(|s| compare(value, s) == Some(Ordering::Equal)),
-        (_, Condition::Range(low, high)) => within(low, Ordering::Greater) && within(high, Ordering::Less),
-    }
-}
-
 fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
-    let passes = |row: &Value| filter.0.iter().all(|(name, condition)| meets(&row[name], condition));
+    let passes = |row: &Value| filter.matches(row.as_object().unwrap());
     let expected: Vec<usize> = (0..rows.len()).filter(|&row| passes(&rows[row])).collect();
     let matcher = segment.matcher(filter);
     assert_eq!(matcher.rows().ones().collect::<Vec<_>>(), expected, "{filter:?}");
@@ -88,7 +53,19 @@ fn scalar() -> impl Strategy<Value = Scalar> {
         (-2_i128..3).prop_map(|step| Scalar::Integer((1 << 63) + step)),
         (-6..7).prop_map(|halves| Scalar::Float(f64::from(halves) / 2.0)),
         prop::sample::select(&[-0.0, 9_223_372_036_854_775_808.0, -1e30]).prop_map(Scalar::Float),
-        "[aé\0]{0,2}".prop_map(Scalar::Text),
+        (2018_i128..2021).prop_map(Scalar::Integer),
+        text().prop_map(Scalar::Text),
+        text().prop_map(Scalar::Text),
+        text().prop_map(Scalar::Text),
+    ]
+}
+
+fn text() -> impl Strategy<Value = String> {
+    prop_oneof![
+        "[aé\0]{0,2}",
+        " ?(-?0?[0-3](\\.[05]0?)?|true|9223372036854775808|4/2/1950|2019-CV-1|24-1) ?",
+        "20(18|19|20)(-(01|12)(-(01|02|30|31))?)? ?",
+        " ?20(19-12-(2[6-9]|3[01])|20-01-0[1-5])([T ](00|10|23):(00|15)(:00(\\.000)?)?(Z|\\+00|-08:00|\\+14:00|x)?|-1)?",
     ]
 }
 
@@ -101,7 +78,7 @@ fn row() -> impl Strategy<Value = Value> {
             Scalar::Text(value) => json!(value),
         })
     };
-    (prop::option::of(value()), prop::option::weighted(0.1, value()), vec("[aé\0]{0,2}", 0..4))
+    (prop::option::of(value()), prop::option::weighted(0.1, value()), vec(text(), 0..4))
         .prop_map(|(common, rare, list)| json!({"common": common, "rare": rare, "list": list}))
 }
 
@@ -167,4 +144,86 @@ fn a_merge_keeps_no_value_of_a_dropped_row() {
     let file = written(|out| FieldsSegment::merge(&[&segment], &[Origin { segment: 0, row: 1 }], out)).1;
     let holds = |word: &[u8]| file.windows(word.len()).any(|window| window == word);
     assert_eq!([holds(b"public"), holds(b"sealed"), holds(b"secret")], [true, false, false]);
+}
+
+/// The values that a condition finds, in a segment and by the definition alike.
+fn found(condition: Condition, values: &Value) -> Value {
+    let rows: Vec<Value> = values.as_array().unwrap().iter().map(|value| json!({"f": value})).collect();
+    let (segment, filter) = (built(&rows).0, Filter(vec![("f".into(), condition)]));
+    assert_agrees(&segment, &rows, &filter);
+    segment.matcher(&filter).rows().ones().map(|row| values[row].clone()).collect()
+}
+
+fn any_of(value: Value) -> Condition {
+    Condition::AnyOf(Scalar::all_of(&value))
+}
+
+/// Both ends are included, and null is no end.
+fn range(low: Value, high: Value) -> Condition {
+    let end = |value| Scalar::all_of(&value).pop().map_or(Bound::Unbounded, Bound::Included);
+    Condition::Range(end(low), end(high))
+}
+
+#[test]
+fn a_number_matches_whether_or_not_it_is_in_quotes() {
+    let years = json!([2019, "2019", 2019.0, " 2019", 999, "999", "n/a", true]);
+    let recent = json!([2019, "2019", 2019.0, " 2019"]);
+    for year in [json!(2019), json!("2019")] {
+        assert_eq!(found(any_of(year.clone()), &years), recent);
+        assert_eq!(found(range(year.clone(), Value::Null), &years), recent);
+        assert_eq!(found(range(json!(1000), year), &years), recent);
+    }
+    let large = json!([9_007_199_254_740_992_u64, 9_007_199_254_740_993_u64, "9007199254740993"]);
+    assert_eq!(found(range(Value::Null, large[0].clone()), &large), json!([large[0]]));
+    assert_eq!(found(any_of(json!(true)), &json!([true, "true", false, 1])), json!([true, "true"]));
+}
+
+#[test]
+fn a_docket_matches_by_its_spelling_whatever_space_surrounds_it() {
+    let dockets = json!(["1.10", "1.10 ", "\u{a0}1.10", "1.1", 1.1, "1.10 A", "007", 7]);
+    assert_eq!(found(any_of(json!("1.10")), &dockets), json!(["1.10", "1.10 ", "\u{a0}1.10"]));
+    assert_eq!(found(any_of(json!(["1.1", 7])), &dockets), json!(["1.1", 1.1, 7]));
+}
+
+#[test]
+fn a_bound_covers_its_whole_day_month_or_year() {
+    let last_day =
+        json!(["2019-12-31", "2019-12-31T00:00:00.000", "2019-12-31 10:15:00+00", "2019-12-31T23:59-08:00"]);
+    let all = json!(
+        [&last_day.as_array().unwrap()[..], &[json!("2020-01-01T00:00Z"), json!("2018-11-30T23:59")]]
+            .concat()
+    );
+    for (low, high) in [
+        (json!("2019-12-01"), json!("2019-12-31")),
+        (json!("2019-12"), json!("2019-12")),
+        (json!(2019), json!(2019)),
+    ] {
+        assert_eq!(found(range(low, high), &all), last_day);
+    }
+    assert_eq!(found(any_of(json!("2019-12-31")), &all), last_day);
+    let after = Condition::Range(Bound::Excluded(Scalar::Text("2019-12-31".into())), Bound::Unbounded);
+    assert_eq!(found(after, &all), json!(["2020-01-01T00:00Z"]));
+    let morning = range(json!("2019-12-31T05:00:00-05:00"), json!("2019-12-31T12:00:00Z"));
+    assert_eq!(found(morning, &all), json!(["2019-12-31 10:15:00+00"]));
+}
+
+#[test]
+fn no_date_is_compared_as_another() {
+    let dates = json!(["4/2/1950", "unknown", 1850, "1850", "1850-01", "1850-07-04", "1851"]);
+    assert_eq!(found(range(json!("2010-01-01"), Value::Null), &dates), json!([]));
+    assert_eq!(found(range(json!("2010"), Value::Null), &dates), json!([]));
+    let year = range(json!("1850-01-01"), json!("1850-12-31"));
+    assert_eq!(found(year, &dates), json!([1850, "1850", "1850-01", "1850-07-04"]));
+    assert_eq!(found(range(json!("1850-02"), json!("1850-12-31")), &dates), json!(["1850-07-04"]));
+    assert_eq!(found(range(Value::Null, json!("today")), &json!(["1850-07-04", "alpha"])), json!(["alpha"]));
+}
+
+#[test]
+fn other_text_is_ordered_by_its_bytes() {
+    let texts = json!(["24-1138", "24-900", "25-1", "Zed", "ant", 24]);
+    assert_eq!(
+        found(range(json!("24-1"), json!("Zed")), &texts),
+        json!(["24-1138", "24-900", "25-1", "Zed"])
+    );
+    assert_eq!(found(range(json!("24"), json!("25")), &texts), json!(["24-1138", "24-900", 24]));
 }

@@ -4,7 +4,7 @@ use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use anyhow::{Context, Result, ensure};
 use tidemark_client::api::SearchFilter;
-use tidemark_core::{Condition, Filter, Scalar};
+use tidemark_core::{Condition, Filter, Scalar, spelling};
 
 #[derive(clap::Args)]
 pub struct FilterArgs {
@@ -20,28 +20,50 @@ pub struct FilterArgs {
 impl FilterArgs {
     pub fn filter(&self) -> SearchFilter {
         let mut all: Vec<(String, Condition)> = Vec::new();
-        for (field, condition) in self.conditions.iter().cloned() {
-            let earlier =
-                all.iter_mut().find(|(name, it)| *name == field && matches!(it, Condition::AnyOf(_)));
+        let (mut lows, mut highs) = (Vec::new(), Vec::new());
+        for (field, condition) in &self.conditions {
+            let earlier = all.iter_mut().find(|(name, _)| name == field);
             match (earlier, condition) {
-                (Some((_, Condition::AnyOf(values))), Condition::AnyOf(more)) => values.extend(more),
-                (_, condition) => all.push((field, condition)),
+                (_, Condition::Range(low, Unbounded)) => lows.push((field, low)),
+                (_, Condition::Range(_, high)) => highs.push((field, high)),
+                (Some((_, Condition::AnyOf(values))), Condition::AnyOf(more)) => {
+                    values.extend_from_slice(more)
+                }
+                (_, condition) => all.push((field.clone(), condition.clone())),
+            }
+        }
+        // One element of a list field must lie within all its bounds. The tightest pair is among these.
+        let mut fields: Vec<_> = lows.iter().chain(&highs).map(|&(field, _)| field).collect();
+        fields.sort();
+        fields.dedup();
+        for field in fields {
+            let ends = |ends: &[(&String, &Bound<Scalar>)]| {
+                let own: Vec<_> = ends.iter().filter(|it| it.0 == field).map(|it| it.1.clone()).collect();
+                if own.is_empty() { vec![Unbounded] } else { own }
+            };
+            for low in ends(&lows) {
+                all.extend(
+                    ends(&highs).into_iter().map(|high| (field.clone(), Condition::Range(low.clone(), high))),
+                );
             }
         }
         all.extend(self.filter.clone().unwrap_or_default().0.0);
         SearchFilter(Filter(all))
     }
 
-    /// For when nothing matched: `filed>=2010` compares numbers, and dates are text.
+    /// For when nothing matched: `fee=12.50` is compared as it is spelled, and so misses the number 12.5.
     pub fn advice(&self) -> String {
-        let is_number = |end: &Bound<Scalar>| {
-            !matches!(end, Unbounded | Included(Scalar::Text(_)) | Excluded(Scalar::Text(_)))
-        };
-        let numeric = (self.conditions.iter())
-            .find(|(_, it)| matches!(it, Condition::Range(low, high) if is_number(low) || is_number(high)));
-        numeric.map_or(String::new(), |(field, _)| {
-            format!(" {field:?} was compared as a number; write a date in full, as 2010-01-01.")
-        })
+        let advice = self.conditions.iter().find_map(|(field, condition)| {
+            let Condition::AnyOf(values) = condition else { return None };
+            let written = values.first()?.spelled();
+            if spelling::is_other_date(&written) {
+                return Some(format!(" {field}={written} was compared as text; write a date as 2010-01-31."));
+            }
+            let number = Scalar::of_numeral(&written)?.spelled();
+            (number != written)
+                .then(|| format!(" {field}={written} was compared as text; for the number, write {number}."))
+        });
+        advice.unwrap_or_default()
     }
 }
 
@@ -58,26 +80,66 @@ fn condition(text: &str) -> Result<(String, Condition)> {
     );
 
     let text = Scalar::Text(value.into());
-    let number = value.parse::<serde_json::Number>().ok().filter(|_| !value.contains(['e', 'E']));
-    let number = number
-        .and_then(|number| number.as_i128().map(Scalar::Integer).or(number.as_f64().map(Scalar::Float)));
-    let end = || number.clone().unwrap_or(text.clone());
+    let end = || {
+        Scalar::of_numeral(value)
+            .filter(|_| text.typed().is_some() || value.contains('.'))
+            .unwrap_or(text.clone())
+    };
     let condition = match sign {
         "<=" => Condition::Range(Unbounded, Included(end())),
         "<" => Condition::Range(Unbounded, Excluded(end())),
         ">=" => Condition::Range(Included(end()), Unbounded),
         ">" => Condition::Range(Excluded(end()), Unbounded),
-        // The command line can't tell the number 1234 from the text "1234", so either matches.
-        _ => Condition::AnyOf(
-            [Some(text), number, value.parse().ok().map(Scalar::Bool)].into_iter().flatten().collect(),
-        ),
+        _ => Condition::AnyOf(vec![text]),
     };
+    condition.check().map_err(anyhow::Error::msg)?;
     Ok((field.into(), condition))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn finds(conditions: &[&str], fields: &str) -> bool {
+        let conditions = conditions.iter().map(|text| condition(text).unwrap()).collect();
+        let sent = serde_json::to_string(&FilterArgs { conditions, filter: None }.filter()).unwrap();
+        serde_json::from_str::<SearchFilter>(&sent).unwrap().0.matches_json(fields)
+    }
+
+    #[test]
+    fn the_bounds_on_a_list_field_are_one_range() {
+        let hearings = r#"{"h": ["2001-01-01", "2020-01-01"]}"#;
+        assert!(!finds(&["h>=2005-01-01", "h<=2010-12-31"], hearings));
+        assert!(!finds(&["h<=2010-12-31", "h>=2000", "h<2030", "h>2004"], hearings));
+        assert!(finds(&["h>=2005", "h<=2020-01-01"], hearings));
+    }
+
+    #[test]
+    fn a_docket_is_not_taken_for_a_number() {
+        for (fields, found) in
+            [(r#"{"d": "1.10"}"#, true), (r#"{"d": "1.1"}"#, false), (r#"{"d": 1.1}"#, false)]
+        {
+            assert_eq!(finds(&["d=1.10"], fields), found, "{fields}");
+            assert_eq!(finds(&["d=1.1"], fields), !found, "{fields}");
+        }
+    }
+
+    #[test]
+    fn a_bound_in_a_local_spelling_is_refused() {
+        let bounds = "1/1/2010|01.02.10|2010/01/01|2010-1-1|2010-1|1/2010|Jan 2010|January 1st, 2010|1 Jan 2010|\
+                      2010-02-30|2010-13-01|2010-01-01T25:00|1/1/2010 10:15 AM|Fri, 1 Jan 2010 10:15:00 GMT|1,000|$500";
+        for bound in bounds.split('|') {
+            assert!(condition(&format!("filed>={bound}")).is_err(), "{bound}");
+            assert!(
+                serde_json::from_str::<SearchFilter>(&format!(r#"{{"f": {{"lt": "{bound}"}}}}"#)).is_err()
+            );
+        }
+        for bound in
+            ["24-1138", "2010-01", "2010-01-01 10:15:00+00", "May", "3:25-cv-00025", "007", "2019-1001"]
+        {
+            assert!(condition(&format!("filed>={bound}")).is_ok(), "{bound}");
+        }
+    }
 
     #[test]
     fn conditions_become_the_filter_that_they_say() {
@@ -87,7 +149,7 @@ mod tests {
             FilterArgs { conditions: written.map(|text| condition(text).unwrap()).into(), filter: None };
         assert_eq!(
             serde_json::to_string(&args.filter()).unwrap(),
-            r#"{"court":["ca1","scotus"],"filed":{"gte":"2010-01-01"},"pages":{"lt":20},"docket":["1234",1234],"code":["007"]}"#
+            r#"{"court":["ca1","scotus"],"docket":["1234"],"code":["007"],"filed":{"gte":"2010-01-01"},"pages":{"lt":20}}"#
         );
         for bad in ["court", "court=", "=ca1", "court!=ca1", "pages=>3", "pages<>3"] {
             assert!(condition(bad).is_err(), "{bad}");
