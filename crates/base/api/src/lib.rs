@@ -9,6 +9,7 @@ mod holds;
 mod models;
 mod parse;
 mod read;
+mod receipts;
 mod search;
 mod session;
 mod status;
@@ -24,6 +25,7 @@ pub use read::{
     DocumentQuery, DocumentResponse, HeldDocument, ListRequest, ListResponse, ListedDocument,
     MissingDocument, MissingQuery, MissingResponse, ReadRequest, ReadResponse,
 };
+pub use receipts::{OpenedReceipt, ReceiptRequest};
 pub use search::{Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
 pub use session::Session;
 pub use status::{IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus};

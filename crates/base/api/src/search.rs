@@ -67,6 +67,9 @@ pub struct SearchRequest {
     pub exact: bool,
     #[serde(skip_serializing_if = "Not::not")]
     pub snippets: bool,
+    /// The answer gains a receipt, which reopens it after its commits have expired.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub receipt: bool,
 }
 
 impl SearchRequest {
@@ -99,6 +102,12 @@ pub struct SearchResponse {
     pub session: Session,
     /// Null once the candidates run out.
     pub cursor: Option<String>,
+    /// The value of `candidates`, if a gathering stage reached it. More documents may then match than the pages
+    /// list. Null if they list every match.
+    pub cut_at: Option<u32>,
+    /// For `POST /v1/receipts/open`, if the search asked for one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
 }
 
 impl SearchResponse {

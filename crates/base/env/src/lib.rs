@@ -105,6 +105,13 @@ impl Env {
         self.0.random.lock().next_u64()
     }
 
+    /// Fit for keys and nonces, except in a simulation, where they follow from its seed.
+    pub fn random_bytes<const N: usize>(&self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.0.random.lock().fill_bytes(&mut bytes);
+        bytes
+    }
+
     /// An id that no other node or start will draw.
     pub fn random_id(&self) -> u128 {
         u128::from(self.random()) << 64 | u128::from(self.random())

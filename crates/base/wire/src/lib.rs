@@ -7,6 +7,7 @@ pub mod batch;
 mod call;
 pub mod log;
 pub mod map;
+pub mod receipts;
 pub mod replica;
 pub mod shard;
 

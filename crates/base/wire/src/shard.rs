@@ -57,6 +57,7 @@ calls! {
     404 Bulk: Missing => Vec<MissingDocument>;
     405 Bulk: HoldCosts => Vec<u64>;
     406 Bulk: GetDocument => DocumentReply;
+    409 Search: GetStandings => Vec<Standing>;
     410 Bulk: List => Vec<Listed>;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;

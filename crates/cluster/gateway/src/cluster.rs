@@ -17,6 +17,7 @@ use tokio::{
 use crate::{
     metrics::Metrics,
     read::ContentRoom,
+    receipts::{MAX_OPEN_RECEIPTS, Ring},
     search::{Admission, MAX_HEAVY_SEARCHES},
     shards::Shards,
     view::{MAX_OPEN_REQUESTS, Waves},
@@ -41,6 +42,8 @@ pub struct Cluster {
     pub heavy_searches: Semaphore,
     pub open_requests: Semaphore,
     pub content: ContentRoom,
+    pub ring: Ring,
+    pub open_receipts: Semaphore,
     pub metrics: Arc<Metrics>,
 }
 
@@ -66,6 +69,8 @@ impl Cluster {
             admission: Admission::new(Instant::now()),
             heavy_searches: Semaphore::new(MAX_HEAVY_SEARCHES),
             open_requests: Semaphore::new(MAX_OPEN_REQUESTS),
+            ring: Ring::default(),
+            open_receipts: Semaphore::new(MAX_OPEN_RECEIPTS),
             content: ContentRoom::new(first.settings.partitions),
             env,
             rpc,

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use tidemark_api::{
     ApiError, DocumentQuery, DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse,
-    MissingQuery, MissingResponse, ReadRequest, ReadResponse, SearchRequest, SearchResponse, Status, Usage,
-    WriteRequest, WriteResponse,
+    MissingQuery, MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SearchRequest,
+    SearchResponse, Status, Usage, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tidemark_env::Env;
@@ -19,6 +19,7 @@ use crate::{
     cluster::Cluster,
     error::unavailable,
     metrics::Metrics,
+    receipts::{self, Issuer},
     search::encode::{self, QueryEncoder},
     write::Batch,
 };
@@ -80,10 +81,19 @@ impl Gateway {
         self.0.cluster.get().map_or(Ok(()), |cluster| cluster.check_search_room())
     }
 
-    pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
+    pub async fn search(&self, mut request: SearchRequest) -> Result<SearchResponse, ApiError> {
         let cluster = self.cluster()?;
         let (models, encoder) = (cluster.settings.models.as_ref(), self.0.encoder.get());
-        cluster.search(encode::complete(request, &self.0.env, models, encoder).await?).await
+        let issuer = if request.receipt { Some(Issuer::new(cluster, &mut request).await?) } else { None };
+        let answer = cluster.search(encode::complete(request, &self.0.env, models, encoder).await?).await?;
+        match issuer {
+            Some(issuer) => issuer.issue(&self.0.env, answer).await,
+            None => Ok(answer),
+        }
+    }
+
+    pub async fn open_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
+        receipts::open(self.cluster()?, request).await
     }
 
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {

@@ -13,6 +13,7 @@ pub mod keys;
 mod listing;
 mod metrics;
 mod read;
+mod receipts;
 mod search;
 mod shards;
 mod status;

@@ -107,7 +107,7 @@ async fn each_route_in_the_schema_takes_only_its_roles() {
     {
         for (method, operation) in methods.as_object().unwrap() {
             let allowed = match operation["operationId"].as_str().unwrap() {
-                "search" | "document" | "read" | "list" | "holds" | "place_hold" => {
+                "search" | "document" | "read" | "list" | "holds" | "place_hold" | "open_receipt" => {
                     [true, false, false, true]
                 }
                 "write" | "remove_writer" => [false, true, false, true],

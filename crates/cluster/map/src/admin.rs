@@ -103,7 +103,7 @@ pub async fn administer(
     ask_leader(rpc, log_nodes, &Administer { address, action }, deadline).await
 }
 
-async fn ask_leader<C: Call>(
+pub(crate) async fn ask_leader<C: Call>(
     rpc: &Rpc,
     log_nodes: &[Address],
     request: &C,

@@ -7,6 +7,7 @@ mod client;
 mod keeper;
 mod leader_finder;
 mod plan;
+mod ring;
 mod roster;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use std::time::Duration;
 pub use admin::{AdminError, administer, init};
 pub use client::{JoinError, MapClient};
 pub use keeper::Keeper;
+pub use ring::receipt_keys;
 use tidemark_wire::map::Member;
 pub use tidemark_wire::map::{Identity, NodeAction};
 

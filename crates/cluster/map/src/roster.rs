@@ -9,9 +9,10 @@ use tidemark_consensus::{FormatError, StateMachine};
 use tidemark_wire::{
     Address,
     map::{ClusterMap, Identity, InitCluster, MapUpdate, Member, NodeState, Role, Settings},
+    receipts::CompleteRing,
 };
 
-use crate::checksum;
+use crate::{checksum, ring::Ring};
 
 /// Everything that the leader decides from and about.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,6 +129,7 @@ impl Change {
 pub(crate) enum Command {
     Init(InitCluster),
     Change(Change),
+    CompleteRing(CompleteRing),
 }
 
 /// Empty until `init`.
@@ -146,6 +148,7 @@ pub(crate) struct History {
     /// Clients behind this version get the whole map. Forgetting a node is rare, and moves it up.
     changes_from: u64,
     checksum: u32,
+    pub ring: Ring,
 }
 
 impl StateMachine for MapState {
@@ -172,7 +175,11 @@ impl StateMachine for MapState {
                 history.advance(change);
                 true
             }
-            (Command::Change(_), _) => false,
+            (Command::CompleteRing(request), Some(history)) => {
+                history.ring.complete(request);
+                true
+            }
+            (Command::Change(_) | Command::CompleteRing(_), _) => false,
         }
     }
 }
@@ -189,6 +196,7 @@ impl History {
             changed_at: BTreeMap::new(),
             changes_from: 1,
             checksum,
+            ring: Ring::default(),
         }
     }
 

@@ -39,6 +39,20 @@ pub struct DocumentReply {
     pub document: Option<(Fetched, String)>,
 }
 
+/// Asks how far each document is sealed, and which revisions of it the indexes hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStandings {
+    pub view: View,
+    pub keys: Vec<DocKey>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The highest revision that any index has deleted, or 0.
+    pub sealed: Revision,
+    pub held: PerIndex<Option<Revision>>,
+}
+
 /// Reads documents as one index has them at one commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {

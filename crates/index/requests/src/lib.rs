@@ -14,7 +14,9 @@ mod prepare;
 mod progress;
 
 pub use dense::DenseStage;
-pub use documents::{Content, DocumentReply, Fetch, Fetched, GetDocument, Held, Read, ReadReply};
+pub use documents::{
+    Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadReply, Standing,
+};
 pub use error::ReadError;
 pub use export::{ExportPuts, Inventory, Stocked};
 pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};

@@ -46,6 +46,8 @@ enum Command {
     Import(client::import::Args),
     /// Search, and show each stage's commit and staleness
     Search(client::search::Args),
+    /// Show a search's answer again from its receipt, less what has been sealed
+    Receipt(client::receipt::Args),
     /// Make sure that filings are never shown again
     Seal(client::seal::Args),
     /// Show each index's commits and lag, and each node's state
@@ -76,6 +78,7 @@ async fn main() -> ExitCode {
         Command::Restore(args) => cluster::backup::restore(args).await,
         Command::Import(args) => client::import::run(args).await,
         Command::Search(args) => client::search::run(args).await,
+        Command::Receipt(args) => client::receipt::run(args).await,
         Command::Seal(args) => client::seal::run(args).await,
         Command::Status(args) => client::status::run(args).await,
         Command::Hold(args) => client::hold::run(args).await,

@@ -5,8 +5,9 @@ use std::time::Duration;
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use tidemark_api::{
-    DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse, ReadRequest,
-    ReadResponse, SearchRequest, SearchResponse, Session, Status, Usage, WriteRequest, WriteResponse,
+    DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse, OpenedReceipt,
+    ReadRequest, ReadResponse, ReceiptRequest, SearchRequest, SearchResponse, Session, Status, Usage,
+    WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -35,6 +36,10 @@ impl Request {
 impl Client {
     pub async fn search(&self, search: &SearchRequest) -> Result<SearchResponse, Error> {
         self.call(&Request::search(search)).await
+    }
+
+    pub async fn open_receipt(&self, receipt: &str) -> Result<OpenedReceipt, Error> {
+        self.call(&Request::post("/v1/receipts/open", &ReceiptRequest { receipt: receipt.into() })).await
     }
 
     /// Sends a batch once. [`Client::deliver`] keeps trying.

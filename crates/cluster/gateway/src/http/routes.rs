@@ -48,6 +48,7 @@ pub fn all() -> Router<Arc<Service>> {
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(async || json_text(SCHEMA.clone())))
         .route("/v1/search", post(search))
+        .route("/v1/receipts/open", post(open_receipt))
         .route("/v1/documents/{*id}", get(document))
         .route("/v1/indexes/{index}/write", post(write))
         .route("/v1/indexes/{index}/read", post(read))
@@ -66,6 +67,7 @@ pub fn all() -> Router<Arc<Service>> {
 #[openapi(
     info(title = "Tidemark", description = "Three-stage search over pinned commits."),
     paths(
+        open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         forget, drain, undrain, readyz, metrics
     ),
@@ -186,6 +188,16 @@ async fn search(State(service): Shared, request: Request) -> Answer {
     service.gateway.check_search_room()?;
     let search = service.parse(body).await?;
     service.answer(to_json(&service.gateway.search(search).await?))
+}
+
+/// Returns the answer that a receipt was made of, less the hits that have been sealed.
+#[utoipa::path(
+    post, path = "/v1/receipts/open", request_body = api::ReceiptRequest,
+    responses((status = 200, description = "The answer", body = api::OpenedReceipt))
+)]
+async fn open_receipt(State(service): Shared, request: Request) -> Answer {
+    let (_, receipt) = service.query(request).await?;
+    service.answer(to_json(&service.gateway.open_receipt(receipt).await?))
 }
 
 /// Returns an eligible document's text and fields.

@@ -77,6 +77,11 @@ impl Merged {
         Self { stages, candidates }
     }
 
+    /// Whether a stage has all the candidates that it may put forward, so that more documents may match.
+    pub fn is_cut(&self) -> bool {
+        self.stages.iter().any(|best| best.len() == self.candidates)
+    }
+
     /// Whether a partition that was asked for `depth` may hold further candidates.
     pub fn may_hold_more(&self, reply: &Gathered, depth: u32) -> bool {
         self.stages.iter().zip(stages(reply)).any(|(best, list)| {

@@ -24,7 +24,7 @@ pub use cursor::Cursors;
 use cursor::Place;
 use merge::{Merged, Ranked, first_depth};
 use plan::Plan;
-pub use plan::checked_filter;
+pub use plan::{check_timeout, checked_filter};
 
 use crate::{
     cluster::Cluster,
@@ -104,7 +104,7 @@ impl Attempt<'_> {
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });
         let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
         let (mut replies, mut merged) = self.gather(Gather { view: first_view, ..gather.clone() }).await?;
-        let ranking = merged.rank(plan.order());
+        let (ranking, cut_at) = (merged.rank(plan.order()), merged.is_cut().then_some(plan.candidates));
         if first_view != view {
             (replies, merged) = self.gather(Gather { view, tokens: None, ..gather }).await?;
         }
@@ -124,6 +124,8 @@ impl Attempt<'_> {
             staleness_ms: stages.values().map(|stage| stage.staleness_ms).max().unwrap_or_default(),
             session: Session(view.at),
             cursor: (offset < ranking.len()).then(|| plan.cursors.write(&next)),
+            cut_at,
+            receipt: None,
         })
     }
 

@@ -11,6 +11,7 @@ use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
     Refusal,
     map::{Administer, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, WatchMap},
+    receipts::{CompleteRing, ReceiptKey},
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -37,6 +38,7 @@ impl Keeper {
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
         keeper.route(router, Self::administer);
+        keeper.route(router, Self::complete_ring);
         env.spawn(keeper.lead());
         Ok(())
     }
@@ -133,6 +135,18 @@ impl Keeper {
             return Ok(InitOutcome::Created);
         }
         self.read(|history| InitOutcome::AlreadyExists(history.roster.settings.clone()))
+    }
+
+    /// Goes through the log even if nothing changes, so that the reply lacks no key that was saved before.
+    async fn complete_ring(
+        self: Arc<Self>,
+        request: CompleteRing,
+        context: Context,
+    ) -> Result<Vec<ReceiptKey>, Refusal> {
+        self.check_leading()?;
+        self.read(|_| ())?;
+        self.group.propose(&Command::CompleteRing(request), context.deadline).await?;
+        self.read(|history| history.ring.0.clone())
     }
 
     async fn administer(self: Arc<Self>, request: Administer, context: Context) -> Result<(), Refusal> {

@@ -84,7 +84,16 @@ impl From<History> for super::History {
     fn from(History { roster, version, cluster, init_attempt, changed_at, changes_from }: History) -> Self {
         let roster = super::Roster::from(roster);
         let checksum = checksum(roster.members());
-        Self { roster, version, cluster, init_attempt, changed_at, changes_from, checksum }
+        Self {
+            roster,
+            version,
+            cluster,
+            init_attempt,
+            changed_at,
+            changes_from,
+            checksum,
+            ring: Default::default(),
+        }
     }
 }
 

@@ -8,8 +8,8 @@ use tidemark_store::Store;
 use tidemark_wire::{
     Call, Refusal,
     shard::{
-        Addressed, Answer, ExportPuts, Fetch, Gather, GetDocument, HoldCosts, Inventory, List, Missing,
-        Prepare, Read, ReadError,
+        Addressed, Answer, ExportPuts, Fetch, Gather, GetDocument, GetStandings, HoldCosts, Inventory, List,
+        Missing, Prepare, Read, ReadError,
     },
 };
 use tokio::time::Instant;
@@ -32,6 +32,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     route(router, shard, answer::<Gather>);
     route(router, shard, answer::<Fetch>);
     route(router, shard, answer::<GetDocument>);
+    route(router, shard, answer::<GetStandings>);
     route(router, shard, answer::<Read>);
     route(router, shard, answer::<Missing>);
     route(router, shard, answer::<List>);
@@ -140,6 +141,20 @@ impl StoreCall for GetDocument {
 
     fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.get_document(self))
+    }
+}
+
+impl StoreCall for GetStandings {
+    fn needs(&self) -> View {
+        self.view
+    }
+
+    fn weight(&self, _: Commits) -> Weight {
+        Weight::Ordinary
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
+        meter.time(Work::Read, || store.standings(self))
     }
 }
 

@@ -2,7 +2,8 @@
 
 use tidemark_core::{Commit, Commits, DocKey, Index, PerIndex, Revision};
 use tidemark_requests::{
-    Content, DocumentReply, Fetch, Fetched, GetDocument, Held, Read, ReadError, ReadReply,
+    Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadError, ReadReply,
+    Standing,
 };
 use tidemark_text::{Snippet, snippet};
 
@@ -77,6 +78,18 @@ impl Store {
             let found = request.key.map(|key| reader.find_eligible(key)).transpose()?.flatten();
             let document = found.map(|found| (found.fetched(None), found.text()));
             Ok(DocumentReply { stamps: reader.stamps(), missing_since: reader.missing_since(), document })
+        })
+    }
+
+    pub fn standings(&self, request: &GetStandings) -> Result<Vec<Standing>, ReadError> {
+        self.with_view(request.view, |Reader { view, documents, .. }| {
+            let standing = |ordinal| {
+                let document = documents.table.lock(ordinal);
+                let held = |index| document.held(index, view.at[index]).map(|version| version.revision());
+                Standing { sealed: document.sealed(&view.seals), held: PerIndex::from_fn(held) }
+            };
+            let found = request.keys.iter().map(|&key| documents.table.find(key));
+            Ok(found.map(|ordinal| ordinal.map(standing).unwrap_or_default()).collect())
         })
     }
 

@@ -168,6 +168,8 @@ impl Model {
         hits.truncate(request.limit() as usize);
         let stages = stages(view, 0);
         SearchResponse {
+            cut_at: None,
+            receipt: None,
             hits,
             stages,
             oldest_commit_time: Timestamp(0),

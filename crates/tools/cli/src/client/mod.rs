@@ -5,6 +5,7 @@ mod filter;
 pub mod hold;
 pub mod import;
 pub mod output;
+pub mod receipt;
 pub mod seal;
 pub mod search;
 pub mod status;

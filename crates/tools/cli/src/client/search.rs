@@ -1,14 +1,19 @@
 //! `tidemark search`.
 
-use std::time::Duration;
+use std::{
+    fs::File,
+    io::Write,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::{Map, Value};
 use tidemark_client::{
     Client, ClientOptions,
-    api::{Hit, SearchRequest, SearchResponse, Session, Syntax},
+    api::{Hit, SearchRequest, SearchResponse, Session, Stages, Syntax},
 };
-use tidemark_core::{Commits, Index};
+use tidemark_core::{Commits, Index, limits::MAX_CANDIDATES};
 
 use super::{
     filter::FilterArgs,
@@ -52,6 +57,9 @@ pub struct Args {
     /// Show the next page of the same search
     #[arg(long)]
     cursor: Option<String>,
+    /// Write a receipt to this new file. `tidemark receipt FILE` shows the same answer at any later time
+    #[arg(long, value_name = "FILE")]
+    receipt: Option<PathBuf>,
     /// How long to wait for an answer
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "10s")]
     timeout: Duration,
@@ -77,9 +85,13 @@ pub async fn run(args: Args) -> Result<()> {
         cursor: args.cursor,
         timeout_ms: Some(milliseconds(args.timeout)),
         snippets: true,
+        receipt: args.receipt.is_some(),
         ..SearchRequest::default()
     };
     let response = Client::new(&args.client)?.search(&request).await?;
+    if let Some(path) = &args.receipt {
+        save(response.receipt.as_deref().context("the gateway gave no receipt")?, path)?;
+    }
     args.format.print(&response, |response| {
         let hits = match &response.hits[..] {
             [] => format!("No hits.{}", args.filter.advice()),
@@ -87,16 +99,38 @@ pub async fn run(args: Args) -> Result<()> {
         };
         let more = response.cursor.iter().map(|cursor| format!("\nNext page: --cursor {cursor}"));
         format!(
-            "{hits}\n\n{}\n\n{}Repeat this search: --at {}{}",
-            stages(response),
+            "{hits}\n\n{}\n\n{}{}Repeat this search: --at {}{}",
+            stages(&response.stages),
             left_out(response),
+            cut(response),
             response.at(),
             more.collect::<String>()
         )
     })
 }
 
-fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
+/// Never replaces a file, since an earlier receipt cannot be made again.
+fn save(receipt: &str, path: &Path) -> Result<()> {
+    let saved = File::create_new(path).and_then(|mut file| {
+        writeln!(file, "{receipt}")?;
+        file.sync_all()
+    });
+    saved.with_context(|| format!("cannot write the receipt to {}", path.display()))
+}
+
+/// On the last page of a list that may not have every match, says so.
+fn cut(response: &SearchResponse) -> String {
+    let Some(candidates) = response.cut_at.filter(|_| response.cursor.is_none()) else {
+        return String::new();
+    };
+    let remedy = match (candidates as usize) < MAX_CANDIDATES {
+        true => format!("Raise --candidates, up to {MAX_CANDIDATES}, or narrow the search"),
+        false => "Narrow the search".into(),
+    };
+    format!("The list was cut at {candidates} candidates, and more filings may match. {remedy}.\n")
+}
+
+pub fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
     let mut fields: Map<String, Value> = serde_json::from_str(hit.fields.json()).unwrap_or_default();
     let shown = |value: &Value| {
         let text = value.as_str().map_or_else(|| value.to_string(), String::from);
@@ -118,8 +152,8 @@ fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
     ]
 }
 
-fn stages(response: &SearchResponse) -> String {
-    let rows = response.stages.iter().map(|(index, stage)| {
+pub fn stages(stages: &Stages) -> String {
+    let rows = stages.iter().map(|(index, stage)| {
         let age = match stage.staleness_ms {
             ms @ ..10_000 => format!("{ms} ms"),
             ms => humantime::format_duration(Duration::from_secs(ms.div_ceil(1000))).to_string(),

@@ -17,6 +17,7 @@ mod memory;
 #[cfg(feature = "encoder")]
 mod models;
 mod promises;
+mod receipts;
 mod restart;
 mod retention;
 mod scores;

@@ -1,0 +1,154 @@
+//! Receipts, which reopen a search's answer for as long as the cluster or a backup of it exists.
+//!
+//! A receipt carries the whole answer, so it depends on no view, row or partition. Opening one only has to
+//! learn, after the seal barrier, which of its hits may still be shown.
+
+mod envelope;
+mod ring;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tidemark_api::{
+    ApiError, ErrorCode, Hit, OpenedReceipt, ReceiptRequest, SearchRequest, SearchResponse, Stages,
+};
+use tidemark_core::DocKey;
+use tidemark_env::{Env, Lane};
+use tidemark_wire::{
+    receipts::ReceiptKey,
+    shard::{GetStandings, Standing},
+};
+use tokio::time::{Instant, timeout_at};
+
+use envelope::Envelope;
+pub use ring::Ring;
+
+use crate::{
+    cluster::Cluster,
+    error::{overloaded, unavailable},
+    read::READ_TIMEOUT,
+    shards::Pace,
+    view::Wanted,
+};
+
+/// A larger answer is made into a receipt off the threads that serve other searches.
+const INLINE_BYTES: usize = 64 << 10;
+
+/// What a receipt holds, as JSON, so that these types can gain optional keys and still open old receipts.
+#[derive(Serialize, Deserialize)]
+struct Contents<Hits> {
+    request: Box<RawValue>,
+    hits: Hits,
+    stages: Stages,
+}
+
+/// Makes the receipt of one search.
+pub struct Issuer {
+    /// As the client sent it, without the vectors that the gateway makes from its text.
+    request: Box<RawValue>,
+    max_staleness_ms: Option<u64>,
+    deadline: Instant,
+    key: ReceiptKey,
+}
+
+impl Issuer {
+    /// The time that this takes is deducted from the request's `timeout_ms`.
+    pub async fn new(cluster: &Cluster, request: &mut SearchRequest) -> Result<Self, ApiError> {
+        let deadline = Instant::now() + crate::search::check_timeout(request)?;
+        let key = cluster.ring.known(cluster, deadline).await?[0].clone();
+        let sent = serde_json::value::to_raw_value(request).expect("a request is plain data");
+        request.timeout_ms = Some(((deadline - Instant::now()).as_millis() as u64).max(1));
+        Ok(Self { request: sent, max_staleness_ms: request.max_staleness_ms, deadline, key })
+    }
+
+    pub async fn issue(self, env: &Env, mut answer: SearchResponse) -> Result<SearchResponse, ApiError> {
+        let (Self { request, max_staleness_ms, deadline, key }, began) = (self, Instant::now());
+        let contents = Contents { request, hits: &answer.hits, stages: answer.stages };
+        let contents = serde_json::to_vec(&contents).expect("an answer is plain data");
+        let (is_small, nonce) = (contents.len() <= INLINE_BYTES, env.random_bytes());
+        let close = move || envelope::close(&contents, &key, nonce);
+        if is_small {
+            return Ok(SearchResponse { receipt: Some(close()?), ..answer });
+        }
+        let receipt = timeout_at(deadline, env.run(Lane::Heavy, close)).await;
+        answer.receipt = Some(receipt.map_err(|_| overloaded("too many large receipts are being made"))??);
+        // A staleness limit holds when the answer is sent.
+        let staleness_ms = answer.staleness_ms + began.elapsed().as_millis() as u64;
+        match max_staleness_ms.filter(|&limit| staleness_ms > limit) {
+            None => Ok(answer),
+            Some(limit) => {
+                let message = format!(
+                    "the answer was {staleness_ms} ms stale once its receipt was made, over the limit of \
+                     {limit} ms; try again, or lower `limit`"
+                );
+                let stages = Some(Box::new(answer.stages));
+                Err(ApiError { stages, ..ApiError::new(ErrorCode::TooStale, message) })
+            }
+        }
+    }
+}
+
+pub async fn open(cluster: &Cluster, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
+    let wanted = Wanted::within(READ_TIMEOUT);
+    let turn = timeout_at(wanted.deadline, cluster.open_receipts.acquire()).await;
+    let _turn = turn.map_err(|_| overloaded("too many receipts are being opened"))?;
+    let (Contents { request, hits, stages }, key) = read(cluster, request.receipt, wanted.deadline).await?;
+
+    let keys: &Vec<_> = &hits.iter().map(|hit| DocKey::of(&hit.id)).collect();
+    let standings = cluster.pinned(&wanted, |pin| async move {
+        let view = pin.view().await?;
+        let ask = |partition, keys| pin.ask(partition, GetStandings { view, keys }, Pace::Lookup);
+        pin.ask_by_key(keys.iter().copied(), ask).await
+    });
+    let standings = standings.await?;
+
+    let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
+    for (rank, (hit, standing)) in (1..).zip(hits.into_iter().zip(standings)) {
+        match is_withheld(&hit, &standing, &key) {
+            true => opened.withheld.push(rank),
+            false => opened.hits.push(hit),
+        }
+    }
+    Ok(opened)
+}
+
+/// Each may take 16 MiB, twice over.
+pub const MAX_OPEN_RECEIPTS: usize = 32;
+
+/// A receipt's contents, and the key that opened it.
+async fn read(
+    cluster: &Cluster,
+    receipt: String,
+    deadline: Instant,
+) -> Result<(Contents<Vec<Hit>>, ReceiptKey), ApiError> {
+    let receipt = Arc::new(receipt);
+    let try_keys = async |keys: ring::Keys| {
+        let receipt = receipt.clone();
+        let opened = cluster.env.run(Lane::Heavy, move || {
+            let envelope = Envelope::parse(&receipt)?;
+            let found = keys.iter().find_map(|key| Some((envelope.open(key)?, key.clone())));
+            let parsed = found.map(|(json, key)| Ok((serde_json::from_slice(&json)?, key)));
+            parsed.transpose().map_err(|error: serde_json::Error| {
+                unavailable(format!("this gateway cannot read the receipt ({error}); upgrade it"))
+            })
+        });
+        timeout_at(deadline, opened).await.map_err(|_| overloaded("the gateway has no thread free"))?
+    };
+    if let Some(found) = try_keys(cluster.ring.known(cluster, deadline).await?).await? {
+        return Ok(found);
+    }
+    try_keys(cluster.ring.current(cluster, deadline).await?).await?.ok_or_else(|| {
+        ApiError::invalid(
+            "this receipt is another cluster's, or has been altered. Open it on the cluster that made it, or \
+             on one restored from that cluster's backup",
+        )
+    })
+}
+
+fn is_withheld(hit: &Hit, standing: &Standing, key: &ReceiptKey) -> bool {
+    hit.revisions.iter().any(|(index, &revision)| {
+        let is_unknown = standing.held[index].is_none_or(|held| held < revision);
+        revision <= standing.sealed || (key.seals_missing && is_unknown)
+    })
+}

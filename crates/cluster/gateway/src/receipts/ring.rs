@@ -1,0 +1,53 @@
+//! A gateway's copy of the cluster's receipt keys.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use tidemark_api::ApiError;
+use tidemark_wire::receipts::ReceiptKey;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout_at},
+};
+
+use crate::{cluster::Cluster, error::unavailable};
+
+/// The cluster's own key is first.
+pub type Keys = Arc<Vec<ReceiptKey>>;
+
+/// A ring only grows, so a copy is renewed only when none of its keys opens a receipt.
+#[derive(Default)]
+pub struct Ring {
+    /// Empty until it is first needed.
+    keys: ArcSwap<Vec<ReceiptKey>>,
+    /// When the last fetch that worked began. Its lock keeps a gateway to one fetch at a time.
+    fetched: Mutex<Option<Instant>>,
+}
+
+impl Ring {
+    pub async fn known(&self, cluster: &Cluster, deadline: Instant) -> Result<Keys, ApiError> {
+        let keys = self.keys.load_full();
+        if keys.is_empty() { self.current(cluster, deadline).await } else { Ok(keys) }
+    }
+
+    /// Every key that the cluster had when this was called.
+    pub async fn current(&self, cluster: &Cluster, deadline: Instant) -> Result<Keys, ApiError> {
+        let asked = Instant::now();
+        let fetch = async {
+            let mut fetched = self.fetched.lock().await;
+            if fetched.is_none_or(|began| began <= asked) {
+                let (began, log_nodes) = (Instant::now(), cluster.keeper.log_nodes());
+                let keys =
+                    tidemark_map::receipt_keys(&cluster.env, &cluster.rpc, &log_nodes, Vec::new(), deadline);
+                self.keys.store(Arc::new(keys.await.ok()?));
+                *fetched = Some(began);
+            }
+            Some(self.keys.load_full())
+        };
+        timeout_at(deadline, fetch).await.ok().flatten().ok_or_else(|| {
+            unavailable(
+                "the log nodes did not give the keys for receipts in time; try again, and see /v1/status",
+            )
+        })
+    }
+}

@@ -1,0 +1,53 @@
+//! `tidemark receipt`.
+
+use std::{fs, io, path::PathBuf};
+
+use anyhow::{Context, Result};
+use tidemark_client::{Client, ClientOptions, api::OpenedReceipt};
+
+use super::{
+    output::{Format, inert, table},
+    search::{hit_rows, stages},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file that `search --receipt` wrote, or - for standard input
+    file: PathBuf,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let text = match args.file.as_os_str() == "-" {
+        true => io::read_to_string(io::stdin()),
+        false => fs::read_to_string(&args.file),
+    };
+    let text = text.with_context(|| format!("cannot read a receipt from {}", args.file.display()))?;
+    let opened = Client::new(&args.client)?.open_receipt(text.trim_start_matches('\u{feff}')).await?;
+    args.format.print(&opened, describe)
+}
+
+fn describe(opened: &OpenedReceipt) -> String {
+    let mut search: serde_json::Map<_, _> = serde_json::from_str(opened.request.get()).unwrap_or_default();
+    search.retain(|name, _| !["vector", "tokens", "receipt", "snippets", "timeout_ms"].contains(&&**name));
+    let rows = opened.ranked().flat_map(|(rank, hit)| {
+        let ranks = [rank.to_string(), String::new()];
+        ranks
+            .into_iter()
+            .zip(hit_rows(hit))
+            .map(|(rank, [id, revision, score, filing])| [rank, id, revision, score, filing])
+    });
+    let withheld = match opened.withheld.iter().map(u32::to_string).collect::<Vec<_>>() {
+        ranks if ranks.is_empty() => "No hit is withheld.".into(),
+        ranks => format!("Ranks withheld, as they are or may be sealed: {}", ranks.join(", ")),
+    };
+    format!(
+        "Search: {}\n\n{}\n\n{}\n\n{withheld}",
+        inert(&serde_json::Value::from(search).to_string()),
+        table(["rank", "id", "revision", "score", "filing"], rows),
+        stages(&opened.stages)
+    )
+}

@@ -1,0 +1,110 @@
+//! Receipts, and the word that a list was cut.
+
+use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
+use tokio::process::Command;
+
+use crate::harness::*;
+
+async fn open(gateway: &Gateway, receipt: &Value) -> Result<Value, Refused> {
+    gateway.post("/v1/receipts/open", json!({"receipt": receipt})).await
+}
+
+/// Asserts that the receipt of `answer` opens with exactly its hits, less those at the `withheld` ranks.
+async fn assert_reopens(gateway: &Gateway, answer: &Value, withheld: &[usize]) {
+    let opened = open(gateway, &answer["receipt"]).await.unwrap();
+    let ranked = (1..).zip(answer["hits"].as_array().unwrap());
+    let kept: Vec<_> = ranked.filter(|(rank, _)| !withheld.contains(rank)).map(|(_, hit)| hit).collect();
+    assert_eq!((&opened["hits"], &opened["withheld"]), (&json!(kept), &json!(withheld)));
+    assert_eq!(opened["stages"], answer["stages"]);
+}
+
+async fn run(gateway: &Gateway, words: &[&str]) -> Result<String, String> {
+    outcome(Command::new(PROGRAM).args(words).args(["--url", &gateway.url])).await
+}
+
+#[tokio::test]
+async fn a_receipt_reopens_on_any_gateway_without_the_hits_that_any_index_has_sealed() {
+    let mut cluster = Cluster::start_with(Settings { retention_ms: 1000, ..SETTINGS }, |_| {}).await;
+    cluster.load(&ranked(0..30)).await;
+    // The keyword index alone has an edit of the fourth hit, whose other revisions a redaction will seal.
+    cluster.load_into(&["keyword"], &[Filing { revision: 2, ..Filing::ranked(3) }]).await;
+    let session = cluster.load(&[]).await;
+    let answer = cluster.search(json!({"receipt": true, "snippets": true, "session": session})).await;
+    assert_eq!(ids(&answer), names(0..10));
+    assert_eq!(cluster.search(json!({})).await.get("receipt"), None);
+    let request = open(&cluster, &answer["receipt"]).await.unwrap()["request"].take();
+    assert_eq!((&request["text"], &request["session"]), (&json!("immunity"), &session));
+
+    // An edit withholds nothing, and the receipt goes on showing the fields that were cited.
+    cluster.load(&[Filing { revision: 2, fields: json!({"court": "moved"}), ..Filing::ranked(0) }]).await;
+    let mut withheld = Vec::new();
+    for (rank, index) in (2..).zip(INDEXES) {
+        cluster.write(index, deletes([rank - 1], 1)).await;
+        withheld.push(rank);
+        assert_reopens(&cluster.gateways[1], &answer, &withheld).await;
+    }
+    cluster.load(&[Filing { revision: 2, ..Filing::ranked(1) }]).await;
+    cluster.outlive(&commits(&answer)).await;
+    cluster.kill_all().await;
+    cluster.start_stopped().await;
+    assert_reopens(&cluster, &answer, &withheld).await;
+
+    let receipt = answer["receipt"].as_str().unwrap();
+    for damaged in [&receipt[..receipt.len() - 1], &receipt.replacen('A', "B", 1), "", "é"] {
+        open(&cluster, &json!(damaged)).await.unwrap_err().assert(400, "invalid_request", "damaged");
+    }
+    let other = Cluster::start().await;
+    open(&other, &json!(receipt)).await.unwrap_err().assert(400, "invalid_request", "another cluster's");
+}
+
+#[tokio::test]
+async fn an_answer_too_large_for_a_receipt_is_refused_and_its_pages_are_not() {
+    let cluster = Cluster::start().await;
+    let noise = || (0..2000).map(|_| format!("{:016x}", rand::random::<u64>())).collect::<String>();
+    let filing = |rank| Filing { fields: json!({"noise": noise()}), ..Filing::ranked(rank) };
+    let session = cluster.load(&Vec::from_iter((0..60).map(filing))).await;
+    let search = |limit| json!({"receipt": true, "limit": limit, "session": session});
+    cluster.try_search(search(60)).await.unwrap_err().assert(413, "too_large", "lower `limit`");
+    let first = cluster.search(search(30)).await;
+    let second = cluster.search(with(search(30), json!({"cursor": first["cursor"]}))).await;
+    cluster.write("token", deletes([31], 1)).await;
+    assert_reopens(&cluster, &first, &[]).await;
+    assert_reopens(&cluster, &second, &[2]).await;
+}
+
+#[tokio::test]
+async fn the_commands_write_a_receipt_and_open_it() {
+    let (cluster, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let session = cluster.load(&ranked(0..5)).await;
+    let path = folder.path().join("brief.receipt");
+    let path = path.to_str().unwrap();
+    let search = ["search", "immunity", "--session", session.as_str().unwrap(), "--receipt", path];
+    run(&cluster, &search).await.unwrap();
+    assert!(run(&cluster, &search).await.unwrap_err().contains("exists"));
+    cluster.write("dense", deletes([1], 1)).await;
+    let said = run(&cluster, &["receipt", path]).await.unwrap();
+    let rows = said.lines().filter(|line| line.contains("filing-"));
+    let rows: Vec<_> = rows.map(|row| Vec::from_iter(row.split_whitespace().take(2)).join(" ")).collect();
+    assert_eq!(rows, ["1 filing-0", "3 filing-2", "4 filing-3", "5 filing-4"]);
+    assert!(said.contains(r#""text":"immunity""#) && said.ends_with("sealed: 2\n"), "{said}");
+}
+
+#[tokio::test]
+async fn a_list_that_was_cut_at_its_candidates_says_so() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&ranked(0..150)).await;
+    let search = async |extra| {
+        let query = json!({"text": "immunity", "limit": 60, "session": session, "timeout_ms": 30_000});
+        cluster.post("/v1/search", with(query, extra)).await.unwrap()
+    };
+    let first = search(json!({})).await;
+    let last = search(json!({"cursor": first["cursor"]})).await;
+    assert_eq!((ids(&last).len(), &last["cursor"], &last["cut_at"]), (40, &Value::Null, &json!(100)));
+    assert_eq!(search(json!({"candidates": 151})).await.get("cut_at"), Some(&Value::Null));
+
+    for (candidates, is_cut) in [("149", true), ("151", false)] {
+        let said = run(&cluster, &["search", "immunity", "-n", "200", "--candidates", candidates]).await;
+        assert_eq!(said.unwrap().contains(&format!("cut at {candidates} candidates")), is_cut);
+    }
+}
