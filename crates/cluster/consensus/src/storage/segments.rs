@@ -129,6 +129,10 @@ impl Segments {
         // A newer format outranks damage, since files that are thought damaged are set aside.
         let errors = numbers.iter().filter_map(|&number| self.check_header(number).err());
         errors.min_by_key(|error| matches!(error, StateFileError::Damaged { .. })).map_or(Ok(()), Err)?;
+        if let Some(&last) = numbers.last() {
+            // After a failed sync the system keeps the bytes in its cache, but no later sync writes them.
+            self.disk.open(&self.path(last))?.forget_cached()?;
+        }
         for &number in &numbers {
             let path = self.path(number);
             let damaged = || StateFileError::Damaged { path: path.clone() };

@@ -1,7 +1,8 @@
 //! The batch store's files: batches end to end, exactly as gateways encoded them.
 //!
-//! A file is appended to by one run of the process only, and is abandoned at its first error. So a torn batch
-//! is always at a file's end, and no file is ever truncated or rewritten.
+//! A file is appended to by one run of the process only, and is abandoned at its first error. What the failed
+//! group left in it is cut off before another file is made. So only the newest file can hold bytes that can be
+//! read but are not on the disk, and a start makes sure of that one before it counts any batch as held.
 
 use std::{io, ops::Range, sync::Arc};
 
@@ -72,7 +73,12 @@ impl Folder {
         let names =
             self.disk.list(&self.name()).map_err(|source| OpenError::Io { path: self.name(), source })?;
         let (mut catalog, mut next_file) = (Catalog::default(), 0);
-        for file in names.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse::<u64>().ok()) {
+        let files: Vec<u64> =
+            names.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect();
+        if let Some(&newest) = files.last() {
+            self.settle(newest).map_err(|source| OpenError::Io { path: self.path(newest), source })?;
+        }
+        for file in files {
             let path = self.path(file);
             let bytes =
                 self.disk.read(&path).map_err(|source| OpenError::Io { path: path.clone(), source })?;
@@ -87,7 +93,16 @@ impl Folder {
             }
             next_file = next_file.max(file + 1);
         }
-        Ok((catalog, Appender { folder: self, open: None, next_file }))
+        Ok((catalog, Appender { folder: self, open: None, failed: None, next_file }))
+    }
+
+    /// Makes what can be read of a file the same as what a power loss would leave. A killed process leaves
+    /// bytes unsynced. After a failed sync the system keeps them in its cache, but no later sync writes them.
+    fn settle(&self, file: u64) -> io::Result<()> {
+        let file = self.disk.open(&self.path(file))?;
+        file.sync()?;
+        file.forget_cached()?;
+        self.disk.sync_dir(&self.name())
     }
 
     /// Not synced: a file that a power loss brings back is released again.
@@ -147,6 +162,8 @@ fn scan(bytes: &[u8]) -> Result<Vec<(usize, Layout)>, BatchError> {
 pub struct Appender {
     folder: Folder,
     open: Option<OpenFile>,
+    /// A file that still ends in a group whose write failed.
+    failed: Option<OpenFile>,
     next_file: u64,
 }
 
@@ -170,6 +187,7 @@ impl Appender {
         if bytes > self.folder.room()? {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        self.cut_failed_group()?;
         let mut open = match self.open.take().filter(|open| open.bytes < FILE_BYTES) {
             Some(open) => open,
             None => self.create()?,
@@ -182,12 +200,23 @@ impl Appender {
             if open.bytes == 0 {
                 self.folder.remove(open.number);
             }
+            self.failed = Some(open);
+            // If this fails too, the next append tries again.
+            let _ = self.cut_failed_group();
             return Err(error);
         }
         let place = (open.number, open.bytes);
         open.bytes += bytes;
         self.open = Some(open);
         Ok(place)
+    }
+
+    fn cut_failed_group(&mut self) -> io::Result<()> {
+        if let Some(OpenFile { file, bytes, .. }) = &self.failed {
+            file.truncate(*bytes)?;
+            self.failed = None;
+        }
+        Ok(())
     }
 
     fn create(&mut self) -> io::Result<OpenFile> {

@@ -63,6 +63,31 @@ async fn a_power_loss_at_any_step_keeps_every_acknowledged_batch() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_batch_that_a_start_finds_survives_a_power_loss_even_if_its_sync_failed() {
+    for (seed, steps, goes_on) in
+        (0..10).flat_map(|seed| (0..8).flat_map(move |steps| [false, true].map(|on| (seed, steps, on))))
+    {
+        let bed = Testbed::new(seed);
+        let store = open(&bed).await;
+        bed.disk(NODE).fail_after(steps);
+        for number in 0..2 {
+            let _ = store.store(batch(number, 500)).await;
+        }
+        bed.disk(NODE).fail_after(u64::MAX);
+        if goes_on {
+            store.store(batch(2, 500)).await.unwrap();
+        }
+        bed.kill(NODE);
+
+        let held = |store: BatchStore| [0, 1, 2].map(|number| store.contains(id(number)));
+        let found = held(open(&bed).await);
+        bed.crash(NODE);
+        let kept = held(open(&bed).await);
+        assert!(found.iter().zip(kept).all(|(found, kept)| kept || !found), "{seed} {steps} {goes_on}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flipped_bit_costs_only_its_own_batch() {
     let size = batch(0, 8).len() as u64;
     for (bit, while_running) in (size * 8..size * 16).step_by(13).zip([false, true].into_iter().cycle()) {
