@@ -92,6 +92,11 @@ impl Voter {
             .all(|&group| self.replica(group).is_some_and(|replica| replica.status.borrow().ready))
     }
 
+    /// False while a write to any group's log fails or hangs.
+    pub fn disk_works(&self) -> bool {
+        !self.replicas().iter().any(|replica| replica.storage.log.is_stalled())
+    }
+
     /// Makes `target` the voters of every group. New ones catch up before they count. It may be called on
     /// any voter, and again after an error.
     pub async fn change_voters(

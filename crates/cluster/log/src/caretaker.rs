@@ -3,22 +3,16 @@
 
 mod ledger;
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use futures::future;
 use parking_lot::Mutex;
-use tidemark_core::{Index, record::BatchRef};
+use tidemark_core::{Commit, Index, record::BatchRef};
 use tidemark_env::Env;
 use tidemark_wire::{
     Address, Refusal,
     log::{CopiesStatus, Records},
-    map::{ClusterMap, Member},
+    map::ClusterMap,
 };
 use tokio::{
     sync::watch,
@@ -43,7 +37,6 @@ pub struct Caretaker {
     store: BatchStore,
     client: LogClient,
     ledger: Arc<Mutex<Ledger>>,
-    caught_up: Arc<AtomicBool>,
 }
 
 impl Caretaker {
@@ -55,7 +48,7 @@ impl Caretaker {
         client: LogClient,
         map: watch::Receiver<Arc<ClusterMap>>,
     ) -> Self {
-        let caretaker = Self { index, store, client, ledger: Arc::default(), caught_up: Arc::default() };
+        let caretaker = Self { index, store, client, ledger: Arc::default() };
         env.spawn(caretaker.clone().collect());
         env.spawn(caretaker.clone().repair(me, map));
         caretaker
@@ -66,9 +59,9 @@ impl Caretaker {
         CopiesStatus { disk_bytes: self.store.disk_bytes(), untrimmed, under_replicated }
     }
 
-    /// Whether the node has had all the batches that it should, at some moment since it started.
-    pub fn has_caught_up(&self) -> bool {
-        self.caught_up.load(Relaxed)
+    /// The node has all the batches that it should, of this commit and those before it.
+    pub fn held_through(&self) -> Commit {
+        self.ledger.lock().held_through()
     }
 
     /// A batch goes when its commit is trimmed, or when it has expired and no untrimmed record names it. The
@@ -90,7 +83,6 @@ impl Caretaker {
         match reply {
             Ok(reply) if ledger.leads_to(&reply.records[0]) => {
                 reply.records.iter().for_each(|record| ledger.note(record, Instant::now()));
-                ledger.has_reached_newest |= ledger.followed() >= reply.newest;
                 self.store.release(ledger.trim(reply.trimmed));
                 let expired = self.store.take_expired(ledger.followed());
                 self.store.release(expired.into_iter().filter(|id| !ledger.contains(*id)));
@@ -110,22 +102,18 @@ impl Caretaker {
     async fn repair(self, me: Address, map: watch::Receiver<Arc<ClusterMap>>) {
         let mut checked_under = None;
         loop {
-            let nodes: Vec<Member> = placement::log_nodes(&map.borrow()).cloned().collect();
+            let nodes = placement::log_nodes_seen_by(&me, &map.borrow());
             let lacks = |batch: &BatchRef| {
                 !self.store.contains(batch.id) && placement::keepers(batch, &nodes).any(|node| *node == me)
             };
             let (more_to_check, missing) = {
                 let mut ledger = self.ledger.lock();
-                let conditions = Some((nodes.clone(), self.store.damaged(), ledger.has_reached_newest));
+                let conditions = Some((nodes.clone(), self.store.damaged()));
                 if checked_under != conditions {
                     ledger.check_all_again(Instant::now());
                     checked_under = conditions;
                 }
-                let (more_to_check, missing) =
-                    (ledger.check(Instant::now(), lacks), ledger.next_missing(lacks));
-                let complete = ledger.has_reached_newest && !more_to_check && missing.is_empty();
-                self.caught_up.fetch_or(complete, Relaxed);
-                (more_to_check, missing)
+                (ledger.check(Instant::now(), lacks), ledger.next_missing(lacks))
             };
             if self.copy(&missing).await || more_to_check {
                 tokio::task::yield_now().await;

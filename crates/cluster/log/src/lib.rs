@@ -8,6 +8,7 @@ mod caretaker;
 mod client;
 mod node;
 mod placement;
+mod readiness;
 mod sequencer;
 mod store;
 

@@ -17,6 +17,7 @@ use tokio::{sync::watch, time::sleep};
 use crate::{
     LogClient,
     caretaker::Caretaker,
+    readiness::Readiness,
     sequencer::{Driver, Sequencer, State},
     store::{self, BatchStore},
 };
@@ -72,8 +73,9 @@ impl LogNode {
         let (keyword, dense, token) =
             tokio::try_join!(open(Index::Keyword), open(Index::Dense), open(Index::Token))?;
         voter.routes(router);
-        let asked = voter.clone();
-        router.route(move |_: IsVoting, _| std::future::ready(Ok(asked.is_ready())));
+        // The map can show the state from before a restart for as long as its own group is slow.
+        let (asked, reporter) = (voter.clone(), map.clone());
+        router.route(move |_: IsVoting, _| std::future::ready(Ok(asked.is_ready() && reporter.is_ready())));
 
         let node = Self { env: env.clone(), map, voter };
         env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }));
@@ -100,6 +102,7 @@ impl LogNode {
 
         // Whoever started the node gets the same error from the map client, and reports it.
         let Ok(map) = self.map.map().await else { return };
+        let mut readiness = Readiness::start(&self.env, rpc.clone(), self.map.clone());
         let client = LogClient::new(self.env.clone(), rpc, map.clone());
         let caretakers = PerIndex::from_fn(|index| {
             let driver = Driver {
@@ -122,9 +125,16 @@ impl LogNode {
         let keyword = opened.keyword.group.status();
         self.env.spawn(client.sweep_holds(move || keyword.borrow().leading.is_some()));
 
+        // In a task of its own, so that a disk that hangs can't keep the node's last report standing.
+        self.env.spawn(async move {
+            loop {
+                room_sender.send_replace(stores.keyword.room().await);
+                sleep(CHECK_INTERVAL).await;
+            }
+        });
         loop {
-            room_sender.send_replace(stores.keyword.room().await);
-            let ready = self.votes_if_it_should(&map) && caretakers.values().all(Caretaker::has_caught_up);
+            let has_batches = readiness.has_batches(caretakers.map(Caretaker::held_through));
+            let ready = has_batches && self.voter.disk_works() && self.votes_if_it_should(&map);
             self.map.set_report(Report { ready, ..Report::default() });
             sleep(CHECK_INTERVAL).await;
         }

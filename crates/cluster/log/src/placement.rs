@@ -19,6 +19,16 @@ pub fn log_nodes(map: &ClusterMap) -> impl Iterator<Item = &Member> {
     map.with_role(Role::Log)
 }
 
+/// The log nodes, with all that are up in one state. `me` is among those, though a map made before its start
+/// or during a cut has it as down and would give it no batch to keep.
+pub fn log_nodes_seen_by(me: &Address, map: &ClusterMap) -> Vec<Member> {
+    let seen = |node: &Member| {
+        let is_up = node.state != NodeState::Down || node.address == *me;
+        Member { state: if is_up { NodeState::Ready } else { NodeState::Down }, ..node.clone() }
+    };
+    log_nodes(map).map(seen).collect()
+}
+
 /// Whether a copy on this node counts.
 pub fn keeps_copies(member: &Member) -> bool {
     member.state != NodeState::Down && !member.draining

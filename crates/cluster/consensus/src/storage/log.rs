@@ -111,7 +111,7 @@ impl Log {
         self.contents.read()
     }
 
-    /// Whether the disk is refusing writes.
+    /// Whether the disk is refusing writes, or hangs.
     pub fn is_stalled(&self) -> bool {
         self.stalled.load(Ordering::Relaxed)
     }

@@ -5,6 +5,7 @@
 
 use std::{
     io,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -16,7 +17,10 @@ use openraft::{LogIdOptionExt, storage::IOFlushed};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidemark_env::{Env, Lane, warn_if_slow};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
 
 use super::{
     log::{Change, Head},
@@ -25,6 +29,8 @@ use super::{
 use crate::raft::Types;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A write that has taken this long counts as refused. The other voters have given up on it by then.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
 const JOBS_PER_FRAME: usize = 64;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every job is a write")]
@@ -123,7 +129,17 @@ pub(super) async fn persist(
     let work = Arc::new(work);
     loop {
         let work = work.clone();
-        let Err(error) = env.run(Lane::Raft, move || work()).await else { break };
+        let mut attempt = pin!(env.run(Lane::Raft, move || work()));
+        let outcome = match timeout(HUNG_AFTER, &mut attempt).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                if !stalled.swap(true, Ordering::Relaxed) {
+                    tracing::error!("a write to Raft's files has hung; waiting for the disk");
+                }
+                attempt.await
+            }
+        };
+        let Err(error) = outcome else { break };
         if !stalled.swap(true, Ordering::Relaxed) {
             tracing::error!(%error, "can't write Raft's files; waiting for the disk");
         }

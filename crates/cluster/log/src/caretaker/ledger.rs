@@ -21,26 +21,33 @@ const CHECKS_AT_ONCE: usize = 4096;
 /// What one round of repair holds in memory, unless a single batch is larger.
 const REPAIR_BYTES: u64 = 8 << 20;
 
+/// A batch, and the commit that names it.
+type Ordered = (Commit, BatchId);
+
 #[derive(Default)]
 pub struct Ledger {
     /// Every untrimmed record up to this one has been noted.
     followed: Commit,
-    /// Whether that has ever been a voter's newest record.
-    pub has_reached_newest: bool,
     /// Of the record at `followed`, unless that was skipped.
     hash: Option<u64>,
     batches: BTreeMap<BatchId, BatchRef>,
-    by_commit: VecDeque<(Commit, BatchId)>,
-    /// Batches to look for in the store, each with the time to do it.
-    unchecked: VecDeque<(Instant, BatchId)>,
-    missing: BTreeSet<BatchId>,
+    by_commit: VecDeque<Ordered>,
+    /// Batches to look for in the store, oldest first, each with the time from which it counts as missing.
+    unchecked: VecDeque<(Instant, Ordered)>,
+    missing: BTreeSet<Ordered>,
     /// Repair goes round `missing`, so that a batch that nobody has blocks no other.
-    last_tried: Option<BatchId>,
+    last_tried: Option<Ordered>,
 }
 
 impl Ledger {
     pub fn followed(&self) -> Commit {
         self.followed
+    }
+
+    /// The node has been found to have all that it should of this commit and those before it.
+    pub fn held_through(&self) -> Commit {
+        let doubtful = self.unchecked.front().map(|(_, batch)| batch).into_iter().chain(self.missing.first());
+        doubtful.map(|(commit, _)| Commit(commit.0 - 1)).fold(self.followed, Commit::min)
     }
 
     pub fn leads_to(&self, next: &Record) -> bool {
@@ -52,16 +59,16 @@ impl Ledger {
         for batch in &record.batches {
             self.batches.insert(batch.id, batch.clone());
             self.by_commit.push_back((record.stamp.commit, batch.id));
-            self.unchecked.push_back((now + SETTLING, batch.id));
+            self.unchecked.push_back((now + SETTLING, (record.stamp.commit, batch.id)));
         }
     }
 
     /// Forgets the batches up to a commit, and returns them.
     pub fn trim(&mut self, through: Commit) -> Vec<BatchId> {
         let mut trimmed = Vec::new();
-        while let Some((_, id)) = self.by_commit.pop_front_if(|(commit, _)| *commit <= through) {
+        while let Some((commit, id)) = self.by_commit.pop_front_if(|(commit, _)| *commit <= through) {
             self.batches.remove(&id);
-            self.missing.remove(&id);
+            self.missing.remove(&(commit, id));
             trimmed.push(id);
         }
         trimmed
@@ -83,32 +90,36 @@ impl Ledger {
     }
 
     pub fn check_all_again(&mut self, now: Instant) {
-        self.unchecked = self.by_commit.iter().map(|(_, id)| (now, *id)).collect();
+        self.unchecked = self.by_commit.iter().map(|batch| (now, *batch)).collect();
     }
 
-    /// Checks some of the batches that are due. Returns whether more are.
+    /// Checks some of the batches that have arrived or are due. Returns whether more may be.
     pub fn check(&mut self, now: Instant, lacks: impl Fn(&BatchRef) -> bool) -> bool {
         for _ in 0..CHECKS_AT_ONCE {
-            let Some((_, id)) = self.unchecked.pop_front_if(|(due, _)| *due <= now) else { return false };
+            let Some(&(due, (commit, id))) = self.unchecked.front() else { return false };
             if self.batches.get(&id).is_some_and(&lacks) {
-                self.missing.insert(id);
+                if now < due {
+                    return false;
+                }
+                self.missing.insert((commit, id));
             }
+            self.unchecked.pop_front();
         }
         true
     }
 
     /// The missing batches to fetch next.
     pub fn next_missing(&mut self, lacks: impl Fn(&BatchRef) -> bool) -> Vec<BatchRef> {
-        let start = self.last_tried.unwrap_or(BatchId([0; 16]));
+        let start = self.last_tried.unwrap_or((Commit::ZERO, BatchId([0; 16])));
         let round = self.missing.range((Excluded(start), Unbounded)).chain(self.missing.range(..=start));
         let (mut chosen, mut bytes) = (Vec::new(), 0);
-        for id in round.take(CHECKS_AT_ONCE).copied().collect::<Vec<_>>() {
+        for (commit, id) in round.take(CHECKS_AT_ONCE).copied().collect::<Vec<_>>() {
             if !lacks(&self.batches[&id]) {
-                self.missing.remove(&id);
+                self.missing.remove(&(commit, id));
             } else if bytes < REPAIR_BYTES {
                 bytes += u64::from(self.batches[&id].bytes);
                 chosen.push(self.batches[&id].clone());
-                self.last_tried = Some(id);
+                self.last_tried = Some((commit, id));
             }
         }
         chosen

@@ -2,5 +2,6 @@
 
 mod faults;
 mod harness;
+mod readiness;
 mod storage;
 mod writes;
