@@ -28,7 +28,9 @@ pub use read::{
 pub use receipts::{OpenedReceipt, ReceiptRequest};
 pub use search::{Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
 pub use session::Session;
-pub use status::{IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus};
+pub use status::{
+    IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus, ZoneShortfall,
+};
 pub use vector::{Tokens, Vector};
 pub use write::{Fields, Op, OpKind, Wait, WriteRequest, WriteResponse};
 

@@ -14,6 +14,8 @@ pub struct Status {
     #[schema(value_type = ByIndex<IndexStatus>)]
     pub indexes: PerIndex<IndexStatus>,
     pub nodes: Vec<NodeStatus>,
+    /// The partitions, and the voters, that are ready in fewer zones than they should be.
+    pub zone_shortfalls: Vec<ZoneShortfall>,
     pub partitions: u16,
     pub replicas: u16,
     pub dense_dims: usize,
@@ -23,6 +25,16 @@ pub struct Status {
     pub models: Option<Models>,
     /// The id that `init` gave the cluster.
     pub cluster: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ZoneShortfall {
+    /// Null for the voters.
+    pub partition: Option<u16>,
+    /// How many zones have a ready replica, or voter.
+    pub zones: usize,
+    /// As many as the cluster has, up to the number of replicas, or voters.
+    pub wanted: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -115,6 +115,17 @@ pub struct Report {
     /// The commits that a shard would reopen at after a power loss, verified since it last started.
     pub checkpointed: Option<Commits>,
     pub documents: PerIndex<u64>,
+    pub claim: Claim,
+}
+
+/// Which partition a shard asks for, because its disk holds a copy of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    #[default]
+    Nothing,
+    /// The shard has yet to look at its disk, and is given no new partition until it has.
+    Undecided,
+    Partition(u16),
 }
 
 /// To the map's leader. A node's first heartbeat is also how it joins.

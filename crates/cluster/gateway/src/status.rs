@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::{join, join_all, join3, join4};
 use tidemark_api::{
     ApiError, IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus,
+    ZoneShortfall,
 };
 use tidemark_core::{Commit, Commits, Index, PerIndex};
 use tidemark_map::AdminError;
@@ -89,6 +90,10 @@ impl Cluster {
         let status = Status {
             indexes: PerIndex::from_fn(|index| self.index_status(index, survey, sequencers[index].as_ref())),
             nodes: map.members.iter().map(|member| node_status(member, survey, &drained, &voting)).collect(),
+            zone_shortfalls: tidemark_map::zone_shortfalls(&map)
+                .into_iter()
+                .map(|it| ZoneShortfall { partition: it.partition, zones: it.zones, wanted: it.wanted })
+                .collect(),
             partitions: self.settings.partitions,
             replicas: self.settings.replicas,
             dense_dims: self.settings.dense_dims.into(),

@@ -9,6 +9,7 @@ mod leader_finder;
 mod plan;
 mod ring;
 mod roster;
+mod shortfall;
 
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ pub use admin::{AdminError, administer, init};
 pub use client::{JoinError, MapClient};
 pub use keeper::Keeper;
 pub use ring::receipt_keys;
+pub use shortfall::{ZoneShortfall, zone_shortfalls};
 use tidemark_wire::map::Member;
 pub use tidemark_wire::map::{Identity, NodeAction};
 

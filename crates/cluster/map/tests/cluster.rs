@@ -92,6 +92,8 @@ impl Cluster {
             Keeper::start(&env, &router, voter, client.clone()).await.unwrap();
             client.set_report(Report { ready: true, ..Report::default() });
             rpc.listen(name, router).await.unwrap();
+        } else {
+            client.set_report(Report::default());
         }
         self.nodes.insert(name.into(), (rpc, client));
         Ok(())

@@ -22,7 +22,7 @@ use tidemark_rpc::{Router, Rpc};
 use tidemark_store::StoreError;
 use tidemark_wire::{
     Address, Refusal,
-    map::{ClusterMap, NodeState},
+    map::{Claim, ClusterMap, NodeState, Report},
 };
 use tokio::sync::watch;
 
@@ -60,7 +60,7 @@ pub async fn run(
     let shard =
         Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, scheduler, replica });
     serve::add_routes(&router, &shard);
-    Err(recovery::keep_open(&shard).await.into())
+    Ok(recovery::run(&shard).await?)
 }
 
 /// What outlives any one opening of the store.
@@ -81,6 +81,15 @@ struct Shard {
 impl Shard {
     fn map(&self) -> Arc<ClusterMap> {
         self.map.borrow().clone()
+    }
+
+    /// Sets what the shard tells the map, apart from its claim.
+    fn report(&self, report: Report) {
+        self.membership.update_report(|current| *current = Report { claim: current.claim, ..report });
+    }
+
+    fn claim(&self, claim: Claim) {
+        self.membership.update_report(|report| report.claim = claim);
     }
 
     fn open_replica(&self) -> Result<Arc<Replica>, Refusal> {

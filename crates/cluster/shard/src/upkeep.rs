@@ -96,11 +96,12 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
         if !has_successors(shard, replica.partition) {
             checkpointed = replica.store.checkpointed();
         }
-        shard.membership.set_report(Report {
+        shard.report(Report {
             ready: replica.is_ready(),
             partition: Some(replica.partition),
             checkpointed: Some(checkpointed),
             documents: progress.documents,
+            ..Report::default()
         });
         let disk = shard.env.disk();
         if let Ok(space) = shard.env.run(Lane::Raft, move || disk.space()).await {
@@ -122,7 +123,7 @@ fn has_successors(shard: &Shard, partition: u16) -> bool {
 
 /// The reserve is for what must go on when puts are refused: those already saved, and the merges that free
 /// space. It follows the store's size, so that a small store on a big, shared disk is not refused early.
-fn room(space: Space, stored_bytes: u64) -> Room {
+pub(crate) fn room(space: Space, stored_bytes: u64) -> Room {
     let reserve = ((128 << 20) + stored_bytes / 8).min(space.total_bytes / 10);
     match space.free_bytes {
         free if free < reserve => Room::DeletesOnly,

@@ -13,7 +13,7 @@ pub enum StoreError {
     /// The file is sound, and must be left alone.
     #[error("{file} has format version {version}, newer than this program reads; upgrade tidemark")]
     Newer { file: String, version: u32 },
-    /// The files are of another partition, or of vectors with other dimensions.
+    /// The files are of another partition, or of vectors with other dimensions. They must be left alone.
     #[error("{0}")]
     Mismatch(String),
     /// The store is still correct, and the call may be made again.

@@ -23,6 +23,7 @@ mod projection;
 mod read;
 mod retention;
 mod segment;
+mod shelf;
 mod store;
 mod table;
 mod timeline;
@@ -30,5 +31,6 @@ mod write;
 
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
+pub use shelf::Shelf;
 pub use store::{Layout, Store, Tier};
 pub use write::{Built, Decided};

@@ -84,13 +84,20 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Starts a node on a new machine.
+    /// Starts a node on a new machine, in the zone whose turn it is.
     pub fn add(self: &Arc<Self>, role: Role, spare: bool) -> Address {
+        let zone = self.ever_added(role).checked_rem(self.shape.zones);
+        self.add_in_zone(role, spare, zone.map(|zone| format!("zone{zone}")))
+    }
+
+    fn ever_added(&self, role: Role) -> usize {
+        self.machines.lock().values().filter(|machine| machine.identity.role == role).count()
+    }
+
+    pub fn add_in_zone(self: &Arc<Self>, role: Role, spare: bool, zone: Option<String>) -> Address {
+        let address = address(role, self.ever_added(role));
+        let identity = Identity { address: address.clone(), role, zone, spare };
         let mut machines = self.machines.lock();
-        let number = machines.values().filter(|machine| machine.identity.role == role).count();
-        let (address, zone) = (address(role, number), number.checked_rem(self.shape.zones));
-        let identity =
-            Identity { address: address.clone(), role, zone: zone.map(|zone| format!("zone{zone}")), spare };
         machines.insert(address.clone(), Machine { identity, process: None, starts: 0, retired: false });
         drop(machines);
         self.boot(&address);
@@ -181,6 +188,18 @@ impl Cluster {
     pub fn cut_power(&self, address: &Address) {
         self.kill(address);
         self.bed.crash(address);
+    }
+
+    /// Restarts two machines, each with the other's disk.
+    pub fn swap_disks(self: &Arc<Self>, one: &Address, other: &Address) {
+        let images = [other, one].map(|address| {
+            self.cut_power(address);
+            self.bed.disk(address).snapshot()
+        });
+        for (address, image) in [one, other].into_iter().zip(images) {
+            self.bed.disk(address).restore(&image);
+            self.boot(address);
+        }
     }
 
     /// Ends the process as SIGTERM does: a log node first hands over the groups that it leads.

@@ -46,8 +46,8 @@ struct State {
 
 /// A create, a remove, or (with both parts) a rename. It survives a crash whole or not at all.
 struct NameChange {
-    removed: Option<String>,
-    added: Option<(String, Inode)>,
+    removed: Vec<String>,
+    added: Vec<(String, Inode)>,
 }
 
 #[derive(Default)]
@@ -242,7 +242,7 @@ impl State {
 
 impl NameChange {
     fn apply(&self, names: &mut BTreeMap<String, Inode>) {
-        if let Some(path) = &self.removed {
+        for path in &self.removed {
             names.remove(path);
         }
         names.extend(self.added.clone());
@@ -287,7 +287,7 @@ impl Contents {
 impl Disk for MemoryDisk {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         self.change(path)?
-            .change_name(NameChange { removed: None, added: Some((path.into(), Inode::default())) });
+            .change_name(NameChange { removed: Vec::new(), added: vec![(path.into(), Inode::default())] });
         self.open(path)
     }
 
@@ -320,8 +320,16 @@ impl Disk for MemoryDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = self.change(to)?;
-        let added = Some((to.into(), state.find(from)?));
-        state.change_name(NameChange { removed: Some(from.into()), added });
+        let inside = |(path, rest): (&String, &str)| {
+            (path.clone(), (format!("{to}/{rest}"), state.names[path].clone()))
+        };
+        let (mut removed, mut added): (Vec<_>, Vec<_>) = state.below(from).map(inside).unzip();
+        if removed.is_empty() {
+            (removed, added) = (vec![from.into()], vec![(to.into(), state.find(from)?)]);
+        } else if state.below(to).next().is_some() {
+            return Err(ErrorKind::DirectoryNotEmpty.into());
+        }
+        state.change_name(NameChange { removed, added });
         Ok(())
     }
 
@@ -330,7 +338,7 @@ impl Disk for MemoryDisk {
         let paths: Vec<String> =
             state.below(path).map(|(path, _)| path.clone()).chain([path.into()]).collect();
         for path in paths {
-            state.change_name(NameChange { removed: Some(path), added: None });
+            state.change_name(NameChange { removed: vec![path], added: Vec::new() });
         }
         Ok(())
     }

@@ -46,7 +46,8 @@ pub trait Disk: Send + Sync {
     /// told just now. It takes a few microseconds.
     fn page_ins(&self) -> Option<u64>;
 
-    /// Atomically renames a file, replacing any file at `to` and making any missing folders above it.
+    /// Atomically renames a file, replacing any file at `to` and making any missing folders above it. It also
+    /// renames a folder, to a name that is not in use.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
     /// Removes a file, or a folder with all that it holds. A missing one is no error. Open files stay readable.

@@ -11,7 +11,7 @@ use tidemark_env::{Env, state_file::StateFileError};
 use tidemark_rpc::{LinkError, Rpc};
 use tidemark_wire::{
     Address,
-    map::{ClusterMap, Identity, NodeAction, Report, Role, TrimPoint},
+    map::{Claim, ClusterMap, Identity, NodeAction, Report, Role, TrimPoint},
 };
 use tokio::{
     sync::{Notify, watch},
@@ -83,12 +83,13 @@ impl MapClient {
                 return Err(JoinError::ForeignFolder(first_seed.clone()));
             }
         }
+        let claim = if me.role == Role::Shard { Claim::Undecided } else { Claim::Nothing };
         let shared = Arc::new(Shared {
             start: env.random(),
             membership: Mutex::new(membership),
             remnants,
             joined: watch::Sender::new(None),
-            report: Mutex::default(),
+            report: Mutex::new(Report { claim, ..Report::default() }),
             report_now: Notify::new(),
             trim_point: watch::Sender::default(),
             leader_version: watch::Sender::new(None),
@@ -121,13 +122,20 @@ impl MapClient {
         }
     }
 
-    /// Sets what the next heartbeats say. A change of readiness or partition is sent at once.
+    /// Sets what the next heartbeats say. A change of readiness, partition or claim is sent at once.
     pub fn set_report(&self, report: Report) {
-        let mut current = self.0.report.lock();
-        if (current.ready, current.partition) != (report.ready, report.partition) {
+        self.update_report(|current| *current = report);
+    }
+
+    /// As [`Self::set_report`], for a part of the report.
+    pub fn update_report(&self, change: impl FnOnce(&mut Report)) {
+        let urgent = |report: &Report| (report.ready, report.partition, report.claim);
+        let mut report = self.0.report.lock();
+        let before = urgent(&report);
+        change(&mut report);
+        if urgent(&report) != before {
             self.0.report_now.notify_one();
         }
-        *current = report;
     }
 
     /// What the node says of itself now. The map can be behind this, and stays behind while it has no leader.

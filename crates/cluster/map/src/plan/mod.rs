@@ -6,13 +6,14 @@ mod shards;
 mod tests;
 mod trim;
 mod voters;
+mod zones;
 
 use std::{collections::BTreeSet, time::Duration};
 
 pub(crate) use observations::Observations;
 use tidemark_wire::{
     Address,
-    map::{Heartbeat, NodeAction, NodeState, Role},
+    map::{Claim, Heartbeat, NodeAction, NodeState, Role},
 };
 pub(crate) use trim::trim_point;
 
@@ -50,8 +51,9 @@ pub(crate) fn next_roster(roster: &Roster, seen: &Observations, voters: &BTreeSe
     next
 }
 
-/// A node is known by its address, so it keeps its partition or vote whatever became of its disk.
-fn admit(roster: &mut Roster, Heartbeat { identity, start, .. }: &Heartbeat) {
+/// A node is known by its address, so it keeps its partition or vote even with an empty disk. A shard whose disk
+/// holds another partition gets that one.
+fn admit(roster: &mut Roster, Heartbeat { identity, start, report, .. }: &Heartbeat) {
     let node = roster.nodes.entry(identity.address.clone()).or_insert_with(|| Node::new(identity.clone()));
     if node.member.role != identity.role {
         // The vote stays on the books, as one that needs replacing.
@@ -62,6 +64,12 @@ fn admit(roster: &mut Roster, Heartbeat { identity, start, .. }: &Heartbeat) {
     node.member.zone.clone_from(&identity.zone);
     node.spare = identity.spare;
     node.start = *start;
+    if let Claim::Partition(partition) = report.claim
+        && identity.role == Role::Shard
+        && partition < roster.settings.partitions
+    {
+        node.member.partition = Some(partition);
+    }
 }
 
 fn state_of(Node { member, .. }: &Node, seen: &Observations) -> NodeState {

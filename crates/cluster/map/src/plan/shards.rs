@@ -1,33 +1,35 @@
 //! Which shard holds which partition.
 //!
-//! A partition is only ever taken from a shard when enough other replicas are ready, and for each index two of
+//! Apart from a trade for the sake of [zones](super::zones), a partition is only taken from a shard when enough other replicas are ready, and for each index two of
 //! them are *settled*: they have a checkpoint from which the log can be followed, however far it is trimmed. No
 //! more can be asked, since the trim point is the second newest checkpoint. A dead replica keeps its place in case it returns.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use tidemark_core::{Index, PerIndex};
 use tidemark_wire::{
     Address,
-    map::{Member, NodeState, Role},
+    map::{Claim, Member, NodeState, Role},
 };
 
 use super::{Observations, trim};
 use crate::roster::Roster;
 
 #[derive(Clone)]
-struct Replica {
+pub(super) struct Replica {
     address: Address,
-    zone: Option<String>,
-    is_up: bool,
-    is_ready: bool,
+    pub zone: Option<String>,
+    pub is_up: bool,
+    pub is_ready: bool,
+    /// It is up, and has no claim that would undo a move.
+    can_move: bool,
     is_settled: PerIndex<bool>,
 }
 
 #[derive(Clone, Default)]
-struct Partition {
+pub(super) struct Partition {
     /// The replicas that are neither dead nor draining.
-    staying: Vec<Replica>,
+    pub staying: Vec<Replica>,
     /// Whether any are.
     has_losses: bool,
     /// Whether a new replica would have a peer to copy from.
@@ -36,15 +38,21 @@ struct Partition {
 
 impl Partition {
     fn in_zone(&self, zone: &Option<String>) -> usize {
-        self.staying.iter().filter(|replica| zone.is_some() && replica.zone == *zone).count()
+        self.staying.iter().filter(|replica| replica.zone == *zone).count()
     }
 
     fn count(&self, test: impl Fn(&Replica) -> bool) -> usize {
         self.staying.iter().filter(|replica| test(replica)).count()
     }
 
+    /// Whether it has enough replicas, and none of them is away or catching up.
+    pub fn is_whole(&self, wanted: usize) -> bool {
+        self.staying.len() >= wanted
+            && self.staying.iter().all(|replica| replica.is_ready && replica.can_move)
+    }
+
     /// Whether it has all the copies that it should, not counting `leaver`.
-    fn is_covered(&self, wanted: usize, leaver: Option<&Replica>) -> bool {
+    pub fn is_covered(&self, wanted: usize, leaver: Option<&Replica>) -> bool {
         let others =
             |test: &dyn Fn(&Replica) -> bool| self.count(test) - usize::from(leaver.is_some_and(test));
         others(&|replica| replica.is_ready) >= wanted
@@ -54,10 +62,10 @@ impl Partition {
     }
 }
 
-struct Layout<'a> {
+pub(super) struct Layout<'a> {
     roster: &'a mut Roster,
-    partitions: Vec<Partition>,
-    wanted: usize,
+    pub partitions: Vec<Partition>,
+    pub wanted: usize,
 }
 
 pub(super) fn place(roster: &mut Roster, seen: &Observations) {
@@ -68,12 +76,14 @@ pub(super) fn place(roster: &mut Roster, seen: &Observations) {
     let (mut spares, mut newcomers) = (Vec::new(), Vec::new());
     for node in layout.roster.nodes.values() {
         let Member { address, role, zone, partition, draining, .. } = &node.member;
-        if *role == Role::Shard && partition.is_none() && !draining && seen.report(address).is_some() {
+        let is_free = seen.report(address).is_some_and(|report| report.claim == Claim::Nothing);
+        if *role == Role::Shard && partition.is_none() && !draining && is_free {
             let replica = Replica {
                 address: address.clone(),
                 zone: zone.clone(),
                 is_up: true,
                 is_ready: false,
+                can_move: true,
                 is_settled: PerIndex::default(),
             };
             if node.spare { &mut spares } else { &mut newcomers }.push(replica);
@@ -91,6 +101,7 @@ pub(super) fn place(roster: &mut Roster, seen: &Observations) {
         let Some(replica) = spare.or_else(|| layout.take_surplus_for(short)) else { break };
         layout.assign(short, replica);
     }
+    layout.spread_over_zones(&mut spares);
 }
 
 fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
@@ -112,6 +123,7 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
             zone: member.zone.clone(),
             is_up: member.state != NodeState::Down,
             is_ready,
+            can_move: report.is_some_and(|report| report.claim == Claim::Nothing),
             is_settled: PerIndex::from_fn(|index| {
                 is_ready
                     && checkpoint.is_some_and(|commits| commits[index] >= points[number].checkpointed[index])
@@ -122,7 +134,7 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
 }
 
 impl Layout<'_> {
-    fn assign(&mut self, partition: usize, replica: Replica) {
+    pub fn assign(&mut self, partition: usize, replica: Replica) {
         self.roster.member_mut(&replica.address).partition = Some(partition as u16);
         self.partitions[partition].staying.push(Replica {
             is_ready: false,
@@ -139,13 +151,26 @@ impl Layout<'_> {
         }
     }
 
-    /// Partitions that lack replicas come first, and among them the spread over zones matters most.
+    /// Partitions that lack replicas come first, and then those whose replicas are down, since a newcomer is often
+    /// the successor of one. Among those, the spread over zones matters most.
     fn neediest_for(&self, zone: &Option<String>) -> usize {
+        let mut in_cluster = BTreeMap::<_, usize>::new();
+        for replica in self.partitions.iter().flat_map(|partition| &partition.staying) {
+            *in_cluster.entry(&replica.zone).or_default() += 1;
+        }
         let need = |number: &usize| {
             let partition = &self.partitions[*number];
-            let (count, up, in_zone) =
-                (partition.staying.len(), partition.count(|replica| replica.is_up), partition.in_zone(zone));
-            if count < self.wanted { (0, in_zone, count, up) } else { (1, count, up, in_zone) }
+            let (count, up) = (partition.staying.len(), partition.count(|replica| replica.is_up));
+            let up_in_zone = partition.count(|replica| replica.is_up && replica.zone == *zone);
+            // The next shard is likeliest to be from the zone with the fewest so far, so leave room for that one.
+            let rarity = partition.staying.iter().map(|replica| in_cluster[&replica.zone]).min();
+            if count < self.wanted {
+                (0, partition.in_zone(zone), count, up, rarity)
+            } else if up < self.wanted {
+                (1, up_in_zone, up, count, rarity)
+            } else {
+                (2, up, up_in_zone, count, rarity)
+            }
         };
         (0..self.partitions.len()).min_by_key(need).expect("a cluster has a partition")
     }
@@ -166,10 +191,11 @@ impl Layout<'_> {
         let mut candidates = Vec::new();
         for (number, donor) in self.partitions.iter().enumerate() {
             for (place, replica) in donor.staying.iter().enumerate() {
-                if replica.is_up && donor.is_covered(self.wanted, Some(replica)) {
+                if replica.can_move && donor.is_covered(self.wanted, Some(replica)) {
                     let crowding = self.partitions[short].in_zone(&replica.zone);
                     let rank = (
                         crowding,
+                        donor.in_zone(&replica.zone) == 1,
                         Reverse(donor.staying.len()),
                         Reverse(donor.in_zone(&replica.zone)),
                         replica.is_settled.values().any(|settled| *settled),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidemark_core::Commits;
-use tidemark_wire::map::{Identity, Member, Report, Settings, TrimPoint};
+use tidemark_wire::map::{Claim, Identity, Member, Report, Settings, TrimPoint};
 
 use super::*;
 
@@ -61,6 +61,35 @@ impl Cluster {
             self.running.get_mut(name).unwrap().report =
                 Report { ready: true, partition, checkpointed, ..Report::default() };
         }
+        self.wait(0);
+    }
+
+    /// Lets each shard become ready for the partition that it has, until nothing moves. Returns the moves.
+    fn settle(&mut self) -> usize {
+        let (mut moves, names) = (0, self.names(|member| member.role == Role::Shard));
+        loop {
+            let before = self.roster.clone();
+            let running = names.split(' ').filter(|name| self.running.contains_key(*name));
+            self.checkpoint(&Vec::from_iter(running).join(" "), "1.1.1");
+            if self.roster == before {
+                return moves;
+            }
+            moves += before.members().filter(|it| it.partition != self.member(&it.address).partition).count();
+            assert!(moves < 1000, "the moves come to an end");
+        }
+    }
+
+    /// The zones of each partition's running replicas.
+    fn zones(&self) -> Vec<String> {
+        let zones = |names: &String| {
+            let running = names.split(' ').filter(|name| self.running.contains_key(*name));
+            String::from_iter(BTreeSet::from_iter(running.map(|name| &name[..1])))
+        };
+        self.layout().iter().map(zones).collect()
+    }
+
+    fn claim(&mut self, name: &str, claim: Claim) {
+        self.running.get_mut(name).unwrap().report.claim = claim;
         self.wait(0);
     }
 
@@ -342,4 +371,94 @@ fn only_gateways_are_forgotten_for_being_away() {
     ["a-gateway", "a1", "c-log"].into_iter().for_each(|name| cluster.stop(name));
     cluster.wait(3600);
     assert_eq!(cluster.names(|member| member.state == NodeState::Down), "a1 c-log");
+}
+
+#[test]
+fn a_shard_gets_the_partition_on_its_disk() {
+    let mut cluster = Cluster::new(2, 1);
+    cluster.start(Role::Shard, "a1 a2");
+    cluster.claim("a1", Claim::Partition(1));
+    cluster.claim("a2", Claim::Partition(0));
+    assert_eq!(cluster.layout(), ["a2", "a1"]);
+    cluster.claim("a1", Claim::Partition(2));
+    assert_eq!(cluster.layout(), ["a2", "a1"]);
+}
+
+#[test]
+fn shards_that_arrive_zone_by_zone_in_turn_need_no_move() {
+    let mut cluster = Cluster::new(3, 2);
+    "a1 b1 c1 a2 b2 c2".split(' ').for_each(|name| cluster.start(Role::Shard, name));
+    assert_eq!((cluster.settle(), cluster.zones()), (0, ["ac", "ab", "bc"].map(String::from).into()));
+}
+
+#[test]
+fn any_placement_comes_to_as_many_zones_as_the_shards_allow() {
+    for (partitions, replicas, names) in [
+        (3, 2, "a1 a2 b1 b2 c1 c2"),
+        (3, 3, "a1 a2 a3 b1 b2 b3 c1 c2 c3"),
+        (3, 3, "a1 a2 a3 a4 a5 a6 b1 b2 b3"),
+        (4, 2, "a1 a2 a3 a4 b1 b2 c1 d1"),
+        (2, 2, "a1 a2 b1 b2 c1 c2"),
+    ] {
+        for order in 0..200usize {
+            let (mut cluster, mut rest) = (Cluster::new(partitions, replicas), order * 1811);
+            cluster.start(Role::Shard, names);
+            let mut waiting = Vec::from_iter(names.split(' '));
+            while let count @ 1.. = waiting.len() {
+                let name = waiting.remove(rest % count).into();
+                cluster.roster.member_mut(&name).partition = Some(count as u16 % partitions);
+                rest /= count;
+            }
+            cluster.settle();
+            let zones = BTreeSet::from_iter(names.split(' ').map(|name| &name[..1])).len();
+            let copies = names.split(' ').count() / usize::from(partitions);
+            for (spread, replicas) in cluster.zones().iter().zip(cluster.layout()) {
+                assert_eq!(
+                    (spread.len(), replicas.split(' ').count()),
+                    (zones.min(copies), copies),
+                    "{replicas}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_zone_that_cannot_be_reached_moves_nothing_and_a_spare_from_it_is_used() {
+    let mut cluster = Cluster::new(2, 2);
+    cluster.start(Role::Shard, "a1 a2 a3 b1");
+    assert_eq!(cluster.settle(), 0);
+    cluster.start(Role::Shard, "a-spare b-spare");
+    cluster.settle();
+    assert_eq!(cluster.zones(), ["ab", "ab"]);
+    assert_eq!(cluster.member("a-spare").partition, None);
+}
+
+#[test]
+fn no_partition_trades_while_one_of_its_replicas_is_away() {
+    let mut cluster = Cluster::new(2, 2);
+    for names in ["a1 a2", "b1 b2"] {
+        cluster.start(Role::Shard, names);
+    }
+    cluster.roster.member_mut(&"a2".into()).partition = Some(0);
+    cluster.roster.member_mut(&"b1".into()).partition = Some(1);
+    cluster.stop("b2");
+    cluster.wait(5);
+    assert_eq!(cluster.settle(), 0);
+    cluster.start(Role::Shard, "b2");
+    assert_eq!((cluster.settle(), cluster.zones()), (2, ["ab", "ab"].map(String::from).into()));
+}
+
+#[test]
+fn a_vote_moves_out_of_a_crowded_zone_once_every_voter_is_ready() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.start(Role::Log, "c-new");
+    cluster.stop("a-log");
+    cluster.wait(30);
+    cluster.finish_voter_change();
+    cluster.start(Role::Log, "a-log");
+    cluster.checkpoint("a-log b-log c-log", "");
+    assert_eq!(cluster.chosen_voters(), "b-log c-log c-new");
+    cluster.checkpoint("c-new", "");
+    assert_eq!(cluster.chosen_voters(), "a-log b-log c-log");
 }

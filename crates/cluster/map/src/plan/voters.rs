@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 
 use tidemark_wire::{
     Address,
-    map::{Member, Role},
+    map::{Member, NodeState, Role},
 };
 
 use super::Observations;
 use crate::roster::Roster;
 
-/// Replaces one voter, or makes up for those that a forced recovery dropped. `actual` are the map group's voters.
+/// Replaces one voter that is unfit or in a crowded zone, or makes up for those that a forced recovery dropped. `actual` are the map group's voters.
 pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet<Address>) {
     if !roster.voters_changing {
         // They differ only if a change has just finished, or an operator has forced a recovery.
@@ -28,8 +28,18 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     // During a change, only the newcomer can be swapped again: the change would wait for it for ever.
     let may_leave = |member: &Member| !roster.voters_changing || !actual.contains(&member.address);
     let unfit = roster.members().filter(|member| votes(member) && is_unfit(member) && may_leave(member));
-    let leaving =
-        unfit.max_by_key(|member| seen.silence(&member.address)).map(|member| member.address.clone());
+    let is_spare =
+        |member: &&Member| !votes(member) && !is_unfit(member) && seen.report(&member.address).is_some();
+    let mut spares: Vec<&Member> = roster.members().filter(is_spare).collect();
+    let mut leaving = unfit.max_by_key(|member| seen.silence(&member.address));
+    if leaving.is_none()
+        && !roster.voters_changing
+        && let Some((voter, spare)) =
+            wider_spread(&Vec::from_iter(roster.members().filter(|it| votes(it))), &spares)
+    {
+        (leaving, spares) = (Some(voter), vec![spare]);
+    }
+    let leaving = leaving.map(|member| member.address.clone());
 
     let staying: Vec<&Member> = roster
         .members()
@@ -38,9 +48,6 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     if leaving.is_none() && (staying.len() >= roster.voter_count || roster.voters_changing) {
         return;
     }
-    let is_spare =
-        |member: &&Member| !votes(member) && !is_unfit(member) && seen.report(&member.address).is_some();
-    let mut spares: Vec<&Member> = roster.members().filter(is_spare).collect();
     spares.sort_by_key(|spare| staying.iter().filter(|voter| voter.zone == spare.zone).count());
     // Growing to an even number would add a node that can fail, and no failure that can be survived.
     let wanted = if leaving.is_none() && staying.len() % 2 == 1 { 2 } else { 1 };
@@ -54,4 +61,14 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
         roster.node_mut(&leaving).outgoing = true;
     }
     roster.voters_changing = true;
+}
+
+/// A voter, and a spare from a zone that has at least two voters fewer. All the voters must be ready, so that the
+/// change takes no vote that is needed.
+fn wider_spread<'a>(voters: &[&'a Member], spares: &[&'a Member]) -> Option<(&'a Member, &'a Member)> {
+    let is_ready = |member: &&Member| member.state == NodeState::Ready;
+    let crowding = |member: &&Member| voters.iter().filter(|voter| voter.zone == member.zone).count();
+    let voter = voters.iter().copied().max_by_key(crowding)?;
+    let spare = spares.iter().copied().filter(is_ready).min_by_key(crowding)?;
+    (voters.iter().all(is_ready) && crowding(&voter) > crowding(&spare) + 1).then_some((voter, spare))
 }

@@ -2,17 +2,20 @@
 //!
 //! A shard's data is only a cache of the log and of its peers. An old disk is a checkpoint from which the
 //! shard follows the log. An empty or damaged one, or one older than the log, is refilled. In every case the
-//! shard answers nothing until it has applied what the log held when it opened.
+//! shard answers nothing until it has applied what the log held when it opened. A copy of another partition is
+//! never taken for damage: see [`custody`].
 
+mod custody;
 mod loans;
 mod refill;
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
+use custody::Custody;
 use futures::{FutureExt, future::select_all};
 pub(crate) use loans::Loans;
 use tidemark_core::{Index, SlotRange};
-use tidemark_env::Lane;
+use tidemark_env::{Disk, Lane};
 use tidemark_store::{Store, StoreConfig, StoreError};
 use tidemark_wire::map::Report;
 use tokio::time::{Instant, sleep};
@@ -30,12 +33,22 @@ use crate::{
 const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-pub(crate) async fn keep_open(shard: &Shard) -> StoreError {
+pub(crate) async fn run(shard: &Shard) -> Result<Infallible, StoreError> {
+    let custody = Custody::claim_disk(shard).await?;
+    tokio::select! {
+        biased;
+        outcome = keep_open(shard, &custody) => outcome,
+        never = custody.tend_kept_copies() => match never {},
+    }
+}
+
+async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, StoreError> {
     let mut lender = None;
     loop {
         let partition = wait_for_partition(shard).await;
         let settings = shard.map().settings.clone();
         let slots = SlotRange::of_partition(partition, settings.partitions);
+        custody.switch_to(slots).await?;
         let (disk, config) = (
             shard.env.disk(),
             StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into())
@@ -56,9 +69,9 @@ pub(crate) async fn keep_open(shard: &Shard) -> StoreError {
         stand_down(shard, ended.to_string());
         match ended {
             Ended::Reassigned => {}
-            Ended::Store(error @ StoreError::Newer { .. }) => return error,
+            Ended::Store(error @ (StoreError::Newer { .. } | StoreError::Mismatch(_))) => return Err(error),
             Ended::Store(StoreError::Io { .. }) => sleep(RETRY_PAUSE).await,
-            Ended::Store(_) | Ended::LeftBehind(_) | Ended::Empty => {
+            Ended::Store(StoreError::Damaged { .. }) | Ended::LeftBehind(_) | Ended::Empty => {
                 lender = refill::refill(shard, partition, slots).await
             }
             // These files may be the last copy of saved writes, so only an operator may discard them.
@@ -67,9 +80,14 @@ pub(crate) async fn keep_open(shard: &Shard) -> StoreError {
     }
 }
 
+async fn on_disk<T: Send + 'static>(shard: &Shard, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {
+    let disk = shard.env.disk();
+    shard.env.run(Lane::Io(Index::Keyword), move || job(&*disk)).await
+}
+
 fn stand_down(shard: &Shard, reason: String) {
     *shard.replica.write() = Err(reason);
-    shard.membership.set_report(Report::default());
+    shard.report(Report::default());
 }
 
 async fn wait_for_partition(shard: &Shard) -> u16 {
@@ -79,7 +97,7 @@ async fn wait_for_partition(shard: &Shard) -> u16 {
             return partition;
         }
         *shard.replica.write() = Err("the shard is a spare".into());
-        shard.membership.set_report(Report { ready: true, ..Report::default() });
+        shard.report(Report { ready: true, ..Report::default() });
         sleep(PAUSE).await;
     }
 }

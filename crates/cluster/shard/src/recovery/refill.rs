@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use futures::{StreamExt, future::try_join_all, stream};
 use tidemark_core::{Commits, Index, SlotRange};
-use tidemark_env::{Disk, Lane};
 use tidemark_rpc::CallError;
 use tidemark_store::{Store, StoreError};
 use tidemark_wire::{
@@ -18,6 +17,7 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::on_disk;
 use crate::{Shard, follow::tree};
 
 /// The kernel gives a file huge pages only if it is written in whole ones.
@@ -95,11 +95,6 @@ async fn logs(shard: &Shard) -> Option<[SequencerStatus; 3]> {
 async fn trimmed(shard: &Shard) -> Option<Commits> {
     let [keyword, dense, token] = logs(shard).await?.map(|log| log.trimmed);
     Some(Commits { keyword, dense, token })
-}
-
-async fn on_disk<T: Send + 'static>(shard: &Shard, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {
-    let disk = shard.env.disk();
-    shard.env.run(Lane::Io(Index::Keyword), move || job(&*disk)).await
 }
 
 struct PeerCopy<'a> {

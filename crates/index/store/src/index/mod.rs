@@ -31,6 +31,7 @@ pub use apply::{Outcome, Step};
 use arc_swap::ArcSwap;
 use checkpoint::Saved;
 pub use files::{FOLDER, is_manifest, verify};
+pub use open::saved_shape;
 use parking_lot::{Mutex, RwLock};
 use pruner::Pruner;
 pub use soundness::checked;

@@ -18,7 +18,7 @@ use super::{
     files::{self, Manifest},
 };
 use crate::{
-    StoreConfig, StoreError,
+    Shape, StoreConfig, StoreError,
     documents::Documents,
     filings::Filings,
     formats::IndexFormat,
@@ -83,11 +83,19 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 }
 
+fn load_manifest(disk: &dyn Disk, index: Index) -> Result<Option<Manifest>, StoreError> {
+    let path = files::manifest_path(index);
+    state_file::load(disk, &path, files::VERSION).map_err(StoreError::state_file(&path))
+}
+
+/// What the index's last checkpoint is of, if it has one.
+pub fn saved_shape(disk: &dyn Disk, index: Index) -> Result<Option<Shape>, StoreError> {
+    Ok(load_manifest(disk, index)?.map(|manifest| manifest.shape))
+}
+
 fn read_manifest(disk: &dyn Disk, index: Index, config: &StoreConfig) -> Result<Manifest, StoreError> {
     let path = files::manifest_path(index);
-    let found =
-        state_file::load::<Manifest>(disk, &path, files::VERSION).map_err(StoreError::state_file(&path))?;
-    match found {
+    match load_manifest(disk, index)? {
         Some(Manifest { shape, .. }) if shape != config.shape => {
             Err(StoreError::Mismatch(format!("{path} belongs to {shape:?}, not to {:?}", config.shape)))
         }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use tidemark_client::{
     Client, ClientOptions,
-    api::{NodeRole, NodeState, NodeStatus, Status},
+    api::{NodeRole, NodeState, NodeStatus, Status, ZoneShortfall},
 };
 
 use super::output::{Format, inert, or_dash, table};
@@ -58,7 +58,18 @@ fn describe(status: &Status) -> String {
         table(["node", "role", "partition", "zone", "state"], nodes),
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
+    parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
     parts.join("\n\n")
+}
+
+fn describe_shortfall(ZoneShortfall { partition, zones, wanted }: &ZoneShortfall) -> String {
+    let (what, role) = match partition {
+        Some(partition) => (format!("Partition {partition} is"), "shard"),
+        None => ("The voters are".into(), "log node"),
+    };
+    format!(
+        "{what} ready in {zones} of {wanted} zones. If that lasts, start a {role} in a zone that is missing."
+    )
 }
 
 /// Says so if the node is draining and no other has been given its work, since it would wait for ever.

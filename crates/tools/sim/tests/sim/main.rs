@@ -6,6 +6,7 @@ mod drains;
 mod failover;
 mod full_disks;
 mod growth;
+mod placement;
 mod seeds;
 mod support;
 mod training;

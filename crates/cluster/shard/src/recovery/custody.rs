@@ -1,0 +1,117 @@
+//! Looks after the copies on this disk, whichever partition the map gives the shard.
+//!
+//! The map knows a shard by its address, but disks move. So a shard that starts *claims* the partition that its
+//! disk holds, and opens nothing until the map agrees. When the map later moves the shard, the copy that it
+//! leaves is kept until that partition has all its replicas again, and is claimed back if it has none.
+
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+
+use tidemark_core::SlotRange;
+use tidemark_env::Disk;
+use tidemark_store::{Shelf, StoreError};
+use tidemark_wire::{map::Claim, shard::Room};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
+
+use super::{PAUSE, RETRY_PAUSE, on_disk};
+use crate::{Shard, upkeep};
+
+/// Longer than the map can show a stopped replica as ready.
+const DISCARD_AFTER: Duration = Duration::from_secs(5);
+
+pub(super) struct Custody<'a> {
+    shard: &'a Shard,
+    /// The kept copies. Held while folders are moved or removed.
+    kept: Mutex<Vec<SlotRange>>,
+}
+
+impl<'a> Custody<'a> {
+    /// Returns once the map gives the shard the partition on its disk, unless there is none or the shard is leaving.
+    pub async fn claim_disk(shard: &'a Shard) -> Result<Self, StoreError> {
+        let shelf = until_done(shard, Shelf::read).await?;
+        if let Some(held) = shelf.in_use.and_then(|slots| partition_of(shard, slots)) {
+            shard.claim(Claim::Partition(held));
+            let is_drained =
+                || shard.map().member(&shard.address).is_some_and(|me| me.draining && me.partition.is_none());
+            while shard.partition() != Some(held) && !is_drained() {
+                sleep(PAUSE).await;
+            }
+        }
+        shard.claim(Claim::Nothing);
+        Ok(Self { shard, kept: Mutex::new(shelf.kept) })
+    }
+
+    /// Makes way for the store of these slots.
+    pub async fn switch_to(&self, slots: SlotRange) -> Result<(), StoreError> {
+        let mut kept = self.kept.lock().await;
+        let switch = move |disk: &dyn Disk| Shelf::switch_to(disk, slots).and_then(|()| Shelf::read(disk));
+        *kept = until_done(self.shard, switch).await?.kept;
+        Ok(())
+    }
+
+    pub async fn tend_kept_copies(&self) -> Infallible {
+        let mut replaced_since = BTreeMap::new();
+        loop {
+            sleep(2 * PAUSE).await;
+            let mut kept = self.kept.lock().await;
+            let mut claim = Claim::Nothing;
+            for slots in kept.clone() {
+                let left = partition_of(self.shard, slots).filter(|it| Some(*it) != self.shard.partition());
+                let Some(partition) = left else { continue };
+                let ready = self.other_ready_replicas(partition);
+                if ready == 0 && self.can_leave().await {
+                    claim = Claim::Partition(partition);
+                }
+                if ready < self.replicas_that_replace_a_copy().await {
+                    replaced_since.remove(&partition);
+                } else if replaced_since.entry(partition).or_insert_with(Instant::now).elapsed()
+                    >= DISCARD_AFTER
+                    && on_disk(self.shard, move |disk| Shelf::discard(disk, slots)).await.is_ok()
+                {
+                    tracing::info!(partition, "removed a copy that other shards have replaced");
+                    replaced_since.remove(&partition);
+                    kept.retain(|other| *other != slots);
+                }
+            }
+            self.shard.claim(claim);
+        }
+    }
+
+    fn other_ready_replicas(&self, partition: u16) -> usize {
+        self.shard.ready_replicas(partition).iter().filter(|peer| **peer != self.shard.address).count()
+    }
+
+    /// Whether the shard's present partition would lose nothing that it needs.
+    async fn can_leave(&self) -> bool {
+        self.shard.partition().is_none_or(|partition| self.other_ready_replicas(partition) > 0)
+            || on_disk(self.shard, Shelf::read).await.is_ok_and(|shelf| shelf.in_use.is_none())
+    }
+
+    /// One fewer on a full disk. Two shards that trade places would otherwise each wait for the other's new copy.
+    async fn replicas_that_replace_a_copy(&self) -> usize {
+        let space = on_disk(self.shard, |disk| disk.space()).await;
+        let is_full = space.is_ok_and(|space| upkeep::room(space, 0) != Room::Holds);
+        (usize::from(self.shard.map().settings.replicas) - usize::from(is_full)).max(1)
+    }
+}
+
+fn partition_of(shard: &Shard, slots: SlotRange) -> Option<u16> {
+    let partitions = shard.map().settings.partitions;
+    (0..partitions).find(|&partition| SlotRange::of_partition(partition, partitions) == slots)
+}
+
+/// Repeats a job for as long as the disk fails.
+async fn until_done<T: Send + 'static>(
+    shard: &Shard,
+    job: impl Fn(&dyn Disk) -> Result<T, StoreError> + Copy + Send + 'static,
+) -> Result<T, StoreError> {
+    loop {
+        match on_disk(shard, job).await {
+            Err(error @ StoreError::Io { .. }) => tracing::warn!(%error, "the disk failed; trying again"),
+            outcome => return outcome,
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,66 @@
+//! Stores of other partitions that a disk keeps, closed, beside the one in use.
+//!
+//! Each move is one rename of a folder, so a power loss leaves a store whole in one place or the other.
+
+use tidemark_core::{Index, SlotRange};
+use tidemark_env::Disk;
+
+use crate::{Store, StoreError, index};
+
+const KEPT_PREFIX: &str = "kept-slots-";
+
+/// Which stores a disk holds.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Shelf {
+    /// The one that [`Store::open`] would find, if it has a sound checkpoint of any index.
+    pub in_use: Option<SlotRange>,
+    pub kept: Vec<SlotRange>,
+}
+
+impl Shelf {
+    pub fn read(disk: &dyn Disk) -> Result<Self, StoreError> {
+        let mut in_use = None;
+        for index in Index::ALL {
+            match index::saved_shape(disk, index) {
+                Err(StoreError::Damaged { .. }) => {}
+                shape => in_use = in_use.or(shape?.map(|shape| shape.slots)),
+            }
+        }
+        let names = disk.list("").map_err(StoreError::io("the data folder"))?;
+        Ok(Self { in_use, kept: names.iter().filter_map(|name| slots_in(name)).collect() })
+    }
+
+    /// Keeps any store of other slots, and brings back a kept one of these. No store may be open on the disk.
+    pub fn switch_to(disk: &dyn Disk, slots: SlotRange) -> Result<(), StoreError> {
+        let shelf = Self::read(disk)?;
+        match shelf.in_use {
+            Some(in_use) if in_use == slots => return Ok(()),
+            Some(other) => rename(disk, index::FOLDER, &folder(other))?,
+            None => {}
+        }
+        if shelf.kept.contains(&slots) {
+            // Without a checkpoint, whatever is here is the start of a copy.
+            Store::wipe(disk)?;
+            rename(disk, &folder(slots), index::FOLDER)?;
+        }
+        Ok(())
+    }
+
+    pub fn discard(disk: &dyn Disk, slots: SlotRange) -> Result<(), StoreError> {
+        let folder = folder(slots);
+        disk.remove(&folder).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(&folder))
+    }
+}
+
+fn rename(disk: &dyn Disk, from: &str, to: &str) -> Result<(), StoreError> {
+    disk.rename(from, to).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(from))
+}
+
+fn folder(slots: SlotRange) -> String {
+    format!("{KEPT_PREFIX}{}-{}", slots.start, slots.end)
+}
+
+fn slots_in(folder: &str) -> Option<SlotRange> {
+    let (start, end) = folder.strip_prefix(KEPT_PREFIX)?.split_once('-')?;
+    Some(SlotRange { start: start.parse().ok()?, end: end.parse().ok()? })
+}
