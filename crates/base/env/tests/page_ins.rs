@@ -24,4 +24,29 @@ fn only_a_read_through_a_mapping_counts_as_a_page_in() {
     counts(&|| disk.read("f").unwrap()[30_000]);
     assert!(!counts(&|| disk.read("f").unwrap()[30_000]));
     assert!(counts(&|| disk.map("f").unwrap()[30_000]));
+
+    // A page that was read ahead is used with no major fault, so it must count before then.
+    assert!(counts(&|| {
+        let (mapped, before) = (disk.map("f").unwrap(), disk.page_ins());
+        disk.read_ahead(&mapped[30_000..30_001]);
+        assert!(disk.page_ins() > before);
+        mapped[30_000]
+    }));
+    assert_eq!(disk.list("").unwrap(), ["f"]);
+
+    // With every page cached and mapped, a read past the cache still goes to the device, and is no page-in.
+    let mapped = disk.map("f").unwrap();
+    assert!(mapped.iter().all(|byte| *byte == 7));
+    let (read_before, page_ins) = (bytes_read_from_devices(), disk.page_ins());
+    let handle = disk.open("f").unwrap();
+    assert_eq!(handle.read_past_cache(3, 65_533).unwrap(), mapped[3..]);
+    assert!(bytes_read_from_devices() - read_before >= 1 << 16);
+    assert_eq!(disk.page_ins(), page_ins);
+    assert!(handle.read_past_cache(3, 65_534).is_err());
+    assert_eq!(handle.read_at(1, 2).unwrap(), mapped[1..3]);
+}
+
+fn bytes_read_from_devices() -> u64 {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
 }

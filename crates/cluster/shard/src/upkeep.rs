@@ -25,9 +25,9 @@ pub(crate) const MAX_UNSAVED_BYTES: u64 = 4 * CHECKPOINT_BYTES;
 const POLL: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// After checking a file, scrubbing rests this many times as long as that took. So a small store is read
-/// through every few seconds, 10 GB in memory every few minutes, and a slow disk is left mostly to searches.
+/// through every few seconds, 10 GB in half an hour at 500 MB/s, and the disk is left mostly to searches.
 const SCRUB_REST: u32 = 100;
-const LONGEST_SCRUB_REST: Duration = Duration::from_secs(30);
+const LONGEST_SCRUB_REST: Duration = Duration::from_secs(300);
 
 pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -> Ended {
     loop {

@@ -222,7 +222,7 @@ impl Store {
         with_index!(self, index, |store| store.checkpoint())
     }
 
-    /// Verifies one file against its checksum. Successive calls go round them all.
+    /// Verifies one file against its checksum, on the device and as it is mapped. Successive calls go round them all.
     pub fn scrub(&self) -> Result<(), StoreError> {
         let mut scrubbed = self.scrubbed.lock();
         for after in [std::mem::take(&mut *scrubbed), String::new()] {
@@ -232,9 +232,9 @@ impl Store {
             if let Some((path, file)) = next.values().flatten().min_by_key(|(path, _)| path) {
                 scrubbed.clone_from(path);
                 let path = scrubbed.as_str();
-                index::verify(path, &**file)?;
+                index::verify_on_device(path, &**file)?;
                 drop(next);
-                // Reading the file began a new epoch for it, in which searches would verify all that they read.
+                // Opening the file began a new epoch for it, in which searches would verify all that they read.
                 Index::ALL
                     .into_iter()
                     .for_each(|index| with_index!(self, index, |store| store.verify_mapped(path)));

@@ -61,6 +61,8 @@ struct Contents {
     sync_failed: bool,
     /// Allocated zeros after `bytes`. They take room but no memory, can't be read, and a crash frees them.
     allocated: u64,
+    /// A byte that is wrong on the device, while the cache still has it right.
+    rotten_under_cache: Option<usize>,
     mappings: Vec<Weak<Pages>>,
     watch: Arc<Watch>,
 }
@@ -182,6 +184,12 @@ impl MemoryDisk {
         let mut state = self.0.lock();
         state.page_ins += 1;
         state.find(path)?.lock().flip_bit(bit)
+    }
+
+    /// Damages a byte of a file on the device alone. Only a read past the cache shows it.
+    pub fn rot_under_cache(&self, path: &str, place: usize) -> io::Result<()> {
+        self.0.lock().find(path)?.lock().rotten_under_cache = Some(place);
+        Ok(())
     }
 
     fn change(&self, path: &str) -> io::Result<MutexGuard<'_, State>> {
@@ -410,6 +418,16 @@ impl File for MemoryFile {
         let contents = self.inode.lock();
         let wanted = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..length));
         Ok(Bytes::copy_from_slice(wanted.ok_or(ErrorKind::UnexpectedEof)?))
+    }
+
+    fn read_past_cache(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let mut bytes = Vec::from(self.read_at(offset, length)?);
+        let rotten =
+            self.inode.lock().rotten_under_cache.and_then(|place| place.checked_sub(offset as usize));
+        if let Some(byte) = rotten.and_then(|place| bytes.get_mut(place)) {
+            *byte = !*byte;
+        }
+        Ok(bytes.into())
     }
 
     fn size(&self) -> io::Result<u64> {

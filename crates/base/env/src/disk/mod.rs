@@ -34,6 +34,7 @@ pub trait Disk: Send + Sync {
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
     /// Starts reading in a part of a mapped file, and does not wait for it. It takes about a microsecond.
+    /// It does nothing where [`Self::page_ins`] would miss those pages.
     fn read_ahead(&self, _mapped: &[u8]) {}
 
     /// Starts to follow who else uses a file that has just been mapped.
@@ -86,6 +87,10 @@ pub trait File: Send + Sync {
 
     /// Exactly `length` bytes, or an `UnexpectedEof` error.
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    /// As [`Self::read_at`], but from the device even if the bytes are cached or mapped, where the file system
+    /// allows that. The cache is left as it is. No other call may use this handle meanwhile.
+    fn read_past_cache(&self, offset: u64, length: usize) -> io::Result<Bytes>;
 
     fn size(&self) -> io::Result<u64>;
 

@@ -5,8 +5,15 @@
 //! write reads, such as a file system's bitmaps, and each would have searches verify their pages anew. So
 //! blocks read during the disk's own calls are excused. Where such a call reads a mapped file, its
 //! [`super::Watch`] tells.
+//!
+//! A page that is read ahead causes no major fault at all, so only its blocks tell of it. On a file system or
+//! kernel that counts none, nothing may be read ahead.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::{
+    io,
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+};
 
 // The kernel counts for the whole process, so these do too.
 static CALLS_UNDER_WAY: AtomicU64 = AtomicU64::new(0);
@@ -38,6 +45,25 @@ pub(super) fn excused<T>(call: impl FnOnce() -> T) -> T {
     EXCUSED_BLOCKS.fetch_add(blocks_of_this_thread() - before, SeqCst);
     CALLS_UNDER_WAY.fetch_sub(1, SeqCst);
     result
+}
+
+/// Writes a file at `path`, evicts it and reads it ahead, to see whether the blocks are counted as they are asked for.
+#[cfg(target_os = "linux")]
+pub(super) fn counts_read_ahead(path: &Path) -> io::Result<bool> {
+    use rustix::fs::{Advice, fadvise};
+    // Too large to be kept in the file's inode.
+    std::fs::write(path, [1; 16 << 10])?;
+    let file = std::fs::File::open(path)?;
+    file.sync_data()?;
+    fadvise(&file, 0, None, Advice::DontNeed)?;
+    let before = blocks_of_this_thread();
+    fadvise(&file, 0, None, Advice::WillNeed)?;
+    Ok(blocks_of_this_thread() > before)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn counts_read_ahead(_: &Path) -> io::Result<bool> {
+    Ok(false)
 }
 
 /// Nothing, while there are new blocks that may yet be excused.

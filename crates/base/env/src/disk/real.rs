@@ -5,7 +5,7 @@ use std::{
     io::{self, ErrorKind, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use bytes::Bytes;
@@ -18,12 +18,15 @@ use super::{
 };
 
 const LOCK_FILE: &str = "LOCK";
+const PROBE_FILE: &str = "read-ahead-probe";
 
 pub struct RealDisk {
     root: PathBuf,
     /// Held while a folder is made, so that nobody relies on it before its name is synced.
     making_folders: Mutex<()>,
     watcher: Watcher,
+    /// Found out before the first file is mapped.
+    counts_read_ahead: OnceLock<bool>,
     /// The kernel drops the lock when the process ends, however it ends.
     _lock: fs::File,
 }
@@ -35,9 +38,13 @@ impl RealDisk {
         make_folder(&root).map_err(naming(&root))?;
         let lock = fs::File::create(root.join(LOCK_FILE)).map_err(naming(&root))?;
         match lock.try_lock() {
-            Ok(()) => {
-                Ok(Self { root, making_folders: Mutex::default(), watcher: Watcher::default(), _lock: lock })
-            }
+            Ok(()) => Ok(Self {
+                root,
+                making_folders: Mutex::default(),
+                watcher: Watcher::default(),
+                counts_read_ahead: OnceLock::new(),
+                _lock: lock,
+            }),
             Err(TryLockError::Error(error)) => Err(naming(&root)(error)),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
                 ErrorKind::ResourceBusy,
@@ -78,6 +85,11 @@ impl Disk for RealDisk {
     }
 
     fn map(&self, path: &str) -> io::Result<Bytes> {
+        self.counts_read_ahead.get_or_init(|| {
+            let counts = self.at(PROBE_FILE, page_ins::counts_read_ahead).unwrap_or(false);
+            let _ = self.remove(PROBE_FILE);
+            counts
+        });
         self.at(path, |path| {
             // SAFETY: the folder's lock keeps other nodes out, and callers promise not to change a mapped file.
             let mapping = unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }?;
@@ -88,6 +100,9 @@ impl Disk for RealDisk {
     }
 
     fn read_ahead(&self, mapped: &[u8]) {
+        if self.counts_read_ahead.get() != Some(&true) {
+            return;
+        }
         let offset = mapped.as_ptr().addr() % rustix::param::page_size();
         let start = mapped.as_ptr().wrapping_sub(offset).cast_mut().cast();
         // SAFETY: this advice changes no memory. If it fails, the pages come in when they are read.
@@ -177,6 +192,14 @@ impl File for RealFile {
         Ok(bytes.into())
     }
 
+    fn read_past_cache(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        match excused(|| read_directly(&self.file, offset, length)) {
+            // This is how a file system says that it has no direct reads.
+            Err(error) if error.kind() == ErrorKind::InvalidInput => self.read_at(offset, length),
+            outcome => outcome.map_err(naming(&self.path)),
+        }
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata().map_err(naming(&self.path))?.len())
     }
@@ -204,6 +227,30 @@ impl File for RealFile {
             .map_err(|error| naming(&self.path)(error.into()))?;
         Ok(())
     }
+}
+
+/// Reads with `O_DIRECT`, which takes only whole blocks, into memory that is aligned like them.
+#[cfg(target_os = "linux")]
+fn read_directly(file: &fs::File, offset: u64, length: usize) -> io::Result<Bytes> {
+    use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+    const BLOCK_BYTES: usize = 4096;
+    let skipped = offset as usize % BLOCK_BYTES;
+    let block_bytes = (skipped + length).next_multiple_of(BLOCK_BYTES);
+    let mut buffer = vec![0; block_bytes + BLOCK_BYTES];
+    let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
+    let flags = fcntl_getfl(file)?;
+    fcntl_setfl(file, flags | OFlags::DIRECT)?;
+    let read = file.read_at(&mut buffer[start..][..block_bytes], offset - skipped as u64);
+    fcntl_setfl(file, flags)?;
+    if read? < skipped + length {
+        return Err(ErrorKind::UnexpectedEof.into());
+    }
+    Ok(Bytes::from(buffer).slice(start + skipped..start + skipped + length))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_directly(_: &fs::File, _: u64, _: usize) -> io::Result<Bytes> {
+    Err(ErrorKind::InvalidInput.into())
 }
 
 /// Makes a folder and those above it, syncing each new name.

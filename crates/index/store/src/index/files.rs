@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index};
 use tidemark_env::{Disk, File, disk::folder_of};
@@ -101,14 +102,27 @@ impl Write for PageWriter<'_> {
 
 /// Reads a file through and checks its checksum. Not through a mapping, where a bad sector would be a signal.
 pub fn verify(path: &str, file: &dyn File) -> Result<(), StoreError> {
+    verify_reads(path, file, |offset, length| file.read_at(offset, length))
+}
+
+/// As [`verify`], for what the device holds. A cached file can be sound long after that has gone bad.
+pub fn verify_on_device(path: &str, file: &dyn File) -> Result<(), StoreError> {
+    verify_reads(path, file, |offset, length| file.read_past_cache(offset, length))
+}
+
+fn verify_reads(
+    path: &str,
+    file: &dyn File,
+    read: impl Fn(u64, usize) -> io::Result<Bytes>,
+) -> Result<(), StoreError> {
     const CHUNK_BYTES: u64 = 1 << 20;
     let matches = || -> io::Result<bool> {
         let Some(covered) = file.size()?.checked_sub(4) else { return Ok(false) };
         let mut checksum = crc32fast::Hasher::new();
         for offset in (0..covered).step_by(CHUNK_BYTES as usize) {
-            checksum.update(&file.read_at(offset, CHUNK_BYTES.min(covered - offset) as usize)?);
+            checksum.update(&read(offset, CHUNK_BYTES.min(covered - offset) as usize)?);
         }
-        Ok(file.read_at(covered, 4)?[..] == checksum.finalize().to_le_bytes())
+        Ok(read(covered, 4)?[..] == checksum.finalize().to_le_bytes())
     };
     if matches().map_err(StoreError::io(path))? {
         Ok(())

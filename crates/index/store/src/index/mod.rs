@@ -30,7 +30,7 @@ use std::sync::{
 pub use apply::{Outcome, Step};
 use arc_swap::ArcSwap;
 use checkpoint::Saved;
-pub use files::{FOLDER, is_manifest, verify};
+pub use files::{FOLDER, is_manifest, verify_on_device};
 pub use open::saved_shape;
 use parking_lot::{Mutex, RwLock};
 use pruner::Pruner;

@@ -164,3 +164,19 @@ fn a_real_file_that_is_overwritten_or_cut_short_is_refused_at_once() {
         assert!(store.export().is_err() && store.maintain(Index::Token, Tier::Disk).is_err());
     }
 }
+
+#[test]
+fn scrubbing_finds_rot_under_each_cached_file() {
+    let image = saved().1.snapshot();
+    for (path, bytes) in &image {
+        let disk = MemoryDisk::default();
+        disk.restore(&image);
+        let store = open(&disk);
+        disk.rot_under_cache(path, bytes.len() / 2).unwrap();
+        let found = (0..image.len()).find_map(|_| store.scrub().err());
+        assert!(
+            matches!(&found, Some(StoreError::Damaged { file, .. }) if file == path),
+            "{path}: {found:?}"
+        );
+    }
+}
