@@ -10,6 +10,7 @@ mod models;
 mod parse;
 mod read;
 mod receipts;
+mod seals;
 mod search;
 mod session;
 mod status;
@@ -26,6 +27,9 @@ pub use read::{
     MissingDocument, MissingQuery, MissingResponse, ReadRequest, ReadResponse,
 };
 pub use receipts::{OpenedReceipt, ReceiptRequest};
+pub use seals::{
+    Seal, SealImport, SealPage, SealQuery, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse,
+};
 pub use search::{Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
 pub use session::Session;
 pub use status::{

@@ -1,7 +1,9 @@
 //! Looking documents up by id, and listing those that an index lacks or a filter matches.
 
+use std::ops::Not;
+
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, PerIndex, Revision, Timestamp};
+use tidemark_core::{Commit, PerIndex, Revision, Timestamp, limits::MAX_REVISION};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{ByIndex, Fields, SearchFilter, Session, Stage, Stages};
@@ -99,6 +101,9 @@ pub struct MissingDocument {
 #[serde(default, deny_unknown_fields)]
 pub struct ListRequest {
     pub filter: SearchFilter,
+    /// Also list a document if only an earlier revision matches, while `at` or a hold can show that.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub past_revisions: bool,
     /// With the same filter: the next page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
@@ -114,6 +119,17 @@ pub struct ListResponse {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ListedDocument {
     pub id: String,
+    /// The last that matches.
     #[schema(value_type = u64)]
     pub revision: Revision,
+    /// The index holds a later put, which does not match.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub replaced: bool,
+}
+
+impl ListedDocument {
+    /// How far a seal for ever goes. A filing that has stopped matching keeps its later revisions.
+    pub fn last_revision_to_seal(&self) -> Revision {
+        if self.replaced { self.revision } else { Revision(MAX_REVISION) }
+    }
 }

@@ -9,6 +9,7 @@ pub mod log;
 pub mod map;
 pub mod receipts;
 pub mod replica;
+pub mod seals;
 pub mod shard;
 
 pub use call::{Call, Link, PROTOCOL_VERSION, Refusal};

@@ -9,7 +9,11 @@ use tidemark_core::{
     record::{BatchId, BatchRef, Delete, Record},
 };
 
-use crate::{Address, Call, Link, batch::Slice};
+use crate::{
+    Address, Call, Link,
+    batch::Slice,
+    seals::{RuleChange, RulesVersion},
+};
 
 /// Asks a log node to keep an encoded batch. The reply comes once it is synced.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +93,9 @@ pub enum Action {
         name: String,
         copied: Option<Commit>,
     },
+    ChangeRules(RuleChange),
+    /// Sets what gateways add to the commit numbers of a restored cluster, unless that is set already.
+    OffsetCommits(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,6 +105,8 @@ pub struct Write {
     pub copies: u8,
     pub deletes: Vec<Delete>,
     pub watermarks: Vec<(String, Timestamp)>,
+    /// The seal rules that its puts were tested against.
+    pub screened: Option<RulesVersion>,
 }
 
 /// Why a sequencer left an order out of a commit. It never changes its mind, so the order never takes effect;
@@ -116,9 +125,15 @@ pub enum Rejection {
     CommitExpired { index: Index, wanted: Commit, oldest: Commit },
     #[error("{index} commit {wanted} does not exist yet; the newest is {newest}")]
     CommitAhead { index: Index, wanted: Commit, newest: Commit },
-    /// No such writer, hold or follower.
+    /// No such writer, hold, follower or seal rule.
     #[error("nothing has that name")]
     NotFound,
+    #[error("the seal rules changed while the batch was on its way")]
+    RulesChanged,
+    #[error(
+        "there may be {limit} seal rules, of {bytes} bytes in all; lift some, or list several values in one"
+    )]
+    TooManyRules { limit: u32, bytes: u32 },
 }
 
 /// Keeps one commit of each index readable past the retention floor.

@@ -37,7 +37,12 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
         CommitStamp::default()
     }
 
-    /// What barriers report with that commit.
+    /// What gateways add to commit numbers. Barriers report it.
+    fn commit_offset(&self) -> u64 {
+        0
+    }
+
+    /// What barriers report with the newest commit.
     fn allowances(&self) -> Allowances {
         Allowances::default()
     }

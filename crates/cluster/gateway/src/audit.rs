@@ -1,29 +1,36 @@
-//! The audit log: one event with the target `audit` for each delete, hold and admin call.
+//! The audit log: events with the target `audit` for each delete, hold, seal rule and admin call.
 //!
-//! The event is written when its [`Audit`] is dropped, so a caller who hangs up still leaves one. The
+//! An event is written when its [`Audit`] is dropped, so a caller who hangs up still leaves one. The
 //! caller's key comes from the span that the HTTP layer opens.
 
-use std::fmt::Write;
+use std::fmt::{Arguments, Write};
 
-use tidemark_api::{ApiError, Op, OpKind};
-use tracing::Level;
+use tidemark_api::ApiError;
+use tidemark_core::{Index, Revision};
 
-/// A person's seal is listed in full. A fleet's thousands a second are, at the level `audit=debug`.
-const LISTED_DELETES: usize = 16;
+/// A longer list of deletes goes on in another event, because log collectors cut long lines: Docker's at 16 kB.
+const EVENT_BYTES: usize = 8 << 10;
 
 pub struct Audit {
     action: &'static str,
-    subject: String,
+    /// Each makes one event.
+    subjects: Vec<String>,
     outcome: String,
 }
 
 impl Audit {
     pub fn begin(action: &'static str, subject: String) -> Self {
-        Self { action, subject, outcome: "unknown".into() }
+        Self { action, subjects: vec![subject], outcome: "unknown".into() }
     }
 
-    pub fn end<T>(mut self, result: &Result<T, ApiError>, describe: impl FnOnce(&T) -> String) {
-        self.outcome = result.as_ref().map_or_else(|error| error.code.to_string(), describe);
+    /// Writes nothing if the list is empty.
+    pub fn of_deletes(index: Index, deletes: &DeleteList) -> Self {
+        let subjects = deletes.0.iter().map(|line| format!("{index}:{line}")).collect();
+        Self { action: "delete", subjects, outcome: "unknown".into() }
+    }
+
+    pub fn end(mut self, outcome: String) {
+        self.outcome = outcome;
     }
 
     pub async fn around<T>(
@@ -32,28 +39,37 @@ impl Audit {
         describe: impl FnOnce(&T) -> String,
     ) -> Result<T, ApiError> {
         let result = call.await;
-        self.end(&result, describe);
+        self.end(result.as_ref().map_or_else(|error| error.code.to_string(), describe));
         result
     }
 }
 
 impl Drop for Audit {
     fn drop(&mut self) {
-        tracing::info!(target: "audit", subject = %self.subject, outcome = %self.outcome, "{}", self.action);
+        for subject in &self.subjects {
+            tracing::info!(target: "audit", subject = %subject, outcome = %self.outcome, "{}", self.action);
+        }
     }
 }
 
-/// A batch's deletes as `"id"@revision`, if it has any.
-pub fn deletes(ops: &[Op]) -> Option<String> {
-    let mut deletes = ops.iter().filter(|op| op.op == OpKind::Delete).peekable();
-    deletes.peek()?;
-    let listed = if tracing::enabled!(target: "audit", Level::DEBUG) { usize::MAX } else { LISTED_DELETES };
-    let mut text = String::new();
-    for op in deletes.by_ref().take(listed) {
-        let _ = write!(text, "{:?}@{} ", op.id, op.revision);
+/// Every delete of a batch, as `"id"@revision`.
+#[derive(Clone, Default)]
+pub struct DeleteList(Vec<String>);
+
+impl DeleteList {
+    pub fn push(&mut self, id: &str, revision: Revision) {
+        self.add(format_args!(" {id:?}@{revision}"));
     }
-    Some(match deletes.count() {
-        0 => text.trim_end().into(),
-        rest => format!("{text}and {rest} more"),
-    })
+
+    /// For a delete whose id is not known.
+    pub fn push_key(&mut self, key: &str, revision: Revision) {
+        self.add(format_args!(" key:{key}@{revision}"));
+    }
+
+    fn add(&mut self, entry: Arguments<'_>) {
+        match self.0.last_mut().filter(|line| line.len() < EVENT_BYTES) {
+            Some(line) => drop(line.write_fmt(entry)),
+            None => self.0.push(entry.to_string()),
+        }
+    }
 }

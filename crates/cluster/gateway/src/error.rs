@@ -73,9 +73,9 @@ pub fn from_log(error: LogError) -> ApiError {
         LogError::Rejected(rejection @ Rejection::TooManyHolds { .. }) => {
             ApiError::new(ErrorCode::HoldBudget, rejection.to_string())
         }
-        LogError::Rejected(rejection @ Rejection::TooManyWriters { .. }) => {
-            ApiError::too_large(rejection.to_string())
-        }
+        LogError::Rejected(
+            rejection @ (Rejection::TooManyWriters { .. } | Rejection::TooManyRules { .. }),
+        ) => ApiError::too_large(rejection.to_string()),
         LogError::DiskFull => disks_full(),
         LogError::TooLarge { bytes } => {
             ApiError::too_large(format!("the batch takes {bytes} bytes once encoded; split it"))

@@ -59,7 +59,7 @@ impl Gateway {
         self.0.encoder.get_or_init(|| encoder);
     }
 
-    fn cluster(&self) -> Result<&Arc<Cluster>, ApiError> {
+    pub(crate) fn cluster(&self) -> Result<&Arc<Cluster>, ApiError> {
         self.0.cluster.get().ok_or_else(|| {
             unavailable(
                 "this gateway has not joined a cluster yet; check that the log nodes are up and that \
@@ -85,7 +85,8 @@ impl Gateway {
         let cluster = self.cluster()?;
         let (models, encoder) = (cluster.settings.models.as_ref(), self.0.encoder.get());
         let issuer = if request.receipt { Some(Issuer::new(cluster, &mut request).await?) } else { None };
-        let answer = cluster.search(encode::complete(request, &self.0.env, models, encoder).await?).await?;
+        let request = encode::complete(request, &self.0.env, models, encoder).await?;
+        let answer = cluster.numbered(request, |request| cluster.search(request)).await?;
         match issuer {
             Some(issuer) => issuer.issue(&self.0.env, answer).await,
             None => Ok(answer),
@@ -97,27 +98,36 @@ impl Gateway {
     }
 
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
-        self.cluster()?.write(index, Batch::Parsed(request)).await
+        self.write_batch(index, Batch::Parsed(request)).await
     }
 
     /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
     pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
-        self.cluster()?.write(index, Batch::Json(body)).await
+        self.write_batch(index, Batch::Json(body)).await
+    }
+
+    async fn write_batch(&self, index: Index, batch: Batch) -> Result<WriteResponse, ApiError> {
+        let cluster = self.cluster()?;
+        let saved = cluster.write(index, batch).await;
+        cluster.numbering().outward(saved)
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {
         let audit = Audit::begin("remove writer", format!("{index}: {name:?}"));
-        audit
-            .around(self.cluster()?.remove_writer(index, name), |saved| format!("commit {}", saved.commit))
-            .await
+        let cluster = self.cluster()?;
+        let remove =
+            async { cluster.known_numbering().await?.outward(cluster.remove_writer(index, name).await) };
+        audit.around(remove, |saved| format!("commit {}", saved.commit)).await
     }
 
     pub async fn read(&self, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {
-        self.cluster()?.read(index, request).await
+        let cluster = self.cluster()?;
+        cluster.numbered((index, request), |(index, request)| cluster.read(index, request)).await
     }
 
     pub async fn document(&self, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
-        self.cluster()?.document(id, query).await
+        let cluster = self.cluster()?;
+        cluster.numbered(query, |query| cluster.document(id, query)).await
     }
 
     pub async fn missing(&self, index: Index, query: MissingQuery) -> Result<MissingResponse, ApiError> {
@@ -130,13 +140,18 @@ impl Gateway {
 
     pub async fn place_hold(&self, request: HoldRequest) -> Result<Hold, ApiError> {
         let audit = Audit::begin("place hold", format!("for {} s", request.ttl_seconds));
+        let cluster = self.cluster()?;
+        cluster.known_numbering().await?;
         audit
-            .around(self.cluster()?.place_hold(request), |hold| format!("hold {} at {}", hold.id, hold.at))
+            .around(cluster.numbered(request, |request| cluster.place_hold(request)), |hold| {
+                format!("hold {} at {}", hold.id, hold.at)
+            })
             .await
     }
 
     pub async fn holds(&self) -> Result<HoldList, ApiError> {
-        self.cluster()?.holds().await
+        let cluster = self.cluster()?;
+        cluster.known_numbering().await?.outward(cluster.holds().await)
     }
 
     pub async fn release_hold(&self, id: &str) -> Result<(), ApiError> {
@@ -146,7 +161,9 @@ impl Gateway {
     }
 
     pub async fn status(&self) -> Result<Status, ApiError> {
-        Ok(self.cluster()?.status().await)
+        let cluster = self.cluster()?;
+        let status = cluster.status().await;
+        Ok(cluster.numbering().outward(status))
     }
 
     pub async fn usage(&self) -> Result<Usage, ApiError> {

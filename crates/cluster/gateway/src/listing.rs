@@ -6,7 +6,7 @@
 //! moves nothing in the next.
 
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
-use tidemark_core::{Commit, DocKey};
+use tidemark_core::{Commit, Commits, DocKey};
 use tidemark_wire::shard::List;
 
 use crate::{
@@ -21,26 +21,40 @@ use crate::{
 const PAGE: usize = 2000;
 
 impl Cluster {
+    /// Commits at or after every write that has been acknowledged.
+    pub async fn acknowledged(&self) -> Result<Commits, ApiError> {
+        let wanted = Wanted::within(READ_TIMEOUT);
+        Ok(self.pinned(&wanted, |pin| async move { pin.view().await }).await?.seals)
+    }
+
     pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
         let (filter, _) = checked_filter(request.filter.0)?;
-        let cursors = Cursors::new(self.id, &("list", &filter));
+        let cursors = Cursors::new(self.id, &("list", &filter, request.past_revisions));
         let mut wanted = Wanted::within(READ_TIMEOUT);
         let (least, after) = match request.cursor {
             Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
-            None => (self.pinned(&wanted, |pin| async move { pin.view().await }).await?.seals.keyword, None),
+            None => (self.acknowledged().await?.keyword, None),
         };
         wanted.session.keyword = least;
-        let filter = &filter;
+        let (filter, past_revisions) = (&filter, request.past_revisions);
         let pages = self.pinned(&wanted, |pin| async move {
-            let call =
-                List { view: pin.view().await?, filter: filter.clone(), after, limit: PAGE as u32 + 1 };
+            let call = List {
+                view: pin.view().await?,
+                filter: filter.clone(),
+                past_revisions,
+                after,
+                limit: PAGE as u32 + 1,
+            };
             pin.ask_all(&call, Pace::Slow).await
         });
         let mut found: Vec<_> = pages.await?.into_iter().flatten().collect();
         found.sort_unstable_by_key(|document| document.key);
         let cursor = (found.len() > PAGE).then(|| cursors.write(&(least, Some(found[PAGE - 1].key))));
-        let documents =
-            found.into_iter().take(PAGE).map(|it| ListedDocument { id: it.id, revision: it.revision });
+        let documents = found.into_iter().take(PAGE).map(|it| ListedDocument {
+            id: it.id,
+            revision: it.revision,
+            replaced: it.replaced,
+        });
         Ok(ListResponse { documents: documents.collect(), cursor })
     }
 }

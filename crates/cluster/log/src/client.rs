@@ -5,12 +5,14 @@ mod holds;
 mod leader;
 mod peers;
 mod records;
+mod seal_rules;
 mod submit;
 mod window;
 
 use std::sync::Arc;
 
 use futures::future;
+use parking_lot::Mutex;
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_rpc::{CallError, Rpc};
@@ -18,6 +20,7 @@ use tidemark_wire::{
     Address, Call, Refusal,
     log::{CopiesStatus, GetCopies, Rejection},
     map::{ClusterMap, NodeState},
+    seals::RuleBook,
 };
 use tokio::{sync::watch, time::Instant};
 
@@ -64,6 +67,7 @@ pub struct LogClient {
     /// Gives this client its own favourite nodes, so that many clients spread evenly.
     salt: [u8; 8],
     indexes: Arc<PerIndex<Knowledge>>,
+    rule_book: Arc<Mutex<Arc<RuleBook>>>,
 }
 
 #[derive(Default)]
@@ -77,7 +81,14 @@ struct Knowledge {
 
 impl LogClient {
     pub fn new(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap>>) -> Self {
-        Self { salt: env.random().to_le_bytes(), env, rpc, map, indexes: Arc::default() }
+        Self {
+            salt: env.random().to_le_bytes(),
+            env,
+            rpc,
+            map,
+            indexes: Arc::default(),
+            rule_book: Arc::default(),
+        }
     }
 
     /// The state of an index's batches, over the log nodes that answer by the deadline.

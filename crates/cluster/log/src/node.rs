@@ -11,6 +11,7 @@ use tidemark_wire::{
     Call, Refusal,
     log::{FetchBatches, GetCopies, GetHolds, GetRecords, GetSequencer, IsVoting, StoreBatch, Submit},
     map::{ClusterMap, Report},
+    seals::GetRules,
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -170,6 +171,12 @@ fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerInd
         sequencers,
         |call: &GetRecords| call.index,
         |it, call| async move { it.records(call.after).await },
+    );
+    route(
+        router,
+        sequencers,
+        |_: &GetRules| Index::Keyword,
+        |it, call| async move { it.seal_rules(call.known_edition).await },
     );
     route(router, sequencers, |call: &GetSequencer| call.index, |it, _| async move { it.status() });
     route(router, sequencers, |call: &GetHolds| call.index, |it, _| async move { it.holds().await });

@@ -17,6 +17,7 @@ use tidemark_core::{Allowances, Commit, CommitStamp, Index};
 use tidemark_wire::{
     Address, Refusal,
     log::{Action, Hold, Leads, Order, Records, SequencerStatus},
+    seals::{RuleBook, RuleChange},
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -60,6 +61,10 @@ impl StateMachine for State {
 
     fn stamp(&self) -> CommitStamp {
         self.newest()
+    }
+
+    fn commit_offset(&self) -> u64 {
+        self.offset()
     }
 
     fn allowances(&self) -> Allowances {
@@ -173,6 +178,13 @@ impl Sequencer {
         Ok(self.group.read(State::holds))
     }
 
+    /// Reflects every order that has been acknowledged. `None` if that is the edition `known`.
+    pub async fn seal_rules(&self, known: u64) -> Result<Option<RuleBook>, Refusal> {
+        self.check_leading()?;
+        self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
+        Ok(self.group.read(|state| Some(state.seal_rules()).filter(|book| book.edition != known).cloned()))
+    }
+
     fn check_leading(&self) -> Result<(), Refusal> {
         let status = self.group.status();
         let status = status.borrow();
@@ -184,6 +196,9 @@ impl Sequencer {
 fn weight(order: &Order) -> usize {
     match &order.action {
         Action::Write(write) => 8 + write.deletes.len() + 4 * write.watermarks.len(),
+        Action::ChangeRules(RuleChange::Add { filter, .. }) => {
+            64 + filter.0.iter().map(|(_, condition)| condition.values()).sum::<usize>()
+        }
         _ => 64,
     }
 }

@@ -8,6 +8,8 @@ use tidemark_core::{DocKey, Filter, Revision, View};
 pub struct List {
     pub view: View,
     pub filter: Filter,
+    /// Also those of which only an earlier revision matches, if a kept or held commit can show it.
+    pub past_revisions: bool,
     pub after: Option<DocKey>,
     pub limit: u32,
 }
@@ -16,5 +18,8 @@ pub struct List {
 pub struct Listed {
     pub key: DocKey,
     pub id: String,
+    /// The last that matches.
     pub revision: Revision,
+    /// The index holds a later put, which does not match.
+    pub replaced: bool,
 }

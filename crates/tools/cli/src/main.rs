@@ -50,6 +50,8 @@ enum Command {
     Receipt(client::receipt::Args),
     /// Make sure that filings are never shown again
     Seal(client::seal::Args),
+    /// List and lift seal rules, or carry seals and rules to another cluster
+    Seals(client::seals::Args),
     /// Show each index's commits and lag, and each node's state
     Status(client::status::Args),
     /// Keep commits readable for longer, so that a cited search can be repeated
@@ -80,6 +82,7 @@ async fn main() -> ExitCode {
         Command::Search(args) => client::search::run(args).await,
         Command::Receipt(args) => client::receipt::run(args).await,
         Command::Seal(args) => client::seal::run(args).await,
+        Command::Seals(args) => client::seals::run(args).await,
         Command::Status(args) => client::status::run(args).await,
         Command::Hold(args) => client::hold::run(args).await,
         Command::Check(args) => client::check::run(args).await,

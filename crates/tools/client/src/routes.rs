@@ -6,8 +6,8 @@ use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use tidemark_api::{
     DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse, OpenedReceipt,
-    ReadRequest, ReadResponse, ReceiptRequest, SearchRequest, SearchResponse, Session, Status, Usage,
-    WriteRequest, WriteResponse,
+    ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage, SealRule, SealRuleList, SealRuleRequest,
+    SealRuleResponse, SearchRequest, SearchResponse, Session, Status, Usage, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -58,6 +58,28 @@ impl Client {
 
     pub async fn list(&self, list: &ListRequest) -> Result<ListResponse, Error> {
         self.call(&Request::post("/v1/indexes/keyword/list", list)).await
+    }
+
+    /// Makes a rule and sweeps one page. Call it again until the rule is `swept`.
+    pub async fn add_seal_rule(&self, rule: &SealRuleRequest) -> Result<SealRuleResponse, Error> {
+        self.call(&Request::post("/v1/seal-rules", rule)).await
+    }
+
+    pub async fn seal_rules(&self) -> Result<Vec<SealRule>, Error> {
+        Ok(self.get::<SealRuleList>("/v1/seal-rules").await?.rules)
+    }
+
+    pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, Error> {
+        self.call(&Request::new(Method::DELETE, format!("/v1/seal-rules/{}", escaped(id)))).await
+    }
+
+    pub async fn export_seals(&self, cursor: Option<&str>) -> Result<SealPage, Error> {
+        let query = cursor.map_or(String::new(), |cursor| format!("?cursor={}", escaped(cursor)));
+        self.get(format!("/v1/seals{query}")).await
+    }
+
+    pub async fn import_seals(&self, seals: &SealImport) -> Result<(), Error> {
+        self.send(&Request::post("/v1/seals", seals)).await.map(drop)
     }
 
     pub async fn missing(&self, index: Index, cursor: Option<&str>) -> Result<MissingResponse, Error> {

@@ -105,6 +105,7 @@ impl Barrier {
         Ok(Passed {
             stamps: settled.map(|(_, known)| known.stamp),
             allowances: PerIndex::from_fn(|index| answers[settled[index].0].allowances[index].clone()),
+            commit_offset: settled.keyword.1.commit_offset,
             ceiling: settled.map(|(_, known)| known.ceiling),
             sources: settled.map(|(source, _)| Address::clone(source)),
             leaders: settled.map(|(_, known)| known.leader.clone()),

@@ -28,6 +28,8 @@ pub struct Passed {
     pub stamps: PerIndex<CommitStamp>,
     /// As of those stamps.
     pub allowances: PerIndex<Arc<Allowances>>,
+    /// What clients see added to every commit number: 0 unless the cluster was restored.
+    pub commit_offset: u64,
     /// No commit above these existed at `started`, acknowledged or not.
     pub ceiling: Commits,
     /// A voter that has applied each stamp.

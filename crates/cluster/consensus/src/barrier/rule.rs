@@ -16,6 +16,7 @@ pub(crate) struct Knowledge {
     pub applied: u64,
     pub roster: Arc<Roster>,
     pub stamp: CommitStamp,
+    pub commit_offset: u64,
     /// The commit that it would reach if each entry that it has not applied made one.
     pub ceiling: Commit,
     pub leader: Option<Address>,

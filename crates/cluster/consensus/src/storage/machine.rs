@@ -32,6 +32,7 @@ type Frozen = Box<dyn FnOnce() -> Bytes + Send + Sync>;
 pub(crate) trait Application: Send + Sync {
     fn apply(&self, command: &Encoded) -> Result<Encoded, FormatError>;
     fn stamp(&self) -> (CommitStamp, Allowances);
+    fn commit_offset(&self) -> u64;
     /// Copies the state now, to be encoded later.
     fn freeze(&self) -> Frozen;
     fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError>;
@@ -47,6 +48,10 @@ impl<M: StateMachine> Application for RwLock<M> {
     fn stamp(&self) -> (CommitStamp, Allowances) {
         let state = self.read();
         (state.stamp(), state.allowances())
+    }
+
+    fn commit_offset(&self) -> u64 {
+        self.read().commit_offset()
     }
 
     fn freeze(&self) -> Frozen {
@@ -70,6 +75,7 @@ pub(crate) struct Applied {
     pub roster: Arc<Roster>,
     pub stamp: CommitStamp,
     pub allowances: Arc<Allowances>,
+    pub commit_offset: u64,
 }
 
 impl Applied {
@@ -147,7 +153,9 @@ impl Machine {
 
     fn publish(&self, log_id: Option<LogId>, membership: Option<StoredMembership>) {
         let (count, (stamp, allowances)) = (log_id.next_index(), self.0.application.stamp());
+        let commit_offset = self.0.application.commit_offset();
         self.0.applied.send_modify(|applied| {
+            applied.commit_offset = commit_offset;
             (applied.log_id, applied.stamp, applied.allowances) = (log_id, stamp, Arc::new(allowances));
             if let Some(membership) = membership {
                 applied.set_membership(membership);

@@ -5,6 +5,7 @@ mod body;
 mod connection;
 mod console;
 mod routes;
+mod seals;
 mod server;
 
 use std::sync::Arc;

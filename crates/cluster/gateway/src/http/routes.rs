@@ -25,7 +25,7 @@ use utoipa::{
     },
 };
 
-use super::{Refused, Service, body::discard, console};
+use super::{Refused, Service, body::discard, console, seals};
 use crate::{
     error::not_found,
     keys::{Key, Role},
@@ -38,12 +38,13 @@ const INLINE_BYTES: usize = 64 << 10;
 /// A read of more ids is a bulk read.
 const FEW_IDS: usize = 2;
 
-type Shared = State<Arc<Service>>;
-type Answer = Result<Response, Refused>;
+pub(super) type Shared = State<Arc<Service>>;
+pub(super) type Answer = Result<Response, Refused>;
 
 pub fn all() -> Router<Arc<Service>> {
     Router::new()
         .merge(console::routes())
+        .merge(seals::routes())
         .route("/readyz", get(readyz))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(async || json_text(SCHEMA.clone())))
@@ -69,7 +70,8 @@ pub fn all() -> Router<Arc<Service>> {
     paths(
         open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
-        forget, drain, undrain, readyz, metrics
+        forget, drain, undrain, readyz, metrics,
+        seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::export_seals, seals::import_seals
     ),
     components(schemas(ErrorBody)),
     security((), ("key" = []))
@@ -97,14 +99,14 @@ fn json_text(body: Bytes) -> Response {
         .into_response()
 }
 
-fn to_json(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn to_json(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(4 << 10);
     serde_json::to_writer(&mut bytes, value).expect("an answer is plain data");
     bytes
 }
 
 /// For a call that has taken effect, which must not turn into a refusal.
-fn done(value: &impl Serialize) -> Answer {
+pub(super) fn done(value: &impl Serialize) -> Answer {
     Ok(json_text(to_json(value).into()))
 }
 
@@ -113,17 +115,17 @@ fn index_named(name: &str) -> Result<Index, ApiError> {
 }
 
 /// Names the caller in the audit log.
-fn caller(key: &Key) -> Span {
+pub(super) fn caller(key: &Key) -> Span {
     tracing::info_span!(target: "audit", "caller", key = %key.name)
 }
 
 impl Service {
-    fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
+    pub(super) fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
         self.access.authorize(request.headers(), roles)
     }
 
     /// Checks the key, and only then keeps any of the body.
-    async fn body(&self, request: Request, role: Role) -> Result<(Arc<Key>, Bytes), ApiError> {
+    pub(super) async fn body(&self, request: Request, role: Role) -> Result<(Arc<Key>, Bytes), ApiError> {
         let (budget, limit) = match role {
             Role::Write(index) => (&self.write_bodies[index], MAX_BATCH_BYTES),
             _ => (&self.other_bodies, MAX_QUERY_BYTES),
@@ -145,14 +147,17 @@ impl Service {
         Ok((key, self.parse(body).await?))
     }
 
-    async fn parse<T: DeserializeOwned + Send + 'static>(&self, body: Bytes) -> Result<T, ApiError> {
+    pub(super) async fn parse<T: DeserializeOwned + Send + 'static>(
+        &self,
+        body: Bytes,
+    ) -> Result<T, ApiError> {
         match body.len() {
             ..=INLINE_BYTES => parse_request(&body),
             _ => self.gateway.env().run(Lane::Heavy, move || parse_request(&body)).await,
         }
     }
 
-    fn answer(&self, json: Vec<u8>) -> Answer {
+    pub(super) fn answer(&self, json: Vec<u8>) -> Answer {
         Ok(json_text(self.answers.hold(json)?))
     }
 

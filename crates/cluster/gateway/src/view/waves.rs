@@ -21,6 +21,7 @@ use tokio::{
 use super::history::{Diverged, History, Now, Sighting};
 use crate::{
     error::{no_such_commit, unavailable},
+    numbering::Numbering,
     shards::{Rotation, Route, Shards, Survey},
 };
 
@@ -81,6 +82,7 @@ pub struct Seen {
     pub started: Instant,
     pub newest: PerIndex<CommitStamp>,
     pub leaders: PerIndex<Option<Address>>,
+    pub numbering: Numbering,
     ceiling: Commits,
 }
 
@@ -185,7 +187,9 @@ impl Waves {
         }
         let newest = memory.history.newest();
         let ceiling = ceiling.merge(newest.map(|stamp| stamp.commit));
-        let seen = Arc::new(Seen { number, started, newest, leaders: passed.leaders.clone(), ceiling });
+        let numbering = Numbering { offset: passed.commit_offset };
+        let seen =
+            Arc::new(Seen { number, started, newest, numbering, leaders: passed.leaders.clone(), ceiling });
         drop(memory);
         self.passed.send_if_modified(|latest| {
             let is_later = latest.as_ref().is_none_or(|latest| latest.number < number);

@@ -3,11 +3,12 @@
 mod fields;
 mod prepare;
 mod queue;
+mod screen;
 
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, ErrorCode, OpKind, Wait, WriteRequest, WriteResponse, parse_write};
+use tidemark_api::{ApiError, ErrorCode, OpKind, Session, Wait, WriteRequest, WriteResponse, parse_write};
 use tidemark_core::{CommitStamp, Commits, DocKey, Index, Revision};
 use tidemark_env::Lane;
 use tidemark_log::{LogError, Submission};
@@ -15,10 +16,11 @@ use tidemark_wire::log::Rejection;
 use tokio::time::Instant;
 
 use prepare::Target;
+use queue::Unsaved;
 pub use queue::{Queues, SUBMIT_TIMEOUT};
 
 use crate::{
-    audit::{self, Audit},
+    audit::{Audit, DeleteList},
     cluster::Cluster,
     error::{disks_full, from_log, not_found, unavailable},
     read::session_after,
@@ -57,22 +59,23 @@ impl Batch {
         if let Some(refusal) = throttle.filter(|_| request.ops.iter().any(|op| op.op == OpKind::Put)) {
             return Err(refusal);
         }
-        let (session, wait) = (request.session.unwrap_or_default().0, request.wait.unwrap_or_default());
-        Ok(Prepared {
-            session,
-            wait,
-            deletes: audit::deletes(&request.ops),
-            submission: target.encode(request)?,
-        })
+        let (session, wait) = (request.session.unwrap_or_default(), request.wait.unwrap_or_default());
+        let mut deletes = DeleteList::default();
+        request
+            .ops
+            .iter()
+            .filter(|op| op.op == OpKind::Delete)
+            .for_each(|op| deletes.push(&op.id, op.revision));
+        Ok(Prepared { session, wait, deletes, submission: target.encode(request)? })
     }
 }
 
 struct Prepared {
     submission: Submission,
-    session: Commits,
+    session: Session,
     wait: Wait,
     /// For the audit log.
-    deletes: Option<String>,
+    deletes: DeleteList,
 }
 
 fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
@@ -97,17 +100,17 @@ impl Cluster {
             None => batch.prepare(&target, throttle)?,
         };
         finished("prepare");
+        let session = self.known_numbering().await?.inner_session(session).0;
         self.check_session(session).await?;
 
         let counts = (submission.puts.len(), submission.deletes.len());
         let puts = (wait == Wait::Searchable)
             .then(|| submission.puts.iter().map(|put| (put.key, put.revision, put.id.clone())).collect());
-        let audit = deletes.map(|deletes| Audit::begin("delete", format!("{index}: {deletes}")));
-        let stamp = self.writes[index].submit(submission).await;
-        if let Some(audit) = audit {
-            audit.end(&stamp, |stamp| format!("commit {}", stamp.commit));
-        }
-        let stamp = stamp?;
+        let stamp = if index == Index::Keyword && !submission.puts.is_empty() {
+            self.save_screened(submission, deletes).await?
+        } else {
+            self.save(index, submission, deletes).await?
+        };
         self.metrics.count_saved(index, counts);
         let superseded = match puts {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
@@ -120,6 +123,23 @@ impl Cluster {
             None => None,
         };
         Ok(WriteResponse { superseded, ..saved(index, stamp, session) })
+    }
+
+    /// Saves a submission, and writes its deletes to the audit log.
+    pub async fn save(
+        &self,
+        index: Index,
+        submission: Submission,
+        deletes: DeleteList,
+    ) -> Result<CommitStamp, Unsaved> {
+        let audit = Audit::of_deletes(index, &deletes);
+        let outcome = self.writes[index].submit(submission).await;
+        audit.end(match &outcome {
+            Ok(stamp) => format!("commit {}", self.numbering().outer(stamp.commit)),
+            Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),
+            Err(Unsaved::Other(error)) => error.code.to_string(),
+        });
+        outcome
     }
 
     /// Why the index takes no puts at present, if it doesn't.

@@ -34,6 +34,38 @@ const REQUEST_BYTES: usize = 2 << 10;
 /// Outlasts an election several times over.
 pub const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Why a submission was not acknowledged.
+#[derive(Clone)]
+pub enum Unsaved {
+    /// It was tested against seal rules that are out of date.
+    RulesChanged,
+    Other(ApiError),
+}
+
+impl From<ApiError> for Unsaved {
+    fn from(error: ApiError) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl From<LogError> for Unsaved {
+    fn from(error: LogError) -> Self {
+        match error {
+            LogError::Rejected(Rejection::RulesChanged) => Self::RulesChanged,
+            error => Self::Other(from_log(error)),
+        }
+    }
+}
+
+impl From<Unsaved> for ApiError {
+    fn from(unsaved: Unsaved) -> Self {
+        match unsaved {
+            Unsaved::RulesChanged => from_log(Rejection::RulesChanged.into()),
+            Unsaved::Other(error) => error,
+        }
+    }
+}
+
 pub struct Queues {
     puts: Queue,
     deletes: Queue,
@@ -49,7 +81,7 @@ struct Entry {
     submission: Submission,
     room: OwnedSemaphorePermit,
     queued: Instant,
-    answer: oneshot::Sender<Result<CommitStamp, ApiError>>,
+    answer: oneshot::Sender<Result<CommitStamp, Unsaved>>,
 }
 
 impl Queues {
@@ -67,8 +99,10 @@ impl Queues {
     }
 
     /// Returns once the submission is saved.
-    pub async fn submit(&self, submission: Submission) -> Result<CommitStamp, ApiError> {
-        let queue = if submission.puts.is_empty() { &self.deletes } else { &self.puts };
+    pub async fn submit(&self, submission: Submission) -> Result<CommitStamp, Unsaved> {
+        // The deletes that rules make may be rejected, which must not hold up the others.
+        let is_plain = submission.puts.is_empty() && submission.screened.is_none();
+        let queue = if is_plain { &self.deletes } else { &self.puts };
         let puts = submission.puts.iter().map(|put| size_of_val(put) + put.id.len() + put.content.len());
         let bytes = REQUEST_BYTES + puts.sum::<usize>() + size_of_val(&submission.deletes[..]);
         let room = queue.room.clone().try_acquire_many_owned(bytes.min(QUEUE_BYTES) as u32);
@@ -76,7 +110,9 @@ impl Queues {
             room.map_err(|_| overloaded("writes arrive faster than the log saves them; nothing was saved"))?;
         let (answer, answered) = oneshot::channel();
         let _ = queue.sender.send(Entry { submission, room, queued: Instant::now(), answer });
-        answered.await.unwrap_or_else(|_| Err(unavailable("the gateway is stopping; send the batch again")))
+        answered
+            .await
+            .unwrap_or_else(|_| Err(unavailable("the gateway is stopping; send the batch again").into()))
     }
 }
 
@@ -106,7 +142,7 @@ async fn coalesce(
         let mut entries = vec![first];
         while let Ok(entry) = receiver.try_recv() {
             bytes += entry.room.num_permits();
-            if bytes > FULL_BYTES {
+            if bytes > FULL_BYTES || entry.submission.screened != entries[0].submission.screened {
                 left_over = Some(entry);
                 break;
             }
@@ -130,6 +166,7 @@ fn join<'a>(
         all.deletes.extend(part.deletes);
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
+        all.screened = part.screened;
         all
     })
 }
@@ -146,13 +183,14 @@ async fn submit(log: &LogClient, metrics: &Metrics, index: Index, mut entries: V
     match log.submit_in_steps(index, submission, deadline, finished).await {
         Err(LogError::Rejected(Rejection::TooManyWriters { .. })) if keep => {
             futures::future::join_all(entries.into_iter().map(async |entry| {
-                let _ =
-                    entry.answer.send(log.submit(index, entry.submission, deadline).await.map_err(from_log));
+                let _ = entry
+                    .answer
+                    .send(log.submit(index, entry.submission, deadline).await.map_err(Unsaved::from));
             }))
             .await;
         }
         outcome => {
-            let outcome = outcome.map_err(from_log);
+            let outcome = outcome.map_err(Unsaved::from);
             entries.into_iter().for_each(|entry| drop(entry.answer.send(outcome.clone())));
         }
     }

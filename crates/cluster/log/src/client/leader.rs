@@ -63,6 +63,11 @@ impl LogClient {
         self.order(index, Action::Follow { name: name.into(), copied }, deadline).await
     }
 
+    /// Sets what gateways add to commit numbers, unless that is set already.
+    pub async fn offset_commits(&self, offset: u64, deadline: Instant) -> Result<CommitStamp, LogError> {
+        self.order(Index::Keyword, Action::OffsetCommits(offset), deadline).await
+    }
+
     pub(super) async fn order(
         &self,
         index: Index,

@@ -16,6 +16,7 @@ use tidemark_wire::{
     Address, Refusal,
     batch::{self, BatchError},
     log::{Action, Leads, Order, StoreBatch, Write},
+    seals::RulesVersion,
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -42,6 +43,8 @@ pub struct Submission {
     /// Writers' names, each with its `complete_through`.
     pub watermarks: Vec<(String, Timestamp)>,
     pub leads: Leads,
+    /// The seal rules that the puts were tested against. Keyword puts need it, once there are any.
+    pub screened: Option<RulesVersion>,
 }
 
 impl LogClient {
@@ -63,9 +66,9 @@ impl LogClient {
         deadline: Instant,
         mut finished: impl FnMut(&'static str),
     ) -> Result<CommitStamp, LogError> {
-        let Submission { puts, directives, deletes, watermarks, leads } = submission;
+        let Submission { puts, directives, deletes, watermarks, leads, screened } = submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
-        let mut write = Write { deletes, watermarks, ..Write::default() };
+        let mut write = Write { deletes, watermarks, screened, ..Write::default() };
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;

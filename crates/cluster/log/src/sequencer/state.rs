@@ -5,6 +5,7 @@ pub mod format1;
 mod history;
 mod holds;
 mod retention;
+mod seal_rules;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,9 +20,10 @@ use tidemark_core::{
 use tidemark_wire::{
     Address, Refusal,
     log::{Action, Hold, Leads, Order, Records, Rejection, SequencerStatus, Write},
+    seals::RuleBook,
 };
 
-use self::{clocks::Clocks, history::History, holds::Holds, retention::Retention};
+use self::{clocks::Clocks, history::History, holds::Holds, retention::Retention, seal_rules::SealRules};
 pub use self::{clocks::Readings, history::Trim};
 
 /// How many commits ahead an order may expire: 30 s at the fastest pace. Its outcome is kept that long.
@@ -83,6 +85,9 @@ pub struct State {
     decided: BTreeMap<(Commit, u128), Outcome>,
     /// No record depends on it.
     clocks: Clocks,
+    seal_rules: SealRules,
+    /// What gateways add to commit numbers. Only a restored cluster's keyword index has one.
+    commit_offset: u64,
 }
 
 impl State {
@@ -157,6 +162,15 @@ impl State {
             }
             Action::ReleaseHold(id) => self.holds.release(id),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
+            Action::ChangeRules(change) => {
+                self.seal_rules.change(change, &record.stamp, record.previous_hash)
+            }
+            Action::OffsetCommits(offset) => {
+                if self.commit_offset == 0 {
+                    self.commit_offset = *offset;
+                }
+                Ok(())
+            }
         }
     }
 
@@ -166,6 +180,7 @@ impl State {
         leads: &BTreeMap<String, u64>,
         record: &mut Record,
     ) -> Result<(), Rejection> {
+        self.seal_rules.check(write)?;
         let names = write.watermarks.iter().map(|(name, _)| name);
         let newcomers: BTreeSet<_> = names.filter(|name| !self.writers.contains_key(*name)).collect();
         if self.writers.len() + newcomers.len() > MAX_WRITERS {
@@ -215,6 +230,14 @@ impl State {
 
     pub fn holds(&self) -> Vec<Hold> {
         self.holds.list()
+    }
+
+    pub fn seal_rules(&self) -> &RuleBook {
+        self.seal_rules.book()
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.commit_offset
     }
 
     pub fn status(&self, leader: Address) -> SequencerStatus {

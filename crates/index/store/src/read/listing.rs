@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidemark_core::{Commit, Index};
 use tidemark_requests::{List, Listed, ReadError};
 
 use super::check;
@@ -13,36 +14,44 @@ const ROWS_BETWEEN_CHECKS: usize = 1 << 14;
 impl Store {
     pub fn list(&self, request: &List, stop: &dyn Fn() -> bool) -> Result<Vec<Listed>, ReadError> {
         self.with_view(request.view, |reader| {
-            let limit = request.limit as usize;
-            let mut page = BTreeMap::new();
-            for segment in reader.keyword.snapshot.segments.iter() {
+            let (limit, at) = (request.limit as usize, reader.view.at.keyword);
+            let snapshot = &reader.keyword.snapshot;
+            // For each document, its last row that matches.
+            let mut page = BTreeMap::<_, (Commit, _, _, _, _)>::new();
+            for segment in snapshot.segments.iter() {
                 for (count, row) in segment.format.fields.matcher(&request.filter).rows().ones().enumerate() {
                     if count % ROWS_BETWEEN_CHECKS == 0 {
                         check(stop)?;
                     }
                     let row = row as u32;
-                    let key = segment.catalog.key(row);
+                    let (key, born, died) = (segment.catalog.key(row), segment.born(row), segment.died(row));
                     let has_place =
-                        page.len() < limit || page.last_key_value().is_some_and(|(last, _)| key < *last);
-                    if Some(key) <= request.after
-                        || !has_place
-                        || !segment.is_visible(row, reader.view.at.keyword)
-                    {
+                        page.len() < limit || page.last_key_value().is_some_and(|(last, _)| key <= *last);
+                    let is_wanted = born <= at
+                        && (at < died || request.past_revisions && snapshot.retention.sees(born, died));
+                    if Some(key) <= request.after || !has_place || !is_wanted {
                         continue;
                     }
+                    // The table has forgotten a version whose last readable commit has just expired.
                     let document = self.documents.table.lock(segment.ordinal(row));
-                    if let Some(version) = document.unsealed(&reader.view).keyword {
-                        page.insert(key, (segment, row, version.revision()));
+                    let mut unsealed =
+                        document.versions_above(Index::Keyword, document.sealed(&reader.view.seals));
+                    let Some(version) = unsealed.find(|version| version.born() == born) else {
+                        continue;
+                    };
+                    if page.get(&key).is_none_or(|&(later, ..)| later < born) {
+                        page.insert(key, (born, segment, row, version.revision(), died <= at));
                     }
                     if page.len() > limit {
                         page.pop_last();
                     }
                 }
             }
-            let listed = page.into_iter().map(|(key, (segment, row, revision))| Listed {
+            let listed = page.into_iter().map(|(key, (_, segment, row, revision, replaced))| Listed {
                 key,
                 id: segment.catalog.id(row).into(),
                 revision,
+                replaced,
             });
             Ok(listed.collect())
         })

@@ -52,7 +52,13 @@ fn requests(view: View) -> Vec<Request> {
     let fetch = Fetch { view, keys: keys.clone(), snippets: Some(Search::default().query()) };
     requests.push(Box::new(move |store| shown(store.fetch(&fetch, &|| false))));
     let courts = Condition::AnyOf((0..1250).step_by(31).map(Scalar::Integer).collect());
-    let list = List { view, filter: Filter([("court".into(), courts)].into()), after: None, limit: 100 };
+    let list = List {
+        view,
+        filter: Filter([("court".into(), courts)].into()),
+        past_revisions: true,
+        after: None,
+        limit: 100,
+    };
     requests.push(Box::new(move |store| shown(store.list(&list, &|| false))));
     for index in Index::ALL {
         let export = ExportPuts { index, at: view.at[index], keys: keys.clone() };

@@ -7,5 +7,7 @@ pub mod import;
 pub mod output;
 pub mod receipt;
 pub mod seal;
+mod seal_file;
+pub mod seals;
 pub mod search;
 pub mod status;

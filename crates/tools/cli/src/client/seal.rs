@@ -4,39 +4,45 @@
 //! that an index that is down holds nothing up, and so that each drops its content.
 
 use std::{
+    collections::BTreeMap,
     io::{self, IsTerminal},
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
 use serde::Serialize;
 use tidemark_client::{
-    Client, ClientOptions,
-    api::{ListRequest, Op, ReadRequest, SearchFilter, WriteRequest},
+    Client, ClientOptions, Error,
+    api::{
+        HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, SealRule, SealRuleRequest, SearchFilter,
+        WriteRequest,
+    },
 };
 use tidemark_core::{
     Commit, Index, PerIndex, Revision,
     limits::{MAX_BATCH_OPS, MAX_READ_IDS, MAX_REVISION},
 };
+use tokio::time::timeout;
 
 use super::{
     filter::FilterArgs,
-    output::{Format, count, or_dash, table},
+    output::{Format, count, inert, or_dash, table},
 };
 
 /// Long enough for an election.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A listing waits for the keyword index to apply all that it has saved, which may take a minute.
 const LISTING_ATTEMPTS: u32 = 30;
-/// The look-up after a seal only makes the report fuller.
-const LOOK_UP_PATIENCE: Duration = Duration::from_secs(2);
+/// For each call that looks filings up after their seal, which only makes the report fuller.
+const LOOK_UP_PATIENCE: Duration = Duration::from_secs(6);
 const SHOWN_FILINGS: usize = 50;
+const FOREVER: Revision = Revision(MAX_REVISION);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("extent").required(true)))]
 pub struct Args {
-    /// The filings. Or give --where or --filter, for all that the keyword index holds with those fields
+    /// The filings. Or give --where or --filter, for all that have those fields in any revision that can be read
     #[arg(value_name = "ID", conflicts_with_all = ["conditions", "filter"])]
     #[arg(required_unless_present_any = ["conditions", "filter"])]
     ids: Vec<String>,
@@ -45,7 +51,7 @@ pub struct Args {
     /// Seal every revision up to this one. A later revision can be shown
     #[arg(long, value_name = "REVISION", group = "extent", value_parser = clap::value_parser!(u64).range(1..=MAX_REVISION))]
     through: Option<u64>,
-    /// Seal every revision, future ones too
+    /// Seal every revision, future ones too. A filter stays as a rule, which seals matching filings as they arrive
     #[arg(long, group = "extent")]
     forever: bool,
     /// Show what would be sealed, and seal nothing
@@ -60,11 +66,17 @@ pub struct Args {
     client: ClientOptions,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Report {
+    /// The deletes are in force.
+    saved: bool,
+    /// They are, and no filing is known to have a revision above `through`.
     sealed: bool,
     through: Revision,
     documents: Vec<Document>,
+    rule: Option<SealRule>,
+    #[serde(skip)]
+    leaves_rule: bool,
     /// The commit of each index's last deletes. Null if it did not save them all.
     commits: PerIndex<Option<Commit>>,
     warnings: Vec<String>,
@@ -73,76 +85,123 @@ struct Report {
 #[derive(Serialize)]
 struct Document {
     id: String,
-    /// What the keyword index held, if that is known.
+    /// What the keyword index held, if that is known. For a filter, the last revision that matches.
     revision: Option<Revision>,
+    /// Below the report's if the filing has stopped matching the filter.
+    through: Revision,
+    /// A revision above `through`, which this seal leaves.
+    still_shown: Option<Revision>,
+}
+
+impl Document {
+    fn listed(listed: ListedDocument, through: Revision) -> Self {
+        let (revision, through) = (Some(listed.revision), through.min(listed.last_revision_to_seal()));
+        Self { id: listed.id, revision, through, still_shown: revision.filter(|&it| it > through) }
+    }
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let client = Client::new(&args.client)?;
-    let by_filter = args.ids.is_empty();
-    let documents = match by_filter {
-        true => matching(&client, args.filter.filter()).await?,
-        false => args.ids.into_iter().map(|id| Document { id, revision: None }).collect(),
-    };
-    ensure!(!documents.is_empty(), "nothing was sealed: no unsealed filing matches.{}", args.filter.advice());
-    let through = Revision(args.through.unwrap_or(MAX_REVISION));
-    let mut report =
-        Report { sealed: false, through, documents, commits: PerIndex::default(), warnings: Vec::new() };
+    let (by_filter, through) = (args.ids.is_empty(), args.through.map_or(FOREVER, Revision));
+    let mut report = Report { through, leaves_rule: by_filter && args.forever, ..Report::default() };
+    if by_filter {
+        let found = matching(&client, args.filter.filter()).await.context("nothing was sealed")?;
+        if found.is_empty() {
+            let advice = args.filter.advice();
+            ensure!(report.leaves_rule, "nothing was sealed: no unsealed filing matches.{advice}");
+            report.warnings.push(format!("no unsealed filing matches at present. Check the filter.{advice}"));
+        }
+        report.add(found);
+    } else {
+        let named = |id| Document { id, revision: None, through, still_shown: None };
+        report.documents = args.ids.into_iter().map(named).collect();
+    }
     if !args.dry_run {
         if by_filter && !args.yes && io::stdin().is_terminal() {
             eprint!("{}\nA seal cannot be undone. Go on? [y/N] ", report.describe());
             let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
             ensure!(["y", "yes"].contains(&answer.trim()), "nothing was sealed");
         }
+        if report.leaves_rule {
+            let mut swept = Vec::new();
+            let rule = add_rule(&client, args.filter.filter(), |page| swept.extend(page)).await;
+            report.rule = Some(rule.context("the seal did not finish, so don't rely on it; run it again")?);
+            report.add(swept);
+        }
         report.seal(&client).await?;
     }
-    if !by_filter {
-        let _ = tokio::time::timeout(LOOK_UP_PATIENCE, report.look_up(&client)).await;
-    }
-    let newer = report.documents.iter().filter(|document| document.revision > Some(through)).count() as u64;
-    if newer > 0 {
+    if !by_filter && report.look_up(&client).await.is_none() {
+        let doubt =
+            if args.forever { "" } else { " A revision above --through is still shown, if there is one." };
         report
             .warnings
-            .push(format!("{} can still be shown, at a revision above {through}.", count(newer, "filing")));
+            .push(format!("the keyword index did not say in time what it holds of these ids.{doubt}"));
     }
+    report.note_still_shown();
     args.format.print(&report, Report::describe)
 }
 
-async fn matching(client: &Client, filter: SearchFilter) -> Result<Vec<Document>> {
-    ensure!(!filter.0.0.is_empty(), "an empty filter would seal every filing");
-    let (mut request, mut documents, mut failures) = (ListRequest { filter, cursor: None }, Vec::new(), 0);
-    loop {
-        match client.list(&request).await {
-            Err(error) if error.code().is_some() && error.is_transient() && failures < LISTING_ATTEMPTS => {
-                failures += 1;
+/// Repeats a call while the cluster says that it may soon succeed.
+pub async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 0..LISTING_ATTEMPTS {
+        match call().await {
+            Err(error) if error.code().is_some() && error.is_transient() => {
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }
-            Err(error) => return Err(anyhow!(error).context("nothing was sealed")),
-            Ok(page) => {
-                let found =
-                    page.documents.into_iter().map(|it| Document { id: it.id, revision: Some(it.revision) });
-                documents.extend(found);
-                request.cursor = page.cursor;
-                if request.cursor.is_none() {
-                    documents.sort_by(|a, b| a.id.cmp(&b.id));
-                    return Ok(documents);
-                }
-            }
+            outcome => return outcome,
+        }
+    }
+    call().await
+}
+
+/// Makes a rule, and sweeps until all that came before it is sealed. `on_page` gets what was.
+pub async fn add_rule(
+    client: &Client,
+    filter: SearchFilter,
+    mut on_page: impl FnMut(Vec<ListedDocument>),
+) -> Result<SealRule, Error> {
+    let request = SealRuleRequest { filter };
+    loop {
+        let answer = patiently(async || client.add_seal_rule(&request).await).await?;
+        on_page(answer.documents);
+        if answer.rule.swept {
+            return Ok(answer.rule);
+        }
+    }
+}
+
+async fn matching(client: &Client, filter: SearchFilter) -> Result<Vec<ListedDocument>> {
+    ensure!(!filter.0.0.is_empty(), "an empty filter would seal every filing");
+    let (mut request, mut documents) =
+        (ListRequest { filter, past_revisions: true, cursor: None }, Vec::new());
+    loop {
+        let page = patiently(async || client.list(&request).await).await?;
+        documents.extend(page.documents);
+        request.cursor = page.cursor;
+        if request.cursor.is_none() {
+            return Ok(documents);
         }
     }
 }
 
 impl Report {
+    /// Replaces the entries that have the same ids, and sorts by id.
+    fn add(&mut self, listed: Vec<ListedDocument>) {
+        let listed = listed.into_iter().map(|listed| Document::listed(listed, self.through));
+        let all = std::mem::take(&mut self.documents).into_iter().chain(listed);
+        let by_id: BTreeMap<_, _> = all.map(|document| (document.id.clone(), document)).collect();
+        self.documents = by_id.into_values().collect();
+    }
+
     async fn seal(&mut self, client: &Client) -> Result<()> {
         let delete_all = async |index| {
             let mut commit = None;
             for documents in self.documents.chunks(MAX_BATCH_OPS) {
-                let ops: Vec<_> =
-                    documents.iter().map(|document| Op::delete(&document.id, self.through)).collect();
+                let ops: Vec<_> = documents.iter().map(|it| Op::delete(&it.id, it.through)).collect();
                 commit =
                     Some(client.deliver(index, &WriteRequest::from(ops), PATIENCE).await?.response.commit);
             }
-            Ok::<_, tidemark_client::Error>(commit)
+            Ok::<_, Error>(commit)
         };
         let mut failures = Vec::new();
         for (index, outcome) in Index::ALL.into_iter().zip(join_all(Index::ALL.map(delete_all)).await) {
@@ -156,51 +215,93 @@ impl Report {
                 anyhow!(failures.remove(0).1).context("no index confirmed the seal, so don't rely on it")
             );
         }
-        self.sealed = true;
+        self.saved = true;
         self.warnings.extend(failures.iter().map(|(index, error)| {
             format!("the seal is in force, but the {index} index did not save its deletes: {error}")
         }));
         Ok(())
     }
 
-    /// Finds what was held just before the seal, so that a mistyped id does not pass unnoticed.
+    /// Finds what was held just before the seal, so that a mistyped id or revision does not pass unnoticed.
     async fn look_up(&mut self, client: &Client) -> Option<()> {
-        let at = if self.sealed { Some(Commit(self.commits.keyword?.0 - 1)) } else { None };
-        let mut unknown = 0;
-        for documents in self.documents.chunks_mut(MAX_READ_IDS) {
-            let ids = documents.iter().map(|document| document.id.clone()).collect();
-            let read =
-                client.read(Index::Keyword, &ReadRequest { ids, at, ..ReadRequest::default() }).await.ok()?;
-            for (document, held) in documents.iter_mut().zip(read.documents) {
-                document.revision = held.revision;
-                unknown += u64::from(held.revision.is_none() && held.deleted_revision.is_none());
-            }
+        let saved = self.commits.keyword;
+        let before = self.held(client, saved.map(|commit| Commit(commit.0 - 1))).await?;
+        // A put may share the commit of the deletes.
+        let after = match saved {
+            Some(_) if self.through < FOREVER => self.held(client, saved).await?,
+            _ => before.clone(),
+        };
+        for ((document, before), after) in self.documents.iter_mut().zip(&before).zip(after) {
+            document.revision = before.revision;
+            document.still_shown = after.revision.filter(|&revision| revision > document.through);
         }
+        let unknown =
+            before.iter().filter(|it| it.revision.is_none() && it.deleted_revision.is_none()).count();
         if unknown > 0 {
             self.warnings.push(format!(
                 "the keyword index has never held {} given here. Check the spelling; a seal also binds a filing that \
                  arrives later.",
-                count(unknown, "id")
+                count(unknown as u64, "id")
             ));
         }
         Some(())
     }
 
+    async fn held(&self, client: &Client, at: Option<Commit>) -> Option<Vec<HeldDocument>> {
+        let mut all = Vec::new();
+        for documents in self.documents.chunks(MAX_READ_IDS) {
+            let ids = documents.iter().map(|document| document.id.clone()).collect();
+            let request = ReadRequest { ids, at, ..ReadRequest::default() };
+            let read = timeout(LOOK_UP_PATIENCE, client.read(Index::Keyword, &request)).await.ok()?.ok()?;
+            all.extend(read.documents.into_iter().map(|it| HeldDocument { text: None, fields: None, ..it }));
+        }
+        Some(all)
+    }
+
+    fn note_still_shown(&mut self) {
+        let shown: Vec<_> = self.documents.iter().filter_map(|it| Some((&it.id, it.still_shown?))).collect();
+        self.sealed = self.saved && shown.is_empty();
+        self.warnings.extend(shown.iter().take(SHOWN_FILINGS).map(|(id, revision)| {
+            format!(
+                "{}: revision {revision} is still shown. To hide it, use --through {revision} or --forever.",
+                inert(id)
+            )
+        }));
+        if shown.len() > SHOWN_FILINGS {
+            let (all, through) = (count(shown.len() as u64, "filing"), self.through);
+            self.warnings.push(format!("in all, {all} are still shown, at a revision above {through}."));
+        }
+    }
+
     fn describe(&self) -> String {
-        let rows = self.documents.iter().take(SHOWN_FILINGS).map(|it| [it.id.clone(), or_dash(it.revision)]);
-        let mut lines = vec![table(["id", "revision held"], rows)];
+        let extent = |through| match through {
+            FOREVER => "for ever".into(),
+            revision => format!("through revision {revision}"),
+        };
+        let row = |it: &Document| [it.id.clone(), or_dash(it.revision), extent(it.through)];
+        let mut lines =
+            vec![table(["id", "revision", "seal"], self.documents.iter().take(SHOWN_FILINGS).map(row))];
         lines.extend(
             self.documents.len().checked_sub(SHOWN_FILINGS + 1).map(|more| format!(" and {} more", more + 1)),
         );
-        let filings = count(self.documents.len() as u64, "filing");
-        let extent = match self.through.0 {
-            MAX_REVISION => "for ever".into(),
-            revision => format!("through revision {revision}"),
-        };
-        lines.push(format!(
-            "\n{} {filings} {extent}.",
-            if self.sealed { "Sealed" } else { "This would seal" }
-        ));
+        let moved = self.documents.iter().filter(|document| document.through < self.through).count();
+        let filings = count((self.documents.len() - moved) as u64, "filing");
+        let verb = if self.saved { "Sealed" } else { "This would seal" };
+        lines.push(format!("\n{verb} {filings} {}.", extent(self.through)));
+        if moved > 0 {
+            let filings = count(moved as u64, "filing");
+            lines.push(format!("{verb} {filings} that matched earlier, through the last revision that did."));
+        }
+        match &self.rule {
+            Some(rule) => lines.push(format!(
+                "Rule {0} seals matching filings as they arrive, until `tidemark seals lift {0}`.",
+                rule.id
+            )),
+            None if self.leaves_rule => {
+                lines.push("A rule would seal matching filings as they arrive.".into())
+            }
+            None => {}
+        }
         lines.extend(self.warnings.iter().map(|warning| format!("Warning: {warning}")));
         lines.join("\n")
     }

@@ -150,7 +150,7 @@ async fn sealing_a_docket_covers_filings_that_are_unapplied_or_that_other_indexe
     assert_eq!(left, names(4500..4503));
 
     for line in [
-        "seal --where docket=1138 --forever",
+        "seal --where docket=1138 --through 1",
         "seal --filter {} --forever",
         "seal filing-4500",
         "seal --forever",

@@ -21,4 +21,5 @@ mod receipts;
 mod restart;
 mod retention;
 mod scores;
+mod seals;
 mod upgrades;

@@ -154,6 +154,8 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         newest,
         history: history.into(),
         retention,
+        seal_rules: Default::default(),
+        commit_offset: 0,
         holds: holds.into(),
         writers,
         decided: decided.into_iter().map(|(key, outcome)| (key, outcome.map_err(Into::into))).collect(),
@@ -171,7 +173,7 @@ impl From<Action> for log::Action {
     fn from(action: Action) -> Self {
         match action {
             Action::Write { batch, copies, deletes, watermarks } => {
-                Self::Write(log::Write { batch, copies, deletes, watermarks })
+                Self::Write(log::Write { screened: None, batch, copies, deletes, watermarks })
             }
             Action::RemoveWriter(name) => Self::RemoveWriter(name),
             Action::PlaceHold { id, label, at, ttl_ms } => Self::PlaceHold { id, label, at, ttl_ms },

@@ -1,0 +1,91 @@
+//! `/v1/seal-rules` and `/v1/seals`
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{DocKey, Index, Revision, Timestamp, limits::MAX_REVISION, record::Delete};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{ListedDocument, SearchFilter};
+
+/// `POST /v1/seal-rules`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SealRuleRequest {
+    pub filter: SearchFilter,
+}
+
+/// Seals every filing that the keyword index receives and that matches.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SealRule {
+    pub id: String,
+    pub filter: SearchFilter,
+    #[schema(value_type = String, format = DateTime)]
+    pub created: Timestamp,
+    /// The matching filings that came before the rule have all been sealed.
+    pub swept: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SealRuleResponse {
+    /// Until it is `swept`, send the request again.
+    pub rule: SealRule,
+    /// Those that this request sealed.
+    pub documents: Vec<ListedDocument>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SealRuleList {
+    /// Oldest first.
+    pub rules: Vec<SealRule>,
+}
+
+/// One index's highest delete of one document.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Seal {
+    #[schema(value_type = String)]
+    pub index: Index,
+    /// The first 16 bytes of the id's BLAKE3 hash, in hex. A cluster does not keep the ids of sealed documents.
+    pub key: String,
+    #[schema(value_type = u64)]
+    pub revision: Revision,
+}
+
+impl Seal {
+    pub fn new(index: Index, Delete { key, revision }: Delete) -> Self {
+        Self { index, key: format!("{:032x}", u128::from_be_bytes(key.0)), revision }
+    }
+
+    /// The delete that it stands for, or what is wrong with it.
+    pub fn delete(&self) -> Result<Delete, &'static str> {
+        let is_whole = self.key.len() == 32 && !self.key.starts_with('+');
+        let key = u128::from_str_radix(&self.key, 16).ok().filter(|_| is_whole);
+        let key = DocKey(key.ok_or("`key` must be 32 hex digits")?.to_be_bytes());
+        match self.revision.0 {
+            1..=MAX_REVISION => Ok(Delete { key, revision: self.revision }),
+            _ => Err("`revision` must be from 1 to 2^53-1"),
+        }
+    }
+}
+
+/// The query string of `GET /v1/seals`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SealQuery {
+    pub cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SealPage {
+    /// May be empty before the last page.
+    pub seals: Vec<Seal>,
+    /// Null after the last page.
+    pub cursor: Option<String>,
+}
+
+/// `POST /v1/seals`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SealImport {
+    pub seals: Vec<Seal>,
+}

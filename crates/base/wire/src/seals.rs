@@ -1,0 +1,102 @@
+//! Seal rules, which the keyword index's sequencer keeps.
+
+use std::{collections::BTreeMap, fmt, num::ParseIntError, str::FromStr, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Filter, Timestamp};
+
+use crate::Call;
+
+/// A hash of a rule's filter, so that a rule which is made twice is kept once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RuleId(u64);
+
+impl RuleId {
+    pub fn of(filter: &Filter) -> Self {
+        let encoded = postcard::to_stdvec(filter).expect("a filter is plain data");
+        Self(u64::from_le_bytes(
+            *blake3::hash(&encoded).as_bytes().first_chunk().expect("a hash has 32 bytes"),
+        ))
+    }
+}
+
+impl fmt::Display for RuleId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for RuleId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// Names a set of rules. It depends on the set alone, so it keeps its meaning even if a forced recovery takes the
+/// log back. The default is that of no rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RulesVersion(u64);
+
+impl RulesVersion {
+    /// Accounts for a rule that was added or lifted.
+    pub fn toggle(&mut self, rule: RuleId) {
+        self.0 ^= rule.0;
+    }
+}
+
+/// Seals every filing whose fields match, when the keyword index receives it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rule {
+    pub filter: Arc<Filter>,
+    pub created: Timestamp,
+    /// The matching filings that the index had before the rule have all been sealed.
+    pub swept: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RuleBook {
+    pub version: RulesVersion,
+    pub rules: BTreeMap<RuleId, Rule>,
+    /// Differs after any change, so that a caller who has the book is not sent it again. 0 for an empty book.
+    pub edition: u64,
+}
+
+impl RuleBook {
+    /// Whether any rule matches a document's fields, which are a JSON object.
+    pub fn seals(&self, fields: &str) -> bool {
+        if self.rules.is_empty() {
+            return false;
+        }
+        let fields = serde_json::from_str(fields).unwrap_or_default();
+        self.rules.values().any(|rule| rule.filter.matches(&fields))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RuleChange {
+    /// Leaves a rule that exists as it is. A new one is dated now, unless `created` says otherwise.
+    Add {
+        filter: Arc<Filter>,
+        created: Option<Timestamp>,
+    },
+    /// Names when the rule was made, since a sweep says nothing of a rule that was lifted and made again.
+    MarkSwept {
+        rule: RuleId,
+        created: Timestamp,
+    },
+    Lift(RuleId),
+}
+
+/// Asks the keyword index's leader for its rules. The reply covers every change that has been acknowledged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRules {
+    pub known_edition: u64,
+}
+
+impl Call for GetRules {
+    const METHOD: u16 = 340;
+    /// `None` if the caller's edition is the newest.
+    type Reply = Option<RuleBook>;
+}

@@ -1,0 +1,84 @@
+//! The routes for seal rules, and for carrying seals to another cluster.
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::{Path, Query, Request, State},
+    routing::{delete, get},
+};
+use serde_json::json;
+use tidemark_api as api;
+use tidemark_core::Index;
+use tidemark_env::Lane;
+use tracing::Instrument;
+
+use super::{
+    Service,
+    routes::{Answer, Shared, caller, done, to_json},
+};
+use crate::keys::Role;
+
+pub fn routes() -> Router<Arc<Service>> {
+    Router::new()
+        .route("/v1/seal-rules", get(seal_rules).post(add_seal_rule))
+        .route("/v1/seal-rules/{id}", delete(lift_seal_rule))
+        .route("/v1/seals", get(export_seals).post(import_seals))
+}
+
+/// Makes a seal rule if it is new, and seals a page of the filings that already match.
+#[utoipa::path(
+    post, path = "/v1/seal-rules", request_body = api::SealRuleRequest,
+    responses((status = 200, description = "The rule is in force", body = api::SealRuleResponse))
+)]
+async fn add_seal_rule(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Write(Index::Keyword)).await?;
+    let rule = service.parse(body).await?;
+    done(&service.gateway.add_seal_rule(rule).instrument(caller(&key)).await?)
+}
+
+/// Lists the seal rules.
+#[utoipa::path(
+    get, path = "/v1/seal-rules", responses((status = 200, description = "The rules", body = api::SealRuleList))
+)]
+async fn seal_rules(State(service): Shared, request: Request) -> Answer {
+    service.allow(&request, &[Role::Admin])?;
+    service.answer(to_json(&service.gateway.seal_rules().await?))
+}
+
+/// Lifts a seal rule. What it has sealed stays sealed.
+#[utoipa::path(
+    delete, path = "/v1/seal-rules/{id}", params(("id" = String, Path)),
+    responses((status = 200, description = "The rule that was lifted", body = api::SealRule))
+)]
+async fn lift_seal_rule(State(service): Shared, Path(id): Path<String>, request: Request) -> Answer {
+    let key = service.allow(&request, &[Role::Admin])?;
+    done(&service.gateway.lift_seal_rule(&id).instrument(caller(&key)).await?)
+}
+
+/// Lists every index's deletes.
+#[utoipa::path(
+    get, path = "/v1/seals", params(api::SealQuery),
+    responses((status = 200, description = "One page", body = api::SealPage))
+)]
+async fn export_seals(
+    State(service): Shared,
+    Query(query): Query<api::SealQuery>,
+    request: Request,
+) -> Answer {
+    service.allow(&request, &[Role::Admin])?;
+    let page = service.gateway.export_seals(query).await?;
+    service.answer(service.gateway.env().run(Lane::Heavy, move || to_json(&page)).await)
+}
+
+/// Saves deletes that another cluster listed.
+#[utoipa::path(
+    post, path = "/v1/seals", request_body = api::SealImport, responses((status = 200, description = "Saved"))
+)]
+async fn import_seals(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Admin).await?;
+    let import: api::SealImport = service.parse(body).await?;
+    let saved = import.seals.len();
+    service.gateway.import_seals(import).instrument(caller(&key)).await?;
+    done(&json!({ "saved": saved }))
+}

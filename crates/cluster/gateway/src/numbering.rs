@@ -1,0 +1,184 @@
+//! The commit numbers that clients see.
+//!
+//! A restored cluster has a history of its own, which starts at commit 1. An `at` is only three numbers, so one from
+//! the old cluster would name other views there, and give other hits. A restore therefore sets an offset that is above
+//! all of the old cluster's numbers. It is added here to every commit that goes out, and taken off each that comes in.
+//! Everything behind this module counts from 1. A cluster that was never restored has an offset of 0.
+
+use std::time::Duration;
+
+use tidemark_api::{
+    ApiError, DocumentQuery, DocumentResponse, ErrorCode, Hold, HoldList, HoldRequest, ReadRequest,
+    ReadResponse, SearchRequest, SearchResponse, Session, Stages, Status, WriteResponse,
+};
+use tidemark_core::{Commit, Commits, Index};
+
+use crate::{cluster::Cluster, error::unavailable};
+
+/// How long a gateway that has just started waits for its first barrier, which brings the offset.
+const FIRST_BARRIER_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Numbering {
+    pub offset: u64,
+}
+
+impl Numbering {
+    /// 0 stands for no commit, inside and out.
+    pub fn outer(self, commit: Commit) -> Commit {
+        if commit == Commit::ZERO { commit } else { Commit(commit.0 + self.offset) }
+    }
+
+    /// A session of the old cluster asks nothing of this one.
+    pub fn inner_session(self, session: Session) -> Session {
+        Session(session.0.map(|commit| Commit(commit.0.saturating_sub(self.offset))))
+    }
+
+    fn inner(self, index: Index, at: Commit) -> Result<Commit, ApiError> {
+        if (1..=self.offset).contains(&at.0) {
+            let message = format!(
+                "`at` names {index} commit {at}, which is from before this cluster was restored. A backup does not \
+                 keep old commits or holds. Ask again without `at`, or open the answer's receipt"
+            );
+            return Err(ApiError::new(ErrorCode::ViewExpired, message));
+        }
+        Ok(Commit(at.0.saturating_sub(self.offset)))
+    }
+
+    fn inner_at(self, at: Option<Commits>) -> Result<Option<Commits>, ApiError> {
+        at.map(|at| Commits::try_from_fn(|index| self.inner(index, at[index]))).transpose()
+    }
+
+    pub fn outward<T: Outgoing>(self, mut answer: T) -> T {
+        if self.offset > 0 {
+            answer.renumber(self);
+        }
+        answer
+    }
+}
+
+/// A request that names commits.
+pub trait Incoming: Sized {
+    fn inward(self, numbering: Numbering) -> Result<Self, ApiError>;
+}
+
+impl Incoming for SearchRequest {
+    fn inward(self, numbering: Numbering) -> Result<Self, ApiError> {
+        let session = self.session.map(|session| numbering.inner_session(session));
+        Ok(Self { at: numbering.inner_at(self.at)?, session, ..self })
+    }
+}
+
+impl Incoming for (Index, ReadRequest) {
+    fn inward(self, numbering: Numbering) -> Result<Self, ApiError> {
+        let (index, request) = self;
+        let at = request.at.map(|at| numbering.inner(index, at)).transpose()?;
+        let session = request.session.map(|session| numbering.inner_session(session));
+        Ok((index, ReadRequest { at, session, ..request }))
+    }
+}
+
+impl Incoming for DocumentQuery {
+    fn inward(self, numbering: Numbering) -> Result<Self, ApiError> {
+        Ok(Self { session: self.session.map(|session| numbering.inner_session(session)) })
+    }
+}
+
+impl Incoming for HoldRequest {
+    fn inward(self, numbering: Numbering) -> Result<Self, ApiError> {
+        Ok(Self { at: numbering.inner_at(self.at)?, ..self })
+    }
+}
+
+/// An answer, or a part of one, that names commits.
+pub trait Outgoing {
+    fn renumber(&mut self, numbering: Numbering);
+}
+
+/// Each type, with its fields that name commits.
+macro_rules! outgoing {
+    ($($answer:ty: $($field:tt),+;)*) => {$(
+        impl Outgoing for $answer {
+            fn renumber(&mut self, numbering: Numbering) {
+                $(self.$field.renumber(numbering);)+
+            }
+        }
+    )*};
+}
+
+outgoing! {
+    Commits: keyword, dense, token;
+    Session: 0;
+    tidemark_api::Stage: commit, deletes_through;
+    Stages: keyword, dense, token;
+    SearchResponse: stages, session;
+    DocumentResponse: stages, session;
+    ReadResponse: commit, session;
+    WriteResponse: commit, session;
+    Hold: at;
+    tidemark_api::IndexStatus: saved_commit, readable_commit, oldest_commit;
+}
+
+impl Outgoing for Commit {
+    fn renumber(&mut self, numbering: Numbering) {
+        *self = numbering.outer(*self);
+    }
+}
+
+impl Outgoing for HoldList {
+    fn renumber(&mut self, numbering: Numbering) {
+        self.holds.iter_mut().for_each(|hold| hold.renumber(numbering));
+    }
+}
+
+impl Outgoing for Status {
+    fn renumber(&mut self, numbering: Numbering) {
+        Index::ALL.into_iter().for_each(|index| self.indexes[index].renumber(numbering));
+    }
+}
+
+impl<T: Outgoing> Outgoing for Result<T, ApiError> {
+    fn renumber(&mut self, numbering: Numbering) {
+        let error = match self {
+            Ok(answer) => return answer.renumber(numbering),
+            Err(error) => error,
+        };
+        if let Some(stages) = &mut error.stages {
+            stages.renumber(numbering);
+        }
+        if error.message.contains(" commit ") {
+            error.message +=
+                &format!(". This cluster was restored: add {} to these commits", numbering.offset);
+        }
+    }
+}
+
+impl Cluster {
+    /// As of the latest barrier.
+    pub fn numbering(&self) -> Numbering {
+        self.waves.seen().map(|seen| seen.numbering).unwrap_or_default()
+    }
+
+    /// For a call that passes no barrier of its own.
+    pub async fn known_numbering(&self) -> Result<Numbering, ApiError> {
+        if self.waves.seen().is_none() {
+            self.waves.pass_within(FIRST_BARRIER_PATIENCE).await.ok_or_else(|| self.waves.no_barrier())?;
+        }
+        Ok(self.numbering())
+    }
+
+    /// Makes a call with the request's commits counted from 1, and gives its answer the numbers that clients see.
+    pub async fn numbered<R: Incoming, T: Outgoing, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        request: R,
+        call: impl FnOnce(R) -> F,
+    ) -> Result<T, ApiError> {
+        let numbering = self.numbering();
+        let answer = call(request.inward(numbering)?).await;
+        // The call's own barrier may have been the first to bring the offset.
+        if self.numbering() != numbering {
+            return Err(unavailable("this gateway has just learnt that the cluster was restored; try again"));
+        }
+        numbering.outward(answer)
+    }
+}

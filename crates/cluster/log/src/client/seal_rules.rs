@@ -1,0 +1,40 @@
+//! Reading and changing the seal rules.
+
+use std::sync::Arc;
+
+use tidemark_core::{CommitStamp, Index};
+use tidemark_wire::{
+    Refusal,
+    log::Action,
+    seals::{GetRules, RuleBook, RuleChange},
+};
+use tokio::time::Instant;
+
+use super::{LogClient, LogError};
+
+impl LogClient {
+    /// The rules, with every change that has been acknowledged.
+    pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<RuleBook>, Refusal> {
+        let known = self.last_seal_rules();
+        let request = GetRules { known_edition: known.edition };
+        let Some(newer) = self.ask_leader(Index::Keyword, &request, deadline).await.reply? else {
+            return Ok(known);
+        };
+        let newer = Arc::new(newer);
+        *self.rule_book.lock() = newer.clone();
+        Ok(newer)
+    }
+
+    /// The rules as this client last read them, which may be out of date.
+    pub fn last_seal_rules(&self) -> Arc<RuleBook> {
+        self.rule_book.lock().clone()
+    }
+
+    pub async fn change_seal_rules(
+        &self,
+        change: RuleChange,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        self.order(Index::Keyword, Action::ChangeRules(change), deadline).await
+    }
+}

@@ -1,0 +1,120 @@
+//! `tidemark seals`: listing and lifting rules, and carrying seals and rules to another cluster.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use tidemark_client::{
+    Client, ClientOptions,
+    api::{SealImport, SealRule, SealRuleList},
+};
+use tidemark_core::limits::MAX_BATCH_OPS;
+
+use super::{
+    output::{Format, count, table},
+    seal::{add_rule, patiently},
+    seal_file::{self, Entry, Totals},
+};
+
+/// The rules that an import makes at once. They share commits.
+const RULES_AT_ONCE: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the rules that `seal --where … --forever` has left
+    Rules,
+    /// Stop a rule from sealing later filings. What it has sealed stays sealed
+    Lift {
+        #[arg(value_name = "RULE")]
+        id: String,
+    },
+    /// Write every seal and rule to a file
+    Export { file: PathBuf },
+    /// Add the seals and rules of such a file to this cluster. It is safe to run again
+    Import { file: PathBuf },
+}
+
+pub async fn run(Args { command, format, client }: Args) -> Result<()> {
+    let client = Client::new(&client)?;
+    let did = |verb| {
+        move |it: &Totals| format!("{verb} {} and {}.", count(it.seals, "delete"), count(it.rules, "rule"))
+    };
+    match command {
+        Command::Rules => {
+            format.print(&SealRuleList { rules: client.seal_rules().await? }, |list| describe(&list.rules))
+        }
+        Command::Lift { id } => format.print(&client.lift_seal_rule(&id).await?, |rule| {
+            format!("Lifted rule {}, {}. What it has sealed stays sealed.", rule.id, json(&rule.filter))
+        }),
+        Command::Export { file } => {
+            let totals = export(&client, seal_file::Writer::create(&file)?).await;
+            format.print(&totals.context("nothing was exported")?, did("Exported"))
+        }
+        Command::Import { file } => {
+            let totals = seal_file::check(&file).context("nothing was imported")?;
+            let imported = import(&client, seal_file::entries(&file)?).await;
+            imported.context("the import did not finish; run it again")?;
+            format.print(&totals, did("Imported"))
+        }
+    }
+}
+
+async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> {
+    for rule in patiently(async || client.seal_rules().await).await? {
+        file.add(Entry::Rule(rule.filter))?;
+    }
+    let mut cursor = None;
+    loop {
+        let page = patiently(async || client.export_seals(cursor.as_deref()).await).await?;
+        page.seals.into_iter().try_for_each(|seal| file.add(Entry::Seal(seal)))?;
+        cursor = page.cursor;
+        if cursor.is_none() {
+            return file.finish();
+        }
+    }
+}
+
+/// The rules come last, so that their sweeps find only what the seals have left.
+async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<()> {
+    let (mut filters, mut batch) = (Vec::new(), SealImport { seals: Vec::new() });
+    for entry in entries {
+        match entry? {
+            Entry::Rule(filter) => filters.push(filter),
+            Entry::Seal(seal) => batch.seals.push(seal),
+            Entry::TidemarkSeals(_) | Entry::End(_) => {}
+        }
+        if batch.seals.len() == MAX_BATCH_OPS {
+            patiently(async || client.import_seals(&batch).await).await?;
+            batch.seals.clear();
+        }
+    }
+    patiently(async || client.import_seals(&batch).await).await?;
+    let rules = stream::iter(filters).map(|filter| add_rule(client, filter, |_| {}));
+    Ok(rules.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect().await?)
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("a filter is plain data")
+}
+
+fn describe(rules: &[SealRule]) -> String {
+    if rules.is_empty() {
+        return "There are no seal rules.".into();
+    }
+    let row = |rule: &SealRule| {
+        let swept = if rule.swept { "yes" } else { "no: run its seal again" };
+        [rule.id.clone(), rule.created.to_string(), swept.into(), json(&rule.filter)]
+    };
+    table(["rule", "created", "swept", "filter"], rules.iter().map(row))
+}
