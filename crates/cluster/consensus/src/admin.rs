@@ -108,7 +108,7 @@ pub(crate) async fn change_voters(
             answers.values().flat_map(|held| &held.rosters).flat_map(|roster| &roster.members).cloned(),
         );
         if let Some((leader, _)) = answers.iter().find(|(_, held)| held.leading) {
-            match rpc.call(leader, &request, deadline).await {
+            match call(rpc, leader, &request, deadline).await {
                 Ok(()) => return Ok(()),
                 Err(error) => cause = error.to_string(),
             }
@@ -128,8 +128,9 @@ async fn ask_all(
 ) -> Answers {
     let deadline = deadline.min(Instant::now() + ROLL_CALL_TIMEOUT);
     let request = &Envelope::from_operator(group, RollCall);
-    let ask =
-        |node: Address| async move { rpc.call(&node, request, deadline).await.ok().map(|held| (node, held)) };
+    let ask = |node: Address| async move {
+        call(rpc, &node, request, deadline).await.ok().map(|held| (node, held))
+    };
     let mut asked: FuturesUnordered<_> = nodes.iter().cloned().map(ask).collect();
     let mut answers = Answers::new();
     while !enough(&answers)
@@ -181,7 +182,7 @@ async fn insist<M: Message>(
 ) -> Result<M::Reply, AdminError> {
     let request = Envelope::from_operator(group, message);
     loop {
-        match rpc.call(node, &request, deadline).await {
+        match call(rpc, node, &request, deadline).await {
             Ok(reply) => return Ok(reply),
             Err(error)
                 if Instant::now() >= deadline || matches!(error, CallError::Refused(Refusal::Invalid(_))) =>
@@ -191,4 +192,13 @@ async fn insist<M: Message>(
             Err(_) => sleep(RETRY_PAUSE).await,
         }
     }
+}
+
+async fn call<M: Message>(
+    rpc: &Rpc,
+    node: &Address,
+    request: &Envelope<M>,
+    deadline: Instant,
+) -> Result<M::Reply, CallError> {
+    Ok(rpc.call(node, request, deadline).await?.reply?)
 }

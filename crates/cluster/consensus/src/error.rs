@@ -16,6 +16,14 @@ pub struct OpenError {
     pub cause: StateFileError,
 }
 
+/// Two processes advertise one address, and this is not the one that is reached there.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "another running node answers at {0}, which this node advertises, so this one is refused; if this machine \
+     is a copy of that one, give it its own --advertise address and an empty data folder"
+)]
+pub struct AddressTaken(pub Address);
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
     /// The command was certainly not saved.

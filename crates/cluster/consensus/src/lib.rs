@@ -9,6 +9,7 @@
 
 mod admin;
 mod barrier;
+mod claims;
 mod clock;
 mod error;
 mod format;
@@ -25,7 +26,7 @@ mod voter;
 pub use admin::{create, force_recovery};
 pub use barrier::{Barrier, Passed};
 pub use clock::VoterClocks;
-pub use error::{AdminError, BarrierError, OpenError, ProposeError};
+pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError};
 pub use format::FormatError;
 pub use group::{Group, GroupId, Position, StateMachine, Status};
 pub use raft::Retention;

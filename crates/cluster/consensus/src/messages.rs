@@ -11,11 +11,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 
 use tidemark_core::{Allowances, PerIndex, Timestamp};
-use tidemark_wire::{Address, Call, Link};
+use tidemark_wire::{Address, Call, Link, Refusal};
 
 use crate::{
     GroupId,
     barrier::Knowledge,
+    claims::{Claim, Known},
     raft::{Ballot, LogId, SnapshotMeta, Types, Vote},
     recovery::Holding,
 };
@@ -45,24 +46,37 @@ pub(crate) trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
 pub(crate) struct Envelope<M> {
     pub group: GroupId,
     /// The sending replica. An operator's command has none.
-    pub from: Option<Address>,
+    pub from: Option<(Address, Claim)>,
+    /// Of the group's members and the receiver.
+    pub claims: Known,
     pub lineage: Option<Lineage>,
     pub message: M,
 }
 
 impl<M> Envelope<M> {
     pub fn from_operator(group: GroupId, message: M) -> Self {
-        Self { group, from: None, lineage: None, message }
+        Self { group, from: None, claims: Known::new(), lineage: None, message }
     }
 }
 
 impl<M: Message> Call for Envelope<M> {
     const METHOD: u16 = M::METHOD;
-    type Reply = M::Reply;
+    type Reply = Response<M::Reply>;
 
     fn link(&self) -> Link {
         M::LINK
     }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Response<R> {
+    /// The answering replica's own.
+    pub claim: Claim,
+    /// Of the group's members and the caller.
+    pub claims: Known,
+    /// The replica called the sender's address, and reached another process.
+    pub found_rival: bool,
+    pub reply: Result<R, Refusal>,
 }
 
 macro_rules! messages {
@@ -180,6 +194,8 @@ pub(crate) struct Ask;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub clock: Timestamp,
+    /// Of the voters.
+    pub claims: Known,
     /// None for a sequencer that has not recovered.
     pub indexes: PerIndex<Option<Knowledge>>,
     /// As of each index's stamp.
@@ -189,4 +205,23 @@ pub(crate) struct Answer {
 impl Call for Ask {
     const METHOD: u16 = 130;
     type Reply = Answer;
+}
+
+/// Asks who answers at an address, and its time. Voters greet each other all the while.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Greet {
+    pub from: Address,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Greeting {
+    pub clock: Timestamp,
+    pub claim: Claim,
+    /// Of the voters.
+    pub claims: Known,
+}
+
+impl Call for Greet {
+    const METHOD: u16 = 131;
+    type Reply = Greeting;
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::future::{join_all, try_join_all};
@@ -14,22 +15,22 @@ use tidemark_wire::Address;
 use tokio::time::Instant;
 
 use crate::{
-    AdminError, Group, GroupId, OpenError, Retention, StateMachine, admin,
+    AddressTaken, AdminError, Group, GroupId, OpenError, Retention, StateMachine, admin,
+    claims::Claims,
     clock::{self, Clocks},
-    messages::{Answer, Ask},
-    replica::{self, Replica},
+    messages::{Answer, Ask, Greet, Greeting},
+    replica::{self, Host, Replica},
     storage::Storage,
 };
+
+const OWN_GREETING_PAUSE: Duration = Duration::from_secs(2);
 
 /// Every log node runs one, and hosts all four groups on it. A spare's replicas idle until it is made a voter.
 #[derive(Clone)]
 pub struct Voter(Arc<Parts>);
 
 struct Parts {
-    env: Env,
-    rpc: Rpc,
-    me: Address,
-    retention: Retention,
+    host: Host,
     replicas: RwLock<BTreeMap<GroupId, Arc<Replica>>>,
     clocks: Clocks,
 }
@@ -41,21 +42,23 @@ impl Voter {
     }
 
     pub fn with_retention(env: Env, rpc: Rpc, me: Address, retention: Retention) -> Self {
-        let parts = Parts { env, rpc, me, retention, replicas: RwLock::default(), clocks: Clocks::default() };
-        let voter = Self(Arc::new(parts));
-        voter.0.env.spawn(voter.clone().compare_clocks());
+        let claims = Arc::new(Claims::new(&env, me.clone()));
+        let host = Host { env: env.clone(), rpc, me, claims, greetings: Arc::default(), retention };
+        let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
+        env.spawn(voter.clone().greet_voters());
+        env.spawn(voter.clone().greet_own_address());
         voter
     }
 
     /// Opens a group's files and returns at once; the replica recovers in the background. Damaged files are
     /// moved to `raft/<group>.aside`, and the replica starts as if its disk were empty.
     pub async fn host<M: StateMachine>(&self, group: GroupId, initial: M) -> Result<Group<M>, OpenError> {
-        let Parts { env, rpc, me, retention, replicas, .. } = &*self.0;
+        let Parts { host, replicas, .. } = &*self.0;
         assert!(self.replica(group).is_none(), "the {group} group is already hosted");
         let state = Arc::new(RwLock::new(initial));
-        let storage = Storage::open(env, group, state.clone(), retention.segment_bytes).await;
+        let storage = Storage::open(&host.env, group, state.clone(), host.retention.segment_bytes).await;
         let storage = storage.map_err(|cause| OpenError { group, cause })?;
-        let replica = Replica::start(env.clone(), rpc.clone(), me.clone(), group, storage, *retention);
+        let replica = Replica::start(host.clone(), group, storage);
         replicas.write().insert(group, replica.clone());
         Ok(Group { replica, state })
     }
@@ -64,21 +67,26 @@ impl Voter {
     pub fn routes(&self, router: &Router) {
         replica::routes(self, router);
         let voter = self.clone();
+        router.route(move |Greet { from }, _| std::future::ready(Ok(voter.greeted(from))));
+        let voter = self.clone();
         router.route(move |_: Ask, _| {
-            let mut answer = Answer { clock: voter.0.env.now(), ..Answer::default() };
+            let mut answer = Answer { clock: voter.0.host.env.now(), ..Answer::default() };
             for index in Index::ALL {
                 let replica = voter.replica(GroupId::Sequencer(index));
                 if let Some((known, allowances)) = replica.and_then(|replica| replica.knowledge()) {
                     (answer.indexes[index], answer.allowances[index]) = (Some(known), allowances);
                 }
             }
+            let rosters = answer.indexes.values().flatten().map(|known| &known.roster);
+            let voters: BTreeSet<_> = rosters.flat_map(|roster| roster.halves.iter().flatten()).collect();
+            answer.claims = voter.0.host.claims.about(voters);
             std::future::ready(Ok(answer))
         });
     }
 
     /// The voters' wall clocks, or `None` unless a majority has been heard lately.
     pub fn clocks(&self) -> Option<crate::VoterClocks> {
-        self.0.clocks.read(&self.voters(), &self.0.me, self.0.env.now())
+        self.0.clocks.read(&self.voters(), &self.0.host.me, self.0.host.env.now())
     }
 
     /// The id that [`crate::create`] gave the cluster, once this node has belonged to it.
@@ -90,6 +98,14 @@ impl Voter {
         GroupId::ALL
             .iter()
             .all(|&group| self.replica(group).is_some_and(|replica| replica.status.borrow().ready))
+    }
+
+    /// Completes if another process turns out to have this node's address. This one is then never heard, and
+    /// should exit.
+    pub async fn refused(&self) -> AddressTaken {
+        let Host { me, claims, .. } = &self.0.host;
+        let _ = claims.address_is_taken.subscribe().wait_for(|is_taken| *is_taken).await;
+        AddressTaken(me.clone())
     }
 
     /// False while a write to any group's log fails or hangs.
@@ -105,7 +121,7 @@ impl Voter {
         deadline: Instant,
     ) -> Result<(), AdminError> {
         let nodes = &self.voters() | &target;
-        let change = |group| admin::change_voters(&self.0.rpc, group, &nodes, &target, deadline);
+        let change = |group| admin::change_voters(&self.0.host.rpc, group, &nodes, &target, deadline);
         try_join_all(GroupId::ALL.map(change)).await.map(drop)
     }
 
@@ -127,17 +143,44 @@ impl Voter {
         self.replicas().iter().flat_map(|replica| replica.roster().voters()).collect()
     }
 
-    async fn compare_clocks(self) {
+    /// Compares clocks and claims with the other voters, which also shows them that they can be called.
+    async fn greet_voters(self) {
         loop {
             let deadline = Instant::now() + clock::INTERVAL;
-            let Parts { rpc, me, clocks, .. } = &*self.0;
-            let ask = |voter: Address| async move {
-                if let Ok(answer) = rpc.call(&voter, &Ask, deadline).await {
-                    clocks.note(voter, answer.clock);
+            let Parts { host: Host { rpc, me, claims, .. }, clocks, .. } = &*self.0;
+            let greet = |voter: Address| async move {
+                if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
+                    claims.learn(greeting.claims);
+                    clocks.note(voter, greeting.clock);
                 }
             };
-            join_all(self.voters().into_iter().filter(|voter| voter != me).map(ask)).await;
+            join_all(self.voters().into_iter().filter(|voter| voter != me).map(greet)).await;
             tokio::time::sleep_until(deadline).await;
         }
+    }
+
+    /// Finds a rival that no other voter would: that of a sole voter or of a spare. Some networks don't let a
+    /// machine call its own advertised address, so silence means nothing.
+    async fn greet_own_address(self) {
+        let Host { rpc, me, claims, .. } = &self.0.host;
+        loop {
+            tokio::time::sleep(OWN_GREETING_PAUSE).await;
+            let deadline = Instant::now() + OWN_GREETING_PAUSE;
+            if let Ok(greeting) = rpc.call(me, &Greet { from: me.clone() }, deadline).await {
+                if !greeting.claim.is_of_same_process(*claims.own.borrow()) {
+                    claims.note_rival();
+                }
+                return;
+            }
+        }
+    }
+
+    fn greeted(&self, from: Address) -> Greeting {
+        let Host { env, claims, greetings, .. } = &self.0.host;
+        let voters = self.voters();
+        let mut greetings = greetings.lock();
+        greetings.retain(|node, _| voters.contains(node));
+        greetings.insert(from, Instant::now());
+        Greeting { clock: env.now(), claim: *claims.own.borrow(), claims: claims.about(&voters) }
     }
 }

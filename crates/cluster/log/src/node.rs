@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_consensus::{Group, GroupId, Retention, Voter};
+use tidemark_consensus::{AddressTaken, Group, GroupId, Retention, Voter};
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::Env;
 use tidemark_map::{Keeper, MapClient};
@@ -81,6 +81,11 @@ impl LogNode {
         let node = Self { env: env.clone(), map, voter };
         env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }));
         Ok(node)
+    }
+
+    /// Completes if another process turns out to have this node's address, after which this one should exit.
+    pub async fn refused(&self) -> AddressTaken {
+        self.voter.refused().await
     }
 
     /// Hands over the groups that this node leads, so that a planned stop costs no election.

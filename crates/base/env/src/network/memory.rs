@@ -47,6 +47,8 @@ struct Conditions {
     isolated: BTreeSet<String>,
     /// Nodes that can call others, but can't be called.
     deaf: BTreeSet<String>,
+    /// By caller and address.
+    redirects: BTreeMap<(String, String), String>,
     delay: Duration,
     /// Added to what these nodes send.
     extra_delays: BTreeMap<String, Duration>,
@@ -94,6 +96,12 @@ impl MemoryNetwork {
         self.conditions.send_modify(|conditions| conditions.deaf.extend([address.into()]));
     }
 
+    /// New connections that `caller` makes to `address` go to the node at `target`.
+    pub fn redirect(&self, caller: &str, address: &str, target: &str) {
+        let route = ((caller.into(), address.into()), target.into());
+        self.conditions.send_modify(|conditions| conditions.redirects.extend([route]));
+    }
+
     /// Ends one cut.
     pub fn mend(&self, from: &str, to: &str) {
         self.conditions.send_modify(|conditions| conditions.cuts.retain(|cut| cut.0 != from || cut.1 != to));
@@ -112,7 +120,7 @@ impl MemoryNetwork {
         self.conditions.send_modify(|conditions| conditions.extra_delays.extend([(address.into(), delay)]));
     }
 
-    /// Ends every cut, isolation and extra delay.
+    /// Ends every cut, isolation, redirection and extra delay.
     pub fn heal(&self) {
         self.conditions.send_modify(|conditions| {
             *conditions = Conditions { delay: conditions.delay, ..Conditions::default() }
@@ -205,6 +213,8 @@ impl Network for Endpoint {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
         Box::pin(async move {
             let (network, from, to) = (self.network.clone(), self.address.clone(), address.to_owned());
+            let target = network.conditions.borrow().redirects.get(&(from.clone(), to.clone())).cloned();
+            let to = target.unwrap_or(to);
             network.passable(&from, &to, End::Server).await;
             network.passable(&to, &from, End::Client).await;
             self.check_alive()?;
@@ -214,7 +224,7 @@ impl Network for Endpoint {
             let accept =
                 |node: &Node| node.listener.as_ref()?.try_send(server).ok().map(|()| node.killed.clone());
             let server_killed =
-                network.nodes.lock().get(address).and_then(accept).ok_or(ErrorKind::ConnectionRefused)?;
+                network.nodes.lock().get(&to).and_then(accept).ok_or(ErrorKind::ConnectionRefused)?;
             let client_killed = self.killed.clone();
             tokio::spawn(async move {
                 let (from_client, to_client) = tokio::io::split(client_wire);

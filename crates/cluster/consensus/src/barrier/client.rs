@@ -13,7 +13,7 @@ use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::{Passed, rule};
+use super::{Knowledge, Passed, rule};
 use crate::{
     BarrierError,
     messages::{Answer, Ask},
@@ -94,10 +94,14 @@ impl Barrier {
         answers: &BTreeMap<Address, Answer>,
         started: Instant,
     ) -> Result<Passed, BarrierError> {
+        let claims = || answers.values().flat_map(|answer| &answer.claims);
+        let counts = |(node, known): &(&Address, &Knowledge)| {
+            claims().all(|(address, claim)| address != *node || *claim <= known.claim)
+        };
         let settled = PerIndex::try_from_fn(|index| {
             let known =
                 answers.iter().filter_map(|(node, answer)| Some((node, answer.indexes[index].as_ref()?)));
-            rule::settle(&known.collect::<Vec<_>>()).ok_or(BarrierError { index })
+            rule::settle(&known.filter(counts).collect::<Vec<_>>()).ok_or(BarrierError { index })
         })?;
         let voters: BTreeSet<_> = settled.values().flat_map(|(_, known)| known.roster.voters()).collect();
         let clocks = voters.iter().filter_map(|voter| Some(answers.get(voter)?.clock)).collect();

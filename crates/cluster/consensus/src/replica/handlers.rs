@@ -9,12 +9,12 @@ use tidemark_rpc::Router;
 use tidemark_wire::{Address, Refusal};
 use tokio::time::Instant;
 
-use super::{Replica, Running, lifecycle::Order};
+use super::{Replica, Running, lifecycle::Order, speaking::Unheard};
 use crate::{
     Voter,
     messages::{
-        Admit, Canvass, ChangeVoters, Confirm, Envelope, Force, Found, Lineage, Message, Rejection, RollCall,
-        SnapshotPart,
+        Admit, Canvass, ChangeVoters, Confirm, Envelope, Force, Found, Lineage, Message, Rejection, Response,
+        RollCall, SnapshotPart,
     },
     raft::{self, LogId, Snapshot, Types},
     recovery::Holding,
@@ -39,14 +39,27 @@ where
 {
     let voter = voter.clone();
     router.route(move |envelope: Envelope<M>, context| {
-        let Envelope { group, from, lineage, message } = envelope;
+        let Envelope { group, from, claims, lineage, message } = envelope;
         let replica = voter.replica(group).ok_or_else(|| not_ready("the node is starting"));
         // Only Raft's core draws random numbers, so any seed will do here.
         raft::seeded(0, async move {
             let replica = replica?;
-            from.iter().for_each(|from| replica.note_contact(from));
-            lineage.into_iter().for_each(|lineage| replica.note_lineage(lineage));
-            handle(Request { replica, from, lineage, deadline: context.deadline }, message).await
+            let (claim, deadline) = (replica.claim(), context.deadline);
+            replica.claims.learn(claims);
+            let heard = match &from {
+                Some((sender, claim)) => replica.check_claim(sender, *claim, deadline).await,
+                None => Ok(()),
+            };
+            let (from, found_rival) = (from.map(|(sender, _)| sender), heard == Err(Unheard::Rival));
+            let reply = async {
+                heard?;
+                from.iter().for_each(|from| replica.note_contact(from));
+                lineage.into_iter().for_each(|lineage| replica.note_lineage(lineage));
+                handle(Request { replica: replica.clone(), from: from.clone(), lineage, deadline }, message)
+                    .await
+            };
+            let reply = reply.await;
+            Ok(Response { claim, claims: replica.claims_for(from.as_ref()), found_rival, reply })
         })
     });
 }

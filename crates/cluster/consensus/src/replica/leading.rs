@@ -26,6 +26,10 @@ const CONFIRM_RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// hold up roll calls.
 const ABANDONED_CHANGE: Duration = Duration::from_secs(5);
 
+/// A leader that no quorum has called for this many heartbeats hands over. They are counted, not timed, so that a
+/// pause of its own is not taken for that.
+const UNCALLED_ROUNDS: u32 = 10;
+
 type Written = Result<ClientWriteResponse<Types>, RaftError<Types, ClientWriteError<Types>>>;
 
 impl Replica {
@@ -158,8 +162,10 @@ impl Replica {
 
     /// The upkeep that openraft leaves to its user.
     pub(super) async fn tend(&self, raft: &Raft) -> Result<Infallible, Fatal<Types>> {
+        let mut uncalled_rounds = 0;
         loop {
             sleep(HEARTBEAT).await;
+            uncalled_rounds = if self.is_called_by_quorum() { 0 } else { uncalled_rounds + 1 };
             if self.storage.log.contents().bytes > self.retention.log_bytes {
                 raft.trigger().snapshot().await?;
                 let applied = self.storage.machine.applied().log_id.clone();
@@ -168,7 +174,7 @@ impl Replica {
             if self.status.borrow().leading.is_none() {
                 continue;
             }
-            if self.storage.log.is_stalled() {
+            if self.storage.log.is_stalled() || uncalled_rounds >= UNCALLED_ROUNDS {
                 let _ = timeout(2 * LEASE, self.hand_over()).await;
             } else if let Ok(last_asked) = self.changing_voters.try_lock()
                 && let roster = self.roster()
@@ -179,6 +185,14 @@ impl Replica {
                 let _ = self.take_step(voters, Instant::now() + 2 * LEASE).await;
             }
         }
+    }
+
+    /// A leader whose own calls are answered keeps its place in Raft, even if nobody can call it with a write.
+    fn is_called_by_quorum(&self) -> bool {
+        let (roster, greetings) = (self.roster(), self.greetings.lock());
+        roster.is_quorum(|voter| {
+            *voter == self.me || greetings.get(voter).is_some_and(|greeted| greeted.elapsed() < LEASE)
+        })
     }
 
     /// Asks the voter that is furthest along to lead, and waits until another node does.

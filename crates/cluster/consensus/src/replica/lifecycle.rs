@@ -15,6 +15,7 @@ use tokio::{
 use super::{Replica, Running};
 use crate::{
     Status,
+    claims::Claim,
     messages::{Force, Found, Lineage},
     network::Network,
     raft::{self, Ballot, Entry, HEARTBEAT, LEASE, LogId, Metrics, Name, Raft, Types, Vote},
@@ -32,6 +33,8 @@ pub(super) enum Order {
     Found(Found),
     Force(Force),
     GiveWayTo(Lineage),
+    /// Another process may have spoken for this address, so the replica may lack what was promised in its name.
+    Recover,
     Stop,
 }
 
@@ -57,10 +60,13 @@ impl Drop for CloseOnDrop<'_> {
 impl Replica {
     pub(super) async fn live(self: Arc<Self>, mut orders: mpsc::Receiver<(Order, oneshot::Sender<()>)>) {
         let _guard = CloseOnDrop(&self);
+        let mut own_claim = self.claims.own.subscribe();
         loop {
+            self.take_claim(*own_claim.borrow_and_update());
             let order = tokio::select! {
                 biased;
                 order = orders.recv() => order,
+                _ = own_claim.changed() => Some((Order::Recover, oneshot::channel().0)),
                 Err(error) = raft::seeded(self.env.random(), self.take_part()) => {
                     tracing::error!(group = %self.group, %error, "Raft stopped; starting it again");
                     None
@@ -77,12 +83,20 @@ impl Replica {
                 Order::Found(found) => self.found(found).await,
                 Order::Force(force) => self.force(force).await,
                 Order::GiveWayTo(lineage) => self.give_way_to(lineage).await,
+                Order::Recover => Ok(()),
                 Order::Stop => return,
             };
             if let Err(error) = outcome {
                 return tracing::error!(group = %self.group, %error, "the Raft log has closed");
             }
             let _ = done.send(());
+        }
+    }
+
+    fn take_claim(&self, claim: Claim) {
+        let mut state = self.state.lock();
+        if state.claim != claim {
+            (state.claim, state.incarnation) = (claim, self.env.random());
         }
     }
 

@@ -3,6 +3,7 @@
 mod handlers;
 mod leading;
 mod lifecycle;
+mod speaking;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +16,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use parking_lot::Mutex;
 use tidemark_core::{Allowances, Commit};
 use tidemark_env::Env;
-use tidemark_rpc::{CallError, Rpc};
+use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -26,7 +27,8 @@ use self::{handlers::ArrivingSnapshot, lifecycle::Order};
 use crate::{
     GroupId, Retention, Status,
     barrier::Knowledge,
-    messages::{Envelope, Lineage, Message},
+    claims::{Claim, Claims},
+    messages::Lineage,
     raft::{LogId, Raft},
     recovery::{Holding, Wait},
     roster::Roster,
@@ -36,6 +38,20 @@ use crate::{
 /// How long a roll call includes a node that is not known to be a member. Members call far more often.
 const CONTACT_MEMORY: Duration = Duration::from_secs(10);
 
+/// What a node's replicas share.
+#[derive(Clone)]
+pub(crate) struct Host {
+    pub env: Env,
+    pub rpc: Rpc,
+    pub me: Address,
+    pub claims: Arc<Claims>,
+    pub greetings: Arc<Greetings>,
+    pub retention: Retention,
+}
+
+/// When each node last greeted this one, which shows that it can call here.
+pub(crate) type Greetings = Mutex<BTreeMap<Address, Instant>>;
+
 pub(crate) struct Replica {
     pub group: GroupId,
     pub me: Address,
@@ -43,6 +59,8 @@ pub(crate) struct Replica {
     pub status: watch::Sender<Status>,
     env: Env,
     rpc: Rpc,
+    claims: Arc<Claims>,
+    greetings: Arc<Greetings>,
     retention: Retention,
     state: Mutex<State>,
     orders: mpsc::Sender<(Order, oneshot::Sender<()>)>,
@@ -55,6 +73,7 @@ pub(crate) struct Replica {
 
 struct State {
     incarnation: u64,
+    claim: Claim,
     /// None until recovery has found bounds.
     running: Option<Running>,
     /// The latest entry that recovery heard to be committed.
@@ -70,18 +89,17 @@ struct Running {
 }
 
 impl Replica {
-    pub fn start(
-        env: Env,
-        rpc: Rpc,
-        me: Address,
-        group: GroupId,
-        storage: Storage,
-        retention: Retention,
-    ) -> Arc<Self> {
+    pub fn start(host: Host, group: GroupId, storage: Storage) -> Arc<Self> {
+        let Host { env, rpc, me, claims, greetings, retention } = host;
         // Orders are rare, and a sender that finds no room waits or tries again.
         let (orders, queue) = mpsc::channel(1);
-        let state =
-            State { incarnation: env.random(), running: None, committed: None, contacts: BTreeMap::new() };
+        let state = State {
+            incarnation: env.random(),
+            claim: *claims.own.borrow(),
+            running: None,
+            committed: None,
+            contacts: BTreeMap::new(),
+        };
         let replica = Arc::new(Self {
             group,
             me,
@@ -89,6 +107,8 @@ impl Replica {
             status: watch::Sender::default(),
             env,
             rpc,
+            claims,
+            greetings,
             retention,
             state: Mutex::new(state),
             orders,
@@ -111,17 +131,6 @@ impl Replica {
 
     fn running(&self) -> Option<Running> {
         self.state.lock().running.clone()
-    }
-
-    pub async fn send<M: Message>(
-        &self,
-        to: &Address,
-        message: M,
-        deadline: Instant,
-    ) -> Result<M::Reply, CallError> {
-        let envelope =
-            Envelope { group: self.group, from: Some(self.me.clone()), lineage: self.lineage(), message };
-        self.rpc.call(to, &envelope, deadline).await
     }
 
     pub fn holding(&self) -> Holding {
@@ -155,6 +164,8 @@ impl Replica {
 
     /// This replica's part of a barrier, if it is ready.
     pub fn knowledge(&self) -> Option<(Knowledge, Arc<Allowances>)> {
+        // Read first: a replica stops being ready before it takes a new claim.
+        let claim = self.claim();
         // Held throughout, so that the storage can't be set aside meanwhile.
         let status = self.status.borrow();
         let log = self.storage.log.contents();
@@ -162,6 +173,7 @@ impl Replica {
         let unapplied = log.last().next_index().saturating_sub(applied.log_id.next_index());
         let lineage = log.head.lineage.filter(|_| status.ready)?;
         let known = Knowledge {
+            claim,
             lineage,
             applied: applied.log_id.next_index(),
             roster: applied.roster.clone(),

@@ -131,11 +131,13 @@ impl Cluster {
         cluster
     }
 
+    /// A capital letter is a second machine that advertises the address of the small one.
     pub async fn start(&self, names: &str) {
         for name in names.chars() {
             let env = self.testbed.env(&address(name));
             let (rpc, router) = (Rpc::new(env.clone()), Router::default());
-            let voter = Voter::with_retention(env, rpc.clone(), address(name), RETENTION);
+            let voter =
+                Voter::with_retention(env, rpc.clone(), address(name.to_ascii_lowercase()), RETENTION);
             voter.routes(&router);
             rpc.listen(&address(name), router).await.unwrap();
             for id in GroupId::ALL {
@@ -204,6 +206,10 @@ impl Cluster {
     /// One attempt at a write. Says whether it was acknowledged.
     pub async fn try_write(&self, padding: usize, deadline: Instant) -> bool {
         let Some(leader) = self.leader() else { return false };
+        self.try_write_through(leader, padding, deadline).await
+    }
+
+    pub async fn try_write_through(&self, leader: char, padding: usize, deadline: Instant) -> bool {
         let value = {
             let mut history = self.history.lock();
             history.values_sent += 1;

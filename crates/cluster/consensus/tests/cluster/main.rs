@@ -1,6 +1,7 @@
 //! The real code under faults, on simulated machines and paused time.
 
 mod barrier;
+mod clones;
 mod harness;
 mod membership;
 mod random_faults;

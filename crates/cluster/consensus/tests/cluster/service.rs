@@ -192,3 +192,20 @@ async fn no_state_of_the_group_makes_a_storm_of_calls() {
     cluster.start(&leader).await;
     check("recovering").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_can_call_but_not_be_called_hands_over_for_good() {
+    for seed in 0..6 {
+        let cluster = Cluster::new(seed, "abc").await;
+        let deaf = cluster.leader().unwrap();
+        cluster.testbed.network.deafen(&address(deaf));
+        pause(3_000).await;
+        for _ in 0..20 {
+            assert!(cluster.leader().is_some_and(|leader| leader != deaf), "{}", cluster.describe());
+            assert!(cluster.writes_within(500).await && cluster.pass(100).await.is_some());
+            pause(500).await;
+        }
+        cluster.testbed.network.heal();
+        cluster.settle("abc").await;
+    }
+}

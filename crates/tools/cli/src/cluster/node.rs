@@ -118,7 +118,10 @@ pub async fn run(args: Args) -> Result<()> {
         match args.role {
             Role::Log => {
                 let node = LogNode::start(env, rpc, &router, membership.clone()).await?;
-                stopping.await;
+                tokio::select! {
+                    () = stopping => {}
+                    refusal = node.refused() => return Err(refusal.into()),
+                }
                 let _ = tokio::time::timeout(HANDOVER_PATIENCE, node.stop()).await;
             }
             Role::Shard => tokio::select! {
