@@ -18,6 +18,7 @@ mod memory;
 mod models;
 mod promises;
 mod receipts;
+mod replays;
 mod restart;
 mod retention;
 mod scores;

@@ -136,7 +136,7 @@ async fn a_node_refuses_files_of_a_newer_format_and_leaves_them_intact() {
 }
 
 /// A node's address is its name, so a stored cluster can run only here.
-const STORED_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+pub const STORED_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const ANSWERS: &str = "answers.json";
 
 fn stored(version: &str) -> PathBuf {
@@ -144,7 +144,7 @@ fn stored(version: &str) -> PathBuf {
 }
 
 /// Also returns a socket that keeps other tests, in any process, off the stored addresses.
-async fn unpack(archive: &Path) -> (Cluster, TcpListener) {
+pub async fn unpack(archive: &Path) -> (Cluster, TcpListener) {
     let turn =
         eventually("the stored addresses are free", async || TcpListener::bind((STORED_HOST, 9999)).ok());
     let (turn, folder) = (turn.await, tempfile::tempdir().unwrap());

@@ -1,0 +1,240 @@
+//! A stored cluster that is large enough for a codebook replays its holds bit for bit.
+//!
+//! The release that made it recorded the answers. Its holds lie before, during and after a move of the dense rows
+//! from one codebook to the next, and documents were edited and sealed after them.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::{Value, json};
+use tidemark_local::{Layout, LocalCluster, Shape};
+use tidemark_wire::map::Settings;
+
+use crate::{
+    harness::*,
+    upgrades::{STORED_HOST, unpack},
+};
+
+const RECORD: &str = "record.json";
+/// Each of the two partitions gets the 16,384 rows that a codebook needs.
+const DOCUMENTS: usize = 34_000;
+const DIMS: usize = 64;
+const WORDS: &str = "court immunity qualified officer force excessive warrant search seizure appeal appealed \
+    appeals denied granted motion dismiss summary judgment contract breach damages patent license habeas \
+    capital sentence sentencing jury trial evidence hearsay witness statute claim claims the of and in to";
+
+fn archives() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/replayed")
+}
+
+/// What a recorded request is answered with, less what may change from one release to the next.
+async fn answer(cluster: &Cluster, path: &str, body: &Value) -> Value {
+    let mut answer = cluster.post(path, body.clone()).await.unwrap();
+    let Some(hits) = answer["hits"].as_array() else { return answer["documents"].take() };
+    let kept = |hit: &Value| ["id", "score", "scores", "revisions", "fields"].map(|key| hit[key].clone());
+    let left_out = INDEXES.map(|index| &answer["stages"][index]["left_out"]);
+    json!({"hits": hits.iter().map(kept).collect::<Vec<_>>(), "left_out": left_out})
+}
+
+#[tokio::test]
+async fn holds_around_a_codebooks_move_replay_bit_for_bit() {
+    for archive in fs::read_dir(archives()).unwrap() {
+        let (mut cluster, _turn) = unpack(&archive.unwrap().path()).await;
+        let record = fs::read(cluster.node("log-1").folder.with_file_name(RECORD)).unwrap();
+        let record: Vec<(String, Value, Value)> = serde_json::from_slice(&record).unwrap();
+        assert!(record.len() > 300);
+        // The second time, the files have been written by this version.
+        for _ in 0..2 {
+            cluster.start_stopped().await;
+            for (path, body, expected) in &record {
+                assert_eq!(answer(&cluster, path, body).await, *expected, "{path} {body}");
+            }
+            cluster.local.stop().await;
+        }
+    }
+}
+
+/// Small whole numbers, which keep the archive small.
+fn vector(topic: u64, random: &mut StdRng) -> Vec<i8> {
+    let mut centre = StdRng::seed_from_u64(topic);
+    (0..DIMS).map(|_| centre.random_range(-1..=1) + random.random_range(-1..=1)).collect()
+}
+
+fn tokens(count: usize, random: &mut StdRng) -> Vec<[i8; 4]> {
+    (0..count).map(|_| std::array::from_fn(|_| random.random_range(-2..=2))).collect()
+}
+
+fn words(count: usize, random: &mut StdRng) -> Vec<&'static str> {
+    let all: Vec<_> = WORDS.split_whitespace().collect();
+    (0..count).map(|_| *all.choose(random).unwrap()).collect()
+}
+
+/// Puts these documents, on topics from `first_topic` on, and returns a session that covers them.
+async fn put(
+    cluster: &Cluster,
+    indexes: &[&str],
+    numbers: &[usize],
+    revision: u64,
+    first_topic: u64,
+) -> Value {
+    let mut session = json!("0.0.0");
+    for &index in indexes {
+        for numbers in numbers.chunks(5000) {
+            let op = |&number: &usize| {
+                let random = &mut StdRng::seed_from_u64(number as u64 * 16 + revision);
+                let content = match index {
+                    "keyword" => json!({
+                        "text": format!("{}. {}.", words(3, random).join(" "), words(2 + number % 3, random).join(" ")),
+                        "fields": {"court": format!("ca{}", number % 16 * (number % 13) / 16), "year": 1980 + number % 40},
+                    }),
+                    "dense" => json!({"vector": vector(first_topic + number as u64 % 150, random)}),
+                    _ => json!({"tokens": tokens(1 + number % 2, random)}),
+                };
+                with(json!({"op": "put", "id": name(number), "revision": revision}), content)
+            };
+            let body = json!({"ops": numbers.iter().map(op).collect::<Vec<_>>(), "session": session});
+            session = cluster.try_write(index, body).await.unwrap()["session"].take();
+        }
+    }
+    session
+}
+
+/// Searches of every stage and kind.
+fn searches() -> Vec<Value> {
+    let random = &mut StdRng::seed_from_u64(1);
+    let search = |number: usize| {
+        let [a, b, c] = words(3, random)[..] else { unreachable!() };
+        let text = match number % 7 {
+            0 => format!("\"{a} {b}\" {c}"),
+            1 => format!("({a} OR {b}) AND {c}"),
+            2 => format!("sentenc! /s {a}"),
+            3 => format!("appeal! /2 {a} AND NOT {b}"),
+            _ => format!("{a} {b} {c}"),
+        };
+        let topic = [number as u64, 1000 + number as u64, 5000 + number as u64][number % 3];
+        let search = json!({
+            "text": text.replace("and", "jury"), "vector": vector(topic, random), "tokens": tokens(3, random),
+            "limit": 100, "timeout_ms": 60_000,
+        });
+        let stages = match number % 4 {
+            0 => json!({}),
+            1 => json!({"tokens": null}),
+            _ => json!({"text": null, "tokens": null}),
+        };
+        let options = match number % 11 {
+            0 => json!({"filter": {"court": "ca1"}}),
+            1 => json!({"filter": {"court": ["ca9", "ca10"], "year": {"gte": 2000}}}),
+            2 => json!({"filter": {"year": {"gte": 1990, "lt": 1995}}}),
+            3 => json!({"candidates": 1000}),
+            4 => json!({"limit": 10, "candidates": 10}),
+            5 => json!({"exact": true}),
+            6 => json!({"same_revision": true}),
+            7 => json!({"vector": null, "text": text.replace("and", "jury")}),
+            _ => json!({}),
+        };
+        with(with(search, stages), options)
+    };
+    (0..90).map(search).collect()
+}
+
+/// Holds each dense commit until the rows have moved to a new codebook. Keeps the holds just before the move, in it
+/// and just after it. A hold's size says which it is: it keeps the rows that moved later.
+async fn hold_a_move(cluster: &Cluster, mut at: Value, rows_moved: u64) -> Vec<Value> {
+    let holds = eventually("the rows move", async || {
+        let newest = cluster.get("/v1/status").await.unwrap()["indexes"]["dense"]["readable_commit"].take();
+        while at["dense"].as_u64() < newest.as_u64() {
+            at["dense"] = (at["dense"].as_u64().unwrap() + 1).into();
+            cluster.post("/v1/holds", json!({"at": at, "ttl_seconds": 315_000_000})).await.unwrap();
+        }
+        let mut holds = cluster.get("/v1/holds").await.unwrap()["holds"].as_array()?.clone();
+        holds.sort_by_key(|hold| hold["at"]["dense"].as_u64());
+        let is_over = holds.len() > 20 && holds[holds.len() - 20]["bytes"] == 0;
+        (is_over && holds[0]["bytes"].as_u64()? > rows_moved * 2 * DIMS as u64).then_some(holds)
+    });
+    let holds = holds.await;
+    let during = holds.iter().position(|hold| hold["bytes"] != holds[0]["bytes"]).unwrap();
+    let after = holds.iter().position(|hold| hold["bytes"] == 0).unwrap();
+    assert!(during < after, "the move took one step");
+    let kept = [during - 1, during, after];
+    for (_, hold) in holds.iter().enumerate().filter(|(place, _)| !kept.contains(place)) {
+        cluster.delete(&format!("/v1/holds/{}", hold["id"].as_str().unwrap())).await.unwrap();
+    }
+    kept.map(|place| holds[place].clone()).into()
+}
+
+/// Run at each release, with its program:
+/// `STORED_PROGRAM=… STORED_NAME=… cargo test -p tidemark --test cluster store_holds -- --ignored`.
+#[tokio::test]
+#[ignore = "it adds a file to tests/replayed"]
+async fn store_holds_of_a_release() {
+    let [program, archive_name] = ["STORED_PROGRAM", "STORED_NAME"].map(|name| std::env::var(name).unwrap());
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path().to_owned();
+    let settings = Settings { replicas: 1, dense_dims: DIMS as u16, retention_ms: 5000, ..SETTINGS };
+    let mut layout =
+        Layout::new(Shape { host: STORED_HOST.into(), log_nodes: 3, gateways: 1 }, settings).unwrap();
+    layout.created = true;
+    layout.save(&root).unwrap();
+    let mut cluster = Cluster::stopped(folder, layout.clone());
+    let http = [cluster.url.trim_start_matches("http://").to_owned()];
+    cluster.local = LocalCluster::new(Path::new(&program), &root, layout, &http);
+    cluster.create().await;
+
+    let all: Vec<usize> = (0..DOCUMENTS).collect();
+    put(&cluster, &INDEXES, &all, 1, 0).await;
+    put(&cluster, &INDEXES[..2], &Vec::from_iter(DOCUMENTS..DOCUMENTS + 300), 1, 0).await;
+    // Long enough for the first codebook. Then new topics call for a second.
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+    let session = put(&cluster, &INDEXES, &all[..4000], 2, 1000).await;
+    let newest = async |session: Value| {
+        commits(&cluster.post("/v1/search", json!({"text": "court", "session": session})).await.unwrap())
+    };
+    let at = newest(session).await;
+    let mut holds = hold_a_move(&cluster, at, DOCUMENTS as u64).await;
+
+    let session = put(&cluster, &INDEXES[..1], &all[3000..5000], 3, 0).await;
+    let at = newest(session).await;
+    holds.push(cluster.post("/v1/holds", json!({"at": at, "ttl_seconds": 315_000_000})).await.unwrap());
+    put(&cluster, &INDEXES, &all[4500..5500], 4, 5000).await;
+    // Later seals: a few of each search's best, and for some searches so many that they go on to a second band.
+    for (number, search) in searches().into_iter().enumerate().filter(|(number, _)| number % 3 < 2) {
+        let found = cluster.post("/v1/search", with(search, json!({"at": holds[1]["at"]}))).await.unwrap();
+        let best = ids(&found).into_iter().take(if number % 4 == 2 { 80 } else { 3 });
+        let ops: Vec<_> = best.map(|id| json!({"op": "delete", "id": id, "revision": 4})).collect();
+        cluster.write(INDEXES[number % 3], ops).await;
+    }
+    // Long enough for the log to be trimmed. Then only the log has the last writes of one partition.
+    tokio::time::sleep(std::time::Duration::from_secs(45)).await;
+    cluster.node("shard-1").kill().await;
+    let session = put(&cluster, &INDEXES, &all[6000..6100], 5, 0).await;
+    cluster.local.stop().await;
+
+    let mut archive = tar::Builder::new(Vec::new());
+    archive.mode(tar::HeaderMode::Deterministic);
+    let is_data = |path: &&PathBuf| cluster.local.nodes.iter().all(|node| node.log_file != **path);
+    for path in files_under(&root).keys().filter(is_data) {
+        archive.append_path_with_name(path, path.strip_prefix(&root).unwrap()).unwrap();
+    }
+    cluster.start_stopped().await;
+    let mut requests = Vec::new();
+    for hold in &holds {
+        let held = |search| ("/v1/search".to_owned(), with(search, json!({"at": hold["at"]})));
+        requests.extend(searches().into_iter().map(held));
+    }
+    for index in INDEXES {
+        let (path, ids) = (format!("/v1/indexes/{index}/read"), names((0..DOCUMENTS + 300).step_by(97)));
+        requests.push((path.clone(), json!({"ids": ids, "session": session})));
+        requests.push((path, json!({"ids": ids, "at": holds[1]["at"][index]})));
+    }
+    let mut record = Vec::new();
+    for (path, body) in requests {
+        record.push(json!([path, body, answer(&cluster, &path, &body).await]));
+    }
+    fs::write(root.join(RECORD), json!(record).to_string()).unwrap();
+    archive.append_path_with_name(root.join(RECORD), RECORD).unwrap();
+    let file = fs::File::create_new(archives().join(format!("{archive_name}.tar.zst"))).unwrap();
+    zstd::stream::copy_encode(&archive.into_inner().unwrap()[..], file, 22).unwrap();
+}
