@@ -11,20 +11,23 @@ use std::{
 };
 
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tidemark_env::state_file;
-use tokio::time::{Instant, sleep};
+use tidemark_env::state_file::{self, StateFileError};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::error::{Error, Result};
+use crate::{
+    contents::FILES_AT_ONCE,
+    error::{Error, Result},
+};
 
 /// Also covers the encoding of the puts' contents.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// With none of these, the S3 client would spend minutes asking a metadata address that may not exist.
 const CREDENTIAL_SOURCES: [AmazonS3ConfigKey; 5] = [
@@ -39,6 +42,11 @@ const CREDENTIAL_SOURCES: [AmazonS3ConfigKey; 5] = [
 /// an outage is sat out here.
 const CLIENT_RETRIES: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// For a request, apart from its bytes.
+const REQUEST_TIME: Duration = Duration::from_secs(30);
+/// The slowest link that is waited for, in bytes a second. All the files on their way share it.
+const SLOWEST_LINK: u64 = 50_000;
 
 pub struct Archive {
     location: String,
@@ -60,6 +68,9 @@ impl Archive {
                 let prefix = Path::parse(prefix).ok().filter(|_| !bucket.is_empty());
                 let prefix = prefix.ok_or_else(|| Error::Location(location.into()))?;
                 let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+                // The client has one time limit for all requests, whatever their size. `transfer_time` takes its place.
+                let builder =
+                    builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
                 if CREDENTIAL_SOURCES.iter().all(|source| builder.get_config_value(source).is_none()) {
                     return Err(Error::NoCredentials);
                 }
@@ -88,27 +99,53 @@ impl Archive {
     /// Replaces the file in one step, durably.
     pub(crate) async fn write<T: Serialize>(&self, name: &str, value: &T) -> Result<()> {
         let bytes = PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value)));
-        self.patiently(async || self.store.put(&name.into(), bytes.clone()).await).await?;
+        let time = transfer_time(bytes.content_length() as u64);
+        self.patiently(async || within(time, self.store.put(&name.into(), bytes.clone())).await).await?;
         Ok(())
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        self.decode(name, FORMAT_VERSION, &self.fetch(name).await?)
+    }
+
+    /// Reads a file whose contents were an `Old` in format 1.
+    pub(crate) async fn read_either<Old: DeserializeOwned + Into<T>, T: DeserializeOwned>(
+        &self,
+        name: &str,
+    ) -> Result<T> {
+        let bytes = self.fetch(name).await?;
+        match self.decode::<Old>(name, 1, &bytes) {
+            Err(Error::Unreadable(StateFileError::Newer { .. })) => self.decode(name, FORMAT_VERSION, &bytes),
+            old => old.map(Into::into),
+        }
+    }
+
+    fn decode<T: DeserializeOwned>(&self, name: &str, version: u32, bytes: &[u8]) -> Result<T> {
         let shown = format!("{self}/{name}");
-        let bytes = match self.patiently(async || self.store.get(&name.into()).await?.bytes().await).await {
-            Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(shown)),
-            found => found?,
-        };
         let (written_as, value): (String, T) =
-            state_file::decode(&shown, FORMAT_VERSION, &bytes).map_err(Error::Unreadable)?;
+            state_file::decode(&shown, version, bytes).map_err(Error::Unreadable)?;
         if written_as == name { Ok(value) } else { Err(Error::Misplaced(shown)) }
     }
 
+    async fn fetch(&self, name: &str) -> Result<Vec<u8>> {
+        let get = async || {
+            let found = within(transfer_time(0), self.store.get(&name.into())).await?;
+            within(transfer_time(found.meta.size), found.bytes()).await
+        };
+        match self.patiently(get).await {
+            Err(object_store::Error::NotFound { .. }) => Err(Error::Missing(format!("{self}/{name}"))),
+            found => Ok(found?.into()),
+        }
+    }
+
     async fn patiently<T>(&self, call: impl AsyncFn() -> object_store::Result<T>) -> object_store::Result<T> {
-        let started = Instant::now();
+        // One slow attempt may outlast the patience, so that counts from the first failure.
+        let mut failing_since = None;
         loop {
             match call().await {
                 Err(object_store::Error::Generic { .. })
-                    if self.has_answered.load(Relaxed) && started.elapsed() < self.patience => {}
+                    if self.has_answered.load(Relaxed)
+                        && failing_since.get_or_insert_with(Instant::now).elapsed() < self.patience => {}
                 outcome => {
                     self.has_answered.store(true, Relaxed);
                     return outcome;
@@ -117,6 +154,20 @@ impl Archive {
             sleep(RETRY_PAUSE).await;
         }
     }
+}
+
+/// How long a file may take before the attempt counts as stuck.
+fn transfer_time(bytes: u64) -> Duration {
+    REQUEST_TIME + Duration::from_secs(bytes * FILES_AT_ONCE as u64 / SLOWEST_LINK)
+}
+
+async fn within<T>(
+    time: Duration,
+    call: impl Future<Output = object_store::Result<T>>,
+) -> object_store::Result<T> {
+    let late =
+        || object_store::Error::Generic { store: "backup", source: format!("no answer in {time:?}").into() };
+    timeout(time, call).await.unwrap_or_else(|_| Err(late()))
 }
 
 /// The store syncs what lies below the folder, but not the names that lead to it.

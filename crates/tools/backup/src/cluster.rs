@@ -12,6 +12,7 @@ use tidemark_wire::{
     Address, Call, Refusal,
     log::{Rejection, SequencerStatus},
     map::{ClusterMap, NodeState, Role, Settings, WatchMap},
+    seals::RuleBook,
     shard::{Addressed, GetProgress, Progress},
 };
 use tokio::{
@@ -74,7 +75,11 @@ impl From<LogError> for Failure {
         let is_final = matches!(
             error,
             LogError::TooLarge { .. }
-                | LogError::Rejected(Rejection::TooManyFollowers { .. } | Rejection::TooManyHolds { .. })
+                | LogError::Rejected(
+                    Rejection::TooManyFollowers { .. }
+                        | Rejection::TooManyRules { .. }
+                        | Rejection::TooManyHolds { .. }
+                )
         );
         Self { cause: error.to_string(), is_final }
     }
@@ -117,6 +122,17 @@ impl Cluster {
 
     pub(crate) async fn pass_barrier(&self, deadline: Instant) -> Result<PerIndex<CommitStamp>, Failure> {
         Ok(self.barrier.pass_now(deadline).await.map_err(Failure::passing)?.stamps)
+    }
+
+    /// What clients see added to every commit number.
+    pub(crate) async fn commit_offset(&self) -> Result<u64> {
+        let pass = async |deadline| self.barrier.pass_now(deadline).await.map_err(Failure::passing);
+        Ok(self.retry("learn the commit numbers", pass).await?.commit_offset)
+    }
+
+    pub(crate) async fn seal_rules(&self) -> Result<Arc<RuleBook>> {
+        let ask = async |deadline| self.log.seal_rules(deadline).await.map_err(Failure::passing);
+        self.retry("read the seal rules", ask).await
     }
 
     pub(crate) async fn sequencer(&self, index: Index) -> Result<SequencerStatus> {

@@ -8,7 +8,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
-    CommitStamp, Index, PerIndex, Timestamp,
+    Commit, CommitStamp, Commits, Index, PerIndex, Timestamp,
     record::{Delete, Put},
 };
 use tidemark_wire::map::Settings;
@@ -16,6 +16,7 @@ use tidemark_wire::map::Settings;
 use crate::{
     Archive,
     error::{Error, Result},
+    rules::RulesFile,
 };
 
 const MANIFEST: &str = "manifest";
@@ -37,10 +38,27 @@ pub struct Manifest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seals {
     pub through: PerIndex<CommitStamp>,
-    pub followed: bool,
     pub(crate) deletes: Vec<Series>,
     /// Too few to be worth a file yet.
     pub(crate) recent: PerIndex<Vec<Delete>>,
+    /// Absent if the cluster has never had a rule.
+    pub(crate) rules: Option<RulesFile>,
+    /// What the cluster's clients saw added to its commit numbers, if it was itself restored.
+    pub(crate) commit_offset: u64,
+}
+
+#[derive(Deserialize)]
+struct SealsOfFormat1 {
+    through: PerIndex<CommitStamp>,
+    _followed: bool,
+    deletes: Vec<Series>,
+    recent: PerIndex<Vec<Delete>>,
+}
+
+impl From<SealsOfFormat1> for Seals {
+    fn from(SealsOfFormat1 { through, deletes, recent, .. }: SealsOfFormat1) -> Self {
+        Self { through, deletes, recent, rules: None, commit_offset: 0 }
+    }
 }
 
 /// Numbered files of one index's puts, or of its deletes.
@@ -82,6 +100,20 @@ impl Seals {
         self.through.values().map(|stamp| stamp.time).min().unwrap_or_default()
     }
 
+    /// Differs once a follower has added anything.
+    pub fn contents(&self) -> impl PartialEq + use<> {
+        (self.count(), self.rules.clone())
+    }
+
+    pub fn rule_count(&self) -> u64 {
+        self.rules.as_ref().map_or(0, |file| file.rules)
+    }
+
+    /// Commits of the cluster, by the numbers that its clients saw.
+    pub fn as_clients_saw(&self, stamps: &PerIndex<CommitStamp>) -> Commits {
+        stamps.map(|stamp| Commit(stamp.commit.0 + self.commit_offset))
+    }
+
     pub fn count(&self) -> u64 {
         let recent = self.recent.values().map(|deletes| deletes.len() as u64);
         self.deletes.iter().map(|series| series.rows).chain(recent).sum()
@@ -98,7 +130,7 @@ impl Backup {
     pub async fn open(archive: Archive) -> Result<Self> {
         let manifest =
             Self::manifest(&archive).await?.ok_or_else(|| Error::NoManifest(archive.to_string()))?;
-        let seals = archive.read(&seals_name(&manifest)).await?;
+        let seals = archive.read_either::<SealsOfFormat1, _>(&seals_name(&manifest)).await?;
         Ok(Self { archive, manifest, seals })
     }
 
@@ -109,6 +141,7 @@ impl Backup {
             progress.inc(rows as u64);
             Ok(())
         };
+        self.rules().await?;
         self.deletes().try_for_each(|(_, deletes)| count(deletes.len())).await?;
         self.puts().try_for_each(|(_, puts)| count(puts.len())).await
     }

@@ -34,11 +34,13 @@ pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar)
     let id = cluster.unique_name();
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
     let Copied { at, puts, deletes } = copier.run().await?;
-    let backup = Backup {
+    let commit_offset = cluster.commit_offset().await?;
+    let mut backup = Backup {
         archive,
         manifest: Manifest { id, cluster: cluster.id, settings: cluster.settings.clone(), at, puts },
-        seals: Seals { through: at, followed: false, deletes, recent: PerIndex::default() },
+        seals: Seals { through: at, deletes, recent: PerIndex::default(), rules: None, commit_offset },
     };
+    backup.copy_rules(cluster).await?;
     backup.save_seals().await?;
     // Another run may have finished here meanwhile, and be followed. Not every store has conditional writes.
     check_unused(&backup.archive).await?;

@@ -35,7 +35,7 @@ pub struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    /// Returns once the backup has every delete that was acknowledged before the call.
+    /// Returns once the backup has every delete and seal rule that was acknowledged before the call.
     pub async fn start(cluster: &'a Cluster, backup: Backup) -> Result<Self> {
         if backup.manifest.cluster != cluster.id {
             return Err(Error::OtherCluster);
@@ -47,6 +47,10 @@ impl<'a> Follower<'a> {
 
     pub fn backup(&self) -> &Backup {
         &self.backup
+    }
+
+    pub fn into_backup(self) -> Backup {
+        self.backup
     }
 
     /// It may be dropped at any moment.
@@ -67,7 +71,7 @@ impl<'a> Follower<'a> {
                 break;
             }
         }
-        self.backup.seals.followed = true;
+        self.backup.copy_rules(self.cluster).await?;
         self.backup.save_seals().await?;
         futures::future::try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
     }

@@ -1,7 +1,7 @@
 //! Backs a cluster up to a folder or an S3-compatible store, and restores it.
 //!
 //! A backup is what each index holds and has deleted at one commit, as puts and deletes that suit any number
-//! of partitions. A follower then adds the deletes that come later, so that a restore revives no sealed
+//! of partitions. A follower then adds the deletes and seal rules that come later, so that a restore revives no sealed
 //! filing. `docs/backup.md` has the commands and the files.
 
 mod archive;
@@ -11,6 +11,7 @@ mod copy;
 mod error;
 mod follow;
 mod restore;
+mod rules;
 
 pub use archive::Archive;
 pub use cluster::Cluster;
@@ -18,4 +19,4 @@ pub use contents::{Backup, Manifest, Seals};
 pub use copy::create;
 pub use error::Error;
 pub use follow::{Follower, followers, remove_follower};
-pub use restore::Restore;
+pub use restore::{Restore, restore_later_seals};

@@ -1,6 +1,6 @@
 //! Filling an empty cluster from a backup, through its log.
 //!
-//! Every delete is saved before the first put is sent, so nothing sealed is visible at any moment. Revisions
+//! Every delete and seal rule is saved before the first put is sent, so nothing sealed is visible at any moment. Revisions
 //! make it harmless to send everything again.
 //!
 //! While it runs, the restore is a writer of each index, with a watermark in 1970. That tells a second run that
@@ -20,9 +20,24 @@ use crate::{
     cluster::Failure,
     contents::FILES_AT_ONCE,
     error::{Error, Result},
+    rules,
 };
 
 const WRITER_PREFIX: &str = "restore-";
+
+/// The offset of commit numbers grows by this much for each second of the time of day, and an index makes 50 commits
+/// a second at most. So a later restore starts above all that an earlier one has reached, even from the same backup.
+const OFFSET_PER_SECOND: u64 = 1_000_000;
+/// Six years of commits, by which the offset exceeds that of the backup's cluster whatever the clock says.
+const LEAST_OFFSET_STEP: u64 = 10_000_000_000;
+/// Commit numbers must stay exact in JSON, below 2^53. The time of day reaches this in 2223.
+const MAX_OFFSET_BY_CLOCK: u64 = 8_000_000_000_000_000;
+
+/// Adds a backup's deletes and rules to the cluster that it was restored into, after it has gained some.
+pub async fn restore_later_seals(cluster: &Cluster, backup: &Backup) -> Result<()> {
+    Restore { cluster, backup }.send_deletes(&ProgressBar::hidden()).await?;
+    backup.restore_rules(cluster, false).await
+}
 
 /// A backup, and a cluster that has been found fit to take it.
 pub struct Restore<'a> {
@@ -44,20 +59,14 @@ impl<'a> Restore<'a> {
 
     /// Returns once everything is readable.
     pub async fn run(self, progress: &ProgressBar) -> Result<()> {
+        self.offset_commits().await?;
         let writer = format!("{WRITER_PREFIX}{}", self.backup.manifest.id);
         let mark = Submission { watermarks: vec![(writer.clone(), Timestamp(0))], ..Submission::default() };
         try_join_all(Index::ALL.map(|index| self.submit(index, mark.clone()))).await?;
 
         self.backup.begin("restoring", progress);
-        let this = &self;
-        let deletes =
-            self.backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, |(index, deletes)| async move {
-                let rows = deletes.len() as u64;
-                this.submit(index, Submission { deletes, ..Submission::default() }).await?;
-                progress.inc(rows);
-                Ok(())
-            });
-        deletes.await?;
+        self.send_deletes(progress).await?;
+        self.backup.restore_rules(self.cluster, true).await?;
         let puts = self.backup.puts();
         puts.try_for_each_concurrent(FILES_AT_ONCE, |(index, puts)| self.put(index, puts, progress)).await?;
 
@@ -68,6 +77,25 @@ impl<'a> Restore<'a> {
             self.cluster.retry("end the restore", remove).await?;
         }
         self.current_progress().await.map(drop)
+    }
+
+    /// Moves the commit numbers that clients see above the old cluster's, so that none of those is taken for one here.
+    async fn offset_commits(&self) -> Result<()> {
+        let seconds = self.cluster.newest().await?.keyword.time.0.max(0) as u64 / 1000;
+        let by_clock = (seconds * OFFSET_PER_SECOND).min(MAX_OFFSET_BY_CLOCK);
+        let offset = by_clock.max(self.backup.seals.commit_offset + LEAST_OFFSET_STEP);
+        let send = async |deadline| Ok(self.cluster.log.offset_commits(offset, deadline).await?);
+        self.cluster.retry("number the commits", send).await.map(drop)
+    }
+
+    async fn send_deletes(&self, progress: &ProgressBar) -> Result<()> {
+        let send = |(index, deletes): (Index, Vec<_>)| async move {
+            let rows = deletes.len() as u64;
+            self.submit(index, Submission { deletes, ..Submission::default() }).await?;
+            progress.inc(rows);
+            Ok(())
+        };
+        self.backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send).await
     }
 
     /// Deletes are no obstacle: an operator may add the seals that the backup lacks before restoring it.
@@ -115,8 +143,14 @@ impl<'a> Restore<'a> {
     }
 
     async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
-        let submit =
-            async |deadline| Ok(self.cluster.log.submit(index, submission.clone(), deadline).await?);
+        let log = &self.cluster.log;
+        let submit = async |deadline| {
+            let mut submission = submission.clone();
+            if index == Index::Keyword && !submission.puts.is_empty() {
+                rules::screen(&*log.seal_rules(deadline).await.map_err(Failure::passing)?, &mut submission);
+            }
+            Ok(log.submit(index, submission, deadline).await?)
+        };
         Ok(self.cluster.retry("write to the log", submit).await?.commit)
     }
 }

@@ -1,19 +1,21 @@
 //! `tidemark backup` and `tidemark restore`.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use tidemark_backup::{Archive, Backup, Cluster, Follower, Restore};
+use tidemark_backup::{Archive, Backup, Cluster, Follower, Restore, restore_later_seals};
+use tidemark_wire::Address;
 
-use super::link::CallerArgs;
+use super::link::{CallerArgs, LinkArgs, address};
 use crate::client::{
     import::progress_bar,
     output::{count, or_dash, print, table},
 };
 
-/// Seals that end longer ago than this may be those of a follower that died unnoticed.
-const OLDEST_UNQUESTIONED_SEALS: Duration = Duration::from_secs(3600);
 /// As the other commands' `--timeout` is by default.
 const VERIFY_PATIENCE: Duration = Duration::from_secs(300);
 
@@ -29,7 +31,7 @@ pub enum Command {
         #[command(flatten)]
         caller: CallerArgs,
     },
-    /// Add deletes to a backup as they happen, until interrupted. It resumes without a gap
+    /// Add deletes and seal rules to a backup as they happen, until interrupted. It resumes without a gap
     Follow {
         #[command(flatten)]
         place: Place,
@@ -61,8 +63,14 @@ pub struct Place {
 pub struct RestoreArgs {
     #[command(flatten)]
     place: Place,
-    /// Confirms that filings sealed after the backup's seals end will be shown again
-    #[arg(long)]
+    /// The old cluster's log nodes, if it still runs. Its seals are then read up to the end of the restore
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = address)]
+    seals_from: Vec<Address>,
+    /// The old cluster's key, if it is not --cluster-key
+    #[arg(long, value_name = "FILE", requires = "seals_from")]
+    seals_from_key: Option<PathBuf>,
+    /// Otherwise: confirms that filings sealed after the backup's seals end will be shown again
+    #[arg(long, conflicts_with = "seals_from")]
     accept_missing_seals: bool,
     #[command(flatten)]
     caller: CallerArgs,
@@ -107,27 +115,55 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
-    let backup = args.place.open(args.caller.timeout).await?;
+    let mut backup = args.place.open(args.caller.timeout).await?;
+    let old_cluster = args.old_cluster().await?;
+    if let Some(old_cluster) = &old_cluster {
+        backup = Follower::start(old_cluster, backup).await?.into_backup();
+    }
     print(format_args!("{}\n{}", contents(&backup), reach(&backup)))?;
-    let doubt = match backup.seals.followed {
-        false => Some("nothing followed this backup"),
-        true => (age(&backup) > OLDEST_UNQUESTIONED_SEALS).then_some("its follower stopped over an hour ago"),
-    };
+    // Even a follower that ran to the last cannot know what was sealed after its last round.
     ensure!(
-        doubt.is_none() || args.accept_missing_seals,
-        "{}, so a filing that was sealed after {} would be shown again. If the old cluster still runs, use \
-         `tidemark backup follow --once`. Otherwise seal those filings in the new cluster, and add \
-         --accept-missing-seals",
-        doubt.unwrap_or_default(),
+        old_cluster.is_some() || args.accept_missing_seals,
+        "the backup cannot know of seals after {}, so such a filing would be shown again. If the old cluster \
+         still runs, name its log nodes with --seals-from. Otherwise seal those filings in the new cluster, from \
+         the audit log or the source, and add --accept-missing-seals",
         backup.seals.reach()
     );
     let (cluster, progress) = (connect(&args.caller).await?, progress());
     Restore::prepare(&cluster, &backup, &progress).await?.run(&progress).await?;
     drop(progress);
+    if let Some(old_cluster) = &old_cluster {
+        let (restored, reach) = (backup.seals.contents(), backup.seals.reach());
+        let catch_up = async {
+            let backup = Follower::start(old_cluster, backup).await?.into_backup();
+            if backup.seals.contents() != restored {
+                restore_later_seals(&cluster, &backup).await?;
+            }
+            anyhow::Ok(backup)
+        };
+        backup = catch_up.await.with_context(|| {
+            format!(
+                "the backup is restored, but seals after {reach} may be missing. Bring them over with \
+                 `tidemark seals export` and `tidemark seals import`"
+            )
+        })?;
+    }
     print(format_args!(
         "Restored. Any filing that was sealed after {} must be sealed again.",
         backup.seals.reach()
     ))
+}
+
+impl RestoreArgs {
+    async fn old_cluster(&self) -> Result<Option<Cluster>> {
+        if self.seals_from.is_empty() {
+            return Ok(None);
+        }
+        let cluster_key = self.seals_from_key.clone().or(self.caller.link.cluster_key.clone());
+        let link = LinkArgs { join: self.seals_from.clone(), cluster_key };
+        let old_cluster = connect(&CallerArgs { link, timeout: self.caller.timeout }).await;
+        old_cluster.context("cannot read the seals of the old cluster").map(Some)
+    }
 }
 
 impl Place {
@@ -158,21 +194,22 @@ fn progress() -> ProgressBar {
 fn contents(Backup { manifest, seals, .. }: &Backup) -> String {
     let documents = manifest.documents();
     format!(
-        "Backup {} is of commits {}, at {}. It has {} keyword, {} dense and {} token documents, and {}.",
+        "Backup {} is of commits {}, at {}. It has {} keyword, {} dense and {} token documents, {} and {}.",
         manifest.id,
-        manifest.at.map(|stamp| stamp.commit),
+        seals.as_clients_saw(&manifest.at),
         manifest.at.keyword.time,
         documents.keyword,
         documents.dense,
         documents.token,
-        count(seals.count(), "delete")
+        count(seals.count(), "delete"),
+        count(seals.rule_count(), "seal rule")
     )
 }
 
 fn reach(backup: &Backup) -> String {
     format!(
         "Its seals reach commits {}, at {} ({} ago).",
-        backup.seals.through.map(|stamp| stamp.commit),
+        backup.seals.as_clients_saw(&backup.seals.through),
         backup.seals.reach(),
         humantime::format_duration(Duration::from_secs(age(backup).as_secs()))
     )

@@ -15,7 +15,7 @@ pub struct LinkArgs {
     pub join: Vec<Address>,
     /// The file from `tidemark key cluster`. Needed beyond loopback
     #[arg(long, value_name = "FILE", env = "TIDEMARK_CLUSTER_KEY")]
-    cluster_key: Option<PathBuf>,
+    pub cluster_key: Option<PathBuf>,
 }
 
 impl LinkArgs {

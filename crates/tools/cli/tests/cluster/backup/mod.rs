@@ -3,6 +3,7 @@
 mod outages;
 mod refusals;
 mod s3;
+mod seals;
 
 use std::{
     cell::{Cell, RefCell},
@@ -206,7 +207,7 @@ async fn back_up_under_load_destroy_and_restore(place: &Place, partitions: u16) 
     drop(source);
 
     let target = Cluster::start_with(Settings { partitions, replicas: 1, ..SETTINGS }, |_| {}).await;
-    let said = place.run("restore", Some(&target)).await.unwrap();
+    let said = place.run(refusals::RESTORE, Some(&target)).await.unwrap();
     assert!(said.contains("Its seals reach commits"), "{said}");
     assert_eq!(hits(&target, json!({"session": settled(&target).await})).await, old_hits);
     let status = target.client.status().await.unwrap();
@@ -263,6 +264,6 @@ async fn a_follower_that_comes_after_the_log_has_been_trimmed_leaves_no_gap() {
     drop(source);
 
     let target = Cluster::start().await;
-    place.run("restore", Some(&target)).await.unwrap();
+    place.run(refusals::RESTORE, Some(&target)).await.unwrap();
     assert_eq!(ids(&target.search(json!({"session": settled(&target).await})).await), names(1..11));
 }

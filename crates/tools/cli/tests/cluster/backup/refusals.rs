@@ -13,7 +13,7 @@ use super::{Place, settled};
 use crate::{harness::*, upgrades::raise_version};
 
 const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
-const RESTORE: &str = "restore --accept-missing-seals";
+pub const RESTORE: &str = "restore --accept-missing-seals";
 
 #[track_caller]
 pub fn refused(outcome: Result<String, String>, cause: &str) {
@@ -72,7 +72,7 @@ async fn a_restore_needs_confirmed_seals_and_an_empty_cluster_of_the_same_shape(
     let place = Place::folder(folder.path());
     let source = backed_up(&place).await;
     refused(place.run("backup create", Some(&source)).await, "already holds a backup");
-    refused(place.run("restore", Some(&source)).await, "nothing followed this backup");
+    refused(place.run("restore", Some(&source)).await, "cannot know of seals after");
     refused(place.run(RESTORE, Some(&source)).await, "already holds documents");
     drop(source);
 

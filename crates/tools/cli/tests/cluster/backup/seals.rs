@@ -1,0 +1,118 @@
+//! What a restore does about seals that came after the backup, and about the old cluster's commit numbers.
+
+use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
+
+use super::{
+    Place,
+    refusals::{RESTORE, refused},
+    settled,
+};
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+    seals::{in_docket, shown},
+};
+
+const SMALL: Settings = Settings { partitions: 1, replicas: 1, retention_ms: 3_600_000, ..SETTINGS };
+
+#[tokio::test]
+async fn a_seal_after_the_follower_stopped_is_fetched_or_the_restore_is_refused() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let (place, source) = (Place::folder(folder.path()), Cluster::start_with(SMALL, |_| {}).await);
+    source.load(&ranked(0..3)).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    place.run("backup follow --once", Some(&source)).await.unwrap();
+    desk.run(&source, "seal filing-0 --forever").await.unwrap();
+
+    let target = Cluster::start_with(SMALL, |_| {}).await;
+    refused(place.run("restore", Some(&target)).await, "--accept-missing-seals");
+    let from = |cluster: &Cluster| format!("restore --seals-from={}", cluster.local.layout.seeds());
+    refused(place.run(&from(&target), Some(&target)).await, "not the cluster that the backup was made from");
+    assert_eq!(shown(&target).await, names([]));
+    place.run(&from(&source), Some(&target)).await.unwrap();
+    assert_eq!(shown(&target).await, names(1..3));
+}
+
+#[tokio::test]
+async fn backups_and_followers_carry_the_rules() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let place = Place::folder(folder.path());
+    let source = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
+    source.load(&[in_docket(0, 1, "before"), in_docket(1, 1, "after"), in_docket(2, 1, "open")]).await;
+    desk.run(&source, "seal --where docket=before --forever").await.unwrap();
+    let lifted = desk.json(&source, "seal --where docket=lifted --forever").await["rule"]["id"].take();
+    assert_says(&place.run("backup create", Some(&source)).await.unwrap(), &["2 seal rules"]);
+
+    // When this docket is sealed, only the backup still has the filing in it.
+    let session = source.load(&[in_docket(1, 2, "open")]).await;
+    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
+    assert_eq!(desk.json(&source, "seal --where docket=after --forever").await["documents"], json!([]));
+    desk.run(&source, &format!("seals lift {}", lifted.as_str().unwrap())).await.unwrap();
+    place.run("backup follow --once", Some(&source)).await.unwrap();
+    let rules = desk.json(&source, "seals rules").await;
+    drop(source);
+
+    let target = Cluster::start().await;
+    place.run(RESTORE, Some(&target)).await.unwrap();
+    assert_eq!(shown(&target).await, names([2]));
+    assert_eq!(desk.json(&target, "seals rules").await, rules);
+    let later = [(1, "open"), (3, "before"), (4, "after"), (5, "lifted")];
+    target.load(&later.map(|(rank, docket)| in_docket(rank, 2, docket))).await;
+    assert_eq!(shown(&target).await, names([1, 2, 5]));
+}
+
+/// Checks that each call takes the commits which the others give, and returns a search's answer.
+async fn use_own_commits(cluster: &Cluster) -> Value {
+    let saved = cluster.write("keyword", deletes([99], 1)).await;
+    let answer = cluster.search(json!({"session": settled(cluster).await, "limit": 2})).await;
+    let at = commits(&answer);
+    assert!(at["keyword"].as_u64() > saved["commit"].as_u64());
+    assert_eq!(cluster.search(json!({"at": at, "limit": 2})).await["hits"], answer["hits"]);
+    let next = json!({"cursor": answer["cursor"], "session": answer["session"], "limit": 2});
+    assert_eq!(commits(&cluster.search(next).await), at);
+    assert_eq!(cluster.post("/v1/holds", json!({"ttl_seconds": 600, "at": at})).await.unwrap()["at"], at);
+    assert_eq!(cluster.get("/v1/holds").await.unwrap()["holds"][0]["at"], at);
+    let read = cluster.read("keyword", json!({"ids": [name(99)], "at": saved["commit"]})).await;
+    assert_eq!((&read["commit"], &read["documents"][0]["deleted_revision"]), (&saved["commit"], &json!(1)));
+    let path = format!("/v1/documents/filing-4?session={}", answer["session"].as_str().unwrap());
+    assert!(commits(&cluster.get(&path).await.unwrap())["dense"].as_u64() >= at["dense"].as_u64());
+    let status = cluster.get("/v1/status").await.unwrap();
+    assert!(status["indexes"]["keyword"]["saved_commit"].as_u64() >= saved["commit"].as_u64());
+    answer
+}
+
+#[tokio::test]
+async fn the_commits_of_the_old_cluster_are_refused_after_each_restore() {
+    let (mut old, mut answers) = (Cluster::start_with(SMALL, |_| {}).await, Vec::new());
+    old.load(&ranked(0..5)).await;
+    for sealed in 0..2 {
+        answers.push(use_own_commits(&old).await);
+        old.write("dense", deletes([sealed], 1)).await;
+        let folder = tempfile::tempdir().unwrap();
+        let place = Place::folder(folder.path());
+        let backed_up =
+            super::commits_after("is of commits ", &place.run("backup create", Some(&old)).await.unwrap());
+        old.search(json!({"at": backed_up})).await;
+
+        let new = Cluster::start_with(SMALL, |_| {}).await;
+        place.run(RESTORE, Some(&new)).await.unwrap();
+        for answer in &answers {
+            let (at, gateway) = (commits(answer), &new.gateways[1]);
+            for (path, body) in [
+                ("/v1/search", json!({"text": "immunity", "at": at})),
+                ("/v1/holds", json!({"ttl_seconds": 60, "at": at})),
+                ("/v1/indexes/dense/read", json!({"ids": [name(4)], "at": at["dense"]})),
+            ] {
+                gateway.post(path, body).await.unwrap_err().assert(410, "view_expired", "restored");
+            }
+            let next = gateway.try_search(json!({"cursor": answer["cursor"], "limit": 2})).await;
+            next.unwrap_err().assert(400, "invalid_request", "cursor");
+            gateway.search(json!({"session": answer["session"]})).await;
+        }
+        old = new;
+    }
+    old.kill_all().await;
+    old.start_stopped().await;
+    assert_eq!(ids(&use_own_commits(&old).await), names(2..4));
+}
