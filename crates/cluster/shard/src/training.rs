@@ -34,9 +34,9 @@ pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
             sleep(PAUSE).await;
             continue;
         }
-        let (filing, codebooks) = replica.store.filing();
-        if filing.moved().is_none() {
-            let in_use = codebooks.get(&filing.newest()).map(|codebook| codebook.version());
+        let (assignment, codebooks) = replica.store.assignment();
+        if assignment.moved().is_none() {
+            let in_use = codebooks.get(&assignment.newest()).map(|codebook| codebook.version());
             let is_safe = in_use == Some(CodebookVersion::NEWEST) || all_upgraded(shard, &mut upgraded).await;
             trainer.set_version(if is_safe { CodebookVersion::NEWEST } else { CodebookVersion::WholeCells });
         }

@@ -85,7 +85,8 @@ impl Bench {
             }
             Index::Dense => {
                 let values: Vec<f32> = versions.iter().flat_map(|&version| corpus.vector(version)).collect();
-                let codebooks: Vec<_> = self.store.filing().1.into_values().next_back().into_iter().collect();
+                let codebooks: Vec<_> =
+                    self.store.assignment().1.into_values().next_back().into_iter().collect();
                 tidemark_vector::encode_dense(&values, shape.dense_dims, &codebooks).unwrap()
             }
         };
@@ -208,7 +209,7 @@ impl Bench {
         let (store, shape) = (&self.store, self.corpus.shape());
         let text = Arc::new(tidemark_text::Query::parse(&query.text(), Syntax::Legal).unwrap());
         let vector = Arc::new(Vectors::quantize(&query.vector, shape.dense_dims).unwrap());
-        let probes = store.filing().1.values().next_back().map(|codebook| codebook.probes(&vector));
+        let probes = store.assignment().1.values().next_back().map(|codebook| codebook.probes(&vector));
         // A gateway's watermark trails a little.
         let view = View { at: store.applied().map(|commit| Commit(commit.0 - 1)), seals: store.sealed() };
         let prepare = Prepare { at: view.at, query: Some(text.clone()) };

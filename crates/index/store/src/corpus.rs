@@ -5,14 +5,14 @@
 use std::cmp::Reverse;
 
 use tidemark_core::SlotRange;
-use tidemark_vector::{Codebooks, Corpus, Filing, Sample};
+use tidemark_vector::{Assignment, Codebooks, Corpus, Sample};
 
 use crate::Store;
 
 impl Corpus for Store {
-    fn filing(&self) -> (Filing, Codebooks) {
+    fn assignment(&self) -> (Assignment, Codebooks) {
         let snapshot = self.dense.snapshot();
-        (snapshot.filings.at(snapshot.applied.commit), snapshot.filings.codebooks.clone())
+        (snapshot.assignments.at(snapshot.applied.commit), snapshot.assignments.codebooks.clone())
     }
 
     fn documents(&self) -> u64 {

@@ -11,11 +11,11 @@
 //! - `projection` keeps fields in dense row order, for filtered dense search.
 //! - `read` answers requests.
 
+mod assignments;
 mod config;
 mod corpus;
 mod documents;
 mod error;
-mod filings;
 mod formats;
 mod gaps;
 mod index;

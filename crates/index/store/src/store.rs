@@ -192,7 +192,7 @@ impl Store {
                 progress.disk_bytes += snapshot.bytes();
                 progress.held_bytes += store.held_bytes();
                 if index == Index::Dense {
-                    progress.generations = snapshot.filings.at(snapshot.applied.commit).generations();
+                    progress.generations = snapshot.assignments.at(snapshot.applied.commit).generations();
                 }
             });
         }
@@ -200,7 +200,7 @@ impl Store {
     }
 
     pub fn codebook(&self, generation: Generation) -> Option<Bytes> {
-        self.dense.snapshot().filings.codebooks.get(&generation).map(|codebook| codebook.bytes().clone())
+        self.dense.snapshot().assignments.codebooks.get(&generation).map(|codebook| codebook.bytes().clone())
     }
 
     /// Makes one merge if one is due. Returns whether to call again at once, rather than after a pause.

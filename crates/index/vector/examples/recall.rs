@@ -71,7 +71,7 @@ fn main() {
     let start = Instant::now();
     usual.iter().for_each(|query| drop(black_box(partition.hints(query))));
     println!("probe hints: {:.1?} a query", start.elapsed() / QUERIES as u32);
-    let (batch, codebooks) = ((0..4096).flat_map(vector).collect::<Vec<_>>(), partition.filing().1);
+    let (batch, codebooks) = ((0..4096).flat_map(vector).collect::<Vec<_>>(), partition.assignment().1);
     for size in [1, 64] {
         let start = Instant::now();
         let codebooks: Vec<_> = codebooks.values().cloned().collect();

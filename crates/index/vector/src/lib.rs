@@ -14,7 +14,7 @@ mod token;
 mod train;
 
 pub use cells::{
-    Codebook, CodebookVersion, Codebooks, Directive, Effect, Filing, Generation, Moved, Probes, Reach,
+    Assignment, Codebook, CodebookVersion, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach,
 };
 pub use dense::{DenseCollector, DenseSearch, DenseSegment, Matching, Subset, encode_dense};
 pub use quantize::{InvalidVector, Vectors, check};

@@ -21,8 +21,8 @@ use tidemark_core::{
 
 use super::{IndexStore, Snapshot};
 use crate::{
+    assignments::Assignments,
     documents::own_deletes,
-    filings::Filings,
     formats::IndexFormat,
     segment::{self, NewRow, Segment, Span, StoredTombstone},
     table::{Ordinal, Version},
@@ -84,9 +84,9 @@ impl Outcome {
 
 impl<F: IndexFormat> IndexStore<F> {
     /// Takes the next commits through all three stages.
-    pub fn apply(&self, steps: &[Step<'_>], filings: Option<Arc<Filings>>) {
+    pub fn apply(&self, steps: &[Step<'_>], assignments: Option<Arc<Assignments>>) {
         let outcome = self.decide(steps);
-        self.publish(steps, &outcome, outcome.build(steps), filings, |_| ());
+        self.publish(steps, &outcome, outcome.build(steps), assignments, |_| ());
     }
 
     /// There must be at least one commit.
@@ -155,7 +155,7 @@ impl<F: IndexFormat> IndexStore<F> {
         steps: &[Step<'_>],
         outcome: &Outcome,
         segment: Option<Arc<Segment<F>>>,
-        filings: Option<Arc<Filings>>,
+        assignments: Option<Arc<Assignments>>,
         observe: impl FnOnce(&[Arc<Segment<F>>]),
     ) {
         let mut pruner = self.writer.lock();
@@ -182,8 +182,8 @@ impl<F: IndexFormat> IndexStore<F> {
         }
 
         next.retention = next.retention.keeping(next.applied.commit);
-        next.filings = filings.unwrap_or(next.filings);
-        next.filings = next.filings.pruned(&next.retention).map_or(next.filings, Arc::new);
+        next.assignments = assignments.unwrap_or(next.assignments);
+        next.assignments = next.assignments.pruned(&next.retention).map_or(next.assignments, Arc::new);
         let retention = next.retention.clone();
         // Rows that a codebook moves were read from files.
         tidemark_segment::verify_reads();

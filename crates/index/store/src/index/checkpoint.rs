@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     StoreError,
-    filings::Filings,
+    assignments::Assignments,
     formats::IndexFormat,
     segment::{Merge, Segment},
 };
@@ -68,10 +68,10 @@ impl<F: IndexFormat> IndexStore<F> {
         }
 
         let mut saved = self.saved.lock();
-        self.write_codebooks(&snapshot.filings, &mut saved)?;
-        let filings = snapshot.filings.history.clone();
-        let codebooks = snapshot.filings.codebooks.keys().copied().collect();
-        let manifest = Manifest { timeline, filings, codebooks, ..Manifest::empty(self.config.shape) };
+        self.write_codebooks(&snapshot.assignments, &mut saved)?;
+        let assignments = snapshot.assignments.history.clone();
+        let codebooks = snapshot.assignments.codebooks.keys().copied().collect();
+        let manifest = Manifest { timeline, assignments, codebooks, ..Manifest::empty(self.config.shape) };
         self.write_manifest(manifest, &mut saved)?;
         self.checkpointed.store(commit.0, Ordering::Release);
         Ok(commit)
@@ -111,8 +111,8 @@ impl<F: IndexFormat> IndexStore<F> {
         })
     }
 
-    fn write_codebooks(&self, filings: &Filings, saved: &mut Saved) -> Result<(), StoreError> {
-        for (generation, codebook) in &filings.codebooks {
+    fn write_codebooks(&self, assignments: &Assignments, saved: &mut Saved) -> Result<(), StoreError> {
+        for (generation, codebook) in &assignments.codebooks {
             if !saved.manifest.codebooks.contains(generation) {
                 let path = files::codebook_path(F::INDEX, *generation);
                 saved.paths.insert(path.clone());

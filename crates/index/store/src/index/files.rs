@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Index};
 use tidemark_env::{Disk, File, disk::folder_of};
 use tidemark_segment::{Damaged, Guard, GuardedFile, Sections};
-use tidemark_vector::{Filing, Generation};
+use tidemark_vector::{Assignment, Generation};
 
 use crate::{Store, StoreError, config::Shape, retention::Retention, timeline::Timeline};
 
@@ -27,7 +27,7 @@ pub struct Manifest {
     pub retention: Retention,
     /// In commit order.
     pub segments: Vec<u64>,
-    pub filings: Vec<(Commit, Filing)>,
+    pub assignments: Vec<(Commit, Assignment)>,
     pub codebooks: Vec<Generation>,
 }
 
@@ -38,7 +38,7 @@ impl Manifest {
             timeline: Timeline::default(),
             retention: Retention::default(),
             segments: Vec::new(),
-            filings: Vec::new(),
+            assignments: Vec::new(),
             codebooks: Vec::new(),
         }
     }

@@ -42,8 +42,8 @@ use tidemark_segment::{Guard, GuardedFile};
 
 use crate::{
     StoreConfig,
+    assignments::Assignments,
     documents::{Documents, own_deletes},
-    filings::Filings,
     formats::IndexFormat,
     retention::Retention,
     segment::Segment,
@@ -56,7 +56,7 @@ pub struct Snapshot<F> {
     pub retention: Retention,
     /// In commit order.
     pub segments: Arc<[Arc<Segment<F>>]>,
-    pub filings: Arc<Filings>,
+    pub assignments: Arc<Assignments>,
     /// How many the index holds at `applied`.
     pub documents: u64,
 }
@@ -66,7 +66,7 @@ impl<F> Clone for Snapshot<F> {
         Self {
             retention: self.retention.clone(),
             segments: self.segments.clone(),
-            filings: self.filings.clone(),
+            assignments: self.assignments.clone(),
             ..*self
         }
     }

@@ -19,8 +19,8 @@ use super::{
 };
 use crate::{
     Shape, StoreConfig, StoreError,
+    assignments::Assignments,
     documents::Documents,
-    filings::Filings,
     formats::IndexFormat,
     segment::{self, Catalog, Segment},
     table::Table,
@@ -42,8 +42,10 @@ impl<F: IndexFormat> IndexStore<F> {
         let codebooks = manifest.codebooks.iter().map(|&generation| {
             read_codebook(&*disk, F::INDEX, generation).map(|codebook| (generation, Arc::new(codebook)))
         });
-        let filings =
-            Filings { history: manifest.filings.clone(), codebooks: codebooks.collect::<Result<_, _>>()? };
+        let assignments = Assignments {
+            history: manifest.assignments.clone(),
+            codebooks: codebooks.collect::<Result<_, _>>()?,
+        };
         let paths = manifest.paths(F::INDEX).collect();
         remove_others(&*disk, F::INDEX, &paths)?;
 
@@ -59,7 +61,7 @@ impl<F: IndexFormat> IndexStore<F> {
                 .map(|segment| segment.visible_rows(applied.commit).count() as u64)
                 .sum(),
             segments,
-            filings: Arc::new(filings),
+            assignments: Arc::new(assignments),
         };
         Ok(Self {
             checkpointing: Mutex::new(()),

@@ -46,8 +46,8 @@ pub fn search(
         exact: stage.exact,
         candidates,
         slots: store.config.shape.slots,
-        filing: &dense.snapshot.filings.at(dense.stamp.commit),
-        codebooks: &dense.snapshot.filings.codebooks,
+        assignment: &dense.snapshot.assignments.at(dense.stamp.commit),
+        codebooks: &dense.snapshot.assignments.codebooks,
     };
     if let Some(scarcity) = scarcity
         && let Some(rare) = scarcity.rare_rows(collector.reader, collector.segments)

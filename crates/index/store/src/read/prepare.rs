@@ -18,7 +18,7 @@ impl Store {
             Ok(Prepared {
                 stamps: reader.stamps(),
                 statistics: statistics.transpose()?,
-                generations: reader.dense.snapshot.filings.at(request.at.dense).generations(),
+                generations: reader.dense.snapshot.assignments.at(request.at.dense).generations(),
             })
         })
     }

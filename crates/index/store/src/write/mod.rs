@@ -13,7 +13,7 @@ use tidemark_vector::{DenseSegment, Moved};
 
 use crate::{
     Store,
-    filings::Filings,
+    assignments::Assignments,
     index::{Snapshot, Step},
     store::with_index,
     table::Table,
@@ -48,10 +48,11 @@ impl Store {
     fn apply_dense(&self, run: &[(Record, Changes)]) {
         let snapshot = self.dense.snapshot();
         let (first, directives) = (run[0].0.stamp.commit, &run[0].1.directives);
-        let mut filings = snapshot.filings.clone();
+        let mut assignments = snapshot.assignments.clone();
         let mut moved = Vec::new();
         if !directives.is_empty() {
-            let moves = Arc::make_mut(&mut filings).follow(first, directives, self.config.shape.dense_dims);
+            let moves =
+                Arc::make_mut(&mut assignments).follow(first, directives, self.config.shape.dense_dims);
             moved = rows_to_move(&snapshot, &self.documents.table, &moves);
         }
         drop(snapshot);
@@ -61,12 +62,12 @@ impl Store {
             .map(|(_, changes)| {
                 let mut puts = std::mem::take(&mut moved);
                 puts.extend_from_slice(&changes.puts);
-                file(&filings, first, &mut puts);
+                file(&assignments, first, &mut puts);
                 puts
             })
             .collect();
         let steps: Vec<_> = run.iter().zip(&puts).map(|((record, _), puts)| Step { record, puts }).collect();
-        self.dense.apply(&steps, Some(filings));
+        self.dense.apply(&steps, Some(assignments));
     }
 }
 
@@ -88,9 +89,9 @@ fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moves: &[Moved
 }
 
 /// Gives each put the cell that it has under the commit's codebooks.
-fn file(filings: &Filings, commit: Commit, puts: &mut [Put]) {
+fn file(assignments: &Assignments, commit: Commit, puts: &mut [Put]) {
     let mut contents: Vec<_> =
         puts.iter_mut().map(|put| (put.key, std::mem::take(&mut put.content))).collect();
-    filings.at(commit).file(&filings.codebooks, &mut contents);
+    assignments.at(commit).file(&assignments.codebooks, &mut contents);
     puts.iter_mut().zip(contents).for_each(|(put, (_, content))| put.content = content);
 }

@@ -135,17 +135,17 @@ impl World {
     }
 
     fn direct(&mut self) {
-        let filing = self.reference.filing().0;
-        let directive = if let Some(moved) = filing.moved() {
+        let assignment = self.reference.assignment().0;
+        let directive = if let Some(moved) = assignment.moved() {
             Some(Directive::Move {
-                generation: filing.newest(),
+                generation: assignment.newest(),
                 below: moved + self.random.random_range(0..200),
             })
         } else {
             let mut sample = Sample::new(DENSE_DIMS);
             self.reference.sample(100, &mut sample);
             tidemark_vector::train(
-                Generation(filing.newest().0 + 1),
+                Generation(assignment.newest().0 + 1),
                 &sample,
                 16,
                 self.random.random(),
@@ -154,7 +154,7 @@ impl World {
         };
         self.history.directives.extend(directive.map(|directive| directive.encode()));
         self.commit(Index::Dense);
-        if filing.moved().is_some() && self.reference.filing().0.moved().is_none() {
+        if assignment.moved().is_some() && self.reference.assignment().0.moved().is_none() {
             self.mark("a finished move");
         }
     }

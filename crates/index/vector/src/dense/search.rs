@@ -27,7 +27,7 @@ use super::{
     matching::Lists,
     scan::{ALL_SCORES, Scan},
 };
-use crate::{Codebooks, Filing, Generation, Probes, Vectors};
+use crate::{Assignment, Codebooks, Generation, Probes, Vectors};
 
 /// A filtered search scans about one row in this many, so a listing that costs less is made at once.
 const USUAL_SCAN: usize = 24;
@@ -78,7 +78,7 @@ pub struct DenseSearch<'a> {
     /// This partition's slots, which give its share of the candidates.
     pub slots: SlotRange,
     /// As of the pinned dense commit.
-    pub filing: &'a Filing,
+    pub assignment: &'a Assignment,
     pub codebooks: &'a Codebooks,
 }
 
@@ -111,7 +111,7 @@ impl DenseSearch<'_> {
 
     fn approximate(&self, rounds: &mut Rounds<'_, impl DenseCollector>) -> Result<(), Stopped> {
         let (candidates, depth) = (self.candidates as usize, rounds.scan.collector.depth());
-        let (mut best, mut trusted) = match self.codebooks.get(&self.filing.newest()) {
+        let (mut best, mut trusted) = match self.codebooks.get(&self.assignment.newest()) {
             // The reach is fitted for no fewer than were promised, so a search for fewer goes as far as that would.
             Some(newest) if newest.has_sketches() => {
                 let best = candidates.max(PROMISED_CANDIDATES);
@@ -162,7 +162,7 @@ impl DenseSearch<'_> {
     ) -> Result<(), Stopped> {
         rounds.scan.begin(leaders, band);
         let layer = |(generation, reach)| Layer::new(self, generation, reach);
-        rounds.probe(&mut self.filing.reaches().map(layer).collect::<Vec<_>>())
+        rounds.probe(&mut self.assignment.reaches().map(layer).collect::<Vec<_>>())
     }
 }
 

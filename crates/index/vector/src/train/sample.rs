@@ -4,7 +4,7 @@ use tidemark_core::SlotRange;
 
 use super::{Stop, trial::mean};
 use crate::{
-    Codebook, Codebooks, DenseSegment, Filing,
+    Assignment, Codebook, Codebooks, DenseSegment,
     cells::Centroids,
     dense::{Row, row_width},
 };
@@ -14,7 +14,7 @@ const ASSIGN_ROWS: usize = 2048;
 
 /// One partition of the dense index, at its newest commit. Ids are hashed, so it is a fair sample of all.
 pub trait Corpus {
-    fn filing(&self) -> (Filing, Codebooks);
+    fn assignment(&self) -> (Assignment, Codebooks);
 
     fn documents(&self) -> u64;
 

@@ -11,7 +11,7 @@ use super::{
     trial::{Trial, mean},
 };
 use crate::{
-    Codebook, CodebookVersion, Directive, Filing, Generation, Reach,
+    Assignment, Codebook, CodebookVersion, Directive, Generation, Reach,
     cells::Centroids,
     dense::{PROMISED_CANDIDATES, row_width, share_of},
     kernel::BLOCK_CELLS,
@@ -67,7 +67,7 @@ pub struct Trainer {
     /// The number of documents and the newest rows at the last audit.
     audited: Option<(usize, Sample)>,
     /// The filing under which recall was last measured, when, and on how many documents.
-    measured: Option<(Filing, Duration, usize)>,
+    measured: Option<(Assignment, Duration, usize)>,
     /// What [`wanted_share`] was when this trainer last fitted a reach.
     fitted_share: Option<f64>,
     /// Rows have changed since recall was measured.
@@ -104,21 +104,21 @@ impl Trainer {
     /// Does the work that is due at `now`, by any monotonic clock; training can take 15 seconds. Commit
     /// the directive, if there is one, and step again once it is applied. Otherwise wait a second or so.
     pub fn step(&mut self, corpus: &dyn Corpus, now: Duration, stop: &dyn Fn() -> bool) -> Option<Directive> {
-        let ((filing, codebooks), documents) = (corpus.filing(), corpus.documents() as usize);
-        let generation = filing.newest();
+        let ((assignment, codebooks), documents) = (corpus.assignment(), corpus.documents() as usize);
+        let generation = assignment.newest();
         let (before, then) = self.last_step.replace((documents, now)).unwrap_or((documents, now));
         let added = documents.saturating_sub(before);
-        if let Some(moved) = filing.moved() {
+        if let Some(moved) = assignment.moved() {
             // During a bulk load each step waits behind the backlog, so steps grow to outpace the load.
             let usual = MOVE_BYTES / row_width(self.dims);
-            let shares = (2 * added).clamp(usual, LONGEST_STEP * usual) * usize::from(Filing::SHARES)
+            let shares = (2 * added).clamp(usual, LONGEST_STEP * usual) * usize::from(Assignment::SHARES)
                 / documents.max(1);
-            let below = (usize::from(moved) + shares.max(1)).min(Filing::SHARES.into()) as u16;
+            let below = (usize::from(moved) + shares.max(1)).min(Assignment::SHARES.into()) as u16;
             return Some(Directive::Move { generation, below });
         }
         if documents < LEAST_ROWS {
             let reach = Reach::EVERYTHING;
-            return (filing.reach() != reach).then_some(Directive::Tune { generation, reach });
+            return (assignment.reach() != reach).then_some(Directive::Tune { generation, reach });
         }
         let (cells, most_cells) = (self.cells_for(documents), self.cells_for(usize::MAX));
         let since = now.saturating_sub(then).max(Duration::from_secs(1));
@@ -148,7 +148,7 @@ impl Trainer {
         if 2 * cells >= 3 * codebook.cells() && (!growing || cells == most_cells) {
             return self.retrain(corpus, generation, cells, now, stop);
         }
-        self.audit(corpus, &filing, codebook, now, stop)
+        self.audit(corpus, &assignment, codebook, now, stop)
     }
 
     /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells. But only
@@ -187,7 +187,7 @@ impl Trainer {
     fn audit(
         &mut self,
         corpus: &dyn Corpus,
-        filing: &Filing,
+        assignment: &Assignment,
         codebook: &Codebook,
         now: Duration,
         stop: Stop<'_>,
@@ -203,7 +203,7 @@ impl Trainer {
 
         let fresh = fresh.halves().1;
         if let Some((measured, then, size)) = self.measured
-            && measured == *filing
+            && measured == *assignment
             && (documents as f64) < size as f64 * GROWTH_ALLOWED.sqrt()
             && !(self.unmeasured && (now >= then + CALM_PAUSE || fresh.has_drifted(codebook, SLIGHT_DRIFT)))
         {
@@ -213,7 +213,7 @@ impl Trainer {
         let mut sample = Sample::new(self.dims);
         corpus.sample(rows, &mut sample);
         // Another trainer may have begun a move, and then the sampled cells are not all this codebook's.
-        if corpus.filing().0 != *filing {
+        if corpus.assignment().0 != *assignment {
             return None;
         }
         let mut sample = sample.halves().1;
@@ -224,15 +224,15 @@ impl Trainer {
         let wanted_share = wanted_share(corpus, codebook.version(), 0);
         sample.extend(&fresh, 0..fresh.len());
         let trial = Trial::run(codebook, &sample, &fresh, wanted_share, &mut self.random, stop)?;
-        let (current, reach) = (filing.reach(), trial.fit());
+        let (current, reach) = (assignment.reach(), trial.fit());
         let too_narrow = trial.worst_shortfall(&current) > ALARM_SHORTFALL;
         // A reach for growth that never came costs only unfiltered searches more, which hardly shows in the mean.
         let oversized = self.fitted_share.is_some_and(|fitted| fitted * GROWTH_ALLOWED < wanted_share);
         let too_wide = oversized || trial.cost(&reach) < (1.0 - WORTHWHILE_SAVING) * trial.cost(&current);
-        (self.measured, self.unmeasured) = (Some((*filing, now, documents)), false);
+        (self.measured, self.unmeasured) = (Some((*assignment, now, documents)), false);
         (too_narrow || too_wide).then(|| {
             self.fitted_share = Some(wanted_share);
-            Directive::Tune { generation: filing.newest(), reach }
+            Directive::Tune { generation: assignment.newest(), reach }
         })
     }
 }

@@ -7,7 +7,7 @@ use fixedbitset::FixedBitSet;
 use tidemark_core::{DocKey, SlotRange};
 use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_vector::{
-    Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment, Directive, Effect, Filing, Matching,
+    Assignment, Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment, Directive, Effect, Matching,
     Probes, Sample, Subset, Trainer, Vectors, encode_dense,
 };
 
@@ -33,7 +33,7 @@ pub struct Partition {
     /// How many the trainer is told that the cluster has. A search may take it to have fewer.
     pub partitions: u16,
     dims: usize,
-    filing: Filing,
+    assignment: Assignment,
     codebooks: Codebooks,
     /// Each segment, with each row's document.
     segments: Vec<(DenseSegment, Vec<u32>)>,
@@ -79,7 +79,7 @@ impl Partition {
         Self {
             partitions: 8,
             dims,
-            filing: Filing::default(),
+            assignment: Assignment::default(),
             codebooks: Codebooks::new(),
             segments: vec![],
             homes: vec![],
@@ -100,7 +100,7 @@ impl Partition {
     fn insert(&mut self, documents: &[u32], contents: Vec<Bytes>) {
         let mut puts: Vec<_> =
             documents.iter().map(|&document| self.keys[document as usize]).zip(contents).collect();
-        self.filing.file(&self.codebooks, &mut puts);
+        self.assignment.file(&self.codebooks, &mut puts);
         let contents: Vec<Bytes> = puts.into_iter().map(|(_, content)| content).collect();
         let (segment, order) = written(|out| DenseSegment::build(&contents, out));
         self.push(segment, order.iter().map(|&given| documents[given as usize]).collect());
@@ -140,7 +140,7 @@ impl Partition {
     }
 
     pub fn apply(&mut self, directive: &Directive) -> Effect {
-        let effect = self.filing.apply(&directive.encode(), self.dims);
+        let effect = self.assignment.apply(&directive.encode(), self.dims);
         match &effect {
             Effect::Installed(codebook) => {
                 drop(self.codebooks.insert(codebook.generation(), codebook.clone()))
@@ -172,7 +172,7 @@ impl Partition {
     }
 
     pub fn hints(&self, query: &Vectors) -> Vec<Probes> {
-        self.filing
+        self.assignment
             .generations()
             .iter()
             .filter_map(|g| self.codebooks.get(g))
@@ -191,7 +191,7 @@ impl Partition {
             exact,
             candidates,
             slots,
-            filing: &self.filing,
+            assignment: &self.assignment,
             codebooks: &self.codebooks,
         }
         .run(&self.segments.iter().map(|(segment, _)| segment).collect::<Vec<_>>(), &mut top)
@@ -205,8 +205,8 @@ impl Partition {
 }
 
 impl Corpus for Partition {
-    fn filing(&self) -> (Filing, Codebooks) {
-        (self.filing, self.codebooks.clone())
+    fn assignment(&self) -> (Assignment, Codebooks) {
+        (self.assignment, self.codebooks.clone())
     }
 
     fn documents(&self) -> u64 {

@@ -3,7 +3,7 @@
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_segment::SectionWriter;
-use tidemark_vector::{Corpus, Directive, Effect, Filing, Generation, Reach, Sample, Vectors, train};
+use tidemark_vector::{Assignment, Corpus, Directive, Effect, Generation, Reach, Sample, Vectors, train};
 
 use crate::{
     Topics, noise,
@@ -107,9 +107,9 @@ fn directives_that_do_not_fit_are_ignored() {
     let (first, second) = (install(&partition, 1, 16), install(&partition, 2, 16));
     let tune = |generation| Directive::Tune { generation: Generation(generation), reach: Reach::EVERYTHING };
 
-    let mut filing = Filing::default();
-    assert!(matches!(filing.apply(&first.encode(), DIMS + 1), Effect::Ignored));
-    assert!(matches!(filing.apply(&first.encode().slice(..99), DIMS), Effect::Ignored));
+    let mut assignment = Assignment::default();
+    assert!(matches!(assignment.apply(&first.encode(), DIMS + 1), Effect::Ignored));
+    assert!(matches!(assignment.apply(&first.encode().slice(..99), DIMS), Effect::Ignored));
     for (directive, fits, generations) in [
         (&move_to(0, 256), false, &[0][..]),
         (&second, false, &[0]),
@@ -125,9 +125,13 @@ fn directives_that_do_not_fit_are_ignored() {
         (&tune(1), true, &[1]),
         (&second, true, &[1, 2]),
     ] {
-        assert_eq!(!matches!(filing.apply(&directive.encode(), DIMS), Effect::Ignored), fits, "{directive}");
         assert_eq!(
-            filing.generations().iter().map(|generation| generation.0).collect::<Vec<_>>(),
+            !matches!(assignment.apply(&directive.encode(), DIMS), Effect::Ignored),
+            fits,
+            "{directive}"
+        );
+        assert_eq!(
+            assignment.generations().iter().map(|generation| generation.0).collect::<Vec<_>>(),
             generations
         );
     }
@@ -144,8 +148,8 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
     out.finish().unwrap();
     let install = Directive::Install { codebook: newer_codebook.into(), reach: Reach::EVERYTHING };
 
-    assert!(matches!(Filing::default().apply(&newer_directive.into(), DIMS), Effect::Unreadable(2)));
-    assert!(matches!(Filing::default().apply(&install.encode(), DIMS), Effect::Unreadable(9)));
+    assert!(matches!(Assignment::default().apply(&newer_directive.into(), DIMS), Effect::Unreadable(2)));
+    assert!(matches!(Assignment::default().apply(&install.encode(), DIMS), Effect::Unreadable(9)));
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn trained(vectors: &[f32]) -> (Partition, Trainer) {
     let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
     partition.add(vectors, true);
     partition.settle(&mut trainer, 0);
-    assert_eq!(partition.filing().0.generations(), [Generation(1)]);
+    assert_eq!(partition.assignment().0.generations(), [Generation(1)]);
     partition.merge(&[1.0]);
     (partition, trainer)
 }
@@ -103,7 +103,7 @@ fn after_a_drift_probing_widens_and_then_a_new_codebook_is_trained() {
     for second in [100, 1000, 100_000] {
         partition.settle(&mut trainer, second);
     }
-    assert_eq!(partition.filing().0.generations(), [Generation(2)]);
+    assert_eq!(partition.assignment().0.generations(), [Generation(2)]);
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn a_load_is_not_trained_at_every_size_and_is_caught_up_with_at_its_end() {
     for step in 0..8 {
         partition.add(&topics.vectors(random, if step < 6 { 6000 } else { 0 }, 0.7), true);
         partition.settle(&mut trainer, step * 5);
-        generations.push(partition.filing().0.newest().0);
+        generations.push(partition.assignment().0.newest().0);
     }
     assert_eq!(generations, [0, 0, 1, 1, 1, 1, 2, 2]);
 }
@@ -154,7 +154,7 @@ fn a_fast_load_gets_no_codebook_until_it_ends_or_needs_the_largest() {
     let generations = [(0, 0), (1, 30_000), (2, 30_000), (3, 0)].map(|(second, added)| {
         partition.add(&noise(random, added * DIMS, 1.0), true);
         partition.settle(&mut trainer, second);
-        partition.filing().0.newest().0
+        partition.assignment().0.newest().0
     });
     assert_eq!(generations, [0, 0, 0, 1]);
 }
@@ -166,7 +166,7 @@ fn a_move_takes_longer_steps_while_a_load_goes_on() {
     let mut step_after = |added: usize| {
         partition.add(&noise(random, added * DIMS, 1.0), true);
         partition.apply(&trainer.step(&partition, Duration::ZERO, &|| false).unwrap());
-        partition.filing().0.moved()
+        partition.assignment().0.moved()
     };
     let [installed, calm, loading] = [80_000, 0, 40_000].map(&mut step_after);
     assert_eq!((installed, calm), (Some(0), Some(104)));
@@ -207,9 +207,9 @@ fn a_first_version_codebook_is_replaced_only_once_that_is_allowed() {
     {
         trainer.set_version(allowed);
         partition.settle(&mut trainer, second);
-        let (filing, codebooks) = partition.filing();
-        assert_eq!(filing.generations(), [Generation(generation)]);
-        assert_eq!(codebooks[&filing.newest()].version(), allowed);
+        let (assignment, codebooks) = partition.assignment();
+        assert_eq!(assignment.generations(), [Generation(generation)]);
+        assert_eq!(codebooks[&assignment.newest()].version(), allowed);
     }
 }
 

@@ -5,20 +5,20 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use tidemark_core::Commit;
 use tidemark_segment::Damaged;
-use tidemark_vector::{Codebooks, Effect, Filing, Generation, Moved};
+use tidemark_vector::{Assignment, Codebooks, Effect, Generation, Moved};
 
 use crate::retention::Retention;
 
 /// Empty in the keyword and token indexes.
 #[derive(Clone, Default)]
-pub struct Filings {
-    /// Each filing with the commit from which it holds, ascending.
-    pub history: Vec<(Commit, Filing)>,
+pub struct Assignments {
+    /// Each assignment with the commit from which it holds, ascending.
+    pub history: Vec<(Commit, Assignment)>,
     pub codebooks: Codebooks,
 }
 
-impl Filings {
-    pub fn at(&self, commit: Commit) -> Filing {
+impl Assignments {
+    pub fn at(&self, commit: Commit) -> Assignment {
         let end = self.history.partition_point(|change| change.0 <= commit);
         self.history[..end].last().map(|change| change.1).unwrap_or_default()
     }
@@ -28,10 +28,10 @@ impl Filings {
     /// # Panics
     /// At a newer program's directive. Going on without it would give other answers than the other replicas do.
     pub fn follow(&mut self, commit: Commit, directives: &[Bytes], dims: usize) -> Vec<Moved> {
-        let mut filing = self.at(commit);
+        let mut assignment = self.at(commit);
         let mut moves = Vec::new();
         for directive in directives {
-            match filing.apply(directive, dims) {
+            match assignment.apply(directive, dims) {
                 Effect::Ignored | Effect::Tuned => {}
                 Effect::Installed(codebook) => drop(self.codebooks.insert(codebook.generation(), codebook)),
                 Effect::Moved(moved) => moves.push(moved),
@@ -40,8 +40,8 @@ impl Filings {
                 }
             }
         }
-        if filing != self.at(commit) {
-            self.history.push((commit, filing));
+        if assignment != self.at(commit) {
+            self.history.push((commit, assignment));
         }
         moves
     }

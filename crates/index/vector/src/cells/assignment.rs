@@ -79,7 +79,7 @@ fn share(key: DocKey) -> u16 {
 
 /// The generations in use at one commit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Filing {
+pub struct Assignment {
     newest: Generation,
     reach: Reach,
     moving: Option<Moving>,
@@ -92,7 +92,7 @@ struct Moving {
     old_reach: Reach,
 }
 
-impl Filing {
+impl Assignment {
     /// A move is complete when it reaches this.
     pub const SHARES: u16 = 256;
 
