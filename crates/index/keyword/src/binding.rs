@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
-use tidemark_text::{Condition, Pattern, Places, Query, Term, TermId, Unit};
+use tidemark_text::{Condition, Mark, Pattern, Places, Query, Term, TermId};
 
 use crate::{
     KeywordSegment, Stop,
@@ -29,7 +29,7 @@ pub struct Binding<'a> {
 /// How to tell whether a candidate matches.
 enum Check<'a> {
     Certain,
-    Positions(&'a Condition, RowPlaces<'a>),
+    Positions(&'a Condition, Box<RowPlaces<'a>>),
     Text(&'a Query, &'a KeywordSegment),
 }
 
@@ -44,7 +44,7 @@ impl<'a> Binding<'a> {
         let check = if !condition.needs_positions() || candidates.is_clear() {
             Check::Certain
         } else if let Some(places) = RowPlaces::new(segment, query) {
-            Check::Positions(condition, places)
+            Check::Positions(condition, Box::new(places))
         } else {
             Check::Text(query, segment)
         };
@@ -63,10 +63,36 @@ impl<'a> Binding<'a> {
             Check::Certain => Ok(true),
             Check::Positions(condition, places) => {
                 places.row = row;
-                condition.holds(places, stop)
+                condition.holds(&mut **places, stop)
             }
-            Check::Text(query, segment) => query.try_matches(&segment.text(row), stop),
+            Check::Text(query, segment) => query.try_matches(&segment.text(row), segment.rules(row), stop),
         }
+    }
+}
+
+/// Tells which of a segment's rows have each of a query's groups, whose words score only there.
+pub(crate) struct Groups<'a> {
+    patterns: &'a [Pattern],
+    places: RowPlaces<'a>,
+}
+
+impl<'a> Groups<'a> {
+    /// `None` if the query has no group.
+    pub fn new(segment: &'a KeywordSegment, query: &'a Query) -> Option<Self> {
+        let probe = |term: &Term| Probe::new(term.group.into_iter().flat_map(|_| segment.lists(term)));
+        (!query.groups().is_empty()).then(|| Self {
+            patterns: query.groups(),
+            places: RowPlaces::with_probes(segment, query.terms().iter().map(probe).collect()),
+        })
+    }
+
+    pub fn count(&self) -> usize {
+        self.patterns.len()
+    }
+
+    pub fn is_in(&mut self, group: usize, row: u32, stop: Stop<'_>) -> Result<bool, Stopped> {
+        self.places.row = row;
+        self.patterns[group].is_found(&mut self.places, stop)
     }
 }
 
@@ -119,12 +145,18 @@ impl RowSets<'_, '_> {
 
     fn with_terms_of(&mut self, pattern: &Pattern) -> Found {
         match pattern {
-            Pattern::Phrase(terms) => {
-                self.all(terms, |sets, &term| rows_with(sets.segment, &sets.terms[term], sets.stop))
+            Pattern::Phrase(terms) => self.with_all(terms),
+            Pattern::Spelled(slots) => {
+                let filled = Vec::from_iter(slots.iter().filter(|slot| !slot.may_be_empty()));
+                self.all(&filled, |sets, slot| sets.any(&slot.spellings, |sets, terms| sets.with_all(terms)))
             }
             Pattern::Either(parts) => self.any(parts, Self::with_terms_of),
             Pattern::Chain(parts, _) => self.all(parts, Self::with_terms_of),
         }
+    }
+
+    fn with_all(&mut self, terms: &[TermId]) -> Found {
+        self.all(terms, |sets, &term| rows_with(sets.segment, &sets.terms[term], sets.stop))
     }
 
     fn none(&self) -> FixedBitSet {
@@ -152,7 +184,7 @@ impl RowSets<'_, '_> {
     }
 }
 
-/// Reads the positions of one term, or of one unit's starts, row by row.
+/// Reads the positions of one term, or of one mark, row by row.
 struct Probe<'a> {
     lists: Vec<(Postings<'a>, Decoded)>,
     /// The row that `positions` belongs to.
@@ -188,7 +220,7 @@ impl<'a> Probe<'a> {
 struct RowPlaces<'a> {
     row: u32,
     terms: Vec<Probe<'a>>,
-    starts: [Probe<'a>; 2],
+    marks: [Probe<'a>; Mark::ALL.len()],
 }
 
 impl<'a> RowPlaces<'a> {
@@ -202,8 +234,11 @@ impl<'a> RowPlaces<'a> {
             spare = spare.checked_sub(probe.lists.len())?;
             Some(probe)
         });
-        let starts = Unit::ALL.map(|unit| Probe::new(segment.unit_starts(unit).into_iter()));
-        Some(Self { row: 0, terms: terms.collect::<Option<_>>()?, starts })
+        Some(Self::with_probes(segment, terms.collect::<Option<_>>()?))
+    }
+
+    fn with_probes(segment: &'a KeywordSegment, terms: Vec<Probe<'a>>) -> Self {
+        Self { row: 0, terms, marks: Mark::ALL.map(|mark| Probe::new(segment.marked(mark).into_iter())) }
     }
 }
 
@@ -216,7 +251,7 @@ impl Places for RowPlaces<'_> {
         self.terms[term].positions(self.row)
     }
 
-    fn starts(&mut self, unit: Unit) -> &[u32] {
-        self.starts[unit as usize].positions(self.row)
+    fn marked(&mut self, mark: Mark) -> &[u32] {
+        self.marks[mark as usize].positions(self.row)
     }
 }

@@ -1,5 +1,5 @@
 //! A filing as it travels from the gateway: a version, the length of its fields, the fields, and its text as
-//! one zstd frame.
+//! one zstd frame. From version 2, a byte before the frame names the rules for words, and is stored with it.
 //!
 //! The gateway compresses, which is the dearest step, once for all replicas. They store the frame as it is
 //! and merges copy it. Splitting into words is left to them: it costs less than sending the words too.
@@ -9,9 +9,12 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use tidemark_core::limits::MAX_TEXT_BYTES;
 use tidemark_segment::Damaged;
+use tidemark_text::Rules;
 use zstd::bulk::{Compressor, Decompressor};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
+/// Precedes the frame of a text under [`Rules::Second`]. No zstd frame begins with this byte.
+const SECOND_RULES: u8 = 2;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 
 thread_local! {
@@ -21,10 +24,19 @@ thread_local! {
 
 /// Makes the content of a put. `fields_json` is kept as it is.
 pub fn encode(text: &str, fields_json: &str) -> Bytes {
+    encode_under(Rules::NEWEST, text, fields_json)
+}
+
+/// As [`encode`], for a copy of a row, which must be split as the row was.
+pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
+    let (version, label): (u8, &[u8]) = match rules {
+        Rules::First => (1, &[]),
+        Rules::Second => (VERSION, &[SECOND_RULES]),
+    };
     let frame =
         COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(text.as_bytes())).expect("any text compresses");
     let fields_length = (fields_json.len() as u32).to_le_bytes();
-    [&[VERSION][..], &fields_length, fields_json.as_bytes(), &frame].concat().into()
+    [&[version][..], &fields_length, fields_json.as_bytes(), label, &frame].concat().into()
 }
 
 /// The fields that [`encode`] was given.
@@ -42,7 +54,16 @@ pub(crate) fn split(content: &[u8]) -> Result<(&str, &[u8]), Damaged> {
     Ok((str::from_utf8(fields).map_err(|_| MALFORMED)?, frame))
 }
 
-pub(crate) fn decompress(frame: &[u8]) -> Result<String, Damaged> {
+/// The rules that a compressed text is split by, and its frame.
+pub(crate) fn rules_of(stored: &[u8]) -> (Rules, &[u8]) {
+    match stored {
+        [SECOND_RULES, frame @ ..] => (Rules::Second, frame),
+        frame => (Rules::First, frame),
+    }
+}
+
+pub(crate) fn decompress(stored: &[u8]) -> Result<String, Damaged> {
+    let (_, frame) = rules_of(stored);
     let size = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
     let size = size.filter(|&size| size <= MAX_TEXT_BYTES as u64).ok_or(MALFORMED)?;
     let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, size as usize));

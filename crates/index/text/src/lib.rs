@@ -4,14 +4,18 @@
 //! giving [`Condition::holds`] its own [`Places`].
 
 mod matching;
+mod phrase;
 mod query;
 mod scan;
 mod snippet;
+mod spans;
 mod statistics;
 mod words;
 
 pub use matching::Places;
-pub use query::{Condition, Connector, Pattern, Problem, Query, QueryError, Reach, Syntax, Term, TermId};
-pub use snippet::{Snippet, snippet};
+pub use query::{
+    Condition, Connector, Pattern, Problem, Query, QueryError, Reach, Slot, Syntax, Term, TermId,
+};
+pub use snippet::{Snippet, snippet, snippet_under};
 pub use statistics::Statistics;
-pub use words::{Boundary, Unit, Word, Words, for_each_word, words};
+pub use words::{Mark, Marks, Rules, Unit, Word, Words, for_each_word, words};

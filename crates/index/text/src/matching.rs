@@ -1,6 +1,10 @@
 //! Decides a condition for one document, from the positions of its words.
 
-use crate::{Condition, Connector, Pattern, Reach, TermId, Unit};
+use crate::{
+    Condition, Connector, Mark, Pattern, Reach, TermId,
+    phrase::{Interruptions, phrase_spans, spelled_spans},
+    spans::{Ends, Spans},
+};
 
 /// One document, as a query's terms see it. Positions count words from 0, and ascend.
 pub trait Places {
@@ -8,8 +12,8 @@ pub trait Places {
 
     fn positions(&mut self, term: TermId) -> &[u32];
 
-    /// The position of the first word of each sentence or paragraph but the first.
-    fn starts(&mut self, unit: Unit) -> &[u32];
+    /// The positions of the words that have a mark.
+    fn marked(&mut self, mark: Mark) -> &[u32];
 }
 
 /// A pass over fewer positions takes microseconds, and is not worth a look at the clock.
@@ -49,16 +53,9 @@ impl<P: Places, E> Places for Stoppable<'_, P, E> {
         positions
     }
 
-    fn starts(&mut self, unit: Unit) -> &[u32] {
-        self.places.starts(unit)
+    fn marked(&mut self, mark: Mark) -> &[u32] {
+        self.places.marked(mark)
     }
-}
-
-/// The positions of the first and last word of a place where a pattern is found.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Span {
-    pub first: u32,
-    pub last: u32,
 }
 
 impl Condition {
@@ -82,32 +79,42 @@ impl Condition {
 }
 
 impl Pattern {
+    /// Gives up as [`Condition::holds`] does.
+    pub fn is_found<E>(
+        &self,
+        places: &mut impl Places,
+        stop: &mut dyn FnMut() -> Result<(), E>,
+    ) -> Result<bool, E> {
+        unless_stopped(places, stop, |places| self.occurs(places))
+    }
+
     fn occurs(&self, places: &mut impl Places) -> bool {
         match self {
             Self::Phrase(terms) if terms.len() == 1 => places.has(terms[0]),
             Self::Phrase(terms) => !phrase_spans(terms, places).is_empty(),
+            Self::Spelled(slots) => !spelled_spans(slots, places).is_empty(),
             Self::Either(patterns) => patterns.iter().any(|pattern| pattern.occurs(places)),
             Self::Chain(patterns, connectors) => follow_chain(patterns, connectors, places).is_some(),
         }
     }
 
-    /// Where it is found, in order. A chain is found at each place that takes part in a match of it.
-    pub(crate) fn spans(&self, places: &mut impl Places) -> Vec<Span> {
-        let mut spans: Vec<Span> = match self {
-            Self::Phrase(terms) => return phrase_spans(terms, places),
-            Self::Either(patterns) => patterns.iter().flat_map(|pattern| pattern.spans(places)).collect(),
+    /// Where it is found. A chain is found at each place that takes part in a match of it.
+    pub(crate) fn spans(&self, places: &mut impl Places) -> Spans {
+        let mut all = Spans::default();
+        match self {
+            Self::Phrase(terms) => return Spans::new(phrase_spans(terms, places)),
+            Self::Spelled(slots) => return Spans::new(spelled_spans(slots, places)),
+            Self::Either(patterns) => patterns.iter().for_each(|pattern| all.add(pattern.spans(places))),
             Self::Chain(patterns, connectors) => {
-                let Some(mut sides) = follow_chain(patterns, connectors, places) else { return Vec::new() };
+                let Some(mut sides) = follow_chain(patterns, connectors, places) else { return all };
                 for (left, connector) in connectors.iter().enumerate().rev() {
                     let (before, after) = sides.split_at_mut(left + 1);
                     connector.retain_linked(&mut before[left], Side::Left, &after[0], places);
                 }
-                sides.concat()
+                sides.into_iter().for_each(|side| all.add(side));
             }
-        };
-        spans.sort();
-        spans.dedup();
-        spans
+        }
+        all
     }
 }
 
@@ -116,34 +123,12 @@ pub(crate) fn distinct<T: PartialEq>(items: &[T]) -> impl Iterator<Item = &T> {
     items.iter().enumerate().filter(|(at, item)| !items[..*at].contains(item)).map(|(_, item)| item)
 }
 
-/// Drops leading items. A phrase passes each list once, so it takes time linear in the positions.
-fn skip_while<T>(items: &mut &[T], skipped: impl Fn(&T) -> bool) {
-    *items = &items[items.iter().take_while(|item| skipped(item)).count()..];
-}
-
-fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
-    let mut spans: Vec<Span> =
-        places.positions(terms[0]).iter().map(|&first| Span { first, last: first }).collect();
-    for &term in &terms[1..] {
-        if spans.is_empty() {
-            break;
-        }
-        let mut positions = places.positions(term);
-        spans.retain_mut(|span| {
-            span.last += 1;
-            skip_while(&mut positions, |&position| position < span.last);
-            positions.first() == Some(&span.last)
-        });
-    }
-    spans
-}
-
 /// For each pattern, its places that are linked to the chain's start; `None` if the chain breaks.
 fn follow_chain(
     patterns: &[Pattern],
     connectors: &[Connector],
     places: &mut impl Places,
-) -> Option<Vec<Vec<Span>>> {
+) -> Option<Vec<Spans>> {
     let mut sides = vec![patterns[0].spans(places)];
     for (left, connector) in connectors.iter().enumerate() {
         let mut right = patterns[left + 1].spans(places);
@@ -166,24 +151,29 @@ impl Connector {
     /// Keeps those `spans`, on one side of the connector, that have a partner among the other side's.
     ///
     /// If any partner before or after a span is in reach, the nearest one is, so only that one is tried.
-    fn retain_linked(self, spans: &mut Vec<Span>, side: Side, others: &[Span], places: &mut impl Places) {
+    fn retain_linked(self, spans: &mut Spans, side: Side, others: &Spans, places: &mut impl Places) {
+        if spans.is_empty() {
+            return;
+        }
+        let interruptions = Interruptions::of(places);
         let starts = match self.reach {
             Reach::Words(_) => &[],
-            Reach::Same(unit) => places.starts(unit),
+            Reach::Same(unit) => places.marked(unit.into()),
         };
         let in_reach = |earlier: u32, later: u32| match self.reach {
-            Reach::Words(words) => later - earlier <= words,
+            Reach::Words(words) => {
+                later - earlier <= words || interruptions.distance(earlier, later) <= words
+            }
             Reach::Same(_) => {
                 starts.get(starts.partition_point(|&start| start <= earlier)).is_none_or(|&next| next > later)
             }
         };
-        let mut lasts: Vec<u32> = others.iter().map(|other| other.last).collect();
-        lasts.sort();
+        let Ends { firsts, lasts } = others.ends();
         spans.retain(|span| {
             let before = lasts[..lasts.partition_point(|&last| last < span.first)].last();
-            let after = others.get(others.partition_point(|other| other.first <= span.last));
+            let after = firsts.get(firsts.partition_point(|&first| first <= span.last));
             let follows = before.is_some_and(|&last| in_reach(last, span.first));
-            let precedes = after.is_some_and(|other| in_reach(span.last, other.first));
+            let precedes = after.is_some_and(|&first| in_reach(span.last, first));
             match (self.ordered, side) {
                 (false, _) => follows || precedes,
                 (true, Side::Left) => precedes,

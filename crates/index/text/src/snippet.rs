@@ -3,15 +3,25 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Condition, Pattern, Places, Query, TermId, Unit,
-    matching::{Span, distinct, unless_stopped},
+    Condition, Mark, Pattern, Places, Query, Rules, TermId,
+    matching::{distinct, unless_stopped},
     scan::Scan,
+    spans::Span,
 };
 
 /// The words of a snippet: two or three lines of a result list.
 const WORDS: u32 = 48;
 /// The most words shown before the first match.
 const LEAD_WORDS: u32 = 12;
+/// A snippet grows to this many words if it then shows more of what the query requires.
+const STRETCHED_WORDS: u32 = 80;
+/// The parts of a query share this many matches, and each keeps its earliest. It bounds them to 4 MB.
+const MAX_MATCHES: usize = 1 << 18;
+/// As plain words these tell nothing, so they are marked only if nothing else is found.
+const COMMON_WORDS: &[&str] = &[
+    "a", "an", "and", "are", "as", "at", "be", "by", "can", "do", "does", "for", "from", "has", "how", "if",
+    "in", "is", "it", "of", "on", "or", "that", "the", "to", "was", "what", "when", "which", "who", "with",
+];
 /// Cuts a snippet whose words or gaps are absurdly long.
 const MAX_BYTES: usize = 2048;
 /// The most punctuation, in bytes, that is kept with the first word and with the last.
@@ -34,13 +44,28 @@ struct Match {
 /// The passage of `text` with the most telling matches, or its beginning if there are none.
 /// It gives up as [`Condition::holds`] does.
 pub fn snippet<E>(query: &Query, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<Snippet, E> {
-    let mut scan = Scan::new(query, text);
+    snippet_under(Rules::NEWEST, query, text, stop)
+}
+
+/// As [`snippet`], for a filing that was split into words by `rules`.
+pub fn snippet_under<E>(
+    rules: Rules,
+    query: &Query,
+    text: &str,
+    stop: &mut dyn FnMut() -> Result<(), E>,
+) -> Result<Snippet, E> {
+    let mut scan = Scan::new(query, text, rules);
     let (mut matches, weights) = unless_stopped(&mut scan, stop, |places| find_matches(query, places))?;
     matches.sort_by_key(|found| found.span);
-    let (first, last) = match best_window(&matches, &weights) {
-        Some(window) => {
+    let mut best = best_window(&matches, &weights, WORDS - LEAD_WORDS);
+    if query.binds() {
+        let stretched = best_window(&matches, &weights, STRETCHED_WORDS - LEAD_WORDS);
+        best = stretched.filter(|stretched| best.is_some_and(|best| stretched.0 > best.0)).or(best);
+    }
+    let (first, last) = match best {
+        Some((_, window)) => {
             let earliest = window.first.saturating_sub(LEAD_WORDS);
-            let starts = scan.starts(Unit::Sentence);
+            let starts = scan.marked(Mark::Sentence);
             let sentence = starts[..starts.partition_point(|&start| start <= window.first)].last();
             let mut first = sentence.map_or(earliest, |&start| start.max(earliest));
             while scan.offsets[window.first as usize].0 - scan.offsets[first as usize].0 > MAX_BYTES / 2 {
@@ -75,7 +100,7 @@ pub fn snippet<E>(query: &Query, text: &str, stop: &mut dyn FnMut() -> Result<()
     Ok(Snippet { text: text[start..end].to_owned(), highlights })
 }
 
-/// Every match, and the weight of each part of the query.
+/// The matches, and the weight of each part of the query.
 fn find_matches(query: &Query, places: &mut impl Places) -> (Vec<Match>, Vec<u32>) {
     let mut patterns = Vec::new();
     // What is left of a term's repeats once the patterns have had theirs is its use as a plain word.
@@ -83,20 +108,39 @@ fn find_matches(query: &Query, places: &mut impl Places) -> (Vec<Match>, Vec<u32
     if let Some(condition) = query.condition() {
         collect_wanted(condition, &mut patterns);
     }
+    patterns.extend(query.groups());
     for pattern in &patterns {
-        for_each_term(pattern, &mut |term| plain_uses[term] -= 1);
+        for_each_term(pattern, &mut |term| plain_uses[term] = plain_uses[term].saturating_sub(1));
     }
     let plain = (0..plain_uses.len()).filter(|&term| plain_uses[term] > 0);
-    let plain: Vec<Pattern> = plain.map(|term| Pattern::Phrase(vec![term])).collect();
+    let is_common =
+        |&id: &TermId| !query.terms()[id].root && COMMON_WORDS.contains(&query.terms()[id].text.as_str());
+    let (common, plain): (Vec<_>, Vec<_>) = plain.partition(is_common);
+    let [common, plain] =
+        [common, plain].map(|ids| Vec::from_iter(ids.into_iter().map(|id| Pattern::Phrase(vec![id]))));
+    // Unquoted words stand in the condition too, if they are what finds the filing.
+    let is_common_word = |pattern: &&Pattern| {
+        !query.binds() && matches!(pattern, Pattern::Phrase(ids) if ids.len() == 1 && is_common(&ids[0]))
+    };
+    let (mut common_parts, mut parts): (Vec<_>, Vec<_>) =
+        distinct(&patterns).copied().partition(is_common_word);
+    parts.extend(&plain);
+    common_parts.extend(&common);
 
+    let found = match_parts(query, &parts, places);
+    if found.0.is_empty() { match_parts(query, &common_parts, places) } else { found }
+}
+
+fn match_parts(query: &Query, parts: &[&Pattern], places: &mut impl Places) -> (Vec<Match>, Vec<u32>) {
     let (mut matches, mut weights) = (Vec::new(), Vec::new());
-    for (part, pattern) in distinct(&patterns).copied().chain(&plain).enumerate() {
+    for (part, pattern) in parts.iter().enumerate() {
         let spans = pattern.spans(places);
         // With no corpus at hand, long words and those that this text uses little count as the telling ones.
         let mut letters = 0;
         for_each_term(pattern, &mut |term| letters += query.terms()[term].text.len().min(10) as u32);
         weights.push(letters * 64 / (spans.len() as u32 + 3).ilog2());
-        matches.extend(spans.into_iter().map(|span| Match { span, part }));
+        matches
+            .extend(spans.earliest(MAX_MATCHES / parts.len()).into_iter().map(|span| Match { span, part }));
     }
     (matches, weights)
 }
@@ -114,22 +158,21 @@ fn collect_wanted<'a>(condition: &'a Condition, patterns: &mut Vec<&'a Pattern>)
 fn for_each_term(pattern: &Pattern, visit: &mut impl FnMut(TermId)) {
     match pattern {
         Pattern::Phrase(terms) => terms.iter().copied().for_each(visit),
+        Pattern::Spelled(slots) => slots.iter().flat_map(|slot| &slot.spellings[0]).copied().for_each(visit),
         Pattern::Either(parts) | Pattern::Chain(parts, _) => {
             parts.iter().for_each(|part| for_each_term(part, visit))
         }
     }
 }
 
-/// The earliest of the heaviest runs of matches that fit in a snippet. A part weighs only once in a run;
-/// its further matches break ties.
-fn best_window(matches: &[Match], weights: &[u32]) -> Option<Span> {
+/// The earliest of the heaviest runs of matches that begin within `words` words, and its weight.
+/// A part weighs only once in a run; its further matches break ties.
+fn best_window(matches: &[Match], weights: &[u32], words: u32) -> Option<(u32, Span)> {
     let mut counts = vec![0u32; weights.len()];
     let (mut weight, mut end) = (0, 0);
     let mut best: Option<((u32, usize), Span)> = None;
     for (start, leading) in matches.iter().enumerate() {
-        while let Some(next) =
-            matches.get(end).filter(|next| next.span.first < leading.span.first + WORDS - LEAD_WORDS)
-        {
+        while let Some(next) = matches.get(end).filter(|next| next.span.first < leading.span.first + words) {
             weight += if counts[next.part] == 0 { weights[next.part] } else { 0 };
             counts[next.part] += 1;
             end += 1;
@@ -141,5 +184,5 @@ fn best_window(matches: &[Match], weights: &[u32]) -> Option<Span> {
         counts[leading.part] -= 1;
         weight -= if counts[leading.part] == 0 { weights[leading.part] } else { 0 };
     }
-    best.map(|(_, window)| window)
+    best.map(|((weight, _), window)| (weight, window))
 }

@@ -48,3 +48,22 @@ fn a_vast_gap_or_word_neither_swells_the_snippet_nor_hides_the_match() {
     let found = marked("lien", &format!("start {} lien {}", "_".repeat(100_000), "é".repeat(100_000)));
     assert!(found.contains("[lien]") && found.len() < 3000);
 }
+
+#[test]
+fn a_passage_stretches_to_show_both_required_words() {
+    let found =
+        marked("warrant AND automobile", &format!("The warrant {}an automobile.", "was for ".repeat(28)));
+    assert!(found.contains("[warrant]") && found.contains("[automobile]"), "{found}");
+}
+
+#[test]
+fn common_words_are_marked_only_if_nothing_else_is_found() {
+    assert_eq!(marked("what is a lien of record", "A lien of a bank"), "A [lien] of a bank");
+    assert_eq!(marked("what is a lien", "A bank"), "[A] bank");
+}
+
+#[test]
+fn a_broken_word_and_a_citation_are_marked_whole() {
+    assert_eq!(marked("immunity", "his immu-\nnity"), "his [immu-\nnity]");
+    assert_eq!(marked("\"sued\" 42 USC 1983", "42 sued: 42 U.S.C. § 1983"), "42 [sued]: [42 U.S.C. § 1983]");
+}

@@ -1,7 +1,7 @@
 //! Words, their offsets, and where sentences and paragraphs end.
 
 use proptest::prelude::*;
-use tidemark_text::{Boundary, Query, Syntax, Words, snippet, words};
+use tidemark_text::{Mark, Query, Rules, Syntax, Words, snippet, words};
 
 #[test]
 fn words_fold_and_split_as_the_manual_says() {
@@ -24,11 +24,11 @@ fn words_fold_and_split_as_the_manual_says() {
 /// The words, with `|` where a sentence ends and `¶` where a paragraph does.
 fn outline(text: &str) -> String {
     let (mut words, mut outline) = (Words::new(text), String::new());
-    while let Some((word, boundary)) = words.next_with_boundary() {
-        let mark = match boundary {
-            Boundary::None => " ",
-            Boundary::Sentence => " | ",
-            Boundary::Paragraph => " ¶ ",
+    while let Some((word, marks)) = words.next_with_marks() {
+        let mark = match (marks.has(Mark::Sentence), marks.has(Mark::Paragraph)) {
+            (_, true) => " ¶ ",
+            (true, _) => " | ",
+            _ => " ",
         };
         outline.extend([mark, word.text]);
     }
@@ -54,9 +54,46 @@ fn citations_do_not_end_sentences_and_double_spacing_does_not_end_paragraphs() {
     }
 }
 
+/// A digest of the words and the ends of sentences in a text that has each character in several settings.
+fn digest_of_every_character(rules: Rules) -> u64 {
+    let mut digest = 0xcbf2_9ce4_8422_2325_u64;
+    // Unicode has nothing but private use and variation selectors past these planes.
+    for character in ('\0'..'\u{40000}').chain('\u{e0000}'..'\u{e0200}') {
+        let text = format!("Stop. {character}a{character} end.[1] {character}");
+        let mut words = Words::under(rules, &text);
+        while let Some((word, marks)) = words.next_with_marks() {
+            for byte in word.text.bytes().chain([u8::from(marks.has(Mark::Sentence))]) {
+                digest = (digest ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+            }
+        }
+    }
+    digest
+}
+
+/// If this fails after an upgrade of the compiler or a library, stored filings would be split differently when they
+/// are deleted. Keep the figures, and give the new characters their former properties in `words/unicode.rs`.
+#[test]
+fn every_character_reads_as_it_always_has() {
+    assert_eq!(digest_of_every_character(Rules::First), 5_839_347_299_357_448_750);
+    assert_eq!(digest_of_every_character(Rules::Second), 14_866_834_475_070_062_222);
+}
+
+#[test]
+fn broken_words_are_rejoined_and_unspaced_scripts_are_split() {
+    for (text, expected) in [
+        ("immu\u{ad}\n   nity", "immunity"),
+        ("an immu-\r\n\r\nnity of some greater length", "an immu immunity nity of some greater length"),
+        ("Commis- *556 sioner", "commis commissioner 556 sioner"),
+        ("648-\n49, pre- and post-war", "648 49 pre and post war"),
+        ("在Harlow案", "在_ harlow 案_"),
+    ] {
+        assert_eq!(outline(text), expected);
+    }
+}
+
 /// Text made of the pieces that the rules turn on.
 fn awkward_text() -> impl Strategy<Value = String> {
-    let piece = r#" | |[a-z0-9]{1,20}|[A-Zsv]|[.,'’§"()!*/+`{:@]|\n|\. | (AND|OR|NOT|/s|\+2) |[\u{ad}\u{301}éﬁß]|\PC"#;
+    let piece = r#" | |[a-z0-9]{1,20}|[A-Zsv]|[.,'’§"()!*/+`{:@]|\n|\. | (AND|OR|NOT|/s|\+2) |[\u{ad}\u{301}éﬁß]|\PC|-\n|- \*12 |[合กุ&%~-]| (U\.S\.|F\.3d|No\.|Co\.|and|section|v\.) |[0-9]{1,2}[ :-]|-cv-"#;
     prop::collection::vec(piece, 0..80).prop_map(|pieces| pieces.concat())
 }
 
@@ -64,7 +101,11 @@ proptest! {
     #[test]
     fn each_word_is_what_its_own_stretch_of_text_folds_to(text in awkward_text()) {
         let (mut reader, mut end) = (Words::new(&text), 0);
-        while let Some((word, _)) = reader.next_with_boundary() {
+        while let Some((word, marks)) = reader.next_with_marks() {
+            if marks.has(Mark::Rejoined) {
+                prop_assert!(word.start < end && end < word.end);
+                continue;
+            }
             prop_assert!(end <= word.start);
             end = word.end;
             prop_assert_eq!(words(&format!("{}.", &text[word.start..end])), [word.text]);

@@ -47,10 +47,15 @@ impl Run<'_> {
             for finalist in batch.iter_mut() {
                 finalist.damping = self.damping.of(plan.lengths.of(finalist.row));
             }
+            let with_group = self.rows_with_groups(plan, batch)?;
             for &index in &plan.by_rank {
                 let weight = plan.lists[index].weight;
-                let add =
-                    |finalist: &mut Finalist, tf| finalist.score += bm25::score(weight, tf, finalist.damping);
+                let only = plan.lists[index].group.map(|group| &with_group[group]);
+                let add = |finalist: &mut Finalist, tf| {
+                    if only.is_none_or(|rows| rows.contains(&finalist.row)) {
+                        finalist.score += bm25::score(weight, tf, finalist.damping);
+                    }
+                };
                 self.probes.find(kernels, &plan.lists, index, batch, |finalist| finalist.row, add);
                 self.spend(32 * batch.len())?;
             }
@@ -59,6 +64,25 @@ impl Run<'_> {
         finalists.clear();
         self.finalists.0 = finalists;
         Ok(())
+    }
+
+    /// For each of the query's groups, the rows of the batch that have it.
+    fn rows_with_groups(
+        &mut self,
+        plan: &mut Plan<'_>,
+        batch: &[Finalist],
+    ) -> Result<Vec<Vec<u32>>, Stopped> {
+        let Some(groups) = &mut plan.groups else { return Ok(Vec::new()) };
+        let mut with_group = vec![Vec::new(); groups.count()];
+        for &Finalist { row, .. } in batch {
+            for (group, rows) in with_group.iter_mut().enumerate() {
+                self.spend(plan.lengths.of(row) as usize)?;
+                if groups.is_in(group, row, &mut || self.ranking.check())? {
+                    rows.push(row);
+                }
+            }
+        }
+        Ok(with_group)
     }
 
     fn offer(&mut self, plan: &mut Plan<'_>, batch: &[Finalist]) -> Result<(), Stopped> {

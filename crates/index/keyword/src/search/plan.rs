@@ -8,6 +8,7 @@ use tidemark_text::{Query, Term, TermId};
 use super::{Source, window::ByZone};
 use crate::{
     Binding, KeywordSegment, Stop,
+    binding::Groups,
     bm25::Damping,
     postings::{NewList, PADDING, Postings, Rows},
     segment::{Lengths, WordHash},
@@ -21,6 +22,8 @@ pub(super) struct List<'a> {
     /// Its place among the query's weights.
     pub rank: usize,
     pub weight: f32,
+    /// It scores only in rows that have this group. Bounds ignore that, and so stay bounds.
+    pub group: Option<usize>,
     /// The most that it scores for each unit of impact.
     pub per_impact: f32,
     pub postings: Postings<'a>,
@@ -57,6 +60,7 @@ pub(super) struct Plan<'a> {
     pub by_rank: Vec<usize>,
     filter: Option<&'a dyn RowFilter>,
     pub binding: Option<Binding<'a>>,
+    pub groups: Option<Groups<'a>>,
     /// The binding's candidates are fewer than the filter's rows.
     is_binding_first: bool,
     /// Of the first of [`Self::filters`].
@@ -89,6 +93,7 @@ impl<'a> Plan<'a> {
             by_rank,
             filter: source.filter,
             binding,
+            groups: None,
             is_binding_first,
             share,
             listing_cost,
@@ -198,6 +203,7 @@ pub(super) fn plan<'a>(
             lists.extend(postings.map(|postings| List {
                 rank,
                 weight,
+                group: query.terms()[id].group,
                 per_impact: weight * per_impact,
                 postings,
             }));
@@ -207,7 +213,10 @@ pub(super) fn plan<'a>(
         }
         let binding = query.condition().map(|_| Binding::new(segment, query, stop)).transpose()?;
         if !binding.as_ref().is_some_and(|binding| binding.candidates().is_clear()) {
-            plans.push(Plan::new(place, source, lists, binding));
+            plans.push(Plan {
+                groups: Groups::new(segment, query),
+                ..Plan::new(place, source, lists, binding)
+            });
         }
     }
     plans.sort_by_cached_key(|plan| plan.lengths.rows());

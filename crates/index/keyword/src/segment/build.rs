@@ -4,10 +4,10 @@ use std::{io, ops::Range};
 
 use bytes::Bytes;
 use tidemark_segment::SectionWriter;
-use tidemark_text::{Boundary, Unit, Words};
+use tidemark_text::{Mark, Marks, Rules, Words};
 
 use super::{
-    Column, FIELDS, LENGTHS, Lengths, TEXTS, dictionary::DictionaryWriter, unit_word, vocabulary::Vocabulary,
+    Column, FIELDS, LENGTHS, Lengths, TEXTS, dictionary::DictionaryWriter, mark_word, vocabulary::Vocabulary,
 };
 use crate::{content, postings::NewList, word_key::WordKey};
 
@@ -19,40 +19,39 @@ struct Filing<'a> {
     fields: &'a str,
     frame: &'a [u8],
     length: u32,
-    /// Where its words are in [`Texts::numbers`], and its sentences' and paragraphs' starts in [`Texts::starts`].
+    /// Where its words are in [`Texts::numbers`], and its marks in [`Texts::marks`].
     words: Range<usize>,
-    starts: Range<usize>,
+    marks: Range<usize>,
 }
 
 /// The filings' words as numbers.
 struct Texts {
     vocabulary: Vocabulary,
     numbers: Vec<u32>,
-    /// The number of a unit's reserved word, and a position at which such a unit starts.
-    starts: Vec<(u32, u32)>,
-    unit_numbers: Vec<u32>,
+    /// The number of a mark's reserved word, and a position that has the mark.
+    marks: Vec<(u32, u32)>,
+    mark_numbers: Vec<u32>,
     /// Those of the filing being read.
     keys: Vec<WordKey>,
 }
 
 impl Texts {
     fn new(content_bytes: usize) -> Self {
-        let (mut vocabulary, mut unit_numbers) =
+        let (mut vocabulary, mut mark_numbers) =
             (Vocabulary::with_room_for((content_bytes / 6).min(EXPECTED_WORDS)), Vec::new());
-        vocabulary.number(&Unit::ALL.map(|unit| WordKey::of(unit_word(unit))), &mut unit_numbers);
+        vocabulary.number(&Mark::ALL.map(|mark| WordKey::of(mark_word(mark))), &mut mark_numbers);
         let numbers = Vec::with_capacity(content_bytes / 3);
-        Self { vocabulary, numbers, starts: Vec::new(), unit_numbers, keys: Vec::new() }
+        Self { vocabulary, numbers, marks: Vec::new(), mark_numbers, keys: Vec::new() }
     }
 
     /// Returns the number of words in `text`.
-    fn read(&mut self, text: &str) -> u32 {
-        let mut words = Words::new(text);
+    fn read(&mut self, rules: Rules, text: &str) -> u32 {
+        let mut words = Words::under(rules, text);
         self.keys.clear();
-        while let Some((word, boundary)) = words.next_with_boundary() {
-            if boundary != Boundary::None {
-                let units =
-                    Unit::ALL.into_iter().zip(&self.unit_numbers).filter(|&(unit, _)| boundary.ends(unit));
-                self.starts.extend(units.map(|(_, &number)| (number, self.keys.len() as u32)));
+        while let Some((word, marks)) = words.next_with_marks() {
+            if marks != Marks::NONE {
+                let position = self.keys.len() as u32;
+                self.marks.extend(marks.iter().map(|mark| (self.mark_numbers[mark as usize], position)));
             }
             self.keys.push(self.vocabulary.key(&word));
         }
@@ -64,7 +63,7 @@ impl Texts {
     fn invert(&self, filings: &[Filing<'_>], order: &[u32]) -> (Vec<Occurrence>, Vec<usize>) {
         let mut next = vec![0; self.vocabulary.len()];
         self.numbers.iter().for_each(|&number| next[number as usize] += 1);
-        self.starts.iter().for_each(|&(number, _)| next[number as usize] += 1);
+        self.marks.iter().for_each(|&(number, _)| next[number as usize] += 1);
         let mut total = 0;
         for &number in order {
             total += std::mem::replace(&mut next[number as usize], total);
@@ -78,7 +77,7 @@ impl Texts {
             (0..)
                 .zip(&self.numbers[filing.words.clone()])
                 .for_each(|(position, &number)| place(number, position));
-            self.starts[filing.starts.clone()].iter().for_each(|&(number, position)| place(number, position));
+            self.marks[filing.marks.clone()].iter().for_each(|&(number, position)| place(number, position));
         }
         (occurrences, order.iter().map(|&number| next[number as usize]).collect())
     }
@@ -96,10 +95,10 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     let mut filings = Vec::with_capacity(contents.len());
     for (place, content) in (0..).zip(contents) {
         let (fields, frame) = content::split(content).map_err(invalid)?;
-        let (first_word, first_start) = (texts.numbers.len(), texts.starts.len());
-        let length = texts.read(&content::decompress(frame).map_err(invalid)?);
-        let (words, starts) = (first_word..texts.numbers.len(), first_start..texts.starts.len());
-        filings.push(Filing { place, fields, frame, length, words, starts });
+        let (first_word, first_mark) = (texts.numbers.len(), texts.marks.len());
+        let length = texts.read(content::rules_of(frame).0, &content::decompress(frame).map_err(invalid)?);
+        let (words, marks) = (first_word..texts.numbers.len(), first_mark..texts.marks.len());
+        filings.push(Filing { place, fields, frame, length, words, marks });
     }
     filings.sort_unstable_by_key(|filing| (filing.length, filing.place));
     let lengths = Lengths::from_sorted(filings.iter().map(|filing| filing.length));

@@ -12,7 +12,7 @@ use std::io;
 
 use bytes::Bytes;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections, undecodable};
-use tidemark_text::{Term, Unit};
+use tidemark_text::{Mark, Rules, Term};
 
 use column::{Column, Names};
 pub(crate) use dictionary::{Dictionary, Entry, WordHash};
@@ -24,11 +24,15 @@ const LENGTHS: &str = "k.length";
 const FIELDS: Names = ["k.fields", "k.f.ends"];
 const TEXTS: Names = ["k.texts", "k.t.ends"];
 
-/// The starts of sentences and of paragraphs are listed like words, under names that no word has.
-fn unit_word(unit: Unit) -> &'static [u8] {
-    match unit {
-        Unit::Sentence => b".sentence",
-        Unit::Paragraph => b".paragraph",
+/// The positions of each mark are listed like words, under names that no word has.
+fn mark_word(mark: Mark) -> &'static [u8] {
+    match mark {
+        Mark::Sentence => b".sentence",
+        Mark::Paragraph => b".paragraph",
+        Mark::Aside => b".aside",
+        Mark::Rejoined => b".rejoined",
+        Mark::Ampersand => b".ampersand",
+        Mark::Section => b".section",
     }
 }
 
@@ -63,6 +67,11 @@ impl KeywordSegment {
         content::decompress(self.texts.get(row)).unwrap_or_else(|_| undecodable("text"))
     }
 
+    /// The rules by which a row's text is split into words.
+    pub fn rules(&self, row: u32) -> Rules {
+        content::rules_of(self.texts.get(row)).0
+    }
+
     pub(crate) fn prefetch_text(&self, row: u32) {
         let frame = self.texts.get(row);
         (0..frame.len().min(1024)).step_by(64).for_each(|at| prefetch(frame, at));
@@ -85,8 +94,8 @@ impl KeywordSegment {
         expansions.chain(word).map(|entry| self.postings(entry))
     }
 
-    pub(crate) fn unit_starts(&self, unit: Unit) -> Option<Postings<'_>> {
-        self.find(unit_word(unit)).map(|entry| self.postings(entry))
+    pub(crate) fn marked(&self, mark: Mark) -> Option<Postings<'_>> {
+        self.find(mark_word(mark)).map(|entry| self.postings(entry))
     }
 
     /// Every word with its list.

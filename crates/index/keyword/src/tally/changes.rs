@@ -60,7 +60,7 @@ impl Change {
                 segment.prefetch_text(next);
             }
             let text = segment.text(row);
-            let mut words = Words::new(&text);
+            let mut words = Words::under(segment.rules(row), &text);
             keys.clear();
             while let Some(word) = words.next_word() {
                 keys.push(WordKey::of_read(&word));

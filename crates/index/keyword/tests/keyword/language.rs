@@ -97,10 +97,39 @@ fn a_root_with_thousands_of_words_misses_none() {
 }
 
 #[test]
-fn a_statute_ranks_first_however_it_is_typed() {
+fn a_statute_alone_is_found_however_it_is_typed() {
     let texts =
         ["In 1983 the agency hired 42 clerks.", "The tenant sued the sheriff under 42 U.S.C. § 1983."];
     for query in ["42 USC 1983", "42 U.S.C. §1983", "42 U. S. C. § 1983"] {
-        assert_eq!(found(&texts.map(str::to_owned), query), [1, 0], "{query}");
+        assert_eq!(found(&texts.map(str::to_owned), query), [1], "{query}");
+    }
+}
+
+#[test]
+fn a_citations_words_score_only_where_they_stand_together() {
+    let texts = [
+        "42 clerks, USC, 1983, 1983: immunity".to_owned(),
+        format!("Immunity under 42 U. S. C. § 1983. {}", "So ordered. ".repeat(2)),
+        "42 clerks, USC, 1983".to_owned(),
+        "The judgment is affirmed.".to_owned(),
+    ];
+    let parts = one_segment(&texts);
+    let searcher = Searcher::new(&parts, &[true; 4]);
+    let best = |query| searcher.best(&parse(query), 9);
+    let hits = best("42 U.S.C. § 1983 immunity");
+    assert_eq!(hits, [best("\"42 USC 1983\" immunity")[0], best("immunity")[0]]);
+    assert_eq!((hits[0].0, hits[1].0), (1, 0));
+}
+
+#[test]
+fn the_index_agrees_with_the_text_on_every_spelling() {
+    let cases = include_str!("../../../text/tests/spellings.jsonl");
+    let cases: Vec<(String, String, bool)> =
+        cases.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let texts: Vec<String> = cases.iter().map(|case| case.1.clone()).collect();
+    for (source, ..) in &cases {
+        let (query, mut hits) = (parse(source), found(&texts, source));
+        hits.sort();
+        assert_eq!(hits, Vec::from_iter((0..texts.len()).filter(|&n| query.matches(&texts[n]))), "{source}");
     }
 }

@@ -5,7 +5,7 @@ use tidemark_requests::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadError, ReadReply,
     Standing,
 };
-use tidemark_text::{Snippet, snippet};
+use tidemark_text::{Snippet, snippet_under};
 
 use super::{Halt, Pinned, Reader, check};
 use crate::{
@@ -66,8 +66,11 @@ impl Store {
             let fetch = |&key| {
                 let Some(found) = reader.find_eligible(key)? else { return Ok(None) };
                 let Some(query) = &request.snippets else { return Ok(Some(found.fetched(None))) };
+                let rules = found.segment.format.text.rules(found.row);
                 check(stop)?;
-                Ok(Some(found.fetched(Some(snippet(query, &found.text(), &mut || check(stop))?))))
+                Ok(Some(
+                    found.fetched(Some(snippet_under(rules, query, &found.text(), &mut || check(stop))?)),
+                ))
             };
             request.keys.iter().map(fetch).collect()
         })

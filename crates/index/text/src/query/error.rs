@@ -25,13 +25,23 @@ pub enum Problem {
     MissingOperand,
     #[error("this is not a connector; use /5, /s, /p, or +5, +s, +p for a fixed order")]
     UnknownConnector,
+    #[error("+ does not require a word; put the word in quotes, or join it with AND")]
+    Plus,
+    #[error("this may or may not be meant to exclude; write NOT before what is to be left out")]
+    UnclearExclusion,
+    #[error("write AND, OR or NOT, with a space on each side")]
+    UnknownOperator,
+    #[error("~ and ^ are not supported; use a root such as liab! for variants, and /5 for nearness")]
+    FuzzyOrBoost,
+    #[error("fields, ranges and functions cannot be searched in the text; use `filter` for fields")]
+    Field,
     #[error(
         "a connector joins words, roots, phrases or their OR groups, but this has an AND, a NOT or a list"
     )]
     NotPlaceable,
     #[error("this only excludes filings; say what to find too, as in: fraud NOT securities")]
     OnlyExcludes,
-    #[error("* stands only at the end of a root, as in: employ*")]
+    #[error("the only wildcard is ! or * at the end of a root, as in: employ*")]
     MisplacedWildcard,
     #[error("a root needs at least {MIN_ROOT_CHARACTERS} characters")]
     ShortRoot,

@@ -5,14 +5,14 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
 use tidemark_core::limits::MAX_QUERY_WORDS;
 
 use super::{
-    Connector, Problem, QueryError, Reach, Term, TermId,
-    error::{MAX_ROOTS, MIN_ROOT_CHARACTERS},
+    Connector, Problem, QueryError, citation,
+    operator::{self, Context},
+    spelling::{self, Phrase},
+    terms::{Terms, Written},
 };
-use crate::{Unit, Words};
 
 /// Far more than the longest sensible query has; it bounds the memory that a run of operators can take.
 const MAX_TOKENS: usize = 16 * MAX_QUERY_WORDS;
@@ -21,43 +21,27 @@ const MAX_INNER_BYTES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Token {
-    /// A word, or words with only punctuation between them.
-    Bare(Vec<TermId>),
-    Quoted(Vec<TermId>),
+    /// A word, a citation, or words with only punctuation between them.
+    Bare(Phrase, Role),
+    Quoted(Phrase),
     Open,
     Close,
     And,
     Or,
     Not,
+    /// Excludes all that follows it.
+    ButNot,
     Connector(Connector),
 }
 
-/// A query's distinct terms.
-#[derive(Default)]
-pub(super) struct Terms {
-    pub list: Vec<Term>,
-    ids: HashMap<(String, bool), TermId>,
-    written: usize,
-}
-
-impl Terms {
-    pub fn id(&mut self, text: &str, root: bool) -> Result<TermId, Problem> {
-        self.written += 1;
-        if self.written > MAX_QUERY_WORDS {
-            return Err(Problem::TooManyWords);
-        }
-        let id = *self.ids.entry((text.to_owned(), root)).or_insert_with(|| {
-            self.list.push(Term { text: text.to_owned(), root, repeats: 0 });
-            self.list.len() - 1
-        });
-        if root && text.chars().count() < MIN_ROOT_CHARACTERS {
-            return Err(Problem::ShortRoot);
-        }
-        if root && self.list.iter().filter(|term| term.root).count() > MAX_ROOTS {
-            return Err(Problem::TooManyRoots);
-        }
-        Ok(id)
-    }
+/// What unquoted words are to the query.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Role {
+    Words,
+    /// A citation or a docket number.
+    Citation,
+    /// Words that may go with a citation, such as `No.`, a page, a year or a judge's initials.
+    Incidental,
 }
 
 struct Lexer<'a> {
@@ -67,14 +51,16 @@ struct Lexer<'a> {
     tokens: Vec<(usize, Token)>,
     /// Where the text that has not yet become tokens begins.
     pending: usize,
+    /// The kind of the last citation read.
+    cited: Option<citation::Kind>,
 }
 
-fn is_quote(character: char) -> bool {
+pub(super) fn is_quote(character: char) -> bool {
     matches!(character, '"' | '“' | '”' | '„' | '‟' | '«' | '»' | '＂')
 }
 
 pub(super) fn tokenize(text: &str) -> Result<(Vec<(usize, Token)>, Terms), QueryError> {
-    let mut lexer = Lexer { text, terms: Terms::default(), tokens: Vec::new(), pending: 0 };
+    let mut lexer = Lexer { text, terms: Terms::default(), tokens: Vec::new(), pending: 0, cited: None };
     let mut at = 0;
     while let Some(character) = text[at..].chars().next() {
         at = match character {
@@ -89,38 +75,7 @@ pub(super) fn tokenize(text: &str) -> Result<(Vec<(usize, Token)>, Terms), Query
     Ok((lexer.tokens, lexer.terms))
 }
 
-/// The operator or connector that `chunk` spells, if any.
-fn operator(chunk: &str) -> Result<Option<Token>, Problem> {
-    let reach = |text: &str| match text {
-        "s" | "S" => Some(Reach::Same(Unit::Sentence)),
-        "p" | "P" => Some(Reach::Same(Unit::Paragraph)),
-        _ if text.starts_with('+') => None,
-        _ => text.parse().ok().filter(|&words| words > 0).map(Reach::Words),
-    };
-    let has_word = |text: &str| text.contains(char::is_alphanumeric);
-    Ok(match chunk {
-        "AND" => Some(Token::And),
-        "OR" => Some(Token::Or),
-        "NOT" => Some(Token::Not),
-        _ if chunk.starts_with(['/', '+']) && has_word(chunk) => {
-            let reach = reach(&chunk[1..]).ok_or(Problem::UnknownConnector)?;
-            Some(Token::Connector(Connector { reach, ordered: chunk.starts_with('+') }))
-        }
-        _ => {
-            // Other services' spellings, such as w/5 and NEAR/10, must not pass for words.
-            let foreign = chunk.split_once('/').is_some_and(|(name, rest)| {
-                ["w", "pre", "near", "adj"].iter().any(|known| name.eq_ignore_ascii_case(known))
-                    && (reach(rest).is_some() || ["sent", "para", "seg"].contains(&rest))
-            });
-            if foreign {
-                return Err(Problem::UnknownConnector);
-            }
-            None
-        }
-    })
-}
-
-impl Lexer<'_> {
+impl<'a> Lexer<'a> {
     fn error(&self, at: usize, problem: Problem) -> QueryError {
         QueryError::new(self.text, at, problem)
     }
@@ -144,14 +99,23 @@ impl Lexer<'_> {
         let closing = self.text[start..].char_indices().find(|&(_, character)| is_quote(character));
         let (length, closing) = closing.ok_or_else(|| self.error(quote, Problem::UnclosedQuote))?;
         let end = start + length + closing.len_utf8();
-        let phrase: Vec<_> =
-            self.units(start..start + length)?.into_iter().flat_map(|(_, unit)| unit).collect();
-        if phrase.is_empty() {
+        let words = self.words(start..start + length)?;
+        if words.is_empty() {
             return Err(self.error(quote, Problem::EmptyPhrase));
         }
-        if self.text[end..].starts_with('~') {
+        // Elsewhere a lone star stands for any word. Three in a row mark an omission.
+        if let Some(word) = words
+            .iter()
+            .find(|word| word.gap.starts_with(' ') && word.gap.trim() == "*" && word.gap.ends_with(' '))
+        {
+            return Err(
+                self.error(word.place.start - word.gap.trim_start().len(), Problem::MisplacedWildcard)
+            );
+        }
+        if self.text[end..].trim_start().starts_with('~') {
             return Err(self.error(end, Problem::UnknownConnector));
         }
+        let phrase = spelling::phrase(self.text, &words, false, &mut self.terms);
         self.push(quote..end, Token::Quoted(phrase))
     }
 
@@ -161,8 +125,9 @@ impl Lexer<'_> {
         let ends = |character: char| character.is_whitespace() || is_quote(character);
         let head =
             rest.find(|character| ends(character) || matches!(character, '(' | ')')).unwrap_or(rest.len());
-        if let Some(token) = operator(&rest[..head]).map_err(|problem| self.error(start, problem))? {
-            return self.push(start..start + head, token);
+        let context = Context { before: &self.text[..start], chunk: &rest[..head], after: &rest[head..] };
+        if let Some((token, width)) = operator::read(context).map_err(|problem| self.error(start, problem))? {
+            return self.push(start..start + width, token);
         }
         let (mut depth, mut outermost, mut length) = (0, 0, rest.len());
         for (at, character) in rest.char_indices().skip_while(|&(at, _)| at < head) {
@@ -182,34 +147,54 @@ impl Lexer<'_> {
         Ok(start + if depth > 0 { outermost } else { length })
     }
 
+    /// Makes tokens of the unquoted words before `end`: one for each citation, and one wherever a space parts the rest.
     fn flush(&mut self, end: usize) -> Result<(), QueryError> {
-        let units = self.units(self.pending..end)?;
-        self.tokens.extend(units.into_iter().map(|(at, unit)| (at, Token::Bare(unit))));
+        let words = self.words(self.pending..end)?;
+        let mut rest = &words[..];
+        while let Some(first) = rest.first() {
+            let (length, role) = match citation::find(rest) {
+                Some(found) => {
+                    self.cited = Some(found.kind);
+                    (found.length, Role::Citation)
+                }
+                None => {
+                    let length = 1 + rest[1..].iter().take_while(|word| word.is_attached()).count();
+                    let is_incidental =
+                        rest[..length].iter().all(|word| citation::goes_with(self.cited, word));
+                    (length, if is_incidental { Role::Incidental } else { Role::Words })
+                }
+            };
+            let (unit, after) = rest.split_at(length);
+            let is_group = role == Role::Citation || unit.iter().any(Written::is_unspaced);
+            let phrase = spelling::phrase(self.text, unit, is_group, &mut self.terms);
+            self.tokens.push((first.place.start, Token::Bare(phrase, role)));
+            rest = after;
+        }
         self.pending = end;
         Ok(())
     }
 
-    /// The terms in `place`, grouped where no space parts them.
-    fn units(&mut self, place: Range<usize>) -> Result<Vec<(usize, Vec<TermId>)>, QueryError> {
-        let text = &self.text[place.clone()];
-        let mut units: Vec<(usize, Vec<TermId>)> = Vec::new();
-        let mut words = Words::new(text);
-        let mut previous_end = 0;
-        while let Some(word) = words.next_word() {
-            let at = place.start + word.start;
-            let gap = &text[previous_end..word.start];
+    /// The words in `place`, unless a wildcard stands before or inside one.
+    fn words(&mut self, place: Range<usize>) -> Result<Vec<Written<'a>>, QueryError> {
+        let mut words = self.terms.read(self.text, place)?;
+        for (index, word) in words.iter_mut().enumerate() {
             // A star before digits is a page mark, as in *692.
-            if gap.ends_with('*') && word.text.starts_with(char::is_alphabetic) {
-                return Err(self.error(at - 1, Problem::MisplacedWildcard));
+            let is_in_link = || {
+                self.text[..word.place.start]
+                    .split_whitespace()
+                    .next_back()
+                    .is_some_and(|chunk| chunk.contains('/'))
+            };
+            let is_wild = word.gap.ends_with('*')
+                || (index > 0 && matches!(word.gap, "?" | "??" | "!") && !is_in_link());
+            if is_wild && word.text.starts_with(char::is_alphabetic) && !word.is_unspaced() {
+                return Err(self.error(word.place.start - 1, Problem::MisplacedWildcard));
             }
-            let root = text[word.end..].starts_with(['!', '*']);
-            let id = self.terms.id(word.text, root).map_err(|problem| self.error(at, problem))?;
-            match units.last_mut() {
-                Some((_, unit)) if !gap.contains(char::is_whitespace) => unit.push(id),
-                _ => units.push((at, vec![id])),
+            word.root = self.text[word.place.end..].starts_with(['!', '*']);
+            if word.root {
+                self.terms.note_root(&word.text).map_err(|problem| self.error(word.place.start, problem))?;
             }
-            previous_end = word.end;
         }
-        Ok(units)
+        Ok(words)
     }
 }

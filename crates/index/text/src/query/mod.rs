@@ -1,8 +1,12 @@
 //! A keyword query: the terms that score, and the condition that a document must meet.
 
+mod citation;
 mod error;
 mod lexer;
+mod operator;
 mod parser;
+mod spelling;
+mod terms;
 
 use std::convert::Infallible;
 
@@ -10,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use error::{Problem, QueryError};
 
-use crate::{Unit, scan::Scan};
+use crate::{Mark, Rules, Unit, scan::Scan};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Syntax {
@@ -31,6 +35,8 @@ pub struct Term {
     pub root: bool,
     /// How many times it counts in the score: once for each time it is written outside a `NOT`.
     pub repeats: u32,
+    /// A place in [`Query::groups`], if it scores only in documents that have that group.
+    pub group: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,10 +52,28 @@ pub enum Condition {
 pub enum Pattern {
     /// One or more terms, side by side.
     Phrase(Vec<TermId>),
+    /// A phrase with parts that texts spell in several ways.
+    Spelled(Vec<Slot>),
     Either(Vec<Pattern>),
     /// A place for each pattern, such that each connector holds between the places on its two sides.
     /// There is one connector fewer than patterns.
     Chain(Vec<Pattern>, Vec<Connector>),
+}
+
+/// One part of a [`Pattern::Spelled`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    /// Each is a run of terms, perhaps of none. The first is as the query has it.
+    pub spellings: Vec<Vec<TermId>>,
+    /// The part may also be a sign, which gives the next word this mark.
+    pub sign: Option<Mark>,
+}
+
+impl Slot {
+    /// Whether a text can fill it with no word.
+    pub fn may_be_empty(&self) -> bool {
+        self.sign.is_some() || self.spellings.iter().any(Vec::is_empty)
+    }
 }
 
 /// Relates two places that do not overlap, by their nearer ends.
@@ -73,6 +97,7 @@ pub struct Query {
     terms: Vec<Term>,
     condition: Option<Condition>,
     binds: bool,
+    groups: Vec<Pattern>,
 }
 
 impl Query {
@@ -87,9 +112,15 @@ impl Query {
         }
     }
 
-    /// The distinct terms, in the order of their first use.
+    /// The terms, in the order of their first use. They are distinct, except that each group has its own.
     pub fn terms(&self) -> &[Term] {
         &self.terms
+    }
+
+    /// The unquoted citations, docket numbers and runs of unspaced characters, whose words score only where
+    /// they stand together. None has a root.
+    pub fn groups(&self) -> &[Pattern] {
+        &self.groups
     }
 
     /// What a matching document must meet; `None` if any one term is enough.
@@ -97,8 +128,8 @@ impl Query {
         self.condition.as_ref()
     }
 
-    /// Whether the query has a quote, an operator or a connector, so that every hit must match it, from
-    /// whichever stage it comes.
+    /// Whether the query has a quote, an operator or a connector, or is only citations, so that every hit
+    /// must match it, from whichever stage it comes.
     pub fn binds(&self) -> bool {
         self.binds
     }
@@ -110,13 +141,18 @@ impl Query {
 
     /// Whether a document with this text matches.
     pub fn matches(&self, text: &str) -> bool {
-        let Ok(verdict) = self.try_matches::<Infallible>(text, &mut || Ok(()));
+        let Ok(verdict) = self.try_matches::<Infallible>(text, Rules::NEWEST, &mut || Ok(()));
         verdict
     }
 
     /// As [`Self::matches`], but gives up as [`Condition::holds`] does.
-    pub fn try_matches<E>(&self, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<bool, E> {
-        let mut scan = Scan::new(self, text);
+    pub fn try_matches<E>(
+        &self,
+        text: &str,
+        rules: Rules,
+        stop: &mut dyn FnMut() -> Result<(), E>,
+    ) -> Result<bool, E> {
+        let mut scan = Scan::new(self, text, rules);
         match &self.condition {
             Some(condition) => condition.holds(&mut scan, stop),
             None => Ok(scan.found_any()),
@@ -141,7 +177,7 @@ impl Pattern {
         match self {
             Self::Phrase(terms) => terms.len() > 1,
             Self::Either(patterns) => patterns.iter().any(Self::needs_positions),
-            Self::Chain(..) => true,
+            Self::Spelled(_) | Self::Chain(..) => true,
         }
     }
 }

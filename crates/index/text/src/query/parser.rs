@@ -1,11 +1,12 @@
 //! Builds a query from its tokens. `OR` binds tightest, as in the legal research services.
 //!
 //! ```text
+//! query   = all { BUT NOT all }
 //! all     = list { AND list }
 //! list    = { [NOT] chain }
 //! chain   = either { connector either }
 //! either  = primary { OR primary }
-//! primary = words | "phrase" | ( all )
+//! primary = words | "phrase" | ( query )
 //! ```
 
 use std::{iter::Peekable, vec};
@@ -13,18 +14,21 @@ use std::{iter::Peekable, vec};
 use super::{
     Condition, Pattern, Problem, Query, QueryError,
     error::{MAX_CONNECTORS, MAX_DEPTH},
-    lexer::{Terms, Token, tokenize},
+    lexer::{Role, Token, tokenize},
+    spelling::{runs, unsplit_words},
+    terms::Terms,
 };
-use crate::{Words, matching::distinct};
+use crate::matching::distinct;
 
 pub(super) fn parse_plain(text: &str) -> Result<Query, QueryError> {
     let mut terms = Terms::default();
-    let mut words = Words::new(text);
-    while let Some(word) = words.next_word() {
-        let id = terms.id(word.text, false).map_err(|problem| QueryError::new(text, word.start, problem))?;
+    let words = terms.read(text, 0..text.len())?;
+    let unsplit = runs(&words).flat_map(|run| unsplit_words(text, run));
+    for word in words.iter().map(|word| word.text.clone()).chain(unsplit) {
+        let id = terms.id(&word, false, None);
         terms.list[id].repeats += 1;
     }
-    Ok(Query { terms: terms.list, condition: None, binds: false })
+    Ok(Query { terms: terms.list, ..Query::default() })
 }
 
 pub(super) fn parse_legal(text: &str) -> Result<Query, QueryError> {
@@ -36,17 +40,33 @@ pub(super) fn parse_legal(text: &str) -> Result<Query, QueryError> {
     if let Some(&(at, _)) = connectors.nth(MAX_CONNECTORS) {
         return Err(QueryError::new(text, at, Problem::TooManyConnectors));
     }
-    let binds = tokens.iter().any(|(_, token)| !matches!(token, Token::Bare(_) | Token::Open | Token::Close));
+    let binds =
+        tokens.iter().any(|(_, token)| !matches!(token, Token::Bare(..) | Token::Open | Token::Close));
+    let citations = if binds { None } else { only_citations(&tokens) };
     let mut parser = Parser { text, tokens: tokens.into_iter().peekable(), terms, depth: 0, negations: 0 };
-    let condition = parser.all()?.condition;
+    let condition = parser.query()?.condition;
     if let Some((at, _)) = parser.tokens.next() {
         return Err(QueryError::new(text, at, Problem::UnopenedParenthesis));
     }
     if !finds_something(&condition) {
         return Err(QueryError::new(text, 0, Problem::OnlyExcludes));
     }
-    let condition = (binds || condition.needs_positions()).then_some(condition);
-    Ok(Query { terms: parser.terms.list, condition, binds })
+    let binds = binds || citations.is_some();
+    let condition = citations.or((binds || condition.needs_positions()).then_some(condition));
+    Ok(Query { terms: parser.terms.list, condition, binds, groups: parser.terms.groups })
+}
+
+/// That a document has one of the citations, if the query is nothing but those and the words that go with them.
+fn only_citations(tokens: &[(usize, Token)]) -> Option<Condition> {
+    let mut citations = Vec::new();
+    for (_, token) in tokens {
+        match token {
+            Token::Bare(_, Role::Words) => return None,
+            Token::Bare(phrase, Role::Citation) => citations.push(Condition::Has(phrase.pattern.clone())),
+            _ => {}
+        }
+    }
+    (!citations.is_empty()).then_some(Condition::Any(citations))
 }
 
 /// Whether every document that meets the condition holds a term from outside a `NOT`.
@@ -109,6 +129,14 @@ impl Parser<'_> {
         QueryError::new(self.text, at, problem)
     }
 
+    fn query(&mut self) -> Result<Part, QueryError> {
+        let mut parts = vec![self.all()?];
+        while self.take(&Token::ButNot) {
+            parts.push(self.negated(Self::all)?);
+        }
+        Ok(Part::join(parts, Condition::All))
+    }
+
     fn all(&mut self) -> Result<Part, QueryError> {
         let mut parts = vec![self.list()?];
         while self.take(&Token::And) {
@@ -120,7 +148,7 @@ impl Parser<'_> {
     /// Items side by side. Optional ones only add to the score, unless nothing else finds documents.
     fn list(&mut self) -> Result<Part, QueryError> {
         let mut items = vec![self.item()?];
-        while !matches!(self.tokens.peek(), None | Some((_, Token::And | Token::Close))) {
+        while !matches!(self.tokens.peek(), None | Some((_, Token::And | Token::ButNot | Token::Close))) {
             items.push(self.item()?);
         }
         let (optional, mut required): (Vec<_>, Vec<_>) = items.into_iter().partition(|item| item.optional);
@@ -133,11 +161,12 @@ impl Parser<'_> {
     }
 
     fn item(&mut self) -> Result<Part, QueryError> {
-        if !self.take(&Token::Not) {
-            return self.chain();
-        }
+        if self.take(&Token::Not) { self.negated(Self::chain) } else { self.chain() }
+    }
+
+    fn negated(&mut self, read: fn(&mut Self) -> Result<Part, QueryError>) -> Result<Part, QueryError> {
         self.negations += 1;
-        let inner = self.chain()?;
+        let inner = read(self)?;
         self.negations -= 1;
         Ok(Part { condition: Condition::Not(Box::new(inner.condition)), optional: false, whole: inner.whole })
     }
@@ -173,7 +202,7 @@ impl Parser<'_> {
     fn primary(&mut self) -> Result<Part, QueryError> {
         let at = self.place();
         let (phrase, optional) = match self.tokens.next() {
-            Some((_, Token::Bare(phrase))) => (phrase, true),
+            Some((_, Token::Bare(phrase, _))) => (phrase, true),
             Some((_, Token::Quoted(phrase))) => (phrase, false),
             Some((_, Token::Open)) => return self.group(at),
             Some((_, Token::Close)) if self.depth == 0 => {
@@ -181,10 +210,10 @@ impl Parser<'_> {
             }
             _ => return Err(self.error(at, Problem::MissingOperand)),
         };
-        for &id in &phrase {
+        for &id in &phrase.scoring {
             self.terms.list[id].repeats += u32::from(self.negations == 0);
         }
-        Ok(Part { condition: Condition::Has(Pattern::Phrase(phrase)), optional, whole: true })
+        Ok(Part { condition: Condition::Has(phrase.pattern), optional, whole: true })
     }
 
     fn group(&mut self, open: usize) -> Result<Part, QueryError> {
@@ -192,7 +221,7 @@ impl Parser<'_> {
             return Err(self.error(open, Problem::TooDeep));
         }
         self.depth += 1;
-        let inner = self.all()?;
+        let inner = self.query()?;
         self.depth -= 1;
         if self.take(&Token::Close) { Ok(inner) } else { Err(self.error(open, Problem::UnclosedParenthesis)) }
     }

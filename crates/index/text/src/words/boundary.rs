@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Mark, Marks, unicode};
+
 /// A stretch of text that a connector can confine its two sides to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unit {
@@ -14,13 +16,9 @@ pub enum Unit {
     Paragraph,
 }
 
-impl Unit {
-    pub const ALL: [Self; 2] = [Self::Sentence, Self::Paragraph];
-}
-
 /// What ends between two neighbouring words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Boundary {
+pub(super) enum Boundary {
     None,
     Sentence,
     Paragraph,
@@ -48,43 +46,48 @@ const LOWER_CASE_ABBREVIATIONS: &[&str] =
 const FULL_LINE: Range<usize> = 40..120;
 
 pub(super) fn has_blank_line(gap: &str) -> bool {
-    let line_ends = gap.matches('\n').count().max(gap.matches('\r').count());
-    line_ends >= 2 || gap.contains('\u{2029}')
+    let count = |end| gap.bytes().filter(|&byte| byte == end).count();
+    count(b'\n').max(count(b'\r')) >= 2 || (!gap.is_ascii() && gap.contains('\u{2029}'))
 }
 
-fn is_abbreviation(word: &str) -> bool {
+pub(crate) fn is_abbreviation(word: &str) -> bool {
     if word.len() > 6 || !word.is_ascii() || word.bytes().any(|byte| byte.is_ascii_digit()) {
         return word.contains('.');
     }
-    let lower = word.to_ascii_lowercase();
-    let listed = if lower == word { LOWER_CASE_ABBREVIATIONS } else { ABBREVIATIONS };
+    let mut lower = [0; 6];
+    let lower = &mut lower[..word.len()];
+    lower.copy_from_slice(word.as_bytes());
+    lower.make_ascii_lowercase();
+    let listed = if lower == word.as_bytes() { LOWER_CASE_ABBREVIATIONS } else { ABBREVIATIONS };
     word.len() == 1
         || word.contains('.')
-        || !lower.contains(['a', 'e', 'i', 'o', 'u', 'y'])
-        || listed.binary_search(&lower.as_str()).is_ok()
+        || !lower.iter().any(|letter| b"aeiouy".contains(letter))
+        || listed.binary_search_by(|known| known.bytes().cmp(lower.iter().copied())).is_ok()
 }
 
 impl Boundary {
-    pub fn ends(self, unit: Unit) -> bool {
-        self == Self::Paragraph || (self == Self::Sentence && unit == Unit::Sentence)
+    /// The marks of the word after it.
+    pub fn marks(self) -> Marks {
+        Marks::when(self != Self::None, Mark::Sentence)
+            | Marks::when(self == Self::Paragraph, Mark::Paragraph)
     }
 
     /// Judges the gap between the word at `previous` and the one that starts at `next`.
-    pub(super) fn between(text: &str, previous: Range<usize>, next: usize) -> Self {
+    pub fn between(text: &str, previous: Range<usize>, next: usize) -> Self {
         let (word, gap, following) = (&text[previous.clone()], &text[previous.end..next], &text[next..]);
         if word.is_empty() || gap == ", " {
             return Self::None;
         }
         // A footnote mark is a word, which may stand between a sentence's stop and the space after it.
-        let before_mark = text[..previous.start].strip_suffix('[').filter(|_| gap.starts_with(']'));
+        let before_mark = gap.strip_prefix(']').and_then(|_| text[..previous.start].strip_suffix('['));
         if before_mark.is_some_and(|before| before.trim_end_matches(['"', '”', ')']).ends_with('.'))
-            && following.starts_with(char::is_uppercase)
+            && following.starts_with(unicode::is_uppercase)
         {
             return if has_blank_line(gap) { Self::Paragraph } else { Self::Sentence };
         }
-        let stop = gap.rfind(['.', '?', '!']).map(|at| &gap[at..]);
+        let stop = gap.bytes().rposition(|byte| matches!(byte, b'.' | b'?' | b'!')).map(|at| &gap[at..]);
         let spaced = |stop: &&str| stop.contains(char::is_whitespace) && !stop.contains([',', ';', ':']);
-        let lower_case = |text: &str| text.starts_with(char::is_lowercase);
+        let lower_case = |text: &str| text.starts_with(unicode::is_lowercase);
         let ends_sentence = stop.filter(spaced).is_some_and(|stop| {
             let continues = lower_case(following) && !lower_case(word);
             !(continues || (stop.starts_with('.') && gap.starts_with('.') && is_abbreviation(word)))

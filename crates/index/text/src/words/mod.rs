@@ -1,15 +1,36 @@
 //! Splits text into words, the same way for filings and for queries.
 //!
 //! A word is a run of letters and digits, folded so that case, accents and ligatures make no difference.
-//! Dotted initials are one word, and a possessive `'s` is none. These rules are part of the stored format:
+//! Dotted initials are one word, and a possessive `'s` is none. The [`Rules`] are part of the stored format:
 //! the index finds the words of a deleted filing by reading its text again.
 
 mod boundary;
 mod fold;
+mod marks;
+mod unicode;
 
 use std::ops::RangeInclusive;
 
-pub use boundary::{Boundary, Unit};
+use boundary::Boundary;
+pub use boundary::Unit;
+pub(crate) use boundary::is_abbreviation;
+pub(crate) use fold::is_unspaced_word;
+pub use marks::{Mark, Marks};
+
+/// A version of the rules for words. A stored filing keeps the one that it was put under, so none may ever change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rules {
+    /// Marks only sentences and paragraphs.
+    First,
+    /// Rejoins words that a hyphen broke at a line end, makes a word of each character in scripts without
+    /// spaces, and gives every [`Mark`].
+    Second,
+}
+
+impl Rules {
+    /// Those of new filings and of queries.
+    pub const NEWEST: Self = Self::Second;
+}
 
 /// One word, with where it stood in the text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +39,7 @@ pub struct Word<'a> {
     pub text: &'a str,
     /// The first 16 bytes of `text`, little-endian and padded with zeros: a key that costs nothing to make.
     pub head: u128,
-    /// Byte offsets, end exclusive.
+    /// Byte offsets, end exclusive. Those of a [`Mark::Rejoined`] word take in both its halves.
     pub start: usize,
     pub end: usize,
 }
@@ -26,6 +47,13 @@ pub struct Word<'a> {
 /// Reads a text's words in order, without allocating for each.
 pub struct Words<'a> {
     text: &'a str,
+    rules: Rules,
+    /// What the fast path may read: the text, or nothing while a rejoined word is due.
+    quick: &'a [u8],
+    /// Where the second half of the last broken word starts.
+    resumes: usize,
+    /// Just past that place, once the whole word has been read. Words that start before it are inside the break.
+    break_end: usize,
     /// Where the search for the next word begins.
     at: usize,
     /// The byte range of the word last read; empty before the first.
@@ -48,7 +76,21 @@ fn bytes_within(bytes: u128, range: RangeInclusive<u8>) -> u128 {
 
 impl<'a> Words<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, at: 0, last: (0, 0), head: 0, folded: String::new() }
+        Self::under(Rules::NEWEST, text)
+    }
+
+    pub fn under(rules: Rules, text: &'a str) -> Self {
+        Self {
+            text,
+            rules,
+            quick: text.as_bytes(),
+            resumes: 0,
+            break_end: 0,
+            at: 0,
+            last: (0, 0),
+            head: 0,
+            folded: String::new(),
+        }
     }
 
     #[inline]
@@ -57,16 +99,37 @@ impl<'a> Words<'a> {
         Some(self.current(plain))
     }
 
-    /// The next word, and what ends between the previous word and it.
     #[inline]
-    pub fn next_with_boundary(&mut self) -> Option<(Word<'_>, Boundary)> {
-        let (previous_start, previous_end) = self.last;
+    pub fn next_with_marks(&mut self) -> Option<(Word<'_>, Marks)> {
+        let previous = self.last;
         let plain = self.advance()?;
-        let boundary = match self.last.0 - previous_end {
-            0 | 1 => Boundary::None,
-            _ => Boundary::between(self.text, previous_start..previous_end, self.last.0),
+        let is_ordinary = matches!(self.text.as_bytes().get(previous.1..self.last.0), Some(b" " | b", "));
+        let marks = if is_ordinary { Marks::NONE } else { self.marks_after(previous) };
+        Some((self.current(plain), marks))
+    }
+
+    /// The marks of the word last read.
+    fn marks_after(&self, (previous_start, previous_end): (usize, usize)) -> Marks {
+        let (start, end) = self.last;
+        if start < self.break_end {
+            // Only a page's number stands between the halves of a broken word, and nothing ends there.
+            let is_number = self.text.as_bytes()[start].is_ascii_digit() && start != previous_start;
+            return Marks::when(start == previous_start, Mark::Rejoined)
+                | Marks::when(is_number, Mark::Aside);
+        }
+        let gap = &self.text[previous_end..start];
+        let boundary = match gap.len() {
+            0 | 1 => Marks::NONE,
+            _ => Boundary::between(self.text, previous_start..previous_end, start).marks(),
         };
-        Some((self.current(plain), boundary))
+        if self.rules == Rules::First {
+            return boundary;
+        }
+        // These stops have no space after them.
+        let ends_sentence = previous_end > 0 && !gap.is_ascii() && gap.contains(['。', '！', '？']);
+        boundary
+            | Marks::when(ends_sentence, Mark::Sentence)
+            | Marks::of_signs(self.text, previous_end, start..end)
     }
 
     #[inline]
@@ -85,7 +148,7 @@ impl<'a> Words<'a> {
     #[inline]
     fn advance_ascii(&mut self) -> Option<bool> {
         const EACH: u128 = u128::MAX / 255;
-        let rest = &self.text.as_bytes()[self.at..];
+        let rest = self.quick.get(self.at..)?;
         let gap = rest.iter().position(|byte| byte.is_ascii_alphanumeric() || !byte.is_ascii())?;
         let ahead: &[u8; 18] = rest[gap..].first_chunk()?;
         let written = u128::from_le_bytes(*ahead.first_chunk()?);
@@ -95,6 +158,7 @@ impl<'a> Words<'a> {
         let ends_plainly = |byte: u8| byte.is_ascii() && byte != b'\'';
         let simple = match ahead[length] {
             b'.' => length > 1 && ends_plainly(ahead[length + 1]),
+            b'-' => ahead[length + 1].is_ascii_alphanumeric(),
             next => ends_plainly(next),
         };
         if !simple || !(1..16).contains(&length) {
@@ -113,21 +177,54 @@ impl<'a> Words<'a> {
     }
 
     fn advance_folding(&mut self) -> Option<()> {
+        if self.quick.is_empty() && !self.text.is_empty() {
+            self.rejoin();
+            return Some(());
+        }
         self.folded.clear();
         let mut start = self.at;
         while self.folded.is_empty() {
             start = self.at + self.text[self.at..].find(fold::starts_word)?;
-            self.at = start + fold::fold_word(&self.text[start..], &mut self.folded);
+            self.at = start + fold::fold_word(&self.text[start..], self.rules, &mut self.folded);
+        }
+        let bytes = self.text.as_bytes();
+        let may_be_broken =
+            !bytes[self.at - 1].is_ascii() || matches!(bytes.get(self.at), Some(b'-' | 0x80..));
+        if may_be_broken && self.rules != Rules::First && !is_unspaced_word(&self.folded) {
+            self.at = self.over_soft_breaks(self.at);
+            if let Some(found) = marks::break_after(self.text, self.at) {
+                (self.resumes, self.quick) = (found.resumes, &[]);
+            }
         }
         if let [letter] = *self.folded.as_bytes()
             && letter.is_ascii_alphabetic()
         {
             self.join_initials();
         }
-        self.last = (start, self.at);
-        self.head = self.folded.bytes().take(16).rev().fold(0, |head, byte| head << 8 | u128::from(byte));
+        self.note_folded(start, self.at);
         self.skip_possessive();
         Some(())
+    }
+
+    fn note_folded(&mut self, start: usize, end: usize) {
+        self.last = (start, end);
+        self.head = self.folded.bytes().take(16).rev().fold(0, |head, byte| head << 8 | u128::from(byte));
+    }
+
+    /// Extends the word that ends at `end` over each soft hyphen at a line end, and returns its new end.
+    fn over_soft_breaks(&mut self, mut end: usize) -> usize {
+        while let Some(found) = marks::break_after(self.text, end).filter(|found| found.is_certain) {
+            end = found.resumes + fold::fold_word(&self.text[found.resumes..], self.rules, &mut self.folded);
+        }
+        end
+    }
+
+    /// Extends the first half of a broken word to the whole. The search goes on from the end of the first half.
+    fn rejoin(&mut self) {
+        (self.quick, self.break_end) = (self.text.as_bytes(), self.resumes + 1);
+        let end = self.resumes + fold::fold_word(&self.text[self.resumes..], self.rules, &mut self.folded);
+        let end = self.over_soft_breaks(end);
+        self.note_folded(self.last.0, end);
     }
 
     /// Extends a single letter over the initials after it: `U.S.C`, `U.S.C.` and `U. S. C.` alike.
@@ -135,14 +232,15 @@ impl<'a> Words<'a> {
         while let Some(after_dot) = self.text[self.at..].strip_prefix('.') {
             let rest = after_dot.trim_start();
             let gap = &after_dot[..after_dot.len() - rest.len()];
+            if matches!(rest.as_bytes(), [b'0'..=b'9', ..] | [_, b'a'..=b'z', ..]) {
+                return;
+            }
             let joined = self.folded.len();
             // Two characters tell whether a letter stands alone, however long the word is.
             let peek = rest.char_indices().nth(2).map_or(rest, |(end, _)| &rest[..end]);
-            let width = fold::fold_word(peek, &mut self.folded);
+            let width = fold::fold_word(peek, self.rules, &mut self.folded);
             let joins = match self.folded.as_bytes()[joined - 1..] {
-                [before, letter]
-                    if letter.is_ascii_alphabetic() && !rest[width..].starts_with(fold::starts_word) =>
-                {
+                [before, letter] if letter.is_ascii_alphabetic() && !self.goes_on(&rest[width..]) => {
                     // The "v." of a case name stays apart from its parties, as in "U. S. v. J. Smith".
                     let versus = before == b'v' || letter == b'v';
                     gap.is_empty()
@@ -158,12 +256,19 @@ impl<'a> Words<'a> {
         }
     }
 
+    /// Whether a word in a script with spaces would continue into `rest`.
+    fn goes_on(&self, rest: &str) -> bool {
+        rest.starts_with(|next| {
+            fold::starts_word(next) && (self.rules == Rules::First || !unicode::is_unspaced(next))
+        })
+    }
+
     /// Steps over an `'s` after the word, or after its dot as in `Inc.'s`.
     fn skip_possessive(&mut self) {
         let rest = &self.text[self.at..];
         let after = rest.strip_prefix('.').unwrap_or(rest).strip_prefix(fold::is_apostrophe);
         if let Some(after) = after.and_then(|after| after.strip_prefix(['s', 'S']))
-            && !after.starts_with(fold::starts_word)
+            && !self.goes_on(after)
         {
             self.at = self.text.len() - after.len();
         }

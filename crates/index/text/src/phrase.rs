@@ -1,0 +1,139 @@
+//! Finds words side by side, passing over page marks and reading broken words both whole and in halves.
+
+use crate::{Mark, Places, Slot, TermId, spans::Span};
+
+/// The positions in a document that are not simply the next word of its text.
+pub(crate) struct Interruptions {
+    asides: Vec<u32>,
+    rejoined: Vec<u32>,
+}
+
+impl Interruptions {
+    pub fn of(places: &mut impl Places) -> Self {
+        Self { asides: places.marked(Mark::Aside).to_vec(), rejoined: places.marked(Mark::Rejoined).to_vec() }
+    }
+
+    /// How many words apart two positions are. An aside counts as none, and a broken word as one.
+    pub fn distance(&self, earlier: u32, later: u32) -> u32 {
+        let between = |list: &[u32]| {
+            (list.partition_point(|&at| at < later) - list.partition_point(|&at| at <= earlier)) as u32
+        };
+        (later - earlier).saturating_sub(between(&self.asides) + 2 * between(&self.rejoined))
+    }
+
+    /// The stretch of text that the word at `position` covers: both halves, if it is rejoined.
+    fn cover(&self, position: u32) -> Span {
+        if self.rejoined.binary_search(&position).is_err() {
+            return Span { first: position, last: position };
+        }
+        let has_aside = self.asides.binary_search(&(position + 1)).is_ok();
+        Span { first: position - 1, last: position + 1 + u32::from(has_aside) }
+    }
+
+    /// Whether a word that starts at `later` comes next after one that ends at `earlier`.
+    fn are_neighbours(&self, earlier: u32, later: u32) -> bool {
+        let is_passed =
+            |at| self.asides.binary_search(&at).is_ok() || self.rejoined.binary_search(&at).is_ok();
+        (earlier + 1..later).all(is_passed)
+    }
+
+    /// The most positions from the end of a word to the next word.
+    fn longest_step(&self) -> u32 {
+        /// A rejoined word, a footnote's number and two editions' page marks may all stand between.
+        const MAX_STEP: u32 = 5;
+        if self.asides.is_empty() && self.rejoined.is_empty() { 1 } else { MAX_STEP }
+    }
+
+    /// Lengthens each span by a word at one of `positions`, and drops those that no such word follows.
+    ///
+    /// It passes each list once. The spans are in the order of their last words, and stay so.
+    fn extend(&self, spans: &mut Vec<Span>, mut positions: &[u32]) {
+        let longest_step = self.longest_step();
+        let mut further = Vec::new();
+        spans.retain_mut(|span| {
+            let last = span.last;
+            positions = &positions[positions.iter().take_while(|&&position| position <= last).count()..];
+            let near = positions.iter().take_while(|&&position| position - last <= longest_step);
+            let mut next = near
+                .map(|&position| self.cover(position))
+                .filter(|word| word.first > last && self.are_neighbours(last, word.first));
+            let Some(word) = next.next() else { return false };
+            span.last = word.last;
+            further.extend(next.map(|word| Span { last: word.last, ..*span }));
+            true
+        });
+        if longest_step > 1 {
+            spans.append(&mut further);
+            order_by_ends(spans);
+        }
+    }
+
+    /// Where a run of terms is found: anywhere, or as the continuation of `before`.
+    fn run(&self, before: Option<&[Span]>, terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
+        let (mut spans, rest) = match (before, terms) {
+            (Some(before), _) => (before.to_vec(), terms),
+            (None, []) => return Vec::new(),
+            (None, [first, rest @ ..]) => {
+                let mut spans = Vec::from_iter(places.positions(*first).iter().map(|&at| self.cover(at)));
+                if !self.rejoined.is_empty() {
+                    order_by_ends(&mut spans);
+                }
+                (spans, rest)
+            }
+        };
+        for &term in rest {
+            if spans.is_empty() {
+                break;
+            }
+            self.extend(&mut spans, places.positions(term));
+        }
+        spans
+    }
+}
+
+/// Keeps the shortest of the spans that end at one word, so that there are never more spans than words.
+fn order_by_ends(spans: &mut Vec<Span>) {
+    spans.sort_by_key(|span| (span.last, std::cmp::Reverse(span.first)));
+    spans.dedup_by_key(|span| span.last);
+}
+
+/// Where the terms stand side by side, in order.
+pub(crate) fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
+    let mut spans = Interruptions::of(places).run(None, terms, places);
+    spans.sort();
+    spans
+}
+
+/// Where the slots are filled one after another, in order. The first has no empty spelling, and the last no sign.
+pub(crate) fn spelled_spans(slots: &[Slot], places: &mut impl Places) -> Vec<Span> {
+    let interruptions = Interruptions::of(places);
+    let mut before: Option<Vec<Span>> = None;
+    for (index, slot) in slots.iter().enumerate() {
+        let mut spans = Vec::new();
+        for spelling in &slot.spellings {
+            spans.extend(interruptions.run(before.as_deref(), spelling, places));
+            order_by_ends(&mut spans);
+        }
+        if let (Some(sign), Some(before)) = (slot.sign, &before) {
+            let marked = places.marked(sign);
+            spans.extend(before.iter().filter(|span| marked.binary_search(&(span.last + 1)).is_ok()));
+            order_by_ends(&mut spans);
+        }
+        // The phrase may also begin with this slot, after the sign that stands for the first.
+        if let Some(sign) = slots[0].sign.filter(|_| index == 1) {
+            for spelling in &slot.spellings {
+                let alone = interruptions.run(None, spelling, places);
+                let marked = places.marked(sign);
+                spans.extend(alone.iter().filter(|span| marked.binary_search(&span.first).is_ok()));
+            }
+            order_by_ends(&mut spans);
+        }
+        if spans.is_empty() && (index > 0 || slot.sign.is_none()) {
+            return spans;
+        }
+        before = Some(spans);
+    }
+    let mut spans = before.unwrap_or_default();
+    spans.sort();
+    spans
+}

@@ -1,0 +1,210 @@
+//! Recognises citations and docket numbers by their shape, so that no list of reporters has to be complete.
+
+use std::ops::Range;
+
+use super::terms::Written;
+use crate::{Mark, words::is_abbreviation};
+
+/// Names of reporters and codes that count in any case and without dots.
+const REPORTERS: &[&str] = &[
+    "alaska", "appx", "br", "cfr", "cranch", "ct", "dall", "fr", "frd", "fsupp", "idaho", "iowa", "lexis",
+    "ne", "nlrb", "nw", "ohio", "sct", "se", "stat", "supp", "sw", "us", "usc", "usca", "uscs", "utah", "wl",
+];
+/// Parts of such names that are ordinary words or letters too, and so prove nothing.
+const REPORTER_PARTS: &[&str] = &[
+    "a", "app", "c", "e", "ed", "f", "fed", "how", "l", "led", "n", "p", "pet", "r", "reg", "s", "so", "u",
+    "w", "x",
+];
+/// Abbreviations that stand between numbers in prose.
+const NOT_REPORTERS: &[&str] = &[
+    "am", "apr", "art", "aug", "dec", "doc", "dr", "ex", "feb", "fig", "i", "ibid", "id", "jan", "mr", "mrs",
+    "ms", "no", "nos", "nov", "oct", "para", "pm", "pp", "sec", "sept", "v", "vol", "vs",
+];
+/// The kinds of case in a federal docket number.
+const CASE_TYPES: &[&str] =
+    &["ap", "bk", "civ", "cr", "crim", "cv", "mc", "md", "mdl", "mj", "ml", "po", "sw", "vv"];
+/// Words that introduce a citation or a docket number.
+const LEADS: &[&str] = &[
+    "action", "case", "civ", "civil", "crim", "criminal", "dkt", "docket", "no", "nos", "number", "rule",
+    "sec", "section", "see",
+];
+pub(super) const SECTION_WORDS: &[&str] = &["sec", "secs", "section", "sections"];
+/// The longest names, such as `U.S. Code Cong. & Admin. News`, have about this many words.
+const MAX_NAME_WORDS: usize = 6;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    Authority,
+    Docket,
+}
+
+pub(super) struct Citation {
+    pub kind: Kind,
+    /// Its number of words.
+    pub length: usize,
+    /// The words that texts spell in several ways: a reporter's name, or a docket's year, type and number.
+    pub variable: Range<usize>,
+}
+
+/// The citation or docket number that `words` begin with.
+pub(super) fn find(words: &[Written<'_>]) -> Option<Citation> {
+    docket(words).or_else(|| reported(words)).or_else(|| named(words)).or_else(|| section(words))
+}
+
+/// Whether a word may go with a citation. `cited` is the kind of the last one before it.
+pub(super) fn goes_with(cited: Option<Kind>, word: &Written<'_>) -> bool {
+    let is_initials = word.text.len() <= 4
+        && (word.is_attached() || word.raw.bytes().all(|byte| byte.is_ascii_uppercase()));
+    let is_detail =
+        word.starts_with_digit() || is_abbreviation(word.raw) || word.is_one_of(&["at", "cir", "et", "seq"]);
+    word.is_one_of(LEADS)
+        || (!word.root && cited.is_some_and(|kind| is_detail || (kind == Kind::Docket && is_initials)))
+}
+
+/// Splits `f3d` into `f` and `3d`. The first part may be empty.
+pub(super) fn split_series(word: &str) -> Option<(&str, &str)> {
+    let (name, series) = word.split_at(word.find(|next: char| next.is_ascii_digit())?);
+    matches!(&series[1..], "d" | "nd" | "rd" | "th").then_some((name, series))
+}
+
+/// Splits `25cv00025` into its year, type and number.
+pub(super) fn split_docket(word: &str) -> Option<[&str; 3]> {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let (year, rest) = word.split_at(word.find(|next| !is_digit(next))?);
+    let (kind, number) = rest.split_at(rest.find(is_digit)?);
+    (!year.is_empty() && CASE_TYPES.contains(&kind) && number.chars().all(is_digit))
+        .then_some([year, kind, number])
+}
+
+/// The end of the number that begins at `start`, with all that is attached to it, as in `2000e-2(a)`.
+fn number_end(words: &[Written<'_>], start: usize) -> Option<usize> {
+    words.get(start).filter(|word| word.starts_with_digit())?;
+    let parts =
+        words[start + 1..].iter().take_while(|word| word.is_attached() && !word.gap.contains([',', ';']));
+    let end = start + 1 + parts.count();
+    words[start..end].iter().all(|word| !word.root && !word.is_unspaced()).then_some(end)
+}
+
+fn is_capitalised(word: &Written<'_>) -> bool {
+    word.raw.starts_with(|first: char| first.is_ascii_uppercase())
+}
+
+/// Whether only what can stand inside a citation parts the word from the one before.
+fn continues(word: &Written<'_>) -> bool {
+    !word.root && word.gap.chars().all(|sign| sign.is_whitespace() || ".'’§".contains(sign))
+}
+
+/// Whether the word shows that the name that it is part of is a reporter's or a code's.
+fn is_telling(word: &Written<'_>, next: &Written<'_>) -> bool {
+    let is_dotted = next.gap.starts_with('.') || word.raw.contains('.');
+    word.is_one_of(REPORTERS)
+        || (is_capitalised(word)
+            && is_abbreviation(word.raw)
+            && !word.is_one_of(NOT_REPORTERS)
+            && (is_dotted || word.text.len() > 1))
+}
+
+/// A volume, a name and a page or section: `410 U.S. 113`, `42 U.S.C. § 1983`, `2019 WL 123456`.
+fn reported(words: &[Written<'_>]) -> Option<Citation> {
+    words.first().filter(|volume| volume.is_number() && volume.text.len() <= 4)?;
+    let has_series = |word: &Written<'_>| split_series(&word.text).is_some();
+    let in_name = |word: &&Written<'_>| {
+        let fits = is_capitalised(word)
+            || has_series(word)
+            || word.is_one_of(REPORTERS)
+            || word.is_one_of(REPORTER_PARTS);
+        fits && continues(word) && !word.is_one_of(SECTION_WORDS)
+    };
+    let name = 1..1 + words[1..].iter().take(MAX_NAME_WORDS).take_while(in_name).count();
+    let page = name.end + usize::from(words.get(name.end)?.is_one_of(SECTION_WORDS));
+    let length = number_end(words, page).filter(|_| continues(&words[page]))?;
+    let is_name = !words[1].starts_with_digit()
+        && (name.clone().any(|at| has_series(&words[at]) || is_telling(&words[at], &words[at + 1]))
+            || (name.len() > 1 && words[name.clone()].iter().all(|word| word.is_one_of(REPORTER_PARTS))));
+    is_name.then_some(Citation { kind: Kind::Authority, length, variable: name })
+}
+
+/// An abbreviated name and a number: `Fed. R. Civ. P. 12(b)`, `Cal. Penal Code § 187`, `Pub. L. No. 111-148`.
+fn named(words: &[Written<'_>]) -> Option<Citation> {
+    let is_short = |at: usize| {
+        is_telling(&words[at], &words[at + 1])
+            || words[at].is_one_of(&["fed", "r", "p", "civ", "crim", "evid", "pub", "l"])
+    };
+    let number =
+        words.iter().take(MAX_NAME_WORDS + 1).position(Written::starts_with_digit).filter(|&at| at > 0)?;
+    let length = number_end(words, number)?;
+    let is_code =
+        words[number].marks.has(Mark::Section) && is_short(0) && words[..number].iter().all(is_capitalised);
+    let is_rule = number > 1
+        && words[0].is_one_of(&["fed", "pub"])
+        && (1..number).all(|at| is_short(at) || words[at].is_one_of(&["no"]));
+    let holds_together = !words[0].root && words[1..=number].iter().all(continues);
+    ((is_code || is_rule) && holds_together).then_some(Citation {
+        kind: Kind::Authority,
+        length,
+        variable: 0..0,
+    })
+}
+
+/// A section alone: `§ 1983`, `12(b)(6)`.
+fn section(words: &[Written<'_>]) -> Option<Citation> {
+    let length = number_end(words, 0)?;
+    let is_section = words[0].marks.has(Mark::Section) || words[1..length].iter().any(|part| part.gap == "(");
+    is_section.then_some(Citation { kind: Kind::Authority, length, variable: 0..0 })
+}
+
+/// `3:25-cv-00025`, `25cv25`, `CV-08-1234`, `08-1234`, `22A123` or `No. 5`, without a judge's initials.
+fn docket(words: &[Written<'_>]) -> Option<Citation> {
+    let found = |length, variable| Some(Citation { kind: Kind::Docket, length, variable });
+    let is_dashed = |word: &Written<'_>| matches!(word.gap, "-" | "‐" | "‑" | "–" | "—" | "−");
+    let has_office = matches!(words, [office, year, ..] if office.is_number() && year.gap == ":");
+    let start = usize::from(has_office);
+    match &words[start..] {
+        [fused, ..] if !fused.root && split_docket(&fused.text).is_some() => {
+            return found(start + 1, start..start + 1);
+        }
+        [year, kind, number, ..]
+            if year.is_number()
+                && number.is_number()
+                && kind.is_one_of(CASE_TYPES)
+                && (has_office
+                    || kind.is_one_of(&["cv", "cr", "civ"])
+                    || (is_dashed(kind) && is_dashed(number))) =>
+        {
+            return found(start + 3, start..start + 3);
+        }
+        [lead, number, rest @ ..]
+            if !has_office
+                && lead.is_one_of(&["no"])
+                && number.is_number()
+                && number.gap.starts_with('.')
+                && rest.first().is_none_or(|next| !next.is_attached()) =>
+        {
+            return found(2, 0..0);
+        }
+        _ => {}
+    }
+    // Other courts' numbers are parts joined by dashes. Letters after the last number are a judge's initials.
+    let parts = 1 + words.get(start + 1..)?.iter().take_while(|word| is_dashed(word)).count();
+    let parts = &words[start..start + parts];
+    let parts = &parts[..=parts.iter().rposition(Written::starts_with_digit)?];
+    let is_part = |word: &Written<'_>| {
+        word.starts_with_digit() || (!word.root && word.text.len() <= 4 && word.text.is_ascii())
+    };
+    let is_application = |word: &Written<'_>| {
+        let (term, number) = word.text.split_once(['a', 'm', 'o']).unwrap_or_default();
+        term.len() == 2
+            && !number.is_empty()
+            && term.bytes().chain(number.bytes()).all(|byte| byte.is_ascii_digit())
+    };
+    let is_docket = match parts {
+        [one] => is_application(one),
+        _ => parts.iter().all(is_part) && parts.iter().filter(|word| word.starts_with_digit()).count() > 1,
+    };
+    // What else is attached makes it something else, such as the section `2000e-2(a)`.
+    let length = start + parts.len();
+    let ends = words.get(length).is_none_or(|next| {
+        !next.is_attached() || is_dashed(next) || next.text.len() > 1 && !next.is_number()
+    });
+    if is_docket && ends { found(length, 0..0) } else { None }
+}

@@ -1,0 +1,229 @@
+//! Tells operators from words and punctuation.
+//!
+//! Researchers bring the syntax of Westlaw, Lexis, Bloomberg Law, Google and Lucene. Reading any of it as words
+//! would answer another question with no warning, so each form either works or is refused. Signs as prose has
+//! them, such as `5%`, `AT&T`, `Held: no` and `why?`, stay punctuation.
+
+use super::{
+    Connector, Problem, Reach,
+    lexer::{Token, is_quote},
+};
+use crate::Unit;
+
+/// What other services write before the slash of a connector.
+const CONNECTOR_NAMES: &[&str] =
+    &["w", "pre", "near", "onear", "adj", "around", "within", "n", "np", "p", "s"];
+/// Their connectors that are words in capitals, perhaps with a number attached.
+const CONNECTOR_WORDS: &[&str] = &["NEAR", "ONEAR", "ADJ", "AROUND"];
+/// Their functions and fields that take parentheses, apart from the two-letter ones.
+const FUNCTIONS: &[&str] = &[
+    "adv",
+    "advanced",
+    "allcaps",
+    "around",
+    "atl",
+    "atleast",
+    "attorney",
+    "caps",
+    "cite",
+    "counsel",
+    "court",
+    "date",
+    "dissentby",
+    "headnotes",
+    "judge",
+    "judges",
+    "name",
+    "near",
+    "nocaps",
+    "number",
+    "opinion",
+    "opinionby",
+    "plural",
+    "singular",
+    "title",
+    "writtenby",
+];
+
+/// A stretch of the query up to a space, quote or parenthesis, and the text on either side.
+#[derive(Clone, Copy)]
+pub(super) struct Context<'a> {
+    pub before: &'a str,
+    pub chunk: &'a str,
+    pub after: &'a str,
+}
+
+impl<'a> Context<'a> {
+    fn previous(self) -> &'a str {
+        self.before.split_whitespace().next_back().unwrap_or_default()
+    }
+
+    fn next(self) -> &'a str {
+        let rest = self.after.trim_start();
+        &rest[..rest.find(|character: char| !character.is_alphanumeric()).unwrap_or(rest.len())]
+    }
+
+    /// Whether a sign here belongs to what follows it, unlike the hyphen of `(a)-(c)`.
+    fn stands_first(self) -> bool {
+        self.before.chars().next_back().is_none_or(|last| last.is_whitespace() || last == '(')
+    }
+
+    /// Whether a word, a phrase or a group begins at `rest`, which is the end of the chunk.
+    fn is_operand(self, rest: &str) -> bool {
+        rest.starts_with(char::is_alphabetic)
+            || (rest.is_empty() && self.after.starts_with(|next| next == '(' || is_quote(next)))
+    }
+}
+
+fn reach(text: &str) -> Option<Reach> {
+    match text {
+        "s" | "S" => Some(Reach::Same(Unit::Sentence)),
+        "p" | "P" => Some(Reach::Same(Unit::Paragraph)),
+        _ if text.starts_with('+') => None,
+        _ => text.parse().ok().filter(|&words| words > 0).map(Reach::Words),
+    }
+}
+
+fn is_any_of(text: &str, names: &[&str]) -> bool {
+    names.iter().any(|name| text.eq_ignore_ascii_case(name))
+}
+
+/// The operator that the chunk is or begins with, if any, and its width in bytes.
+pub(super) fn read(context: Context<'_>) -> Result<Option<(Token, usize)>, Problem> {
+    let Context { chunk, after, .. } = context;
+    let token = match chunk {
+        "AND" | "&" | "&&" | "＆" => Token::And,
+        "OR" | "|" | "||" => Token::Or,
+        "NOT" => Token::Not,
+        "%" if !context.previous().ends_with(|last: char| last.is_ascii_digit()) => Token::ButNot,
+        "%" if context.next() == "of" || context.next().is_empty() && after.trim().is_empty() => {
+            return Ok(None);
+        }
+        "%" => return Err(Problem::UnclearExclusion),
+        _ if chunk.eq_ignore_ascii_case("but") && context.next() == "NOT"
+            || chunk == "BUT" && context.next() == "not" =>
+        {
+            let space = after.len() - after.trim_start().len();
+            return Ok(Some((Token::ButNot, chunk.len() + space + "NOT".len())));
+        }
+        // The signature line of a filing.
+        "/s/" => return Ok(None),
+        _ if chunk.starts_with(['/', '+']) && chunk.contains(char::is_alphanumeric) => {
+            let ordered = chunk.starts_with('+');
+            let problem = if ordered && context.is_operand(&chunk[1..]) {
+                Problem::Plus
+            } else {
+                Problem::UnknownConnector
+            };
+            Token::Connector(Connector { reach: reach(&chunk[1..]).ok_or(problem)?, ordered })
+        }
+        _ => {
+            return match prefix(context)? {
+                None => foreign(context).map_or(Ok(None), Err),
+                found => Ok(found),
+            };
+        }
+    };
+    Ok(Some((token, chunk.len())))
+}
+
+/// A sign that is written against the word, phrase or group that it acts on.
+fn prefix(context: Context<'_>) -> Result<Option<(Token, usize)>, Problem> {
+    let mut characters = context.chunk.chars();
+    let (Some(sign), rest) = (characters.next().filter(|_| context.stands_first()), characters.as_str())
+    else {
+        return Ok(None);
+    };
+    // `-(1)` and `&c.` are prose.
+    let is_label = rest.is_empty()
+        && context.after.starts_with('(')
+        && context.after.bytes().take(4).any(|byte| byte == b')');
+    let is_operand = context.is_operand(rest) && !is_label && !context.chunk.starts_with("&c.");
+    // `-1983` may be a number or an exclusion, but `-8-` is a page's number.
+    let is_number =
+        rest.starts_with(|first: char| first.is_ascii_digit() || first == '§') && !rest.ends_with('-');
+    let follows_operator = || rest.is_empty() && matches!(context.previous(), "AND" | "OR" | "&" | "&&");
+    let token = match sign {
+        '-' | '−' | '!' if is_operand => Token::Not,
+        '%' if is_operand => Token::ButNot,
+        '&' if is_operand || is_number => Token::And,
+        '+' if context.after.starts_with('(') && rest.is_empty() => return Err(Problem::Plus),
+        // Word processors turn a hyphen after a space into a dash.
+        '–' if is_operand => return Err(Problem::UnclearExclusion),
+        '-' | '−' | '–' | '!' | '%' if is_number || follows_operator() => {
+            return Err(Problem::UnclearExclusion);
+        }
+        '!' if rest.is_empty() && !context.after.trim_start().is_empty() => {
+            return Err(Problem::UnclearExclusion);
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some((token, sign.len_utf8())))
+}
+
+/// Why the chunk is refused, if it is syntax that has no meaning here.
+fn foreign(context: Context<'_>) -> Option<Problem> {
+    let Context { chunk, after, .. } = context;
+    if chunk.contains("://") {
+        return None;
+    }
+    let name_length =
+        chunk.find(|next: char| !next.is_ascii_alphabetic() && next != '_').unwrap_or(chunk.len());
+    let (name, rest) = chunk.split_at(name_length);
+    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    let has_word = chunk.contains(char::is_alphanumeric);
+
+    let is_connector = match rest.strip_prefix('/') {
+        Some("") => is_any_of(name, &["s", "p"]) && context.previous() != "",
+        Some(distance) if is_any_of(name, CONNECTOR_NAMES) => {
+            reach(distance).is_some()
+                || is_any_of(distance, &["sent", "para", "seg", "sentence", "paragraph"])
+        }
+        Some(distance) => name.len() > 2 && (1..=3).contains(&distance.len()) && is_digits(distance),
+        // "NEAR v. MINNESOTA" is a case.
+        None => {
+            CONNECTOR_WORDS.contains(&name)
+                && is_digits(rest)
+                && !context.previous().is_empty()
+                && context.next() != "v"
+        }
+    };
+    if is_connector {
+        return Some(Problem::UnknownConnector);
+    }
+    if matches!(chunk, "XOR" | "ANDNOT" | "BUTNOT" | "AND_NOT" | "BUT_NOT")
+        || (has_word && (chunk.contains('|') || chunk.contains("&&") || chunk.ends_with('&')))
+        || (!name.is_empty()
+            && rest.starts_with('%')
+            && !rest[1..].starts_with(|next: char| next.is_ascii_digit()))
+    {
+        return Some(Problem::UnknownOperator);
+    }
+    // `~5` with a space before it means "about five".
+    let is_estimate =
+        context.stands_first() && chunk.strip_prefix('~').is_some_and(|rest| !context.is_operand(rest));
+    let is_boost = chunk.split_once('^').is_some_and(|(word, weight)| {
+        weight.starts_with(|first: char| first.is_ascii_digit()) && (word.is_empty() || !is_digits(word))
+    });
+    if (chunk.contains('~') && !is_estimate) || is_boost {
+        return Some(Problem::FuzzyOrBoost);
+    }
+    let value = rest.trim_start_matches([':', '=', '<', '>']);
+    let is_field = name.len() > 1
+        && value.len() < rest.len()
+        && (context.is_operand(value)
+            || value.starts_with(|first: char| {
+                first.is_ascii_digit() || "[{*".contains(first) && !value.contains(']')
+            }));
+    // The parentheses of `judge(s)` make a plural.
+    let is_function = after.starts_with('(')
+        && !after.starts_with("(s)")
+        && is_digits(rest)
+        && (is_any_of(name, FUNCTIONS)
+            || (rest.is_empty() && name.len() == 2 && name.bytes().all(|byte| byte.is_ascii_uppercase())));
+    let is_range = (chunk == "TO" && context.previous().starts_with(['[', '{']))
+        || chunk
+            .split_once("..")
+            .is_some_and(|(from, to)| [from, to].iter().all(|end| !end.is_empty() && is_digits(end)));
+    (is_field || is_function || is_range).then_some(Problem::Field)
+}

@@ -1,0 +1,277 @@
+//! Turns words that must stand together into a pattern that also finds their other usual spellings.
+
+use super::{
+    Pattern, Slot, TermId,
+    citation::{self, Kind, SECTION_WORDS},
+    terms::{Terms, Written},
+};
+use crate::{Mark, Rules, Words};
+
+const VERSUS: &[&str] = &["v", "vs", "versus"];
+/// Words of names, with the full form last. A space stands where an apostrophe splits the word.
+const NAME_WORDS: &[&[&str]] = &[
+    &["assn", "ass n", "assoc", "association"],
+    &["bd", "board"],
+    &["bros", "brothers"],
+    &["co", "company"],
+    &["commn", "comm n", "commission"],
+    &["commr", "comm r", "commissioner"],
+    &["corp", "corporation"],
+    &["dept", "dep t", "department"],
+    &["educ", "ed", "education"],
+    &["govt", "gov t", "government"],
+    &["inc", "incorporated"],
+    &["ins", "insurance"],
+    &["intl", "int l", "international"],
+    &["ltd", "limited"],
+    &["mfg", "manufacturing"],
+    &["natl", "nat l", "national"],
+    &["univ", "university"],
+    &["us", "united states"],
+];
+/// Abbreviations above that are also words or parts of words.
+const AMBIGUOUS: &[&str] = &["co", "ed", "ins", "us"];
+/// Spellings of one reporter or code.
+const REPORTERS: &[&[&str]] = &[
+    &["us", "u s"],
+    &["usc", "usca", "uscs", "u s c", "us code"],
+    &["cfr", "c f r"],
+    &["s ct", "sct", "sup ct"],
+    &["l ed", "led"],
+    &["f supp", "fsupp", "fed supp"],
+    &["f app x", "f appx", "fed appx", "fed app x"],
+    &["fed reg", "fr"],
+    &["ne", "n e"],
+    &["nw", "n w"],
+    &["se", "s e"],
+    &["sw", "s w"],
+];
+/// Words after which texts write `§`, `Sec.` or nothing before a section's number.
+const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
+/// Courts pad a docket's number with zeros to at most this many digits.
+const DOCKET_DIGITS: usize = 6;
+
+/// Words that must stand together.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Phrase {
+    pub pattern: Pattern,
+    /// The terms that count in the score, each as often as it does.
+    pub scoring: Vec<TermId>,
+}
+
+/// Other ways to write the first `length` words, each with spaces between its own words.
+#[derive(Default)]
+struct Variants {
+    length: usize,
+    spellings: Vec<String>,
+    sign: Option<Mark>,
+}
+
+impl Variants {
+    fn of(length: usize, spellings: &[&str]) -> Self {
+        Self {
+            length,
+            spellings: spellings.iter().map(|&spelling| spelling.to_owned()).collect(),
+            sign: None,
+        }
+    }
+}
+
+/// The runs of words that nothing parts and that have a character of an unspaced script.
+pub(super) fn runs<'a, 'q>(words: &'a [Written<'q>]) -> impl Iterator<Item = &'a [Written<'q>]> {
+    words.chunk_by(|a, b| a.place.end == b.place.start).filter(|run| run.iter().any(Written::is_unspaced))
+}
+
+/// The words that a run is in a filing that was split by the first rules.
+pub(super) fn unsplit_words(query: &str, run: &[Written<'_>]) -> Vec<String> {
+    let mut words = Words::under(Rules::First, &query[run[0].place.start..run[run.len() - 1].place.end]);
+    std::iter::from_fn(|| words.next_word().map(|word| word.text.to_owned())).collect()
+}
+
+fn joined(words: &[Written<'_>]) -> String {
+    Vec::from_iter(words.iter().map(|word| word.text.as_str())).join(" ")
+}
+
+fn reporter_spellings(name: &[Written<'_>]) -> Vec<String> {
+    let name = joined(name);
+    let (base, series) =
+        citation::split_series(&name).map_or((&name[..], ""), |(base, series)| (base.trim_end(), series));
+    let alone = [base];
+    let bases = REPORTERS.iter().copied().find(|spellings| spellings.contains(&base)).unwrap_or(&alone);
+    let short = series.replace("nd", "d").replace("rd", "d");
+    let forms = |base| [format!("{base} {short}"), format!("{base}{short}"), format!("{base} {series}")];
+    bases.iter().flat_map(forms).collect()
+}
+
+fn docket_spellings(parts: &[Written<'_>]) -> Vec<String> {
+    let fused = joined(parts).replace(' ', "");
+    let Some([year, kind, number]) = citation::split_docket(&fused) else { return Vec::new() };
+    let number = number.trim_start_matches('0');
+    let padded =
+        (number.len().max(1)..=DOCKET_DIGITS.max(number.len())).map(|width| format!("{number:0>width$}"));
+    padded.flat_map(|number| [format!("{year} {kind} {number}"), format!("{year}{kind}{number}")]).collect()
+}
+
+/// The variants of a word of a name at the start of `words`. Full forms are ordinary words too, so they and the
+/// ambiguous abbreviations have variants only where the phrase is plainly a name.
+fn name_word(words: &[Written<'_>], is_name: bool) -> Option<Variants> {
+    (1..=words.len().min(2)).rev().filter(|&length| words[..length].iter().all(|word| !word.root)).find_map(
+        |length| {
+            let written = joined(&words[..length]);
+            let forms = NAME_WORDS.iter().find(|forms| forms.contains(&written.as_str()))?;
+            let is_last_company = written == "co" && words.len() == 1;
+            let is_clear = forms.last() != Some(&written.as_str()) && !AMBIGUOUS.contains(&written.as_str());
+            (is_name || is_clear || is_last_company).then(|| Variants::of(length, forms))
+        },
+    )
+}
+
+/// The variants of what begins at `words[at]`, outside a citation's name.
+fn variants(words: &[Written<'_>], at: usize, is_name: bool) -> Variants {
+    let (word, next) = (&words[at], words.get(at + 1));
+    let is_inside = at > 0 && next.is_some();
+    if is_inside && word.is_one_of(&["and"]) {
+        Variants { sign: Some(Mark::Ampersand), ..Variants::of(1, &[]) }
+    } else if is_inside && word.is_one_of(VERSUS) && !word.is_attached() {
+        Variants::of(1, VERSUS)
+    } else if word.is_one_of(SECTION_WORDS) && next.is_some_and(Written::starts_with_digit) {
+        let mut variants = Variants { sign: Some(Mark::Section), ..Variants::of(1, SECTION_WORDS) };
+        variants.spellings.extend((at > 0 && words[at - 1].is_one_of(CODES)).then(String::new));
+        variants
+    } else if word.is_one_of(&["no", "nos"])
+        && next.is_some_and(|next| next.is_number() && next.gap.starts_with('.'))
+    {
+        Variants::of(1, &["no", "nos"])
+    } else if word.is_one_of(&["o", "d"])
+        && next.is_some_and(|next| matches!(next.gap, "'" | "’") && !next.root)
+    {
+        Variants::of(2, &[&joined(&words[at..at + 2]).replace(' ', "")])
+    } else {
+        let is_spaced = words[1..].iter().any(|word| !word.is_attached());
+        name_word(&words[at..], is_name).filter(|_| is_spaced).unwrap_or(Variants::of(1, &[]))
+    }
+}
+
+/// The words that a text may have for the sign, or the lack of one, before `word`.
+fn for_sign(previous: &Written<'_>, word: &Written<'_>) -> &'static [&'static str] {
+    if word.marks.has(Mark::Ampersand) {
+        &["and"]
+    } else if word.marks.has(Mark::Section) || (previous.is_one_of(CODES) && word.starts_with_digit()) {
+        SECTION_WORDS
+    } else {
+        &[]
+    }
+}
+
+/// Numbers the terms of one phrase.
+struct Builder<'a> {
+    terms: &'a mut Terms,
+    group: Option<usize>,
+    slots: Vec<Slot>,
+    scoring: Vec<TermId>,
+}
+
+impl Builder<'_> {
+    fn scoring(&mut self, text: &str, root: bool) -> TermId {
+        let id = self.terms.id(text, root, self.group);
+        self.scoring.push(id);
+        id
+    }
+
+    fn written(&mut self, words: &[Written<'_>]) -> Vec<TermId> {
+        words.iter().map(|word| self.scoring(&word.text, word.root)).collect()
+    }
+
+    fn push(&mut self, words: &[Written<'_>], variants: &Variants) {
+        let mut spellings = vec![self.written(words)];
+        for spelling in &variants.spellings {
+            let ids = Vec::from_iter(
+                spelling.split_whitespace().map(|word| self.terms.id(word, false, self.group)),
+            );
+            if !spellings.contains(&ids) {
+                spellings.push(ids);
+            }
+        }
+        self.slots.push(Slot { spellings, sign: variants.sign });
+    }
+
+    /// Adds a broken word, or a run of unspaced characters, if `words` begin with one. Returns its length.
+    fn push_two_readings(&mut self, query: &str, words: &[Written<'_>]) -> Option<usize> {
+        let touching =
+            1 + words.windows(2).take_while(|pair| pair[0].place.end == pair[1].place.start).count();
+        let (length, spellings) = if words.get(1).is_some_and(|next| next.marks.has(Mark::Rejoined)) {
+            let second = 2 + usize::from(words.get(2)?.marks.has(Mark::Aside));
+            // A word that is broken twice has no whole; its parts are read one by one.
+            let halves = [&words[0], words.get(second)?].map(|half| self.scoring(&half.text, half.root));
+            let is_broken_again = words.get(second + 1).is_some_and(|next| next.marks.has(Mark::Rejoined));
+            (second + 1 + usize::from(is_broken_again), vec![self.written(&words[1..2]), halves.to_vec()])
+        } else {
+            let run = runs(&words[..touching]).next()?;
+            let split = self.written(run);
+            let unsplit = unsplit_words(query, run);
+            let is_root = |at: usize| run[run.len() - 1].root && at + 1 == unsplit.len();
+            let unsplit =
+                Vec::from_iter(unsplit.iter().enumerate().map(|(at, word)| self.scoring(word, is_root(at))));
+            (touching, [split, unsplit].into_iter().filter(|spelling| !spelling.is_empty()).collect())
+        };
+        self.slots.push(Slot { spellings, sign: None });
+        Some(length)
+    }
+
+    fn finish(mut self) -> Phrase {
+        let is_fixed = |slot: &Slot| slot.spellings.len() == 1 && slot.sign.is_none();
+        let pattern = if self.slots.iter().all(is_fixed) {
+            Pattern::Phrase(self.slots.iter().flat_map(|slot| &slot.spellings[0]).copied().collect())
+        } else {
+            // The search finds only documents that have a scoring term, so some slot must always supply one.
+            let unscored = |slot: &Slot| {
+                let unscored =
+                    slot.spellings.iter().filter(|ids| !ids.iter().any(|id| self.scoring.contains(id)));
+                Vec::from_iter(unscored.map(|ids| ids[0]))
+            };
+            let filled = self.slots.iter().filter(|slot| !slot.may_be_empty());
+            let mut added = filled.map(unscored).min_by_key(Vec::len).unwrap_or_default();
+            added.sort_unstable();
+            added.dedup();
+            self.scoring.extend(added);
+            Pattern::Spelled(self.slots)
+        };
+        self.terms.groups.extend(self.group.map(|_| pattern.clone()));
+        Phrase { pattern, scoring: self.scoring }
+    }
+}
+
+/// The phrase of `words`, which are not empty. If `is_group`, they score only where the whole phrase is found.
+pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: &mut Terms) -> Phrase {
+    let group = (is_group && words.iter().all(|word| !word.root)).then_some(terms.groups.len());
+    let mut builder = Builder { terms, group, slots: Vec::new(), scoring: Vec::new() };
+    let is_name =
+        words[1..].iter().any(|word| word.is_one_of(&["v", "vs"]) || word.marks.has(Mark::Ampersand));
+    let (mut at, mut cited) = (0, None);
+    while let Some(word) = words.get(at) {
+        if let Some(found) =
+            citation::find(&words[at..]).filter(|found| cited.is_none() && !found.variable.is_empty())
+        {
+            cited = Some((at + found.variable.start..at + found.variable.end, found.kind));
+        }
+        let spoken = if at > 0 { for_sign(&words[at - 1], word) } else { &[] };
+        if !spoken.is_empty() {
+            builder.push(&[], &Variants::of(0, spoken));
+        }
+        let variants = if let Some((place, kind)) = cited.take_if(|(place, _)| place.start == at) {
+            let spell = if kind == Kind::Docket { docket_spellings } else { reporter_spellings };
+            Variants { length: place.len(), spellings: spell(&words[place]), sign: None }
+        } else if let Some(length) = builder.push_two_readings(query, &words[at..]) {
+            at += length;
+            continue;
+        } else if word.marks.has(Mark::Aside) && word.gap.ends_with(" *") && at > 0 && at + 1 < words.len() {
+            // A passage that is pasted with its page mark is also found where it is quoted without.
+            Variants::of(1, &[""])
+        } else {
+            variants(words, at, is_name)
+        };
+        builder.push(&words[at..at + variants.length], &variants);
+        at += variants.length;
+    }
+    builder.finish()
+}

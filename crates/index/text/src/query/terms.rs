@@ -1,0 +1,97 @@
+//! Reads a query's words, and numbers its terms.
+
+use std::ops::Range;
+
+use foldhash::{HashMap, HashSet};
+use tidemark_core::limits::MAX_QUERY_WORDS;
+
+use super::{
+    Pattern, Problem, QueryError, Term, TermId,
+    error::{MAX_ROOTS, MIN_ROOT_CHARACTERS},
+};
+use crate::{Mark, Marks, Words, words::is_unspaced_word};
+
+/// A word of a query.
+pub(super) struct Written<'a> {
+    /// Folded.
+    pub text: String,
+    pub raw: &'a str,
+    /// What stands between the word before and this one.
+    pub gap: &'a str,
+    pub place: Range<usize>,
+    pub marks: Marks,
+    pub root: bool,
+}
+
+impl Written<'_> {
+    /// Whether no space parts it from the word before.
+    pub fn is_attached(&self) -> bool {
+        !self.gap.contains(char::is_whitespace)
+    }
+
+    pub fn is_unspaced(&self) -> bool {
+        is_unspaced_word(&self.text)
+    }
+
+    pub fn is_one_of(&self, words: &[&str]) -> bool {
+        !self.root && words.contains(&self.text.as_str())
+    }
+
+    pub fn starts_with_digit(&self) -> bool {
+        !self.root && self.text.starts_with(|first: char| first.is_ascii_digit())
+    }
+
+    pub fn is_number(&self) -> bool {
+        !self.root && self.text.bytes().all(|byte| byte.is_ascii_digit())
+    }
+}
+
+/// A query's terms, and the groups that some belong to.
+#[derive(Default)]
+pub(super) struct Terms {
+    pub list: Vec<Term>,
+    pub groups: Vec<Pattern>,
+    ids: HashMap<(String, bool, Option<usize>), TermId>,
+    roots: HashSet<String>,
+    written: usize,
+}
+
+impl Terms {
+    /// The words at `place` in the query, which count toward its limit.
+    pub fn read<'a>(&mut self, query: &'a str, place: Range<usize>) -> Result<Vec<Written<'a>>, QueryError> {
+        let text = &query[place.clone()];
+        let (mut words, mut all, mut previous_end) = (Words::new(text), Vec::new(), 0);
+        while let Some((word, marks)) = words.next_with_marks() {
+            let at = place.start + word.start;
+            self.written += 1;
+            if self.written > MAX_QUERY_WORDS {
+                return Err(QueryError::new(query, at, Problem::TooManyWords));
+            }
+            let mut gap = "";
+            if !marks.has(Mark::Rejoined) {
+                // The halves of a broken word stay together, as those of any hyphenated word do.
+                let is_broken = all.iter().rev().take(2).any(|whole: &Written<'_>| whole.place.end > at);
+                gap = if is_broken { "-" } else { &text[previous_end..word.start] };
+                previous_end = word.end;
+            }
+            let (raw, place) = (&text[word.start..word.end], at..place.start + word.end);
+            all.push(Written { text: word.text.to_owned(), raw, gap, place, marks, root: false });
+        }
+        Ok(all)
+    }
+
+    pub fn note_root(&mut self, text: &str) -> Result<(), Problem> {
+        if text.chars().count() < MIN_ROOT_CHARACTERS {
+            return Err(Problem::ShortRoot);
+        }
+        self.roots.insert(text.to_owned());
+        if self.roots.len() > MAX_ROOTS { Err(Problem::TooManyRoots) } else { Ok(()) }
+    }
+
+    pub fn id(&mut self, text: &str, root: bool, group: Option<usize>) -> TermId {
+        *self.ids.entry((text.to_owned(), root, group)).or_insert_with(|| {
+            self.list.push(Term { text: text.to_owned(), root, repeats: 0, group });
+            self.list.len() - 1
+        })
+    }
+}

@@ -1,0 +1,143 @@
+//! Other services' operators, citations, and the usual spellings. The cases in `spellings.jsonl` are model-written.
+
+use tidemark_text::{Problem, Query, Syntax};
+
+fn parse(query: &str) -> Query {
+    Query::parse(query, Syntax::Legal).unwrap_or_else(|error| panic!("{query}: {error}"))
+}
+
+#[test]
+fn other_services_operators_mean_what_they_do_there() {
+    for (theirs, ours) in [
+        ("license AND -patent", "license AND NOT patent"),
+        ("license -\"a patent\"", "license NOT \"a patent\""),
+        ("license -(patent OR mark)", "license NOT (patent OR mark)"),
+        ("license −patent !mark", "license NOT patent NOT mark"),
+        ("license % patent", "license NOT patent"),
+        ("license %patent", "license NOT patent"),
+        ("license % patent mark", "license NOT (patent mark)"),
+        ("habeas BUT NOT capital & murder", "habeas NOT (capital AND murder)"),
+        ("(habeas but NOT capital) | bail", "(habeas NOT capital) OR bail"),
+        ("habeas & capital", "habeas AND capital"),
+        ("\"habeas\"&&\"capital\" || bail", "\"habeas\" AND \"capital\" OR bail"),
+        ("habeas &capital", "habeas AND capital"),
+    ] {
+        assert_eq!(parse(theirs), parse(ours), "{theirs}");
+    }
+}
+
+#[test]
+fn what_has_no_meaning_here_is_refused() {
+    let connectors = [
+        "a w/5 b",
+        "a W/SENT b",
+        "a pre/5 b",
+        "a n/5 b",
+        "a np/5 b",
+        "a s/ b",
+        "a NEAR b",
+        "a ADJ3 b",
+        "a AROUND(5) b",
+        "fraud/5 wire",
+        "\"a b\" ~5",
+    ];
+    let fields = [
+        "court:ca1",
+        "title:\"a b\"",
+        "filed>=2010",
+        "TI(roe)",
+        "atleast5(lien)",
+        "judge(posner)",
+        "[2010 TO 2020]",
+        "2010..2020",
+    ];
+    for (problem, queries) in [
+        (Problem::UnknownConnector, &connectors[..]),
+        (Problem::Field, &fields),
+        (Problem::Plus, &["+lien bail", "lien +(a b)"]),
+        (
+            Problem::UnclearExclusion,
+            &["lien -1983", "lien –bail", "lien AND - bail", "1983 % prison", "lien ! bail"],
+        ),
+        (Problem::UnknownOperator, &["a XOR b", "lien|bail", "lien&&bail", "lien& bail", "lien%bail"]),
+        (Problem::FuzzyOrBoost, &["lien~", "lien~2 bail", "~lien", "lien^2", "\"a b\"^2"]),
+        (Problem::MisplacedWildcard, &["wom?n", "wom!n", "\"motion * dismiss\""]),
+        (Problem::OnlyExcludes, &["-patent"]),
+    ] {
+        for query in queries {
+            assert_eq!(
+                Query::parse(query, Syntax::Legal).map_err(|error| error.problem),
+                Err(problem),
+                "{query}"
+            );
+        }
+    }
+}
+
+#[test]
+fn prose_is_words_and_requires_nothing() {
+    for prose in [
+        "Held: the AT&T plan - all 50% of it, or 5 % of pre- and post-war pay—fails. Why? But not here",
+        "the judge(s) and/or clerk w/o notice, see https://example.org/a?b at 10:30 -8- /s/ Roe",
+        "subsections (a)-(c) cost ~5 dollars * * * at *692",
+        "NEAR v. MINNESOTA, DISMISSED WITH PREJUDICE",
+        "Roe v. Wade, 410 U.S. 113",
+        "12 March 2010",
+        "5 Jan. 2010",
+        "3 strikes 1994",
+        "cross-examination",
+    ] {
+        assert!(!parse(prose).binds(), "{prose}");
+    }
+}
+
+#[test]
+fn a_citation_or_docket_number_alone_is_required_of_every_hit() {
+    for query in [
+        "42 U.S.C. § 1983",
+        "42 usc 1983",
+        "42 U.S.C. § 2000e-2(a) et seq.",
+        "29 C.F.R. § 1604.11",
+        "§ 1983",
+        "410 U.S. 113, 93 S. Ct. 705 (1973)",
+        "312 F.3d 1052, 1055 (9th Cir. 2002)",
+        "35 L.Ed.2d 147",
+        "5 F. Supp. 2d 10",
+        "12 So. 2d 34",
+        "9 N. E. 2d 1",
+        "4 Cal. App. 4th 100",
+        "73 Harv. L. Rev. 1",
+        "1 Cranch 137",
+        "2019 WL 123456",
+        "12 F. App'x 34",
+        "Fed. R. Civ. P. 12(b)(6)",
+        "Rule 12(b)(6)",
+        "Cal. Penal Code § 187",
+        "Pub. L. No. 111-148",
+        "3:25-cv-00025",
+        "No. 3:25-cv-00025",
+        "3:25-cv-00025-ABC-DE",
+        "3:25-cv-00025 (JSR)",
+        "Civil Action No. 25-cv-25",
+        "08 Civ. 1234",
+        "No. 08-1234",
+        "No. 22A123",
+        "CV-08-1234",
+        "2:19-bk-12345",
+        "No. 5",
+        "#3:25-cv-00025",
+    ] {
+        let parsed = parse(query);
+        assert!(parsed.binds() && parsed.matches(query), "{query}");
+        let backwards = Vec::from_iter(tidemark_text::words(query).into_iter().rev()).join(" of ");
+        assert!(["§ 1983", "No. 22A123"].contains(&query) || !parsed.matches(&backwards), "{query}");
+    }
+}
+
+#[test]
+fn every_listed_spelling_has_its_verdict() {
+    for line in include_str!("spellings.jsonl").lines() {
+        let (query, text, verdict): (String, String, bool) = serde_json::from_str(line).unwrap();
+        assert_eq!(parse(&query).matches(&text), verdict, "{line}");
+    }
+}
