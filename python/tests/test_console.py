@@ -3,11 +3,12 @@
 import os
 import shutil
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
 import pytest
-from conftest import PROGRAM
+from conftest import PROGRAM, running_cluster
 from playwright.sync_api import expect, sync_playwright
 
 from tidemark import Client, Delete, Put
@@ -20,8 +21,8 @@ pytestmark = pytest.mark.skipif(not BROWSER, reason="needs Chromium")
 expect.set_options(timeout=60_000)
 
 
-@pytest.fixture
-def page(url):
+@contextmanager
+def browsing(url):
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=BROWSER).new_page(
             viewport={"width": 1200, "height": 800}
@@ -32,6 +33,12 @@ def page(url):
         page.goto(url)
         yield page
         assert trouble == []
+
+
+@pytest.fixture
+def page(url):
+    with browsing(url) as page:
+        yield page
 
 
 def picture(page, name):
@@ -57,8 +64,6 @@ def search(page, text):
 def cite(page, place):
     """Returns the receipt's link."""
     page.locator("#hits li").nth(place).get_by_role("button", name="Cite").click()
-    page.get_by_label("Label").fill("Brief in 24-1138")
-    page.get_by_role("button", name="Place hold").click()
     return page.locator("#receipt").get_attribute("href")
 
 
@@ -66,39 +71,147 @@ def titles(page):
     return page.locator("#hits .title")
 
 
-def test_a_receipt_replays_its_search_without_what_was_sealed_since(url, page):
-    filings = [
+def cases(word, count):
+    """Filings that rank in the order of their numbers."""
+    return [
         {
-            "id": f"lease-{n}",
-            "text": "A zyzzyva lease. " + "More words. " * n,
-            "fields": {"title": f"Case {n}", "court": f"ca{n % 2}", "filed": f"{2000 + n}-01-01"},
+            "id": f"{word}-{n}",
+            "text": f"A {word} lease. " + "More words. " * n,
+            "fields": {"title": f"Case {n}", "court": ["scotus", "ca1"][n % 2], "filed": f"{1800 + n}-01-01"},
         }
-        for n in range(25)
+        for n in range(1, count + 1)
     ]
-    load(url, filings)
-    search(page, "zyzzyva")
-    expect(titles(page)).to_have_text([f"Case {n}" for n in range(10)])
-    expect(page.locator("#stages tr")).to_have_count(4)
-    page.get_by_role("button", name="More results").click()
-    receipt = cite(page, 12)
-    picture(page, "receipt")
 
-    load(url, [{"id": "later", "text": "zyzzyva zyzzyva", "fields": {"title": "Later", "court": "ca9"}}])
+
+def seal(url, id):
     with Client(url) as client:
-        assert [hold.label for hold in client.holds()] == ["Brief in 24-1138"]
-        client.write("token", [Delete("lease-1", 1)])
-        page.goto(receipt)
-        expect(titles(page)).to_have_text([f"Case {n}" for n in range(21) if n != 1])
-        expect(page.locator("#hits .cited .title")).to_have_text("Case 12")
-        client.write("token", [Delete("lease-12", 1)])
-    page.reload()
-    expect(page.get_by_text("it has been sealed")).to_be_visible()
-    picture(page, "replay")
+        client.write("token", [Delete(id, 1)])
 
-    page.get_by_label("Courts").fill("ca1, ca9")
-    page.get_by_label("Filed from").fill("2019-01-01")
+
+def show_more(page, total):
+    while (shown := titles(page).count()) < total:
+        page.get_by_role("button", name="More results").click()
+        expect(titles(page)).to_have_count(shown + 10)
+
+
+def test_a_citation_reopens_the_same_hits_less_the_sealed(url, page):
+    load(url, cases("zyzzyva", 180))
+    page.get_by_label("List up to 2,000").check()
     search(page, "zyzzyva")
-    expect(titles(page)).to_have_text(["Case 19", "Case 21", "Case 23"])
+    expect(titles(page)).to_have_text([f"Case {n}" for n in range(1, 11)])
+    expect(page.locator("#stages tr")).to_have_count(4)
+    show_more(page, 20)
+    link = cite(page, 19)
+    assert "was result 20 for: zyzzyva" in page.get_by_label("Citation").input_value()
+    picture(page, "citation")
+
+    load(url, [{"id": "later", "text": "zyzzyva zyzzyva", "fields": {"title": "Later"}}])
+    seal(url, "zyzzyva-175")
+    page.goto(link)
+    expect(page.locator("#hits .cited .title")).to_have_text("Case 20")
+    expect(titles(page)).to_have_text([f"Case {n}" for n in range(1, 21)])
+    expect(page.locator(".warning")).to_have_count(0)
+
+    seal(url, "zyzzyva-2")
+    page.reload()
+    expect(titles(page)).to_have_text([f"Case {n}" for n in range(1, 21) if n != 2])
+    expect(page.locator("#hits .cited")).to_have_attribute("value", "20")
+    seal(url, "zyzzyva-20")
+    page.reload()
+    expect(page.get_by_text("The cited filing, result 20, is withheld")).to_be_visible()
+    picture(page, "reopened")
+
+    start = link.index("#")
+    for end in [start + 4, start + 9, start + 15, start + 60, link.rindex("."), len(link) - 1]:
+        page.goto(url)
+        page.goto(link[:end])
+        expect(page.get_by_text("This link is damaged")).to_be_visible()
+        expect(titles(page)).to_have_count(0)
+
+
+def test_a_list_can_be_cited_after_its_commits_have_expired(tmp_path):
+    with running_cluster(tmp_path, "--retention", "1s") as url, browsing(url) as page, Client(url) as client:
+        load(url, cases("replevin", 12))
+        search(page, "replevin")
+        expect(titles(page)).to_have_count(10)
+        pinned = client.search("replevin").at
+        while client.status()["indexes"]["keyword"]["oldest_commit"] <= pinned.keyword + 4:
+            page.wait_for_timeout(100)
+        page.get_by_role("button", name="More results").click()
+        expect(page.locator("#end")).to_contain_text("too old to continue")
+        page.goto(cite(page, 2))
+        expect(page.locator("#hits .cited .title")).to_have_text("Case 3")
+        titles(page).first.click()
+        expect(page.locator("article mark")).to_have_text("replevin")
+
+
+def test_a_sealed_filing_leaves_the_list_and_is_never_cited(url, page):
+    load(url, cases("trover", 5))
+    search(page, "trover")
+    expect(titles(page)).to_have_count(5)
+    for number, button in [(1, "Case 1"), (2, "Cite")]:
+        seal(url, f"trover-{number}")
+        page.locator("#hits li").first.get_by_role("button", name=button).click()
+        expect(page.locator("#dialog-body")).to_have_text("This filing has been sealed.")
+        assert f"Case {number}" not in page.content() and f"trover-{number}" not in page.content()
+        page.get_by_role("button", name="Close").click()
+    page.get_by_role("link", name="Cluster").click()
+    seal(url, "trover-4")
+    page.get_by_role("link", name="Search").click()
+    expect(titles(page)).to_have_text(["Case 3", "Case 5"])
+    picture(page, "sealed")
+    page.goto(cite(page, 1))
+    expect(page.locator("#hits .cited")).to_have_attribute("value", "5")
+
+
+def test_a_hold_keeps_the_text_and_a_link_that_names_its_commits_still_opens(url, page):
+    load(url, cases("detinue", 12))
+    search(page, "detinue")
+    link = cite(page, 0)
+    page.get_by_text("Keep the full text too").click()
+    page.get_by_label("Label").fill("Brief in 24-1138")
+    page.get_by_role("button", name="Place hold").click()
+    expect(page.get_by_text("keeps this text until")).to_be_visible()
+    load(url, [{"id": "detinue-1", "revision": 2, "text": "Rewritten", "fields": {}}])
+    page.goto(link)
+    page.locator("#hits .cited .title").click()
+    expect(page.locator("article")).to_contain_text("A detinue lease.")
+
+    with Client(url) as client:
+        [hold] = client.holds()
+    page.goto(f"{url}/#search?q=detinue&at={hold.at}&cited=detinue-12&rank=1")
+    expect(page.locator("#hits .cited .title")).to_have_text("Case 12")
+    page.goto(f"{url}/#search?q=detinue&at={hold.at}&cited=deti")
+    expect(page.get_by_text("This link is damaged")).to_be_visible()
+
+
+def test_every_part_of_a_filter_applies_or_is_explained(url, page):
+    load(url, cases("mandamus", 6))
+    page.get_by_label("Courts").fill("CA1, scotus")
+    page.get_by_label("Filed from").fill("1803-01-01")
+    search(page, "mandamus")
+    expect(titles(page)).to_have_text(["Case 3", "Case 4", "Case 5", "Case 6"])
+    page.get_by_label("Courts").fill("ca1, scouts")
+    search(page, "mandamus")
+    expect(page.locator(".warning")).to_contain_text("No result is from the court “scouts”")
+    for field in ["court", "filed"]:
+        page.get_by_label("Other field").fill(f"{field}=ca1")
+        search(page, "mandamus")
+        expect(page.locator(".error")).to_contain_text(f"both set {field}")
+        expect(titles(page)).to_have_count(0)
+
+
+def test_a_list_that_was_cut_says_so_and_can_be_lengthened(url, page):
+    load(url, cases("certiorari", 110))
+    search(page, "certiorari")
+    expect(titles(page)).to_have_count(10)
+    show_more(page, 100)
+    expect(page.locator("#end")).to_contain_text("The list was cut at 100 candidates")
+    picture(page, "cut")
+    page.get_by_role("link", name="list up to 2,000").click()
+    expect(titles(page)).to_have_count(10)
+    show_more(page, 110)
+    expect(page.locator("#end")).to_be_empty()
 
 
 def test_markup_in_a_filing_shows_as_text(url, page):
@@ -144,4 +257,4 @@ def test_a_newcomer_imports_real_opinions_cites_one_and_seals_another(url, page)
     page.goto(receipt)
     expect(page.locator("#hits .cited .facts")).to_contain_text(found[0])
     replayed = [facts.split(" · ")[0] for facts in page.locator("#hits .facts").all_inner_texts()]
-    assert replayed[: len(found)] == found
+    assert replayed == found

@@ -28,3 +28,15 @@ export function duration(ms) {
 }
 
 export const time = (text) => text && `${text.slice(0, 10)} ${text.slice(11, 19)} UTC`;
+
+/** A snippet's text, with its highlights marked. They count code points, which a JavaScript string does not. */
+export function* marked({ text, highlights }) {
+  const points = [...text];
+  let done = 0;
+  for (const [start, end] of highlights) {
+    yield points.slice(done, start).join("");
+    yield element("mark", {}, points.slice(start, end).join(""));
+    done = end;
+  }
+  yield points.slice(done).join("");
+}

@@ -21,10 +21,14 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     asset!("style.css", "text/css"),
     asset!("api.js", "text/javascript"),
+    asset!("citation.js", "text/javascript"),
     asset!("cluster.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
     asset!("filing.js", "text/javascript"),
+    asset!("filter.js", "text/javascript"),
+    asset!("listing.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
+    asset!("receipt.js", "text/javascript"),
     asset!("search.js", "text/javascript"),
 ];
 
