@@ -63,9 +63,30 @@ def test_a_held_search_replays_without_what_was_sealed_since(url):
         client.write("dense", [Delete(cited.hits[0].id, 1)])
         assert client.search("tort", at=hold.at).hits == cited.hits[1:]
         assert client.document(cited.hits[0].id) is None
-        assert [held.label for held in client.holds()] == ["Doe v. Roe"]
+        assert [(held.label, held.owner) for held in client.holds()] == [("Doe v. Roe", "local")]
+        assert hold.expires - hold.created == timedelta(days=1)
         client.end_hold(hold.id)
         assert client.holds() == []
+
+
+def test_a_receipt_reopens_without_what_was_sealed_since(url):
+    with Client(url) as client:
+        load(client, "estoppel", 3)
+        cited = client.search("estoppel", receipt=True, snippets=True)
+        client.write("token", [Delete(cited.hits[1].id, 1)])
+        opened = client.open_receipt(cited.receipt)
+        assert (opened.hits, opened.withheld, opened.stages) == (cited.hits[::2], [2], cited.stages)
+        assert opened.request["text"] == "estoppel"
+        with pytest.raises(ApiError, match="damaged"):
+            client.open_receipt(cited.receipt[:-9])
+
+
+def test_the_last_page_says_whether_the_list_was_cut(url):
+    with Client(url) as client:
+        load(client, "laches", 12)
+        for candidates, cut_at in [(11, 11), (13, None)]:
+            *_, last = client.pages("laches", limit=5, candidates=candidates)
+            assert last.cut_at == cut_at
 
 
 @pytest.mark.parametrize("id", ["a/b?c#d", "..", "§ 1983 %41"])

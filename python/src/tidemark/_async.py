@@ -32,6 +32,7 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
     _http_class = httpx.AsyncClient
 
     search = _awaited(Calls.search)
+    open_receipt = _awaited(Calls.open_receipt)
     document = _awaited(Calls.document)
     read = _awaited(Calls.read)
     write = _awaited(Calls.write)

@@ -16,7 +16,7 @@ import httpx
 
 from ._errors import ApiError, TidemarkError, TooStale, Unreachable
 from ._requests import Op, Query, encode, encode_op, encode_write
-from ._results import Document, Held, Hold, Json, Page, Saved
+from ._results import Document, Held, Hold, Json, OpenedReceipt, Page, Saved
 from ._session import Commits, Index
 
 P = ParamSpec("P")
@@ -98,6 +98,11 @@ class Calls:
         seconds = (query.get("timeout_ms") or 2000) / 1000 + SEARCH_GRACE_SECONDS
         body = encode({"text": text, "session": session, "models": self._models, **query})
         return Page.from_json((yield from self.send("POST", "/v1/search", body, seconds=seconds)))
+
+    def open_receipt(self, receipt: str) -> Call[OpenedReceipt]:
+        """The answer that a search with `receipt=True` gave, less the hits that have been sealed."""
+        answer = yield from self.send("POST", "/v1/receipts/open", encode({"receipt": receipt}))
+        return OpenedReceipt.from_json(answer)
 
     def write(self, index: Index, ops: Iterable[Op], *, wait: Wait = "saved") -> Call[Saved]:
         """One batch, which lands whole or not at all. `writer` takes any number of ops, and retries."""

@@ -54,6 +54,7 @@ class Query(TypedDict, total=False):
     same_revision: bool
     exact: bool
     snippets: bool
+    receipt: bool
 
 
 def encode(body: Mapping[str, Any]) -> bytes:

@@ -74,6 +74,9 @@ class Page:
     oldest_commit_time: datetime
     staleness_ms: int
     cursor: str | None
+    cut_at: int | None = None
+    """The number of `candidates`, if the ranking was cut there. More documents may then match than it lists."""
+    receipt: str | None = None
 
     @property
     def at(self) -> Commits:
@@ -84,7 +87,22 @@ class Page:
     def from_json(cls, page: Json) -> "Page":
         hits = [Hit.from_json(hit) for hit in page["hits"]]
         oldest = datetime.fromisoformat(page["oldest_commit_time"])
-        return cls(hits, stages_from(page["stages"]), oldest, page["staleness_ms"], page["cursor"])
+        stages, receipt = stages_from(page["stages"]), page.get("receipt")
+        return cls(hits, stages, oldest, page["staleness_ms"], page["cursor"], page["cut_at"], receipt)
+
+
+@dataclass(frozen=True, slots=True)
+class OpenedReceipt:
+    request: Json
+    hits: list[Hit]
+    withheld: list[int]
+    """The places in the answer, from 1, of the hits that are left out of `hits`."""
+    stages: dict[Index, Stage]
+
+    @classmethod
+    def from_json(cls, opened: Json) -> "OpenedReceipt":
+        hits = [Hit.from_json(hit) for hit in opened["hits"]]
+        return cls(opened["request"], hits, opened["withheld"], stages_from(opened["stages"]))
 
 
 @dataclass(frozen=True, slots=True)
@@ -148,8 +166,11 @@ class Hold:
     at: Commits
     expires: datetime
     bytes: int | None
+    owner: str | None = None
+    created: datetime | None = None
 
     @classmethod
     def from_json(cls, hold: Json) -> "Hold":
         expires = datetime.fromisoformat(hold["expires"])
-        return cls(hold["id"], hold["label"], Commits(**hold["at"]), expires, hold.get("bytes"))
+        at, created = Commits(**hold["at"]), _time(hold["created"])
+        return cls(hold["id"], hold["label"], at, expires, hold.get("bytes"), hold["owner"], created)

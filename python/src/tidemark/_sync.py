@@ -31,6 +31,7 @@ class Client(BaseClient[httpx.Client]):
     _http_class = httpx.Client
 
     search = _blocking(Calls.search)
+    open_receipt = _blocking(Calls.open_receipt)
     document = _blocking(Calls.document)
     read = _blocking(Calls.read)
     write = _blocking(Calls.write)
@@ -42,7 +43,7 @@ class Client(BaseClient[httpx.Client]):
     status = _blocking(Calls.status)
 
     def pages(self, text: str | None = None, **query: Unpack[Query]) -> Iterator[Page]:
-        """Every page of one ranking, all from the same commits."""
+        """Every page of one ranking, all from the same commits. `cut_at` says if more may match."""
         while True:
             yield (page := self.search(text, **query))
             if page.cursor is None:

@@ -28,6 +28,11 @@ pub struct Hold {
     pub expires: Timestamp,
     #[serde(default)]
     pub label: String,
+    /// The name of the key that placed it. Null for a backup's hold, and for one placed by version 0.1.0.
+    pub owner: Option<String>,
+    /// Null for a hold placed by version 0.1.0.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub created: Option<Timestamp>,
     /// The size of the replaced rows that it keeps, in one copy. Only in the list.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bytes: Option<u64>,

@@ -15,8 +15,49 @@ pub struct Record {
     pub deletes: Vec<Delete>,
     /// From this commit on, older ones than `floor` need not be readable unless they are held.
     pub floor: Commit,
-    /// All commits under a hold, ascending, if the set changed with this commit.
-    pub held: Option<Vec<Commit>>,
+    pub held: HeldChange,
+}
+
+/// What a commit does to the set of commits that are under a hold. Every list ascends.
+///
+/// The first two variants encode as `Option<Vec<Commit>>` does, which the hashes of format 1 depend on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum HeldChange {
+    #[default]
+    Same,
+    /// The whole set, as format 1 records it.
+    All(Vec<Commit>),
+    Some {
+        added: Vec<Commit>,
+        removed: Vec<Commit>,
+    },
+}
+
+impl HeldChange {
+    /// The set that this makes of `before`, or `None` if it is the same.
+    pub fn applied_to(&self, before: &[Commit]) -> Option<Vec<Commit>> {
+        match self {
+            Self::Same => None,
+            Self::All(all) => Some(all.clone()),
+            Self::Some { added, removed } => {
+                let kept = before.iter().filter(|commit| removed.binary_search(commit).is_err());
+                let mut after: Vec<_> = kept.chain(added).copied().collect();
+                // This sort merges two ascending runs in linear time.
+                after.sort();
+                after.dedup();
+                Some(after)
+            }
+        }
+    }
+
+    /// How many commits it names.
+    pub fn listed(&self) -> usize {
+        match self {
+            Self::Same => 0,
+            Self::All(all) => all.len(),
+            Self::Some { added, removed } => added.len() + removed.len(),
+        }
+    }
 }
 
 impl Record {

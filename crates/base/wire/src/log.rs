@@ -86,8 +86,13 @@ pub enum Action {
         label: String,
         at: Commits,
         ttl_ms: u64,
+        owner: Owner,
     },
-    ReleaseHold(String),
+    /// With `owner`, another's hold is not found.
+    ReleaseHold {
+        id: String,
+        owner: Option<Owner>,
+    },
     /// Keeps the records after a commit, but not their batches, or with `None` stops doing so.
     Follow {
         name: String,
@@ -117,7 +122,7 @@ pub enum Rejection {
     OrderExpired,
     #[error("the index already has {limit} writers; remove those that have stopped")]
     TooManyWriters { limit: u32 },
-    #[error("there are already {limit} holds; end some, or wait for them to expire")]
+    #[error("this key already has {limit} holds, which is its share; end some, or wait for them to expire")]
     TooManyHolds { limit: u32 },
     #[error("the index already has {limit} followers; remove those that have stopped")]
     TooManyFollowers { limit: u32 },
@@ -144,6 +149,19 @@ pub struct Hold {
     pub at: Commits,
     /// For people to read. The hold ends by the sequencers' monotonic clocks, so never sooner than this.
     pub expires: Timestamp,
+    pub owner: Owner,
+    /// Format 1 did not record it.
+    pub created: Option<Timestamp>,
+}
+
+/// Whose a hold is. Each owner has its own share of the room for holds.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Owner {
+    /// Format 1 recorded no owner.
+    Unknown,
+    Backup,
+    /// An API key, by its name.
+    Key(String),
 }
 
 /// Asks a voter for the records after a commit, waiting for one if there is none yet.
@@ -198,11 +216,17 @@ pub struct SequencerStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetHolds {
     pub index: Index,
+    /// Everyone's, if none is named.
+    pub owner: Option<Owner>,
 }
 
 impl Call for GetHolds {
     const METHOD: u16 = 305;
     type Reply = Vec<Hold>;
+
+    fn link(&self) -> Link {
+        Link::Bulk
+    }
 }
 
 /// Asks a log node about its batch store for one index.

@@ -18,6 +18,7 @@ use crate::{
     audit::Audit,
     cluster::Cluster,
     error::unavailable,
+    keys::Key,
     metrics::Metrics,
     receipts::{self, Issuer},
     search::encode::{self, QueryEncoder},
@@ -138,25 +139,25 @@ impl Gateway {
         self.cluster()?.list(request).await
     }
 
-    pub async fn place_hold(&self, request: HoldRequest) -> Result<Hold, ApiError> {
+    pub async fn place_hold(&self, key: &Key, request: HoldRequest) -> Result<Hold, ApiError> {
         let audit = Audit::begin("place hold", format!("for {} s", request.ttl_seconds));
         let cluster = self.cluster()?;
         cluster.known_numbering().await?;
         audit
-            .around(cluster.numbered(request, |request| cluster.place_hold(request)), |hold| {
+            .around(cluster.numbered(request, |request| cluster.place_hold(key, request)), |hold| {
                 format!("hold {} at {}", hold.id, hold.at)
             })
             .await
     }
 
-    pub async fn holds(&self) -> Result<HoldList, ApiError> {
+    pub async fn holds(&self, key: &Key) -> Result<HoldList, ApiError> {
         let cluster = self.cluster()?;
-        cluster.known_numbering().await?.outward(cluster.holds().await)
+        cluster.known_numbering().await?.outward(cluster.holds(key).await)
     }
 
-    pub async fn release_hold(&self, id: &str) -> Result<(), ApiError> {
+    pub async fn release_hold(&self, key: &Key, id: &str) -> Result<(), ApiError> {
         Audit::begin("end hold", format!("{id:?}"))
-            .around(self.cluster()?.release_hold(id), |()| "done".into())
+            .around(self.cluster()?.release_hold(key, id), |()| "done".into())
             .await
     }
 

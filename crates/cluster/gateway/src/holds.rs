@@ -1,13 +1,13 @@
 //! Holds, which keep three commits readable for longer than the retention window.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tidemark_api::{ApiError, ErrorCode, Hold, HoldList, HoldRequest};
 use tidemark_core::{Commit, Commits};
 use tidemark_log::LogError;
 use tidemark_wire::{
     Refusal,
-    log::{self, Rejection},
+    log::{self, Owner, Rejection},
     shard::{HoldCosts, Progress, Room},
 };
 use tokio::time::Instant;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::{
     cluster::Cluster,
     error::{check_at_most, from_log, not_found, unavailable},
+    keys::{Key, Role},
     shards::Pace,
     view::Wanted,
     write::SUBMIT_TIMEOUT,
@@ -31,30 +32,38 @@ fn budget_bytes(shard: &Progress) -> u64 {
     shard.disk_bytes.saturating_sub(shard.held_bytes).max(LEAST_BUDGET_BYTES)
 }
 
-/// Past 1, new holds are refused.
+/// Past 1, the keys whose holds keep the most are refused new ones.
 pub fn budget_used(shard: &Progress) -> f64 {
     shard.held_bytes as f64 / budget_bytes(shard) as f64
 }
 
-fn check_budget(shard: &Progress) -> Result<(), ApiError> {
-    let budget = budget_bytes(shard);
-    let cause = if shard.room < Room::Holds {
-        "a shard's disk is filling".into()
-    } else if shard.held_bytes > budget {
-        format!("holds keep {} bytes on a shard, over its budget of {budget}", shard.held_bytes)
-    } else {
-        return Ok(());
-    };
+fn no_room(cause: &str) -> ApiError {
     let message = format!("{cause}; end holds that are no longer needed (GET /v1/holds), or add space");
-    Err(ApiError::new(ErrorCode::HoldBudget, message))
+    ApiError::new(ErrorCode::HoldBudget, message)
 }
 
-fn described(hold: log::Hold, bytes: Option<u64>) -> Hold {
-    Hold { id: hold.id, at: hold.at, expires: hold.expires, label: hold.label, bytes }
+/// Whether the holds of `owner` keep an equal share of the held bytes, or more. Some owner's always do.
+fn has_its_share(owner: &Owner, holds: &[(log::Hold, Option<u64>)]) -> bool {
+    let mut bytes = BTreeMap::<_, u64>::new();
+    for (hold, kept) in holds {
+        *bytes.entry(&hold.owner).or_default() += kept.unwrap_or(0);
+    }
+    bytes.get(owner).is_some_and(|own| own.saturating_mul(bytes.len() as u64) >= bytes.values().sum())
+}
+
+/// The owner whose holds a key may see and end, or `None` for everyone.
+fn scope(key: &Key) -> Option<Owner> {
+    (!key.has_any(&[Role::Admin])).then(|| Owner::Key(key.name.clone()))
+}
+
+fn described((hold, bytes): (log::Hold, Option<u64>)) -> Hold {
+    let log::Hold { id, label, at, expires, owner, created } = hold;
+    let owner = if let Owner::Key(name) = owner { Some(name) } else { None };
+    Hold { id, at, expires, label, owner, created, bytes }
 }
 
 impl Cluster {
-    pub async fn place_hold(&self, request: HoldRequest) -> Result<Hold, ApiError> {
+    pub async fn place_hold(&self, key: &Key, request: HoldRequest) -> Result<Hold, ApiError> {
         check_at_most("`label`", request.label.len(), MAX_LABEL_BYTES, "bytes")?;
         if !(1..=MAX_TTL_SECONDS).contains(&request.ttl_seconds) {
             return Err(ApiError::invalid(format!("`ttl_seconds` must be from 1 to {MAX_TTL_SECONDS}")));
@@ -67,9 +76,10 @@ impl Cluster {
                 unavailable("some partition has no replica that answers; name `at`, or see /v1/status")
             })?,
         };
-        self.waves.latest().survey.reports().try_for_each(check_budget)?;
+        let owner = Owner::Key(key.name.clone());
+        self.check_hold_budget(&owner).await?;
         let ttl = Duration::from_secs(request.ttl_seconds);
-        let hold = self.log.place_hold(request.label, at, ttl, Instant::now() + SUBMIT_TIMEOUT).await;
+        let hold = self.log.place_hold(owner, request.label, at, ttl, Instant::now() + SUBMIT_TIMEOUT).await;
         let hold = hold.map_err(|error| match error {
             LogError::NotSaved(Refusal::DiskFull) => ApiError::new(
                 ErrorCode::HoldBudget,
@@ -77,12 +87,36 @@ impl Cluster {
             ),
             error => from_log(error),
         })?;
-        Ok(described(hold, None))
+        Ok(described((hold, None)))
+    }
+
+    async fn check_hold_budget(&self, owner: &Owner) -> Result<(), ApiError> {
+        let wave = self.waves.latest();
+        if wave.survey.reports().any(|shard| shard.room < Room::Holds) {
+            return Err(no_room("a shard's disk is filling"));
+        }
+        let over = wave.survey.reports().find(|shard| budget_used(shard) > 1.0);
+        let Some((held, budget)) = over.map(|shard| (shard.held_bytes, budget_bytes(shard))) else {
+            return Ok(());
+        };
+        match has_its_share(owner, &self.holds_with_bytes(None).await?) {
+            false => Ok(()),
+            true => Err(no_room(&format!(
+                "holds keep {held} bytes on a shard, over its budget of {budget}, and this key's keep their share"
+            ))),
+        }
+    }
+
+    pub async fn holds(&self, key: &Key) -> Result<HoldList, ApiError> {
+        Ok(HoldList { holds: self.holds_with_bytes(scope(key)).await?.into_iter().map(described).collect() })
     }
 
     /// An operator must be able to find and end holds while shards are down, so `bytes` may be absent.
-    pub async fn holds(&self) -> Result<HoldList, ApiError> {
-        let holds = self.log.holds(Instant::now() + TIMEOUT).await.map_err(|refusal| {
+    async fn holds_with_bytes(
+        &self,
+        owner: Option<Owner>,
+    ) -> Result<Vec<(log::Hold, Option<u64>)>, ApiError> {
+        let holds = self.log.holds(owner, Instant::now() + TIMEOUT).await.map_err(|refusal| {
             unavailable(format!(
                 "the log could not list the holds ({refusal}); try again, and see /v1/status"
             ))
@@ -96,15 +130,35 @@ impl Cluster {
             }
         };
         let bytes = |place: usize| costs.as_ref().map(|costs| costs.iter().map(|shares| shares[place]).sum());
-        Ok(HoldList {
-            holds: holds.into_iter().enumerate().map(|(place, hold)| described(hold, bytes(place))).collect(),
-        })
+        Ok(holds.into_iter().enumerate().map(|(place, hold)| (hold, bytes(place))).collect())
     }
 
-    pub async fn release_hold(&self, id: &str) -> Result<(), ApiError> {
-        self.log.release_hold(id, Instant::now() + SUBMIT_TIMEOUT).await.map_err(|error| match error {
-            LogError::Rejected(Rejection::NotFound) => not_found("no hold has this id; it may have expired"),
-            error => from_log(error),
+    pub async fn release_hold(&self, key: &Key, id: &str) -> Result<(), ApiError> {
+        self.log.release_hold(id, scope(key), Instant::now() + SUBMIT_TIMEOUT).await.map_err(|error| {
+            match error {
+                LogError::Rejected(Rejection::NotFound) => {
+                    not_found("no hold that this key may end has this id; it may have expired")
+                }
+                error => from_log(error),
+            }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn past_the_budget_only_the_keys_that_keep_their_share_are_refused() {
+        let owner = |name: &str| Owner::Key(name.into());
+        let hold = |(name, bytes)| {
+            let (id, label, at, expires) = Default::default();
+            (log::Hold { id, label, at, expires, owner: owner(name), created: None }, Some(bytes))
+        };
+        let holds = [("greedy", 600), ("greedy", 600), ("modest", 700)].map(hold);
+        let refused = |name, holds| has_its_share(&owner(name), holds);
+        assert_eq!(["greedy", "modest", "new"].map(|name| refused(name, &holds)), [true, false, false]);
+        assert!(refused("modest", &holds[2..]));
     }
 }

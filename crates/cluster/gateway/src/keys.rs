@@ -21,7 +21,7 @@ const VERSION: u32 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Role {
-    /// Search, read, and place and list holds.
+    /// Search, read, and place, list and end its own holds.
     Search,
     /// Put into and delete from one index, list what it lacks, and remove its writers.
     Write(Index),
@@ -94,7 +94,7 @@ pub struct Key {
 
 impl Key {
     /// Stands for every caller of a gateway that has no keys.
-    pub(crate) fn local() -> Self {
+    pub fn local() -> Self {
         Self { name: "local".into(), roles: vec![Role::Admin], hash: String::new() }
     }
 

@@ -184,7 +184,12 @@ fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerInd
         |it, call| async move { it.seal_rules(call.known_edition).await },
     );
     route(router, sequencers, |call: &GetSequencer| call.index, |it, _| async move { it.status() });
-    route(router, sequencers, |call: &GetHolds| call.index, |it, _| async move { it.holds().await });
+    route(
+        router,
+        sequencers,
+        |call: &GetHolds| call.index,
+        |it, call| async move { it.holds(call.owner).await },
+    );
 }
 
 /// Gives each call to the part that serves its index.

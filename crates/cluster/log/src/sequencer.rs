@@ -16,7 +16,7 @@ use tidemark_consensus::{FormatError, Group, StateMachine};
 use tidemark_core::{Allowances, Commit, CommitStamp, Index};
 use tidemark_wire::{
     Address, Refusal,
-    log::{Action, Hold, Leads, Order, Records, SequencerStatus},
+    log::{Action, Hold, Leads, Order, Owner, Records, SequencerStatus},
     seals::{RuleBook, RuleChange},
 };
 use tokio::{
@@ -172,10 +172,10 @@ impl Sequencer {
     }
 
     /// Reflects every order that has been acknowledged.
-    pub async fn holds(&self) -> Result<Vec<Hold>, Refusal> {
+    pub async fn holds(&self, owner: Option<Owner>) -> Result<Vec<Hold>, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(State::holds))
+        Ok(self.group.read(|state| state.holds(owner.as_ref())))
     }
 
     /// Reflects every order that has been acknowledged. `None` if that is the edition `known`.

@@ -21,8 +21,8 @@ impl Retention {
         if record.stamp.commit <= self.as_of {
             return;
         }
-        if let Some(held) = &record.held {
-            self.held = held.iter().copied().filter(|&commit| self.keeps(commit)).collect();
+        if let Some(held) = record.held.applied_to(&self.held) {
+            self.held = held.into_iter().filter(|&commit| self.keeps(commit)).collect();
         }
         self.floor = self.floor.max(record.floor.min(record.stamp.commit));
         self.as_of = record.stamp.commit;

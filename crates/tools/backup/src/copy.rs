@@ -5,7 +5,10 @@ use std::{cell::RefCell, convert::Infallible, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use tidemark_core::{CommitStamp, Index, PerIndex, limits::MAX_BATCH_OPS};
-use tidemark_wire::shard::{ExportPuts, Inventory, Stocked};
+use tidemark_wire::{
+    log::Owner,
+    shard::{ExportPuts, Inventory, Stocked},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -88,7 +91,10 @@ impl Copier<'_> {
         let place = async |deadline| {
             let at = if let Some(at) = at { at } else { self.cluster.pass_barrier(deadline).await? };
             let (label, commits) = (format!("backup {}", self.folder), at.map(|stamp| stamp.commit));
-            Ok((at, self.cluster.log.place_hold(label, commits, HOLD_TIME, deadline).await?.id))
+            Ok((
+                at,
+                self.cluster.log.place_hold(Owner::Backup, label, commits, HOLD_TIME, deadline).await?.id,
+            ))
         };
         self.cluster.retry("hold the commits to copy", place).await
     }
@@ -103,7 +109,7 @@ impl Copier<'_> {
 
     /// If this fails, the hold soon expires.
     async fn release(&self, hold: String) {
-        let _ = self.cluster.log.release_hold(&hold, Instant::now() + RELEASE_TIME).await;
+        let _ = self.cluster.log.release_hold(&hold, None, Instant::now() + RELEASE_TIME).await;
     }
 
     /// Returns the puts and the deletes of one index in one partition.

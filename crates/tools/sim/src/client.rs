@@ -8,7 +8,7 @@ use tidemark_api::{
 };
 use tidemark_check::Failure;
 use tidemark_core::Index;
-use tidemark_gateway::Gateway;
+use tidemark_gateway::{Gateway, keys::Key};
 use tidemark_wire::Address;
 use tokio::sync::oneshot;
 
@@ -72,12 +72,12 @@ impl tidemark_check::Gateway for Client {
     }
 
     async fn place_hold(&self, request: HoldRequest) -> Result<Hold, Failure> {
-        self.call(|gateway| async move { gateway.place_hold(request).await }).await
+        self.call(|gateway| async move { gateway.place_hold(&Key::local(), request).await }).await
     }
 
     async fn release_hold(&self, id: &str) -> Result<(), Failure> {
         let id = id.to_owned();
-        self.call(|gateway| async move { gateway.release_hold(&id).await }).await
+        self.call(|gateway| async move { gateway.release_hold(&Key::local(), &id).await }).await
     }
 
     async fn remove_writer(&self, index: Index, name: &str) -> Result<(), Failure> {

@@ -302,11 +302,11 @@ async fn remove_writer(
     done(&service.gateway.remove_writer(index, &name).instrument(caller(&key)).await?)
 }
 
-/// Lists the holds, with what each costs.
+/// Lists the key's holds, or to an admin everyone's, with what each costs.
 #[utoipa::path(get, path = "/v1/holds", responses((status = 200, description = "The holds", body = api::HoldList)))]
 async fn holds(State(service): Shared, request: Request) -> Answer {
-    service.allow(&request, &[Role::Search])?;
-    service.answer(to_json(&service.gateway.holds().await?))
+    let key = service.allow(&request, &[Role::Search])?;
+    service.answer(to_json(&service.gateway.holds(&key).await?))
 }
 
 /// Keeps three commits readable for a time.
@@ -316,16 +316,16 @@ async fn holds(State(service): Shared, request: Request) -> Answer {
 )]
 async fn place_hold(State(service): Shared, request: Request) -> Answer {
     let (key, hold) = service.query(request).await?;
-    done(&service.gateway.place_hold(hold).instrument(caller(&key)).await?)
+    done(&service.gateway.place_hold(&key, hold).instrument(caller(&key)).await?)
 }
 
-/// Ends a hold.
+/// Ends one of the key's holds, or for an admin anyone's.
 #[utoipa::path(
     delete, path = "/v1/holds/{id}", params(("id" = String, Path)), responses((status = 200, description = "Ended"))
 )]
 async fn release_hold(State(service): Shared, Path(id): Path<String>, request: Request) -> Answer {
-    let key = service.allow(&request, &[Role::Admin])?;
-    service.gateway.release_hold(&id).instrument(caller(&key)).await?;
+    let key = service.allow(&request, &[Role::Search])?;
+    service.gateway.release_hold(&key, &id).instrument(caller(&key)).await?;
     done(&json!({ "id": id }))
 }
 

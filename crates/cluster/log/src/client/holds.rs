@@ -10,7 +10,7 @@ use futures::future;
 use tidemark_core::{Commits, Index};
 use tidemark_wire::{
     Refusal,
-    log::{Action, GetHolds, Hold, Rejection},
+    log::{Action, GetHolds, Hold, Owner, Rejection},
 };
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +23,7 @@ impl LogClient {
     /// Keeps the commits `at` readable for at least `ttl`.
     pub async fn place_hold(
         &self,
+        owner: Owner,
         label: String,
         at: Commits,
         ttl: Duration,
@@ -31,7 +32,8 @@ impl LogClient {
         let deadline = deadline.min(Instant::now() + PLACEMENT_TIME);
         let id = format!("{:032x}", self.env.random_id());
         let ttl_ms = u64::try_from(ttl.as_millis()).unwrap_or(u64::MAX);
-        let action = Action::PlaceHold { id: id.clone(), label: label.clone(), at, ttl_ms };
+        let action =
+            Action::PlaceHold { id: id.clone(), label: label.clone(), at, ttl_ms, owner: owner.clone() };
         let outcomes =
             future::join_all(Index::ALL.map(|index| self.order(index, action.clone(), deadline))).await;
         // One index that certainly lacks it is enough to say that there is no hold.
@@ -44,16 +46,29 @@ impl LogClient {
             None if Instant::now() > deadline => LogError::Unknown(Refusal::DeadlinePassed),
             None => {
                 let placed = outcomes.iter().flatten().map(|stamp| stamp.time).min().unwrap_or_default();
-                return Ok(Hold { id, label, at, expires: placed.plus_millis(ttl_ms) });
+                return Ok(Hold {
+                    id,
+                    label,
+                    at,
+                    expires: placed.plus_millis(ttl_ms),
+                    owner,
+                    created: Some(placed),
+                });
             }
         };
-        let _ = self.release_hold(&id, deadline).await;
+        let _ = self.release_hold(&id, None, deadline).await;
         Err(error)
     }
 
-    /// Succeeds once any sequencer has let go of the hold, which ends it.
-    pub async fn release_hold(&self, id: &str, deadline: Instant) -> Result<(), LogError> {
-        let release = |index| self.order(index, Action::ReleaseHold(id.into()), deadline);
+    /// Succeeds once any sequencer has let go of the hold, which ends it. With `owner`, another's hold is not found.
+    pub async fn release_hold(
+        &self,
+        id: &str,
+        owner: Option<Owner>,
+        deadline: Instant,
+    ) -> Result<(), LogError> {
+        let release =
+            |index| self.order(index, Action::ReleaseHold { id: id.into(), owner: owner.clone() }, deadline);
         let errors: Vec<_> =
             future::join_all(Index::ALL.map(release)).await.into_iter().filter_map(Result::err).collect();
         if errors.len() < Index::ALL.len() {
@@ -63,9 +78,9 @@ impl LogClient {
         errors.into_iter().max_by_key(weight).map_or(Ok(()), Err)
     }
 
-    /// The holds, by expiry.
-    pub async fn holds(&self, deadline: Instant) -> Result<Vec<Hold>, Refusal> {
-        let (mut whole, _) = self.holds_and_parts(deadline).await?;
+    /// One owner's holds, or everyone's, by expiry.
+    pub async fn holds(&self, owner: Option<Owner>, deadline: Instant) -> Result<Vec<Hold>, Refusal> {
+        let (mut whole, _) = self.holds_and_parts(&owner, deadline).await?;
         whole.sort_by_key(|hold| hold.expires);
         Ok(whole)
     }
@@ -76,10 +91,10 @@ impl LogClient {
         loop {
             sleep(SWEEP_INTERVAL).await;
             if is_on_duty()
-                && let Ok((_, parts)) = self.holds_and_parts(Instant::now() + PLACEMENT_TIME).await
+                && let Ok((_, parts)) = self.holds_and_parts(&None, Instant::now() + PLACEMENT_TIME).await
             {
                 for id in parts.intersection(&seen) {
-                    let _ = self.release_hold(id, Instant::now() + PLACEMENT_TIME).await;
+                    let _ = self.release_hold(id, None, Instant::now() + PLACEMENT_TIME).await;
                 }
                 seen = parts;
             }
@@ -87,8 +102,14 @@ impl LogClient {
     }
 
     /// The holds that every sequencer has, and the ids of those that only some have.
-    async fn holds_and_parts(&self, deadline: Instant) -> Result<(Vec<Hold>, BTreeSet<String>), Refusal> {
-        let list = |index| async move { self.ask_leader(index, &GetHolds { index }, deadline).await.reply };
+    async fn holds_and_parts(
+        &self,
+        owner: &Option<Owner>,
+        deadline: Instant,
+    ) -> Result<(Vec<Hold>, BTreeSet<String>), Refusal> {
+        let list = |index| async move {
+            self.ask_leader(index, &GetHolds { index, owner: owner.clone() }, deadline).await.reply
+        };
         let mut all = future::try_join_all(Index::ALL.map(list)).await?.concat();
         all.sort_by(|a, b| (&a.id, a.expires).cmp(&(&b.id, b.expires)));
         let (whole, parts): (Vec<_>, Vec<_>) =

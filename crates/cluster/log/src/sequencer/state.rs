@@ -19,7 +19,7 @@ use tidemark_core::{
 };
 use tidemark_wire::{
     Address, Refusal,
-    log::{Action, Hold, Leads, Order, Records, Rejection, SequencerStatus, Write},
+    log::{Action, Hold, Leads, Order, Owner, Records, Rejection, SequencerStatus, Write},
     seals::RuleBook,
 };
 
@@ -128,7 +128,7 @@ impl State {
         record.stamp.source_time = self.writers.values().min().copied();
         self.clocks.note_commit(&record.stamp, &self.writers);
         record.floor = self.retention.advance(&record.stamp, tick.retention_ms);
-        record.held = self.holds.advance(tick.index, record.stamp.elapsed_ms);
+        record.held = self.holds.advance(tick.rules, tick.index, record.stamp.elapsed_ms);
         record.stamp.hash = record.digest();
         let stamp = record.stamp;
         self.newest = stamp;
@@ -154,13 +154,21 @@ impl State {
                 self.clocks.remove_writer(name);
                 self.writers.remove(name).map(drop).ok_or(Rejection::NotFound)
             }
-            Action::PlaceHold { id, label, at, ttl_ms } => {
+            Action::PlaceHold { id, label, at, ttl_ms, owner } => {
                 let expires = record.stamp.time.plus_millis(*ttl_ms);
-                let hold = Hold { id: id.clone(), label: label.clone(), at: *at, expires };
+                let created = (*owner != Owner::Unknown).then_some(record.stamp.time);
+                let hold = Hold {
+                    id: id.clone(),
+                    label: label.clone(),
+                    at: *at,
+                    expires,
+                    owner: owner.clone(),
+                    created,
+                };
                 let readable = self.retention.floor()..=self.newest.commit;
                 self.holds.place(index, hold, readable, record.stamp.elapsed_ms.saturating_add(*ttl_ms))
             }
-            Action::ReleaseHold(id) => self.holds.release(id),
+            Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
             Action::ChangeRules(change) => {
                 self.seal_rules.change(change, &record.stamp, record.previous_hash)
@@ -228,8 +236,8 @@ impl State {
         self.history.backlog_bytes()
     }
 
-    pub fn holds(&self) -> Vec<Hold> {
-        self.holds.list()
+    pub fn holds(&self, owner: Option<&Owner>) -> Vec<Hold> {
+        self.holds.list(owner)
     }
 
     pub fn seal_rules(&self) -> &RuleBook {

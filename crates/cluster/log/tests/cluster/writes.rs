@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future;
 use tidemark_core::{Commit, Commits, Index, SlotRange, Timestamp, limits};
 use tidemark_log::{LogError, Submission};
-use tidemark_wire::log::{Action, GetHolds, Order, Rejection, Submit};
+use tidemark_wire::log::{Action, GetHolds, Order, Owner, Rejection, Submit};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -82,24 +82,25 @@ async fn a_hold_is_in_all_three_indexes_or_none() {
     let held = async |index| {
         sleep(seconds(1)).await;
         let records = client.records(index, Commit::ZERO, soon()).await.unwrap().records;
-        records.iter().rev().find_map(|record| record.held.clone()).unwrap_or_default()
+        records.iter().fold(Vec::new(), |held, record| record.held.applied_to(&held).unwrap_or(held))
     };
     sleep(seconds(1)).await;
     let at = Commits::from_fn(|_| Commit(2));
-    let bad =
-        client.place_hold("bad".into(), Commits { token: Commit(9999), ..at }, seconds(60), soon()).await;
+    let bad = client
+        .place_hold(Owner::Backup, "bad".into(), Commits { token: Commit(9999), ..at }, seconds(60), soon())
+        .await;
     assert!(matches!(bad, Err(LogError::Rejected(Rejection::CommitAhead { index: Index::Token, .. }))));
-    assert_eq!((client.holds(soon()).await.unwrap(), held(Index::Dense).await), (vec![], vec![]));
+    assert_eq!((client.holds(None, soon()).await.unwrap(), held(Index::Dense).await), (vec![], vec![]));
 
-    let hold = client.place_hold("cited".into(), at, seconds(60), soon()).await.unwrap();
+    let hold = client.place_hold(Owner::Backup, "cited".into(), at, seconds(60), soon()).await.unwrap();
     sleep(RETENTION).await;
-    assert_eq!(client.holds(soon()).await.unwrap(), std::slice::from_ref(&hold));
+    assert_eq!(client.holds(None, soon()).await.unwrap(), std::slice::from_ref(&hold));
     assert_eq!(future::join_all(Index::ALL.map(held)).await, [[Commit(2)]; 3]);
 
-    client.release_hold(&hold.id, soon()).await.unwrap();
+    client.release_hold(&hold.id, None, soon()).await.unwrap();
     assert!(future::join_all(Index::ALL.map(held)).await.iter().all(Vec::is_empty));
-    assert_eq!(client.release_hold(&hold.id, soon()).await, Err(Rejection::NotFound.into()));
-    let late = client.place_hold("late".into(), at, seconds(60), soon()).await;
+    assert_eq!(client.release_hold(&hold.id, None, soon()).await, Err(Rejection::NotFound.into()));
+    let late = client.place_hold(Owner::Backup, "late".into(), at, seconds(60), soon()).await;
     assert!(matches!(late, Err(LogError::Rejected(Rejection::CommitExpired { .. }))));
 }
 
@@ -107,8 +108,14 @@ async fn a_hold_is_in_all_three_indexes_or_none() {
 async fn the_part_of_a_hold_that_a_dying_gateway_left_is_hidden_and_then_swept() {
     let cluster = Cluster::start(6, 1, 0).await;
     let (client, node, at) = (&cluster.client, &cluster.logs[0], Commits::default());
-    let whole = client.place_hold("cited".into(), at, seconds(3600), soon()).await.unwrap();
-    let action = Action::PlaceHold { id: "part".into(), label: String::new(), at, ttl_ms: 3_600_000 };
+    let whole = client.place_hold(Owner::Backup, "cited".into(), at, seconds(3600), soon()).await.unwrap();
+    let action = Action::PlaceHold {
+        id: "part".into(),
+        label: String::new(),
+        at,
+        ttl_ms: 3_600_000,
+        owner: Owner::Backup,
+    };
     let order = Order { id: 1, expires: Commit(1000), action }.into();
     cluster
         .rpc
@@ -117,8 +124,9 @@ async fn the_part_of_a_hold_that_a_dying_gateway_left_is_hidden_and_then_swept()
         .unwrap()
         .unwrap();
 
-    let parts = async || cluster.rpc.call(node, &GetHolds { index: INDEX }, soon()).await.unwrap().len();
-    assert_eq!((parts().await, client.holds(soon()).await.unwrap()), (2, vec![whole.clone()]));
+    let parts =
+        async || cluster.rpc.call(node, &GetHolds { index: INDEX, owner: None }, soon()).await.unwrap().len();
+    assert_eq!((parts().await, client.holds(None, soon()).await.unwrap()), (2, vec![whole.clone()]));
     sleep(seconds(125)).await;
-    assert_eq!((parts().await, client.holds(soon()).await.unwrap()), (1, vec![whole]));
+    assert_eq!((parts().await, client.holds(None, soon()).await.unwrap()), (1, vec![whole]));
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{
     Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, SlotRange, Timestamp, View,
-    record::{Changes, Delete, Put, Record},
+    record::{Changes, Delete, HeldChange, Put, Record},
 };
 use tidemark_env::MemoryDisk;
 use tidemark_store::{Store, StoreConfig, Tier};
@@ -109,7 +109,15 @@ impl History {
         let previous = self.commits[index].last().map(|commit| commit.0.stamp).unwrap_or_default();
         let stamp =
             CommitStamp { commit: previous.commit.next(), time: self.now.max(previous.time), ..previous };
-        let held = Some(self.held[index].clone()).filter(|held| *held != self.announced[index]);
+        let only_in = |these: &[Commit], those: &[Commit]| {
+            these.iter().filter(|it| !those.contains(it)).copied().collect()
+        };
+        let (before, after) = (&self.announced[index], &self.held[index]);
+        let held = match before == after {
+            true => HeldChange::Same,
+            false if after.len().is_multiple_of(3) => HeldChange::All(after.clone()),
+            false => HeldChange::Some { added: only_in(after, before), removed: only_in(before, after) },
+        };
         self.announced[index] = self.held[index].clone();
         let mut record = Record { stamp, floor: self.floor[index], held, ..Record::default() };
         let mut changes = Changes::default();

@@ -131,7 +131,8 @@ impl World {
         self.model.commit(index, stamp, &ops);
 
         let (record, changes) = self.history.commits[index].last().unwrap().clone();
-        self.reference.apply(index, &[(Record { floor: Commit::ZERO, held: None, ..record }, changes)]);
+        self.reference
+            .apply(index, &[(Record { floor: Commit::ZERO, held: Default::default(), ..record }, changes)]);
     }
 
     fn direct(&mut self) {

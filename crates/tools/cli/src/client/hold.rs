@@ -34,7 +34,7 @@ enum Command {
         #[arg(long, value_name = "K.D.T")]
         at: Option<Commits>,
     },
-    /// List the holds, with the bytes that each keeps
+    /// List this key's holds, or for an admin everyone's, with the bytes that each keeps
     List,
     /// End a hold before it expires
     End { id: String },
@@ -59,10 +59,12 @@ fn describe(holds: &[Hold]) -> String {
         [
             hold.id.clone(),
             hold.at.to_string(),
+            or_dash(hold.owner.as_ref()),
+            or_dash(hold.created),
             hold.expires.to_string(),
             or_dash(hold.bytes),
             hold.label.clone(),
         ]
     };
-    table(["id", "commits", "expires", "bytes", "label"], holds.iter().map(row))
+    table(["id", "commits", "owner", "created", "expires", "bytes", "label"], holds.iter().map(row))
 }

@@ -54,7 +54,9 @@ async fn send(gateway: Gateway, route: Route, body: Vec<u8>) -> Result<(), ApiEr
         Route::Search => gateway.search(parse_request(&body)?).await.map(drop),
         Route::Write(index) => gateway.write_json(index, body.into()).await.map(drop),
         Route::Read(index) => gateway.read(index, parse_request(&body)?).await.map(drop),
-        Route::Hold => gateway.place_hold(parse_request(&body)?).await.map(drop),
+        Route::Hold => {
+            gateway.place_hold(&tidemark_gateway::keys::Key::local(), parse_request(&body)?).await.map(drop)
+        }
         Route::Missing => {
             gateway.missing(Index::Token, parse_request::<MissingQuery>(&body)?).await.map(drop)
         }

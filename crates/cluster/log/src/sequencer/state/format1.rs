@@ -176,8 +176,10 @@ impl From<Action> for log::Action {
                 Self::Write(log::Write { screened: None, batch, copies, deletes, watermarks })
             }
             Action::RemoveWriter(name) => Self::RemoveWriter(name),
-            Action::PlaceHold { id, label, at, ttl_ms } => Self::PlaceHold { id, label, at, ttl_ms },
-            Action::ReleaseHold(id) => Self::ReleaseHold(id),
+            Action::PlaceHold { id, label, at, ttl_ms } => {
+                Self::PlaceHold { id, label, at, ttl_ms, owner: log::Owner::Unknown }
+            }
+            Action::ReleaseHold(id) => Self::ReleaseHold { id, owner: None },
             Action::Follow { name, copied } => Self::Follow { name, copied },
         }
     }
@@ -192,20 +194,23 @@ impl From<History> for history::History {
 
 impl From<Record> for record::Record {
     fn from(Record { stamp, previous_hash, batches, deletes, floor, held }: Record) -> Self {
+        let held = held.map_or(record::HeldChange::Same, record::HeldChange::All);
         Self { stamp, previous_hash, batches, deletes, floor, held }
     }
 }
 
 impl From<Holds> for holds::Holds {
     fn from(Holds { by_id, announced, next_change_ms }: Holds) -> Self {
+        let owned =
+            [(log::Owner::Unknown, by_id.len())].into_iter().filter(|(_, count)| *count > 0).collect();
         let by_id = by_id.into_iter().map(|(id, (hold, ends_ms))| (id, (hold.into(), ends_ms))).collect();
-        Self { by_id, announced, next_change_ms }
+        Self { by_id, owned, announced, next_change_ms }
     }
 }
 
 impl From<Hold> for log::Hold {
     fn from(Hold { id, label, at, expires }: Hold) -> Self {
-        Self { id, label, at, expires }
+        Self { id, label, at, expires, owner: log::Owner::Unknown, created: None }
     }
 }
 

@@ -16,7 +16,7 @@ const MAX_FOLLOWERS: usize = 16;
 /// One that is further behind stays listed, so that it is noticed, but must get its deletes from the shards.
 const MAX_FOLLOWER_COMMITS: u64 = 15_000;
 
-/// Records, batches and deletes in one reply: about a megabyte, which holds up Raft's link only briefly.
+/// Records, batches, deletes and held commits in one reply: about a megabyte, which holds up Raft's link only briefly.
 const MAX_REPLY_ITEMS: usize = 20_000;
 
 /// What may be trimmed, and how much of that is kept anyway for replicas that are briefly away.
@@ -67,7 +67,7 @@ impl History {
         let mut items = 0;
         let has_room = |record: &&Arc<Record>| {
             let before = items;
-            items += 1 + record.batches.len() + record.deletes.len();
+            items += 1 + record.batches.len() + record.deletes.len() + record.held.listed();
             before < MAX_REPLY_ITEMS
         };
         let first = self.records.len().min(skipped as usize);

@@ -4,7 +4,8 @@ use tidemark_core::{
     record::{BatchId, BatchRef, Delete},
 };
 
-use super::{holds::MAX_HOLDS, *};
+use super::{holds::MAX_OWN_HOLDS, *};
+use tidemark_core::record::HeldChange;
 
 const INDEX: Index = Index::Dense;
 const RETENTION_MS: u64 = 1000;
@@ -74,8 +75,21 @@ fn watermark(name: &str, time: i64) -> Action {
     Action::Write(Write { watermarks: vec![(name.into(), Timestamp(time))], ..Write::default() })
 }
 
+fn release(id: &str, owner: Option<Owner>) -> Action {
+    Action::ReleaseHold { id: id.into(), owner }
+}
+
+fn key(name: &str) -> Owner {
+    Owner::Key(name.into())
+}
+
 fn hold(id: &str, commit: u64, ttl_ms: u64) -> Action {
+    hold_of(key("ann"), id, commit, ttl_ms)
+}
+
+fn hold_of(owner: Owner, id: &str, commit: u64, ttl_ms: u64) -> Action {
     Action::PlaceHold {
+        owner,
         id: id.into(),
         label: "brief".into(),
         at: Commits::from_fn(|_| Commit(commit)),
@@ -148,16 +162,16 @@ fn a_hold_is_announced_and_outlives_the_floor() {
     log.idle(500);
     assert!(matches!(log.run(hold("ahead", 6, 10_000)), Err(Rejection::CommitAhead { .. })));
     log.run(hold("first", 2, 10_000)).unwrap();
-    assert_eq!(log.newest().held, Some(vec![Commit(2)]));
+    assert_eq!(log.newest().held, HeldChange::Some { added: vec![Commit(2)], removed: vec![] });
 
     log.idle(3000);
-    assert!(log.newest().floor > Commit(3) && log.newest().held.is_none());
+    assert!(log.newest().floor > Commit(3) && log.newest().held == HeldChange::Same);
     assert!(matches!(log.run(hold("late", 3, 10_000)), Err(Rejection::CommitExpired { .. })));
     log.run(hold("second", 2, 10_000)).unwrap();
-    log.run(Action::ReleaseHold("first".into())).unwrap();
-    assert_eq!(log.newest().held, None);
-    log.run(Action::ReleaseHold("second".into())).unwrap();
-    assert_eq!(log.newest().held, Some(vec![]));
+    log.run(release("first", None)).unwrap();
+    assert_eq!(log.newest().held, HeldChange::Same);
+    log.run(release("second", None)).unwrap();
+    assert_eq!(log.newest().held.applied_to(&[Commit(2)]), Some(vec![]));
     assert!(matches!(log.run(hold("third", 2, 10_000)), Err(Rejection::CommitExpired { .. })));
 }
 
@@ -169,18 +183,50 @@ fn a_clock_that_jumps_ahead_ends_no_hold_and_moves_no_floor() {
     log.state.tick(Tick { time: Timestamp(1 << 50), ..log.next_tick(100, &[]) });
     assert_eq!(log.newest().floor, Commit::ZERO);
     log.idle(1800);
-    assert_eq!(log.state.holds().len(), 1);
+    assert_eq!(log.state.holds(None).len(), 1);
     log.idle(100);
-    assert_eq!((log.state.holds(), log.newest().held.clone()), (vec![], Some(vec![])));
+    assert_eq!((log.state.holds(None), log.newest().held.applied_to(&[Commit(2)])), (vec![], Some(vec![])));
 }
 
 #[test]
-fn holds_are_bounded() {
+fn a_key_cannot_use_up_the_room_of_others_or_of_backups() {
     let mut log = Log::default();
-    let orders: Vec<_> = (0..=MAX_HOLDS).map(|n| log.order(hold(&n.to_string(), 0, 1000))).collect();
-    let mut outcomes = log.tick(20, &orders);
-    assert!(matches!(outcomes.pop(), Some(Err(Rejection::TooManyHolds { .. }))));
-    assert!(outcomes.iter().all(Result::is_ok));
+    let mut take_all = |owner: Owner| {
+        let action = |n| hold_of(owner.clone(), &format!("{owner:?} {n}"), 0, 1000);
+        let orders: Vec<_> = (0..=MAX_OWN_HOLDS).map(|n| log.order(action(n))).collect();
+        let outcomes = log.tick(20, &orders);
+        assert!(matches!(outcomes.last(), Some(Err(Rejection::TooManyHolds { .. }))));
+        outcomes.iter().flatten().count()
+    };
+    assert_eq!(
+        ["a", "b", "c", "d", "e"].map(|name| take_all(key(name))),
+        [10_000, 10_000, 10_000, 5000, 2500]
+    );
+    assert_eq!(take_all(Owner::Backup), MAX_OWN_HOLDS);
+    log.idle(1100);
+    assert!(log.run(hold_of(key("a"), "again", log.newest().stamp.commit.0, 1000)).is_ok());
+}
+
+#[test]
+fn a_key_lists_and_ends_only_its_own_holds() {
+    let mut log = Log::default();
+    log.run(hold("hers", 0, 10_000)).unwrap();
+    assert_eq!([key("ann"), key("bob")].map(|owner| log.state.holds(Some(&owner)).len()), [1, 0]);
+    assert_eq!(log.run(release("hers", Some(key("bob")))), Err(Rejection::NotFound));
+    assert!(log.run(release("hers", Some(key("ann")))).is_ok());
+}
+
+#[test]
+fn a_record_names_only_the_held_commits_that_change() {
+    let (mut log, mut held) = (Log::default(), Vec::new());
+    for n in 0..400 {
+        let mut orders = vec![log.order(hold(&n.to_string(), n, 1_000_000))];
+        orders.extend(n.checked_sub(300).map(|old| log.order(release(&old.to_string(), None))));
+        assert!(log.tick(20, &orders).iter().all(Result::is_ok));
+        assert_eq!(log.newest().held.listed(), orders.len());
+        held = log.newest().held.applied_to(&held).unwrap();
+    }
+    assert_eq!(held, Vec::from_iter((100..400).map(Commit)));
 }
 
 #[test]
