@@ -8,6 +8,7 @@ mod ring;
 
 use std::sync::Arc;
 
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidemark_api::{
@@ -34,6 +35,9 @@ use crate::{
 
 /// A larger answer is made into a receipt off the threads that serve other searches.
 const INLINE_BYTES: usize = 64 << 10;
+
+/// Opening one may take 16 MiB, twice over.
+pub const MAX_OPEN_RECEIPTS: usize = 32;
 
 /// What a receipt holds, as JSON, so that these types can gain optional keys and still open old receipts.
 #[derive(Serialize, Deserialize)]
@@ -71,8 +75,7 @@ impl Issuer {
         if is_small {
             return Ok(SearchResponse { receipt: Some(close()?), ..answer });
         }
-        let receipt = timeout_at(deadline, env.run(Lane::Heavy, close)).await;
-        answer.receipt = Some(receipt.map_err(|_| overloaded("too many large receipts are being made"))??);
+        answer.receipt = Some(off_thread(env, deadline, close).await??);
         // A staleness limit holds when the answer is sent.
         let staleness_ms = answer.staleness_ms + began.elapsed().as_millis() as u64;
         match max_staleness_ms.filter(|&limit| staleness_ms > limit) {
@@ -101,20 +104,30 @@ pub async fn open(cluster: &Cluster, request: ReceiptRequest) -> Result<OpenedRe
         let ask = |partition, keys| pin.ask(partition, GetStandings { view, keys }, Pace::Lookup);
         pin.ask_by_key(keys.iter().copied(), ask).await
     });
-    let standings = standings.await?;
+    // A rule also covers the cited revisions that no index holds any more, which its sweep could not find.
+    let (standings, rules) = try_join(standings, cluster.seal_rules(wanted.deadline)).await?;
 
-    let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
-    for (rank, (hit, standing)) in (1..).zip(hits.into_iter().zip(standings)) {
-        match is_withheld(&hit, &standing, &key) {
-            true => opened.withheld.push(rank),
-            false => opened.hits.push(hit),
+    let sort_out = move || {
+        let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
+        for (rank, (hit, standing)) in (1..).zip(hits.into_iter().zip(standings)) {
+            match is_withheld(&hit, &standing, &key) || rules.seals(hit.fields.json()) {
+                true => opened.withheld.push(rank),
+                false => opened.hits.push(hit),
+            }
         }
-    }
-    Ok(opened)
+        opened
+    };
+    off_thread(&cluster.env, wanted.deadline, sort_out).await
 }
 
-/// Each may take 16 MiB, twice over.
-pub const MAX_OPEN_RECEIPTS: usize = 32;
+async fn off_thread<T: Send + 'static>(
+    env: &Env,
+    deadline: Instant,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, ApiError> {
+    let done = timeout_at(deadline, env.run(Lane::Heavy, work)).await;
+    done.map_err(|_| overloaded("the gateway has more receipts to make and open than it can in time"))
+}
 
 /// A receipt's contents, and the key that opened it.
 async fn read(
@@ -125,7 +138,7 @@ async fn read(
     let receipt = Arc::new(receipt);
     let try_keys = async |keys: ring::Keys| {
         let receipt = receipt.clone();
-        let opened = cluster.env.run(Lane::Heavy, move || {
+        let opened = off_thread(&cluster.env, deadline, move || {
             let envelope = Envelope::parse(&receipt)?;
             let found = keys.iter().find_map(|key| Some((envelope.open(key)?, key.clone())));
             let parsed = found.map(|(json, key)| Ok((serde_json::from_slice(&json)?, key)));
@@ -133,7 +146,7 @@ async fn read(
                 unavailable(format!("this gateway cannot read the receipt ({error}); upgrade it"))
             })
         });
-        timeout_at(deadline, opened).await.map_err(|_| overloaded("the gateway has no thread free"))?
+        opened.await?
     };
     if let Some(found) = try_keys(cluster.ring.known(cluster, deadline).await?).await? {
         return Ok(found);

@@ -11,6 +11,7 @@ mod commands;
 mod failover;
 mod faults;
 mod harness;
+mod holds;
 mod lag;
 mod limits;
 mod memory;

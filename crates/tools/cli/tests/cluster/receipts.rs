@@ -59,6 +59,21 @@ async fn a_receipt_reopens_on_any_gateway_without_the_hits_that_any_index_has_se
 }
 
 #[tokio::test]
+async fn a_seal_rule_withholds_a_cited_revision_that_no_index_holds_any_more() {
+    let cluster = Cluster::start_with(Settings { retention_ms: 1000, ..SETTINGS }, |_| {}).await;
+    let in_docket =
+        |docket, revision| Filing { revision, fields: json!({"docket": docket}), ..Filing::ranked(1) };
+    let session = cluster.load(&[Filing::ranked(0), in_docket("26-77", 1)]).await;
+    let answer = cluster.search(json!({"receipt": true, "session": session})).await;
+    let session = cluster.load(&[in_docket("26-78", 2)]).await;
+    cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
+    assert_reopens(&cluster, &answer, &[]).await;
+    run(&cluster, &["seal", "--where", "docket=26-77", "--forever", "--yes"]).await.unwrap();
+    assert_reopens(&cluster.gateways[1], &answer, &[2]).await;
+    assert_eq!(ids(&cluster.search(json!({})).await), names(0..2));
+}
+
+#[tokio::test]
 async fn an_answer_too_large_for_a_receipt_is_refused_and_its_pages_are_not() {
     let cluster = Cluster::start().await;
     let noise = || (0..2000).map(|_| format!("{:016x}", rand::random::<u64>())).collect::<String>();
