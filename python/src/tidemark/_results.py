@@ -75,7 +75,7 @@ class Page:
     staleness_ms: int
     cursor: str | None
     cut_at: int | None = None
-    """The number of `candidates`, if the ranking was cut there. More documents may then match than it lists."""
+    """The number of `candidates`, if the ranking was cut there. More documents may then match."""
     receipt: str | None = None
 
     @property
