@@ -30,4 +30,5 @@ pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError}
 pub use format::FormatError;
 pub use group::{Group, GroupId, Position, StateMachine, Status};
 pub use raft::Retention;
+pub use storage::reserve::reserved_bytes;
 pub use voter::Voter;

@@ -20,7 +20,7 @@ use crate::{
     clock::{self, Clocks},
     messages::{Answer, Ask, Greet, Greeting},
     replica::{self, Host, Replica},
-    storage::Storage,
+    storage::{Storage, reserve},
 };
 
 const OWN_GREETING_PAUSE: Duration = Duration::from_secs(2);
@@ -45,6 +45,7 @@ impl Voter {
         let claims = Arc::new(Claims::new(&env, me.clone()));
         let host = Host { env: env.clone(), rpc, me, claims, greetings: Arc::default(), retention };
         let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
+        env.spawn(reserve::keep_filled(env.clone()));
         env.spawn(voter.clone().greet_voters());
         env.spawn(voter.clone().greet_own_address());
         voter

@@ -230,7 +230,7 @@ impl BatchStore {
         self.env.run(self.folder.lane(), move || folder.is_filling()).await
     }
 
-    /// The disk's free space, reserve included.
+    /// The room that Raft's files have: the disk's free space, and what is reserved for them.
     pub async fn free_bytes(&self) -> Option<u64> {
         let folder = self.folder.clone();
         self.env.run(self.folder.lane(), move || folder.free_bytes().ok()).await

@@ -2,6 +2,7 @@
 
 mod log;
 mod machine;
+pub(crate) mod reserve;
 mod segments;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ impl Storage {
         let machine = Machine::new(env.clone(), snapshot_path.clone(), application);
         let restored = machine.clone();
         let read_files = move || {
+            let segment_bytes = segment_bytes.min(reserve::largest_segment(disk.space()?.total_bytes));
             let mut segments = Segments::empty(disk.clone(), folder.clone(), segment_bytes);
             if segments.is_half_set_aside()? {
                 segments.set_aside()?;

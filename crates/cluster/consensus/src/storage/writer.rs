@@ -24,6 +24,7 @@ use tokio::{
 
 use super::{
     log::{Change, Head},
+    reserve,
     segments::Segments,
 };
 use crate::raft::Types;
@@ -128,8 +129,8 @@ pub(super) async fn persist(
 ) {
     let work = Arc::new(work);
     loop {
-        let work = work.clone();
-        let mut attempt = pin!(env.run(Lane::Raft, move || work()));
+        let (work, disk) = (work.clone(), env.disk());
+        let mut attempt = pin!(env.run(Lane::Raft, move || reserve::drawing_on(&*disk, &*work)));
         let outcome = match timeout(HUNG_AFTER, &mut attempt).await {
             Ok(outcome) => outcome,
             Err(_) => {

@@ -61,7 +61,7 @@ impl Folder {
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
-        Ok(self.disk.space()?.free_bytes)
+        Ok(self.disk.space()?.free_bytes + tidemark_consensus::reserved_bytes(&*self.disk))
     }
 
     /// Whether less than twice the reserve is free.

@@ -104,7 +104,11 @@ impl Cluster {
     }
 
     pub fn checkpoint(&self, commit: Commit) {
-        let checkpointed = Some(Commits { keyword: commit, ..Commits::default() });
+        self.checkpoint_all(Commits { keyword: commit, ..Commits::default() });
+    }
+
+    pub fn checkpoint_all(&self, commits: Commits) {
+        let checkpointed = Some(commits);
         self.shard.set_report(Report { ready: true, partition: Some(0), checkpointed, ..Report::default() });
     }
 

@@ -3,5 +3,6 @@
 mod faults;
 mod harness;
 mod readiness;
+mod reserve;
 mod storage;
 mod writes;
