@@ -12,8 +12,11 @@ pub const WEIGHTS: &str = "model.safetensors";
 pub const MODULES: &str = "modules.json";
 pub const SENTENCE_CONFIG: &str = "sentence_bert_config.json";
 pub const POOLING: &str = "1_Pooling/config.json";
+/// Read only if the pooling has one `pooling_mode`, as sentence-transformers saves it from version 5.4 on. Such a
+/// model keeps its window here. Other models' fingerprints do not cover the file.
+pub const TOKENIZER_CONFIG: &str = "tokenizer_config.json";
 /// All that are read. Only the first three are needed.
-pub const ALL: [&str; 6] = [CONFIG, TOKENIZER, WEIGHTS, MODULES, SENTENCE_CONFIG, POOLING];
+pub const ALL: [&str; 7] = [CONFIG, TOKENIZER, WEIGHTS, MODULES, SENTENCE_CONFIG, POOLING, TOKENIZER_CONFIG];
 
 /// Part of each fingerprint. A change to any bit of the vectors needs a new version, so that the clusters
 /// that hold the old ones refuse it.
@@ -31,7 +34,18 @@ impl Files {
                 read => drop(files.insert(name, read.map_err(Problem::io(folder.join(name)))?)),
             }
         }
-        Ok(Self(files))
+        let mut files = Self(files);
+        if files.pooling_mode().is_none() {
+            files.0.remove(TOKENIZER_CONFIG);
+        }
+        Ok(files)
+    }
+
+    /// The pooling, if one key names it in place of a flag for each mode.
+    pub fn pooling_mode(&self) -> Option<serde_json::Value> {
+        let mut settings: serde_json::Map<_, _> = self.json(POOLING).ok()?;
+        let has_flags = settings.keys().any(|key| key.starts_with("pooling_mode_"));
+        settings.remove("pooling_mode").filter(|_| !has_flags)
     }
 
     pub fn fingerprint(&self) -> String {

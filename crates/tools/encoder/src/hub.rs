@@ -9,6 +9,7 @@ use std::{
 use serde::Deserialize;
 use ureq::{
     Agent, BodyReader,
+    config::RedirectAuthHeaders,
     tls::{RootCerts, TlsConfig},
 };
 
@@ -84,18 +85,54 @@ fn save(content: &mut impl io::Read, path: &Path) -> io::Result<()> {
 fn get(path: &str) -> Result<Option<BodyReader<'static>>, Problem> {
     let endpoint = env::var("HF_ENDPOINT").unwrap_or_else(|_| "https://huggingface.co".into());
     let url = format!("{}/{path}", endpoint.trim_end_matches('/'));
+    download(url, env::var("HF_TOKEN").ok())
+}
+
+fn download(url: String, token: Option<String>) -> Result<Option<BodyReader<'static>>, Problem> {
     let config = Agent::config_builder()
         .tls_config(TlsConfig::builder().root_certs(RootCerts::PlatformVerifier).build())
+        // The hub redirects to its own cache, which needs the token, and to other hosts, which must not get it.
+        .redirect_auth_headers(RedirectAuthHeaders::SameHost)
         .timeout_connect(Some(Duration::from_secs(30)))
         .timeout_recv_response(Some(ANSWER_PATIENCE))
         .timeout_recv_body(Some(DOWNLOAD_PATIENCE));
     let mut request = config.build().new_agent().get(&url);
-    if let Ok(token) = env::var("HF_TOKEN") {
+    if let Some(token) = token {
         request = request.header("Authorization", format!("Bearer {token}"));
     }
     match request.call() {
         Ok(response) => Ok(Some(response.into_body().into_reader())),
         Err(ureq::Error::StatusCode(404)) => Ok(None),
         Err(cause) => Err(Problem::Download { url, cause: cause.into() }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{BufRead, BufReader, Write},
+        net::TcpListener,
+    };
+
+    #[test]
+    fn the_token_follows_a_redirect_only_within_its_host() {
+        for (host, is_kept) in [("127.0.0.1", true), ("localhost", false)] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let port = listener.local_addr().unwrap().port();
+            let hub = std::thread::spawn(move || {
+                [format!("307 Moved\r\nlocation: http://{host}:{port}/cached"), "200 OK".into()].map(
+                    |answer| {
+                        let mut stream = listener.accept().unwrap().0;
+                        let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+                        let head: String = lines.take_while(|line| !line.is_empty()).collect();
+                        write!(stream, "HTTP/1.1 {answer}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n")
+                            .unwrap();
+                        head.contains("Bearer secret")
+                    },
+                )
+            });
+            super::download(format!("http://127.0.0.1:{port}/file"), Some("secret".into())).unwrap();
+            assert_eq!(hub.join().unwrap(), [true, is_kept]);
+        }
     }
 }

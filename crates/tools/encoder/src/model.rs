@@ -165,6 +165,20 @@ fn sentence_settings(files: &Files) -> Result<(Kind, usize), Problem> {
     if sentence.do_lower_case {
         return unsupported("do_lower_case");
     }
+    if let Some(mode) = files.pooling_mode() {
+        #[derive(Deserialize)]
+        struct TokenizerConfig {
+            /// 10^30 stands for no limit.
+            model_max_length: Option<f64>,
+        }
+        let TokenizerConfig { model_max_length } = files.json(files::TOKENIZER_CONFIG)?;
+        let window = sentence.max_seq_length.or(model_max_length.map(|it| it as usize)).unwrap_or(usize::MAX);
+        return match mode.as_str() {
+            Some("mean") => Ok((Kind::Sentence(Pooling::All), window)),
+            Some("cls") => Ok((Kind::Sentence(Pooling::First), window)),
+            _ => unsupported(&format!("the pooling {mode}")),
+        };
+    }
     let modes = files.optional_json::<serde_json::Map<_, _>>(files::POOLING)?.map(|settings| {
         let chosen =
             settings.into_iter().filter(|(key, value)| key.starts_with("pooling_mode") && *value == true);

@@ -132,3 +132,31 @@ fn what_is_no_model_is_named() {
     assert!(message(COLBERT).contains("no dense vector"));
     assert!(message(env!("CARGO_MANIFEST_DIR")).contains("no config.json"));
 }
+
+#[test]
+fn both_layouts_of_sentence_transformers_give_the_same_vectors() {
+    let vector = |settings: [(&str, &str); 2]| {
+        let folder = tempfile::tempdir().unwrap();
+        fs::create_dir(folder.path().join("1_Pooling")).unwrap();
+        for file in fs::read_dir(SENTENCE).unwrap().flatten() {
+            fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+        }
+        settings.iter().for_each(|(name, json)| fs::write(folder.path().join(name), json).unwrap());
+        let path = folder.path().to_str().unwrap();
+        Library::default().choose(path, path).unwrap().filing(&"the court held ".repeat(40)).unwrap().vector
+    };
+    for (flag, mode) in [("mean_tokens", "mean"), ("cls_token", "cls")] {
+        let (flag, mode) =
+            (format!(r#"{{"pooling_mode_{flag}": true}}"#), format!(r#"{{"pooling_mode": "{mode}"}}"#));
+        assert_eq!(
+            vector([
+                ("1_Pooling/config.json", &mode),
+                ("tokenizer_config.json", r#"{"model_max_length": 33}"#)
+            ]),
+            vector([
+                ("1_Pooling/config.json", &flag),
+                ("sentence_bert_config.json", r#"{"max_seq_length": 33}"#)
+            ]),
+        );
+    }
+}
