@@ -126,6 +126,9 @@ pub struct WriteRequest {
     pub wait: Option<Wait>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
+    /// The batch is saved within this many commits after the one in `session`, or never.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub land_within: Option<u64>,
     /// What made the puts' vectors. A cluster that records its models needs it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub models: Option<MadeBy>,

@@ -33,6 +33,34 @@ struct WithLead<'a> {
     clock_lead_ms: Option<u64>,
 }
 
+/// The growing pauses between the attempts at one batch.
+pub(crate) struct Pauses {
+    deadline: Instant,
+    next: Duration,
+}
+
+impl Pauses {
+    pub fn until(deadline: Instant) -> Self {
+        Self { deadline, next: FIRST_PAUSE }
+    }
+
+    /// Waits after a failure, and says whether there is time for another attempt.
+    pub async fn wait(&mut self, error: &Error) -> bool {
+        if Instant::now() >= self.deadline {
+            return false;
+        }
+        let wait = match error {
+            Error::Refused { status: 429, retry_after: Some(asked), .. } => self.next.max(*asked),
+            _ => self.next,
+        };
+        // The jitter keeps writers that were refused together from returning together.
+        let resume = Instant::now() + wait.mul_f64(rand::random_range(1.0..1.5));
+        tokio::time::sleep_until(resume.min(self.deadline)).await;
+        self.next = (self.next * 2).min(LONGEST_PAUSE);
+        true
+    }
+}
+
 fn wall_clock() -> Timestamp {
     Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64)
 }
@@ -64,11 +92,10 @@ impl Client {
         clock_lead_ms: Option<u64>,
         patience: Duration,
     ) -> Result<Delivered, Error> {
-        let deadline = Instant::now() + patience;
+        let mut pauses = Pauses::until(Instant::now() + patience);
         let request = Request::write(index, &WithLead { write, clock_lead_ms });
         let mut deletes_ahead = None;
         let (mut throttled, mut failed) = (0, 0);
-        let mut pause = FIRST_PAUSE;
         loop {
             let error = match self.call_counting::<WriteResponse>(&request, &mut failed).await {
                 Ok(response) => {
@@ -78,21 +105,15 @@ impl Client {
                 Err(error) if error.is_transient() => error,
                 Err(error) => return Err(error),
             };
-            let mut wait = pause;
-            if let Error::Refused { status: 429, retry_after, .. } = &error {
+            if error.status() == Some(429) {
                 throttled += 1;
-                wait = retry_after.unwrap_or_default().max(pause);
                 if deletes_ahead.is_none() {
                     deletes_ahead = self.send_deletes_alone(index, write, &mut failed).await;
                 }
             }
-            if Instant::now() >= deadline {
+            if !pauses.wait(&error).await {
                 return Err(error);
             }
-            // The jitter keeps writers that were refused together from returning together.
-            let resume = Instant::now() + wait.mul_f64(rand::random_range(1.0..1.5));
-            tokio::time::sleep_until(resume.min(deadline)).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
 

@@ -30,6 +30,14 @@ impl Error {
         }
     }
 
+    /// The HTTP status, from a gateway or from a proxy in front of it.
+    pub fn status(&self) -> Option<u16> {
+        match self {
+            Self::Refused { status, .. } | Self::Unexpected { status, .. } => Some(*status),
+            _ => None,
+        }
+    }
+
     /// Whether a write that ended so may have been saved all the same.
     pub fn outcome_unknown(&self) -> bool {
         match self {
@@ -43,7 +51,7 @@ impl Error {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Refused { status, .. } | Self::Unexpected { status, .. } => {
-                *status == 429 || *status >= 500
+                matches!(status, 408 | 429 | 500..)
             }
             Self::Unreachable { .. } | Self::NoAnswer { .. } => true,
             Self::Options(_) => false,

@@ -10,16 +10,16 @@ const DEFAULT_URL: &str = "http://127.0.0.1:7400";
 pub struct ClientOptions {
     /// A gateway, or several joined by commas
     #[arg(long = "url", value_name = "URL", env = "TIDEMARK_URL", default_value = DEFAULT_URL)]
-    #[arg(value_delimiter = ',')]
+    #[arg(value_delimiter = ',', global = true)]
     pub urls: Vec<String>,
     /// The API key
-    #[arg(long, env = "TIDEMARK_KEY", hide_env_values = true)]
+    #[arg(long, env = "TIDEMARK_KEY", hide_env_values = true, global = true)]
     pub key: Option<String>,
     /// A PEM file with the certificates to trust, in place of the system's
-    #[arg(long, value_name = "FILE", env = "TIDEMARK_CA")]
+    #[arg(long, value_name = "FILE", env = "TIDEMARK_CA", global = true)]
     pub ca: Option<PathBuf>,
     /// Use HTTP/1.1 over TLS too, for a proxy that has no HTTP/2
-    #[arg(long, env = "TIDEMARK_HTTP1")]
+    #[arg(long, env = "TIDEMARK_HTTP1", global = true)]
     pub http1: bool,
 }
 

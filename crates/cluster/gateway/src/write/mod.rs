@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode, OpKind, Session, Wait, WriteRequest, WriteResponse, parse_write};
-use tidemark_core::{CommitStamp, Commits, DocKey, Index, Revision};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, Revision};
 use tidemark_env::Lane;
 use tidemark_log::{LogError, Submission};
 use tidemark_wire::log::Rejection;
@@ -66,7 +66,13 @@ impl Batch {
             .iter()
             .filter(|op| op.op == OpKind::Delete)
             .for_each(|op| deletes.push(&op.id, op.revision));
-        Ok(Prepared { session, wait, deletes, submission: target.encode(request)? })
+        Ok(Prepared {
+            session,
+            wait,
+            land_within: request.land_within,
+            deletes,
+            submission: target.encode(request)?,
+        })
     }
 }
 
@@ -74,6 +80,7 @@ struct Prepared {
     submission: Submission,
     session: Session,
     wait: Wait,
+    land_within: Option<u64>,
     /// For the audit log.
     deletes: DeleteList,
 }
@@ -95,13 +102,14 @@ impl Cluster {
         };
         let (throttle, mut finished) =
             (self.throttle(index), self.metrics.write_steps(index, Instant::now()));
-        let Prepared { submission, session, wait, deletes } = match batch.lane(index) {
+        let Prepared { mut submission, session, wait, land_within, deletes } = match batch.lane(index) {
             Some(lane) => self.env.run(lane, move || batch.prepare(&target, throttle)).await?,
             None => batch.prepare(&target, throttle)?,
         };
         finished("prepare");
         let session = self.known_numbering().await?.inner_session(session).0;
         self.check_session(session).await?;
+        submission.last_commit = land_within.map(|commits| Commit(session[index].0.saturating_add(commits)));
 
         let counts = (submission.puts.len(), submission.deletes.len());
         let puts = (wait == Wait::Searchable)

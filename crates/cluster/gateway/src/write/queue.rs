@@ -142,7 +142,12 @@ async fn coalesce(
         let mut entries = vec![first];
         while let Ok(entry) = receiver.try_recv() {
             bytes += entry.room.num_permits();
-            if bytes > FULL_BYTES || entry.submission.screened != entries[0].submission.screened {
+            let (next, first) = (&entry.submission, &entries[0].submission);
+            // A batch with a last commit goes alone, so that it fails no neighbour by being late.
+            if bytes > FULL_BYTES
+                || next.screened != first.screened
+                || next.last_commit.or(first.last_commit).is_some()
+            {
                 left_over = Some(entry);
                 break;
             }
@@ -167,6 +172,7 @@ fn join<'a>(
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
         all.screened = part.screened;
+        all.last_commit = all.last_commit.or(part.last_commit);
         all
     })
 }

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidemark_core::{
-    CommitStamp, Index, Timestamp,
+    Commit, CommitStamp, Index, Timestamp,
     record::{BatchId, BatchRef, Delete, Put},
 };
 use tidemark_env::warn_if_slow;
@@ -45,6 +45,8 @@ pub struct Submission {
     pub leads: Leads,
     /// The seal rules that the puts were tested against. Keyword puts need it, once there are any.
     pub screened: Option<RulesVersion>,
+    /// The last commit that they may land in, if their writer names one.
+    pub last_commit: Option<Commit>,
 }
 
 impl LogClient {
@@ -66,8 +68,9 @@ impl LogClient {
         deadline: Instant,
         mut finished: impl FnMut(&'static str),
     ) -> Result<CommitStamp, LogError> {
-        let Submission { puts, directives, deletes, watermarks, leads, screened } = submission;
+        let Submission { puts, directives, deletes, watermarks, leads, screened, last_commit } = submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
+        let expires = last_commit.map_or(expires, |last| last.min(expires));
         let mut write = Write { deletes, watermarks, screened, ..Write::default() };
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));

@@ -80,6 +80,7 @@ impl<G: Gateway> Run<'_, G> {
         }
         let session = Session(self.newest.get());
         let request = WriteRequest {
+            land_within: None,
             ops,
             writer: batch.watermark.map(|(number, _)| self.writer_name(number)),
             complete_through: batch.watermark.map(|(_, time)| time),

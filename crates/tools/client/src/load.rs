@@ -1,0 +1,186 @@
+//! Bulk loading: parts of a size that the link takes, none of which can land after it was reported saved.
+//!
+//! A gateway that freezes with a request in hand may save it long after another gateway has. Of two puts with one
+//! revision the later wins, so that copy would undo a correction made in between. Each attempt therefore names the
+//! last commit that it may land in, and a part counts as saved only once the index has reached that commit for
+//! every attempt that went unanswered.
+
+use std::{collections::VecDeque, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_api::{Op, Session, WriteRequest, WriteResponse};
+use tidemark_core::{Commit, Index, PerIndex};
+use tokio::time::Instant;
+
+use crate::{Client, Error, deliver::Pauses};
+
+/// Two seconds of a busy index, which is also how long an unanswered attempt is waited out.
+const FIRST_LAND_WITHIN: u64 = 100;
+/// Minutes, and so longer than any request is waited for.
+const MOST_LAND_WITHIN: u64 = 6400;
+/// For this long, a commit that was heard of stands for the newest.
+const RECENT: Duration = Duration::from_millis(200);
+/// An attempt that fails after this long is put down to the link.
+const SLOW_FAILURE: Duration = Duration::from_secs(5);
+/// On a slow link, parts go one at a time, starting at this size.
+const FIRST_SLOW_BYTES: usize = 256 << 10;
+/// They are then sized to take this long.
+const SLOW_PART_TIME: Duration = Duration::from_secs(2);
+/// A link that takes this much in that time is not slow.
+const FAST_BYTES: usize = 8 << 20;
+
+/// Shared by the tasks of one load, which learn about the link together.
+pub struct Loader {
+    client: Client,
+    /// How long one part is retried.
+    patience: Duration,
+    learned: Mutex<Learned>,
+    slow_turn: tokio::sync::Mutex<()>,
+}
+
+struct Learned {
+    /// Half of the smallest part that was refused as too large.
+    most_bytes: usize,
+    /// The size of a part, while the link is slow.
+    slow_bytes: Option<usize>,
+    land_within: u64,
+    newest: PerIndex<Option<(Session, Instant)>>,
+}
+
+#[derive(Debug, Default)]
+pub struct Loaded {
+    pub session: Session,
+    /// How many puts lost to a higher revision or a delete, if the writes waited to be searchable.
+    pub superseded: u64,
+}
+
+impl Loader {
+    pub fn new(client: Client, patience: Duration) -> Self {
+        let learned = Learned {
+            most_bytes: usize::MAX,
+            slow_bytes: None,
+            land_within: FIRST_LAND_WITHIN,
+            newest: PerIndex::default(),
+        };
+        Self { client, patience, learned: learned.into(), slow_turn: Default::default() }
+    }
+
+    /// Saves the ops in order, in as many batches as it takes. Neighbouring ops on one id stay in one batch.
+    /// The write must have no watermark, since its first part would claim the rest.
+    pub async fn load(&self, index: Index, mut write: WriteRequest) -> Result<Loaded, Error> {
+        assert!(write.complete_through.is_none(), "a write with a watermark can't be split");
+        let (mut rest, mut loaded) = (VecDeque::from(std::mem::take(&mut write.ops)), Loaded::default());
+        while !rest.is_empty() {
+            let saved = self.save_part(index, &mut write, &mut rest).await?;
+            loaded.session = loaded.session.merge(saved.session);
+            loaded.superseded += saved.superseded.map_or(0, |ids| ids.len() as u64);
+        }
+        Ok(loaded)
+    }
+
+    /// A session that covers all that the index had saved a moment ago.
+    pub async fn newest(&self, index: Index) -> Result<Session, Error> {
+        let known = self.learned.lock().newest[index].filter(|(_, heard)| heard.elapsed() < RECENT);
+        match known {
+            Some((session, _)) => Ok(session),
+            None => self.next_commit(index).await,
+        }
+    }
+
+    async fn next_commit(&self, index: Index) -> Result<Session, Error> {
+        let session =
+            self.client.deliver(index, &WriteRequest::default(), self.patience).await?.response.session;
+        self.learned.lock().newest[index] = Some((session, Instant::now()));
+        Ok(session)
+    }
+
+    /// Saves the first of `rest`, and takes them off it.
+    async fn save_part(
+        &self,
+        index: Index,
+        write: &mut WriteRequest,
+        rest: &mut VecDeque<Op>,
+    ) -> Result<WriteResponse, Error> {
+        let (mut pauses, mut in_doubt_through) = (None, Commit::ZERO);
+        loop {
+            let is_slow = self.learned.lock().slow_bytes.is_some();
+            let turn = if is_slow { Some(self.slow_turn.lock().await) } else { None };
+            let (session, started) = (self.newest(index).await?, Instant::now());
+            let pauses = pauses.get_or_insert_with(|| Pauses::until(started + self.patience));
+            let (part_bytes, land_within) = self.learned.lock().terms();
+            let bytes;
+            (write.ops, bytes) = take_part(rest, part_bytes);
+            (write.session, write.land_within) = (Some(session), Some(land_within));
+            let last = Commit(session.0[index].0 + land_within);
+            let outcome = self.client.deliver(index, write, Duration::ZERO).await;
+            drop(turn);
+
+            if outcome.as_ref().map_or_else(Error::outcome_unknown, |saved| saved.failed > 0) {
+                in_doubt_through = in_doubt_through.max(last);
+            }
+            let error = match outcome {
+                Ok(saved) => {
+                    self.learned.lock().note_speed(bytes, started.elapsed());
+                    while in_doubt_through > saved.response.commit
+                        && in_doubt_through > self.next_commit(index).await?.0[index]
+                    {}
+                    return Ok(saved.response);
+                }
+                Err(error) => error,
+            };
+            let can_split = write.ops.iter().any(|op| op.id != write.ops[0].id);
+            write.ops.drain(..).rev().for_each(|op| rest.push_front(op));
+            if error.status() == Some(413) && can_split {
+                let most_bytes = &mut self.learned.lock().most_bytes;
+                *most_bytes = (*most_bytes).min(bytes / 2);
+                continue;
+            } else if started.elapsed() >= SLOW_FAILURE {
+                self.learned.lock().slow_bytes = Some(FIRST_SLOW_BYTES);
+            }
+            if !error.is_transient() || !pauses.wait(&error).await {
+                return Err(error);
+            }
+            if error.outcome_unknown() && self.newest(index).await?.0[index] > last {
+                let learned = &mut self.learned.lock().land_within;
+                *learned = (2 * land_within).clamp(*learned, MOST_LAND_WITHIN);
+            }
+        }
+    }
+}
+
+impl Learned {
+    /// The size of the next part, and the commits that it has to land in.
+    fn terms(&self) -> (usize, u64) {
+        (self.slow_bytes.map_or(self.most_bytes, |bytes| bytes.min(self.most_bytes)), self.land_within)
+    }
+
+    fn note_speed(&mut self, bytes: usize, took: Duration) {
+        // A small part's time is mostly the commit's, and says nothing about the link.
+        if self.slow_bytes.is_some() && bytes >= FIRST_SLOW_BYTES / 4 {
+            let in_time = bytes as f64 * SLOW_PART_TIME.div_duration_f64(took);
+            self.slow_bytes =
+                Some((in_time as usize).max(FIRST_SLOW_BYTES / 2)).filter(|&it| it < FAST_BYTES);
+        }
+    }
+}
+
+/// The first ops, up to about `most_bytes` of JSON but at least those of one id. Also their size.
+fn take_part(rest: &mut VecDeque<Op>, most_bytes: usize) -> (Vec<Op>, usize) {
+    let (mut part, mut bytes) = (Vec::<Op>::new(), 0);
+    while let Some(op) = rest.pop_front_if(|op| {
+        part.last().is_none_or(|last| last.id == op.id || bytes + json_bytes(op) <= most_bytes)
+    }) {
+        bytes += json_bytes(&op);
+        part.push(op);
+    }
+    (part, bytes)
+}
+
+fn json_bytes(op: &Op) -> usize {
+    const KEYS_BYTES: usize = 64;
+    let text = op.text.as_ref().map_or(0, String::len) + op.fields.as_ref().map_or(0, |it| it.json().len());
+    let floats =
+        op.vector.as_ref().map_or(0, |it| it.0.len()) + op.tokens.as_ref().map_or(0, |it| it.values.len());
+    // Vectors go as base64.
+    KEYS_BYTES + op.id.len() + text + floats * size_of::<f32>() * 4 / 3
+}
