@@ -6,6 +6,7 @@ use std::{
     collections::BTreeMap,
     fmt, fs,
     io::{self, Write},
+    os::unix::fs::{MetadataExt, fchown},
     path::{Path, PathBuf},
     str::FromStr,
     sync::Arc,
@@ -13,6 +14,7 @@ use std::{
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 use tidemark_core::Index;
 
 const VERSION: u32 = 1;
@@ -98,6 +100,10 @@ impl Key {
         Self { name: "local".into(), roles: vec![Role::Admin], hash: String::new() }
     }
 
+    pub fn may_only_search(&self) -> bool {
+        self.roles.iter().all(|role| *role == Role::Search)
+    }
+
     pub fn has_any(&self, roles: &[Role]) -> bool {
         self.roles.iter().any(|role| *role == Role::Admin || roles.contains(role))
     }
@@ -136,24 +142,62 @@ impl Keys {
         self.0.get(blake3::hash(secret.as_bytes()).to_hex().as_str())
     }
 
-    /// Replaces the file in one step, so that a running gateway never reads half of it.
-    fn save(&self, path: &Path) -> Result<(), KeyFileError> {
+    /// A new file beside `path` with these keys, synced. It takes the owner and the permissions of `old`, since
+    /// a gateway that can't read it would keep the keys that it had.
+    fn write_beside(&self, path: &Path, old: Option<&fs::File>) -> io::Result<NamedTempFile> {
         let mut keys: Vec<_> = self.iter().collect();
         keys.sort_by_key(|key| &key.name);
-        let write = || -> io::Result<()> {
-            let whole = std::path::absolute(path)?;
-            let folder = whole.parent().unwrap_or(&whole);
-            let mut file = tempfile::NamedTempFile::new_in(folder)?;
-            if let Ok(old) = fs::metadata(path) {
-                file.as_file().set_permissions(old.permissions())?;
-            }
-            writeln!(file, "{}", serde_json::to_string_pretty(&KeyFile { version: VERSION, keys })?)?;
-            file.as_file().sync_all()?;
-            file.persist(path)?;
-            fs::File::open(folder)?.sync_all()
-        };
-        write().map_err(|source| KeyFileError::Io { path: path.into(), source })
+        let mut file = NamedTempFile::new_in(path.parent().unwrap_or(path))?;
+        if let Some(old) = old {
+            copy_access(old, file.as_file()).map_err(|error| {
+                let advice = "cannot keep its owner and permissions; run this as its owner or as root";
+                io::Error::new(error.kind(), format!("{advice} ({error})"))
+            })?;
+        }
+        writeln!(file, "{}", serde_json::to_string_pretty(&KeyFile { version: VERSION, keys })?)?;
+        file.as_file().sync_all()?;
+        Ok(file)
     }
+}
+
+fn copy_access(from: &fs::File, to: &fs::File) -> io::Result<()> {
+    /// Where Linux keeps what `setfacl` grants.
+    const ACCESS_LIST: &str = "system.posix_acl_access";
+    let metadata = from.metadata()?;
+    fchown(to, Some(metadata.uid()), Some(metadata.gid()))?;
+    to.set_permissions(metadata.permissions())?;
+    let mut list = vec![0; 64 << 10];
+    if let Ok(length) = rustix::fs::fgetxattr(from, ACCESS_LIST, &mut list[..]) {
+        rustix::fs::fsetxattr(to, ACCESS_LIST, &list[..length], rustix::fs::XattrFlags::empty())?;
+    }
+    Ok(())
+}
+
+/// Opens the file that `path` leads to, and locks it against other commands. Also gives its own path, since
+/// replacing a symbolic link would leave the file that gateways read as it was.
+fn lock(path: &Path) -> io::Result<(fs::File, PathBuf)> {
+    loop {
+        let target = fs::canonicalize(path)?;
+        let file = fs::File::open(&target)?;
+        file.lock()?;
+        // Whoever had the lock before may have replaced the file.
+        if file.metadata()?.ino() == fs::metadata(&target)?.ino() {
+            return Ok((file, target));
+        }
+    }
+}
+
+/// Replaces the file in one step, so that a running gateway never reads half of it.
+fn change(path: &Path, edit: impl FnOnce(&mut Keys) -> Result<(), KeyFileError>) -> Result<(), KeyFileError> {
+    let failed = |source| KeyFileError::Io { path: path.into(), source };
+    let (locked, target) = lock(path).map_err(failed)?;
+    let mut keys = Keys::load(&target)?;
+    edit(&mut keys)?;
+    let replace = || {
+        keys.write_beside(&target, Some(&locked))?.persist(&target)?;
+        fs::File::open(target.parent().unwrap_or(&target))?.sync_all()
+    };
+    replace().map_err(failed)
 }
 
 /// Adds a key to the file, making the file if need be, and returns its secret, which is kept nowhere.
@@ -161,27 +205,34 @@ pub fn create(path: &Path, name: &str, roles: &[Role]) -> Result<String, KeyFile
     if name.is_empty() || roles.is_empty() {
         return Err(KeyFileError::Incomplete);
     }
-    let mut keys = match Keys::load(path) {
-        Err(KeyFileError::Io { source, .. }) if source.kind() == io::ErrorKind::NotFound => Keys::default(),
-        loaded => loaded?,
-    };
-    if keys.iter().any(|key| key.name == name) {
-        return Err(KeyFileError::NameTaken(name.into()));
+    if !path.exists() {
+        let make = || {
+            Ok(Keys::default().write_beside(&std::path::absolute(path)?, None)?.persist_noclobber(path)?)
+        };
+        // Another command may have made it meanwhile.
+        make().map(drop).or_else(|source: io::Error| match source.kind() {
+            io::ErrorKind::AlreadyExists => Ok(()),
+            _ => Err(KeyFileError::Io { path: path.into(), source }),
+        })?;
     }
     let secret = format!("tm_{}", URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>()));
     let hash = blake3::hash(secret.as_bytes()).to_string();
-    keys.0.insert(hash.clone(), Arc::new(Key { name: name.into(), roles: roles.into(), hash }));
-    keys.save(path)?;
+    change(path, |keys| {
+        if keys.iter().any(|key| key.name == name) {
+            return Err(KeyFileError::NameTaken(name.into()));
+        }
+        keys.0.insert(hash.clone(), Arc::new(Key { name: name.into(), roles: roles.into(), hash }));
+        Ok(())
+    })?;
     Ok(secret)
 }
 
 /// Removes a key from the file. Gateways that read this file refuse it within a few seconds.
 pub fn revoke(path: &Path, name: &str) -> Result<(), KeyFileError> {
-    let mut keys = Keys::load(path)?;
-    if keys.0.extract_if(.., |_, key| key.name == name).count() == 0 {
-        return Err(KeyFileError::UnknownName(name.into()));
-    }
-    keys.save(path)
+    change(path, |keys| match keys.0.extract_if(.., |_, key| key.name == name).count() {
+        0 => Err(KeyFileError::UnknownName(name.into())),
+        _ => Ok(()),
+    })
 }
 
 #[cfg(test)]
@@ -206,6 +257,41 @@ mod tests {
         revoke(&path, "fleet").unwrap();
         let keys = Keys::load(&path).unwrap();
         assert!(keys.find(&writer).is_none() && keys.find(&admin).is_some());
+    }
+
+    #[test]
+    fn commands_that_run_together_lose_no_change() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = &folder.path().join("keys.json");
+        std::thread::scope(|scope| {
+            for thread in 0..4 {
+                scope.spawn(move || {
+                    for round in 0..5 {
+                        create(path, &format!("gone-{thread}"), &[Role::Admin]).unwrap();
+                        create(path, &format!("kept-{thread}-{round}"), &[Role::Search]).unwrap();
+                        revoke(path, &format!("gone-{thread}")).unwrap();
+                    }
+                });
+            }
+        });
+        let keys = Keys::load(path).unwrap();
+        assert_eq!((keys.iter().count(), keys.iter().filter(|key| key.may_only_search()).count()), (20, 20));
+    }
+
+    #[test]
+    fn a_change_keeps_the_files_owner_and_reaches_it_through_a_link() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, link) = (folder.path().join("keys.json"), folder.path().join("link.json"));
+        let secret = create(&path, "analyst", &[Role::Search]).unwrap();
+        std::os::unix::fs::symlink(&path, &link).unwrap();
+        if std::os::unix::fs::chown(&path, Some(4321), Some(4322)).is_err() {
+            eprintln!("only root can give a file away, so its owner is the tester");
+        }
+        let access = || fs::metadata(&path).map(|file| (file.uid(), file.gid(), file.mode())).unwrap();
+        let before = access();
+        revoke(&link, "analyst").unwrap();
+        assert_eq!(access(), before);
+        assert!(Keys::load(&path).unwrap().find(&secret).is_none());
     }
 
     #[test]

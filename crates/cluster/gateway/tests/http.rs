@@ -31,7 +31,8 @@ use tokio_rustls::{
 };
 
 async fn serve(keys: Option<PathBuf>, tls: Option<Tls>) -> SocketAddr {
-    let server = Server::bind(Config { address: "127.0.0.1:0".into(), keys, tls }).await.unwrap();
+    let server =
+        Server::bind(Config { address: "127.0.0.1:0".into(), keys, tls, plain_http: false }).await.unwrap();
     let env = Testbed::new(1).env("gateway:1");
     let rpc = Rpc::new(env.clone());
     let me = Identity { address: "gateway:1".into(), role: map::Role::Gateway, zone: None, spare: false };
@@ -153,9 +154,27 @@ async fn a_revoked_key_stops_working_without_a_restart() {
 }
 
 #[tokio::test]
-async fn without_keys_only_loopback_is_listened_on() {
-    let refusal = Server::bind(Config { address: "0.0.0.0:0".into(), keys: None, tls: None }).await.err();
-    assert!(matches!(refusal, Some(ServerError::NeedsKeys(_))));
+async fn beyond_loopback_it_needs_keys_and_a_certificate_or_a_flag() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("keys.json");
+    keys::create(&path, "analyst", &[Role::Search]).unwrap();
+    let bind = async |keys, plain_http| {
+        Server::bind(Config { address: "0.0.0.0:0".into(), keys, tls: None, plain_http }).await.err()
+    };
+    assert!(matches!(bind(None, true).await, Some(ServerError::NeedsKeys(_))));
+    assert!(matches!(bind(Some(path.clone()), false).await, Some(ServerError::NeedsTls(_))));
+    assert!(bind(Some(path), true).await.is_none());
+}
+
+#[tokio::test]
+async fn a_body_that_is_announced_too_large_is_never_asked_for() {
+    let mut stream = TcpStream::connect(serve(None, None).await).await.unwrap();
+    let head =
+        "POST /v1/indexes/dense/write HTTP/1.1\r\ncontent-length: 73400320\r\nexpect: 100-continue\r\n\r\n";
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut answer = [0; 12];
+    stream.read_exact(&mut answer).await.unwrap();
+    assert_eq!(&answer, b"HTTP/1.1 413");
 }
 
 #[tokio::test]

@@ -3,10 +3,15 @@
 //! Memory is taken from a budget as bytes arrive, not as they are announced, so a client that stalls holds
 //! no more than it has sent. It is given back when the body has been parsed.
 
-use std::{sync::Arc, time::Duration};
+use std::{io::Write, sync::Arc, time::Duration};
 
-use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::{
+    body::{BodyDataStream, HttpBody},
+    extract::Request,
+    http::header,
+};
 use bytes::Bytes;
+use flate2::write::MultiGzDecoder;
 use futures::StreamExt;
 use tidemark_api::ApiError;
 use tokio::{
@@ -14,7 +19,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::error::overloaded;
+use crate::error::{overloaded, unavailable};
 
 /// The start of every body draws on a budget of its own, so that large bodies cannot crowd out small ones.
 const SMALL_BODY_BYTES: usize = 1 << 20;
@@ -25,6 +30,9 @@ const LARGE_BUDGET_BYTES: usize = 256 << 20;
 /// A client has this long, and a second more for each [`SLOWEST_BYTES_PER_SECOND`] that it sends.
 const GRACE: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_SECOND: usize = 256 << 10;
+
+/// Gzip is unpacked this much at a time, which makes a megabyte at most.
+const PACKED_STEP_BYTES: usize = 1 << 10;
 
 /// Many clients read no answer until they have sent everything, so a refused body is read for this long.
 const DISCARD_TIME: Duration = Duration::from_secs(5);
@@ -57,10 +65,25 @@ impl AsRef<[u8]> for Charged {
 }
 
 impl Budget {
-    pub async fn read(&self, body: Body, limit: usize) -> Result<Bytes, ApiError> {
-        let announced = body.size_hint().lower();
-        let mut chunks = body.into_data_stream();
-        let read = self.read_chunks(&mut chunks, announced, limit).await;
+    /// Reads a body of up to `limit` bytes, both as it is sent and once it is unpacked.
+    pub async fn read(&self, request: Request, limit: usize) -> Result<Bytes, ApiError> {
+        let is_gzip = match request
+            .headers()
+            .get(header::CONTENT_ENCODING)
+            .map(|name| name.as_bytes().to_ascii_lowercase())
+            .as_deref()
+        {
+            _ if request.body().size_hint().lower() > limit as u64 => Err(too_large(limit)),
+            None | Some(b"identity") => Ok(false),
+            Some(b"gzip" | b"x-gzip") => Ok(true),
+            Some(_) => Err(ApiError::invalid("the only `Content-Encoding` that is read is gzip")),
+        };
+        let is_gzip = match is_gzip {
+            Ok(is_gzip) => is_gzip,
+            Err(error) => return Err(refuse(request, error).await),
+        };
+        let mut chunks = request.into_body().into_data_stream();
+        let read = self.read_chunks(&mut chunks, is_gzip, limit).await;
         if read.is_err() {
             discard(chunks).await;
         }
@@ -70,32 +93,55 @@ impl Budget {
     async fn read_chunks(
         &self,
         chunks: &mut BodyDataStream,
-        announced: u64,
+        is_gzip: bool,
         limit: usize,
     ) -> Result<Bytes, ApiError> {
-        let too_large =
-            || ApiError::too_large(format!("the body is over the limit of {limit} bytes; split it"));
-        if announced > limit as u64 {
-            return Err(too_large());
-        }
-        let started = Instant::now();
-        let mut body = Charged::default();
+        let (started, mut received, mut body) = (Instant::now(), 0, Charged::default());
+        let mut gzip = is_gzip.then(|| MultiGzDecoder::new(Vec::new()));
+        let bad_gzip = |error| ApiError::invalid(format!("the body is not whole gzip: {error}"));
         loop {
-            let allowed = GRACE + Duration::from_secs((body.bytes.len() / SLOWEST_BYTES_PER_SECOND) as u64);
+            let allowed = GRACE + Duration::from_secs((received / SLOWEST_BYTES_PER_SECOND) as u64);
             let chunk = match timeout_at(started + allowed, chunks.next()).await {
                 Ok(Some(Ok(chunk))) => chunk,
-                Ok(None) => return Ok(Bytes::from_owner(body)),
+                Ok(None) => break,
                 Ok(Some(Err(error))) => {
                     return Err(ApiError::invalid(format!("the body broke off: {error}")));
                 }
-                Err(_) => return Err(ApiError::invalid("the body arrived too slowly; send it again")),
+                // The request itself may be sound, so this is an error that clients retry.
+                Err(_) => {
+                    return Err(unavailable(
+                        "the body arrived too slowly; send it again, or in smaller batches",
+                    ));
+                }
             };
-            if body.bytes.len() + chunk.len() > limit {
-                return Err(too_large());
+            received += chunk.len();
+            if received > limit {
+                return Err(too_large(limit));
             }
-            self.charge(&mut body, chunk.len())?;
-            body.bytes.extend_from_slice(&chunk);
+            let Some(gzip) = &mut gzip else {
+                self.append(&mut body, &chunk, limit)?;
+                continue;
+            };
+            for step in chunk.chunks(PACKED_STEP_BYTES) {
+                gzip.write_all(step).map_err(bad_gzip)?;
+                self.append(&mut body, gzip.get_ref(), limit)?;
+                gzip.get_mut().clear();
+                tokio::task::yield_now().await;
+            }
         }
+        if let Some(gzip) = gzip {
+            self.append(&mut body, &gzip.finish().map_err(bad_gzip)?, limit)?;
+        }
+        Ok(Bytes::from_owner(body))
+    }
+
+    fn append(&self, body: &mut Charged, bytes: &[u8], limit: usize) -> Result<(), ApiError> {
+        if body.bytes.len() + bytes.len() > limit {
+            return Err(too_large(limit));
+        }
+        self.charge(body, bytes.len())?;
+        body.bytes.extend_from_slice(bytes);
+        Ok(())
     }
 
     /// Counts an answer against the budget until the client has taken it.
@@ -121,12 +167,25 @@ impl Budget {
     }
 }
 
-pub async fn discard(mut chunks: BodyDataStream) {
+fn too_large(limit: usize) -> ApiError {
+    ApiError::too_large(format!("the body is over the limit of {limit} bytes; split it"))
+}
+
+/// Refuses a request whose body has not been touched. A client that waits for `100 Continue` is not asked to send it.
+pub async fn refuse(request: Request, error: ApiError) -> ApiError {
+    if !request.headers().contains_key(header::EXPECT) {
+        discard(request.into_body().into_data_stream()).await;
+    }
+    error
+}
+
+async fn discard(mut chunks: BodyDataStream) {
     let _ = timeout(DISCARD_TIME, async { while let Some(Ok(_)) = chunks.next().await {} }).await;
 }
 
 #[cfg(test)]
 mod tests {
+    use axum::body::Body;
     use futures::stream;
     use tidemark_api::ErrorCode;
 
@@ -136,17 +195,39 @@ mod tests {
         stream::repeat(Bytes::from(vec![b' '; 1 << 20])).take(count).map(Ok)
     }
 
+    #[tokio::test]
+    async fn gzip_is_unpacked_within_the_limit() {
+        let read = async |packed: Vec<u8>| {
+            let request = Request::builder().header("content-encoding", "gzip").body(packed.into()).unwrap();
+            Budget::default().read(request, 1 << 20).await.map_err(|error| error.code)
+        };
+        let pack = |bytes: &[u8]| {
+            let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+            encoder.write_all(bytes).unwrap();
+            encoder.finish().unwrap()
+        };
+        let text: String = (0..50_000).map(|number| number.to_string()).collect();
+        let packed = pack(text.as_bytes());
+        assert_eq!(read(packed.clone()).await, Ok(text.into()));
+        assert_eq!(read(packed[..packed.len() - 4].into()).await, Err(ErrorCode::InvalidRequest));
+        assert_eq!(read(pack(&vec![b' '; 2 << 20])).await, Err(ErrorCode::TooLarge));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn stalled_uploads_fill_only_the_large_budget_and_only_for_a_time() {
         let budget = Arc::new(Budget::default());
         let read = async |body| {
-            budget.read(body, 64 << 20).await.map(|bytes| bytes.len()).map_err(|error| error.code)
+            budget
+                .read(Request::new(body), 64 << 20)
+                .await
+                .map(|bytes| bytes.len())
+                .map_err(|error| error.code)
         };
         let stalled: Vec<_> = (0..4)
             .map(|_| {
                 let (budget, body) =
                     (budget.clone(), Body::from_stream(megabytes(64).chain(stream::pending())));
-                tokio::spawn(async move { budget.read(body, 64 << 20).await })
+                tokio::spawn(async move { budget.read(Request::new(body), 64 << 20).await })
             })
             .collect();
         tokio::time::sleep(Duration::from_secs(1)).await;

@@ -25,7 +25,7 @@ use utoipa::{
     },
 };
 
-use super::{Refused, Service, body::discard, console, seals};
+use super::{Refused, Service, access::as_shown_to, body::refuse, console, seals};
 use crate::{
     error::not_found,
     keys::{Key, Role},
@@ -131,11 +131,8 @@ impl Service {
             _ => (&self.other_bodies, MAX_QUERY_BYTES),
         };
         match self.allow(&request, &[role]) {
-            Ok(key) => Ok((key, budget.read(request.into_body(), limit).await?)),
-            Err(error) => {
-                discard(request.into_body().into_data_stream()).await;
-                Err(error)
-            }
+            Ok(key) => Ok((key, budget.read(request, limit).await?)),
+            Err(error) => Err(refuse(request, error).await),
         }
     }
 
@@ -238,20 +235,20 @@ async fn write(State(service): Shared, Path(index): Path<String>, request: Reque
 )]
 async fn read(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
-    let (_, read): (_, api::ReadRequest) = service.query(request).await?;
-    service.answer(service.read_json(index, read).await?)
+    let (key, read): (_, api::ReadRequest) = service.query(request).await?;
+    service.answer(service.read_json(index, read, &key).await?)
 }
 
 impl Service {
-    async fn read_json(&self, index: Index, read: api::ReadRequest) -> Result<Vec<u8>, ApiError> {
+    async fn read_json(&self, index: Index, read: api::ReadRequest, key: &Key) -> Result<Vec<u8>, ApiError> {
         if read.ids.len() <= FEW_IDS {
-            return Ok(to_json(&self.gateway.read(index, read).await?));
+            return Ok(to_json(&as_shown_to(key, self.gateway.read(index, read).await?)));
         }
         let _turn = tokio::time::timeout(crate::read::READ_TIMEOUT, self.bulk_reads.acquire())
             .await
             .map_err(|_| crate::error::overloaded("too many reads are waiting"))?;
         let has_limit = read.max_staleness_ms.is_some();
-        let response = self.gateway.read(index, read).await?;
+        let response = as_shown_to(key, self.gateway.read(index, read).await?);
         // A staleness limit holds when the answer is sent, so such an answer waits for no thread.
         Ok(if has_limit {
             to_json(&response)

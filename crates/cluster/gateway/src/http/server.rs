@@ -42,6 +42,8 @@ pub struct Config {
     /// The file of API keys. Without one, the address must be on loopback.
     pub keys: Option<PathBuf>,
     pub tls: Option<Tls>,
+    /// Whether it may serve beyond loopback without TLS.
+    pub plain_http: bool,
 }
 
 /// PEM files.
@@ -58,6 +60,11 @@ pub enum ServerError {
     Listen { address: String, source: io::Error },
     #[error("{0} can be reached from other machines, so the gateway needs API keys; give it a key file")]
     NeedsKeys(SocketAddr),
+    #[error(
+        "{0} can be reached from other machines, so keys and filings would cross the network in the clear; give \
+         --tls-cert and --tls-key, or --plain-http if a proxy ends TLS or the network is private"
+    )]
+    NeedsTls(SocketAddr),
     #[error(transparent)]
     Keys(#[from] KeyFileError),
     #[error("cannot read {}: {source}", path.display())]
@@ -88,6 +95,9 @@ impl Server {
         };
         let tls = config.tls.as_ref().map(handshakes).transpose()?;
         if tls.is_none() && !address.ip().is_loopback() {
+            if !config.plain_http {
+                return Err(ServerError::NeedsTls(address));
+            }
             tracing::warn!(%address, "without TLS, keys and filings cross the network in the clear");
         }
         Ok(Self { listener: listen(address).map_err(cannot_listen)?, access, key_file: config.keys, tls })

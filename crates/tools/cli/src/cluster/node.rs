@@ -92,6 +92,9 @@ struct GatewayArgs {
     /// The certificate's PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// Serve plain HTTP beyond loopback, as behind a proxy that ends TLS
+    #[arg(long, env = "TIDEMARK_PLAIN_HTTP")]
+    plain_http: bool,
     #[command(flatten)]
     models: ModelFolders,
 }
@@ -185,7 +188,7 @@ impl ShardArgs {
 impl GatewayArgs {
     fn config(self) -> http::Config {
         let tls = self.tls_cert.zip(self.tls_key).map(|(certificate, key)| http::Tls { certificate, key });
-        http::Config { address: self.http, keys: self.api_keys, tls }
+        http::Config { address: self.http, keys: self.api_keys, tls, plain_http: self.plain_http }
     }
 }
 
