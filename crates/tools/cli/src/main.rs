@@ -5,7 +5,7 @@ mod cluster;
 mod demo;
 mod models;
 
-use std::{io, process::ExitCode};
+use std::{env, ffi::OsString, io, process::ExitCode};
 
 use clap::{CommandFactory, Parser, Subcommand};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -64,12 +64,28 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+/// Moves options that stand before the command, as in `tidemark --url URL status`, behind its name.
+fn command_first(mut arguments: Vec<OsString>) -> Vec<OsString> {
+    let mut place = 1;
+    while let Some(option) = arguments.get(place).and_then(|it| it.to_str()) {
+        match option.split('=').next() {
+            Some("--url" | "--key" | "--ca") if !option.contains('=') => place += 2,
+            Some("--url" | "--key" | "--ca" | "--http1" | "--json") => place += 1,
+            _ => {
+                arguments[1..=place].rotate_right(1);
+                break;
+            }
+        }
+    }
+    arguments
+}
+
 #[tokio::main]
 async fn main() -> ExitCode {
     // Each client's connection is an open file, and the usual soft limit is only 1,024.
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-    let outcome = match Cli::parse().command {
+    let outcome = match Cli::parse_from(command_first(env::args_os().collect())).command {
         Command::Demo => demo::run().await,
         Command::Up(args) => cluster::up::run(args).await,
         Command::Node(args) => cluster::node::run(args).await,

@@ -4,7 +4,7 @@ use std::{collections::HashSet, mem, sync::Arc};
 
 use rayon::prelude::*;
 use tidemark_client::api::{Op, Tokens, Vector};
-use tidemark_core::{DocKey, PerIndex};
+use tidemark_core::{DocKey, Index, PerIndex, Revision};
 
 use crate::{BadInput, Error, Filing, Input, Place};
 
@@ -33,10 +33,13 @@ impl Batch {
         Self { from, filings: 0, input_bytes: 0, keys: HashSet::new(), ops: PerIndex::default(), bytes: 0 }
     }
 
-    fn add(&mut self, filing: Filing, input_bytes: usize) {
+    fn add(&mut self, filing: Filing, input_bytes: usize, redacts: bool) {
         self.filings += 1;
         self.input_bytes += input_bytes as u64;
         self.bytes += filing.bytes();
+        for index in Index::ALL.into_iter().filter(|&index| redacts && filing.has_content_for(index)) {
+            self.ops[index].push(Op::delete(&filing.id, Revision(filing.revision.0 - 1)));
+        }
         let Filing { id, revision, text, fields, vector, tokens, .. } = filing;
         self.keys.insert(DocKey::of(&id));
         self.ops.dense.extend(vector.map(|vector| Op::put_vector(&id, revision, vector.0)));
@@ -102,7 +105,11 @@ impl Batcher<'_> {
         }
         let mut open = None;
         for (filing, input_bytes) in group.into_iter().zip(input_bytes) {
-            open.get_or_insert_with(|| Batch::new(filing.place.clone())).add(filing, input_bytes);
+            open.get_or_insert_with(|| Batch::new(filing.place.clone())).add(
+                filing,
+                input_bytes,
+                self.input.redact,
+            );
             if open.take_if(|batch| batch.is_full()).is_some_and(|batch| !(self.send)(batch)) {
                 return Ok(false);
             }

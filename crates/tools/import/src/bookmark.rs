@@ -15,9 +15,18 @@ const NAMING: &str = "tidemark import bookmark, version 1";
 pub struct Bookmark(Option<PathBuf>);
 
 impl Bookmark {
-    pub fn new(folder: Option<&Path>, cluster: &str, input: blake3::Hash, fills_vectors: bool) -> Self {
+    pub fn new(
+        folder: Option<&Path>,
+        cluster: &str,
+        input: blake3::Hash,
+        fills_vectors: bool,
+        redacts: bool,
+    ) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key(NAMING);
-        hasher.update(input.as_bytes()).update(&[fills_vectors.into()]).update(cluster.as_bytes());
+        hasher
+            .update(input.as_bytes())
+            .update(&[u8::from(fills_vectors) | u8::from(redacts) << 1])
+            .update(cluster.as_bytes());
         Self(folder.map(|folder| folder.join(hasher.finalize().to_hex().as_str())))
     }
 

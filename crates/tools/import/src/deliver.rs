@@ -4,6 +4,7 @@ use std::{
     collections::{HashSet, VecDeque},
     mem,
     path::PathBuf,
+    sync::Arc,
     time::Duration,
 };
 
@@ -11,8 +12,8 @@ use futures::{StreamExt, future::try_join_all, stream::FuturesOrdered};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
-    Client,
-    api::{MadeBy, Session, Wait, WriteRequest},
+    Client, Loader,
+    api::{MadeBy, OpKind, Session, Wait, WriteRequest},
 };
 use tidemark_core::{DocKey, Index, PerIndex};
 use tokio::sync::mpsc;
@@ -21,6 +22,7 @@ use crate::{
     Encode, Error, Input, Survey,
     batch::{Batch, Batcher},
     bookmark::Bookmark,
+    conflicts::Conflicts,
 };
 
 /// Each waits some tens of milliseconds for its commit to become readable. This also bounds the memory.
@@ -36,6 +38,8 @@ pub struct Import {
     pub made_by: Option<MadeBy>,
     /// Where bookmarks are kept.
     pub bookmarks: Option<PathBuf>,
+    /// Where the origins of text files are kept.
+    pub origins: Option<PathBuf>,
     /// How long one batch is retried.
     pub patience: Duration,
     /// Counts the input's bytes.
@@ -50,6 +54,9 @@ pub struct Outcome {
     pub written: PerIndex<u64>,
     /// Those among them that lost to a higher revision or a delete.
     pub superseded: PerIndex<u64>,
+    /// Text files that replaced, by a higher revision, a filing that is not known to have come from them.
+    #[serde(skip)]
+    pub strangers: u64,
     /// A search with this session sees them all.
     pub session: Session,
 }
@@ -65,8 +72,20 @@ struct Saved {
 impl Import {
     /// Returns once every filing is readable.
     pub async fn run(self) -> Result<Outcome, Error> {
-        let bookmark =
-            Bookmark::new(self.bookmarks.as_deref(), &self.cluster, self.survey.hash, self.encode.is_some());
+        let loader = Arc::new(Loader::new(self.client.clone(), self.patience));
+        let mut strangers = 0;
+        if self.input.redact || self.survey.whole_files > 0 {
+            let session = loader.newest(Index::Keyword).await?;
+            let conflicts = Conflicts { client: &self.client, session, input: &self.input };
+            strangers = conflicts.check(self.origins.as_deref(), &self.cluster).await?;
+        }
+        let bookmark = Bookmark::new(
+            self.bookmarks.as_deref(),
+            &self.cluster,
+            self.survey.hash,
+            self.encode.is_some(),
+            self.input.redact,
+        );
         let resumed_after = bookmark.read().min(self.survey.filings - 1);
         let (sender, mut batches) = mpsc::channel(BATCHES_IN_FLIGHT);
         let (input, encode, progress, hash) =
@@ -80,7 +99,8 @@ impl Import {
             Batcher { input: &input, encode, send: &send, skipped: &skipped }.run(resumed_after, hash)
         });
 
-        let (mut outcome, mut done) = (Outcome { resumed_after, ..Outcome::default() }, resumed_after);
+        let (mut outcome, mut done) =
+            (Outcome { resumed_after, strangers, ..Outcome::default() }, resumed_after);
         let (mut in_flight, mut keys_in_flight) = (FuturesOrdered::new(), VecDeque::<HashSet<DocKey>>::new());
         let (mut next, mut has_more) = (None::<Batch>, true);
         while has_more || next.is_some() || !in_flight.is_empty() {
@@ -91,7 +111,7 @@ impl Import {
             };
             if let Some(mut batch) = next.take_if(may_go) {
                 keys_in_flight.push_back(mem::take(&mut batch.keys));
-                in_flight.push_back(self.save(batch));
+                in_flight.push_back(self.save(&loader, batch));
             }
             tokio::select! {
                 batch = batches.recv(), if has_more && next.is_none() => (has_more, next) = (batch.is_some(), batch),
@@ -111,19 +131,18 @@ impl Import {
         Ok(outcome)
     }
 
-    async fn save(&self, mut batch: Batch) -> Result<Saved, Error> {
+    async fn save(&self, loader: &Arc<Loader>, mut batch: Batch) -> Result<Saved, Error> {
         let parts = Index::ALL.map(|index| (index, mem::take(&mut batch.ops[index])));
         let from = &batch.from;
         let writes = parts.into_iter().filter(|(_, ops)| !ops.is_empty()).map(async |(index, ops)| {
-            let (client, patience, count) = (self.client.clone(), self.patience, ops.len() as u64);
+            let (loader, count) =
+                (loader.clone(), ops.iter().filter(|op| op.op == OpKind::Put).count() as u64);
             let write =
                 WriteRequest { wait: Some(Wait::Searchable), models: self.made_by.clone(), ..ops.into() };
             // In a task of its own, so that several batches are turned into JSON at once.
-            let delivered = tokio::spawn(async move { client.deliver(index, &write, patience).await }).await;
-            match delivered.expect("a write does not panic").map(|delivered| delivered.response) {
-                Ok(saved) => {
-                    Ok((index, count, saved.superseded.map_or(0, |ids| ids.len() as u64), saved.session))
-                }
+            let loaded = tokio::spawn(async move { loader.load(index, write).await }).await;
+            match loaded.expect("a write does not panic") {
+                Ok(loaded) => Ok((index, count, loaded.superseded, loaded.session)),
                 Err(cause) => Err(Error::Unsaved { index, from: from.clone(), cause: cause.into() }),
             }
         });

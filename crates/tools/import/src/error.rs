@@ -68,6 +68,11 @@ pub enum Error {
         "the {index} index did not save the filings from {from} on: {cause}. Run the same command again to resume"
     )]
     Unsaved { index: Index, from: Place, cause: Box<tidemark_client::Error> },
+    #[error(
+        "nothing was imported, because the input could not be compared with what the cluster holds: {0}. Text files \
+         and --redact need a key that also has the role search"
+    )]
+    Uncompared(Box<tidemark_client::Error>),
     #[error(transparent)]
     Cluster(#[from] tidemark_client::Error),
 }

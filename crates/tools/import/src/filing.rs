@@ -9,7 +9,7 @@ use tidemark_core::{
 };
 use zerocopy::IntoBytes;
 
-use crate::{BadInput, Input, Place, error::excerpt, options::column_name};
+use crate::{BadInput, Input, Place, error::excerpt, options::column_name, value};
 
 /// Names, as they were written, with their values.
 pub type Row = Vec<(String, Value)>;
@@ -18,6 +18,12 @@ pub type Row = Vec<(String, Value)>;
 pub struct Filing {
     #[serde(skip)]
     pub place: Place,
+    /// Whether it is a text file, and so has an id made from that file's name.
+    #[serde(skip)]
+    pub is_whole_file: bool,
+    /// For each of [`Input::named_columns`], whether its row had it.
+    #[serde(skip)]
+    pub has_named: Vec<bool>,
     pub id: String,
     pub revision: Revision,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -36,6 +42,10 @@ impl Filing {
     }
 
     fn from_row(row: Row, input: &Input, place: Place) -> Result<Self, String> {
+        let mut has_named: Vec<_> = input
+            .named_columns()
+            .map(|(_, named)| row.iter().any(|(name, _)| column_name(name) == named))
+            .collect();
         let mut columns = Map::new();
         for (name, value) in row {
             let name = column_name(&name);
@@ -61,13 +71,19 @@ impl Filing {
             }
         };
         let revision = columns.remove("revision").map_or(Ok(input.revision), |value| revision(&value))?;
+        if input.redact && revision == 1 {
+            return Err(
+                "a redaction needs a higher revision than the one it removes; give --revision 2 or more"
+                    .into(),
+            );
+        }
         let text = text(&mut columns, input)?;
         let (vector, tokens) = (vectors(&mut columns, "vector")?, vectors(&mut columns, "tokens")?);
         if text.is_none() && vector.is_none() && tokens.is_none() {
             let found = names(&columns);
             return Err(format!("there is no text, `vector` or `tokens` among {found}; see --text-column"));
         }
-        let fields = text.is_some().then(|| fields(columns)).transpose()?;
+        let fields = text.is_some().then(|| fields(columns, input, &mut has_named)).transpose()?;
         for (name, bytes, limit) in [
             ("id", id.len(), MAX_ID_BYTES),
             ("text", text.as_ref().map_or(0, String::len), MAX_TEXT_BYTES),
@@ -77,7 +93,17 @@ impl Filing {
                 return Err(format!("the {name} has {bytes} bytes; the limit is {limit}"));
             }
         }
-        Ok(Self { place, id, revision: Revision(revision), text, fields, vector, tokens })
+        Ok(Self {
+            place,
+            is_whole_file: false,
+            has_named,
+            id,
+            revision: Revision(revision),
+            text,
+            fields,
+            vector,
+            tokens,
+        })
     }
 
     pub fn has_content_for(&self, index: Index) -> bool {
@@ -180,15 +206,26 @@ fn vectors<T: for<'de> Deserialize<'de>>(
 }
 
 /// The members of `fields`, and every column that is nothing else.
-fn fields(mut columns: Map<String, Value>) -> Result<Fields, String> {
+fn fields(mut columns: Map<String, Value>, input: &Input, has_named: &mut [bool]) -> Result<Fields, String> {
     match columns.remove("fields").map(|value| unwrapped(value, "fields")).transpose()? {
         None => {}
         Some(Value::Object(members)) => {
-            members.into_iter().try_for_each(|(name, value)| insert(&mut columns, name, value))?;
+            for (name, value) in members {
+                let column = column_name(&name);
+                has_named.iter_mut().zip(input.named_columns()).for_each(|(has, (option, named))| {
+                    *has |= named == column && option != "--text-column";
+                });
+                if !input.is_ignored(&column) {
+                    insert(&mut columns, name, value)?;
+                }
+            }
         }
         Some(other) => return Err(format!("`fields` is {}, not an object", shown(&other))),
     }
-    columns.retain(|_, value| !value.as_object().is_some_and(Map::is_empty));
+    for (name, value) in &mut columns {
+        *value = value::field(name, value.take(), input)?;
+    }
+    columns.retain(|_, value| !value.is_null() && !value.as_object().is_some_and(Map::is_empty));
     let is_nested = |value: &Value| match value {
         Value::Array(elements) => !elements.iter().all(Value::is_string),
         other => other.is_object(),

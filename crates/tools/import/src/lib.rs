@@ -5,12 +5,15 @@
 
 mod batch;
 mod bookmark;
+mod columns;
+mod conflicts;
 mod deliver;
 mod error;
 mod filing;
 mod options;
 mod source;
 mod survey;
+mod value;
 
 pub use batch::Encode;
 pub use deliver::{Import, Outcome};

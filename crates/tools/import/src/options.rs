@@ -21,9 +21,24 @@ pub struct Input {
     /// Columns or keys to leave out
     #[arg(long, value_name = "COLUMN,…", value_parser = column, value_delimiter = ',')]
     pub ignore: Vec<String>,
-    /// How to read a CSV column: text, number, list (parted by semicolons), or a date format such as %m/%d/%Y
+    /// How to read a column: text, number, list (parted by semicolons), or a date format such as %m/%d/%Y
     #[arg(long = "type", value_name = "COLUMN=TYPE")]
     pub types: Vec<ColumnType>,
+    /// Values of fields that mean "no value", such as n/a
+    #[arg(long, value_name = "TEXT,…", value_delimiter = ',', allow_hyphen_values = true)]
+    pub null: Vec<String>,
+    /// How a CSV file writes quotes [default: double, and a file that could be read otherwise is refused]
+    #[arg(long)]
+    pub quotes: Option<Quotes>,
+    /// Put this before each id that is made from a file's name
+    #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
+    pub id_prefix: String,
+    /// Let a text file replace a different filing that has its name as id
+    #[arg(long)]
+    pub replace: bool,
+    /// Seal each filing's lower revisions in the batch that puts it, so that no hold shows them. It can't be undone
+    #[arg(long)]
+    pub redact: bool,
     /// The revision of filings that have none of their own
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=MAX_REVISION))]
     pub revision: u64,
@@ -35,6 +50,16 @@ pub enum Format {
     Csv,
     Parquet,
     Text,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Quotes {
+    /// Quotes enclose cells, and one inside is written twice
+    Double,
+    /// Quotes enclose cells, and one inside follows a backslash
+    Backslash,
+    /// Quotes are plain text
+    None,
 }
 
 #[derive(Clone, Debug)]
@@ -61,6 +86,11 @@ impl FromStr for ColumnType {
             "text" => CellKind::Text,
             "number" => CellKind::Number,
             "list" => CellKind::List,
+            format if ["%y", "%-y", "%D", "%g"].iter().any(|short| format.contains(short)) => {
+                return Err(
+                    "a year of two digits does not say its century; save the dates with four, and give %Y",
+                );
+            }
             format if format.contains('%') => CellKind::Date(format.into()),
             _ => return Err("the type is text, number, list, or a date format such as %m/%d/%Y"),
         };
@@ -84,6 +114,26 @@ impl Input {
 
     pub fn is_text(&self, column: &str) -> bool {
         self.text_column.iter().any(|name| name == column)
+    }
+
+    /// Whether a field holds free text, which may happen to look like a date or a number.
+    pub fn is_prose(&self, column: &str) -> bool {
+        self.is_text(column) || column == "title"
+    }
+
+    /// The type that the user gave a column.
+    pub fn kind(&self, column: &str) -> Option<&CellKind> {
+        let given = self.types.iter().rfind(|given| given.column == column_name(column));
+        given.map(|given| &given.kind)
+    }
+
+    /// The columns that the input must have somewhere, each with the option that names it.
+    pub fn named_columns(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        // Input that brings only vectors has no `text`.
+        let texts = self.text_column.iter().filter(|_| self.text_column != ["text"]);
+        (texts.map(|name| ("--text-column", name.as_str())))
+            .chain(self.types.iter().map(|given| ("--type", given.column.as_str())))
+            .chain(self.ignore.iter().map(|name| ("--ignore", name.as_str())))
     }
 
     pub fn is_ignored(&self, column: &str) -> bool {

@@ -1,14 +1,14 @@
 //! The first pass: checks every filing, so that a fault near the end is not found after hours of writing.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use tidemark_client::api::{MadeBy, Status};
 use tidemark_core::{DocKey, Index, PerIndex, limits::MAX_DOCUMENT_TOKENS};
 
-use crate::{BadInput, Error, Filing, Input, source};
+use crate::{BadInput, Error, Filing, Input, columns::Columns, error::excerpt, source};
 
 /// Enough to show a pattern, and few enough to read.
-const MAX_FAULTS: usize = 10;
+pub(crate) const MAX_FAULTS: usize = 10;
 /// Repeats are only looked for among this many ids, in under 40 MB.
 const MAX_REMEMBERED_IDS: usize = 900_000;
 
@@ -26,6 +26,10 @@ pub struct Survey {
     pub empty: u64,
     /// Files in folders that are not text files.
     pub other_files: u64,
+    /// How many filings are text files.
+    pub whole_files: u64,
+    /// About values that are imported as they are, and may not be what was meant.
+    pub warnings: Vec<String>,
     /// Of all the filings, in order.
     pub hash: blake3::Hash,
 }
@@ -36,14 +40,19 @@ impl Input {
         let (mut filings, mut bytes, mut encodable, mut repeats, mut empty) = (0, 0, 0, 0, 0);
         let (mut content, mut hasher) = (PerIndex::<u64>::default(), blake3::Hasher::new());
         let (mut seen, mut faults) = (HashSet::new(), Vec::new());
+        let (mut columns, mut file_ids) = (Columns::new(self), FileIds::default());
         for filing in self.filings() {
-            let filing = match filing.and_then(|filing| check_vectors(&filing, cluster).map(|()| filing)) {
+            let checked = filing.and_then(|filing| {
+                check_vectors(&filing, cluster).and_then(|()| file_ids.add(&filing)).map(|()| filing)
+            });
+            let filing = match checked {
                 Ok(filing) => filing,
                 Err(bad) => {
                     faults.push(bad);
                     if faults.len() == MAX_FAULTS { break } else { continue }
                 }
             };
+            columns.add(&filing);
             filings += 1;
             bytes += filing.bytes() as u64;
             filing.hash_into(&mut hasher);
@@ -60,6 +69,9 @@ impl Input {
             }
             progress();
         }
+        if faults.is_empty() && filings > 0 {
+            faults.extend(columns.faults().take(MAX_FAULTS));
+        }
         if !faults.is_empty() {
             return Err(Error::Rejected(faults));
         } else if filings == 0 {
@@ -74,8 +86,29 @@ impl Input {
             repeats,
             empty,
             other_files,
+            whole_files: file_ids.0.len() as u64,
+            warnings: columns.warnings(),
             hash: hasher.finalize(),
         })
+    }
+}
+
+/// The ids that were made from files' names, each with a hash of its text.
+#[derive(Default)]
+struct FileIds(HashMap<DocKey, DocKey>);
+
+impl FileIds {
+    fn add(&mut self, filing: &Filing) -> Result<(), BadInput> {
+        let Some(text) = filing.text.as_deref().filter(|_| filing.is_whole_file).map(DocKey::of) else {
+            return Ok(());
+        };
+        if *self.0.entry(DocKey::of(&filing.id)).or_insert(text) == text {
+            return Ok(());
+        }
+        Err(filing.place.bad(format_args!(
+            "an earlier file of the input has the same id, {}; import the folder above both, or each with its own --id-prefix",
+            excerpt(&filing.id)
+        )))
     }
 }
 

@@ -157,3 +157,201 @@ fn parquet_gives_the_same_filings() {
     assert_eq!(read("f.parquet", bytes, &[]), Ok(clean()));
     assert!(read("f.parquet", &bytes[..200], &[]).unwrap_err().contains("f.parquet"));
 }
+
+#[track_caller]
+fn assert_refused(name: &str, content: impl AsRef<[u8]>, options: &str, cause: &str) {
+    let message = read(name, content, &options.split_whitespace().collect::<Vec<_>>()).unwrap_err();
+    assert!(message.contains(cause), "{message:?} should name {cause:?}");
+}
+
+/// One part of every filing.
+#[track_caller]
+fn each(pointer: &str, name: &str, content: impl AsRef<[u8]>, options: &str) -> Value {
+    let filings = read(name, content, &options.split_whitespace().collect::<Vec<_>>()).unwrap();
+    filings
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|filing| filing.pointer(pointer).cloned().unwrap_or_default())
+        .collect()
+}
+
+#[test]
+fn a_table_with_no_quoting_is_exact_or_refused() {
+    let tables: [&[&str]; _] = [
+        &["\"It opens, and never closes", "plain", "It \"has\" some"],
+        &["\"It opens here", "plain", "and closes here\""],
+        &["\"Immunity\" is the word", "plain"],
+        &["\"A whole quotation.\"", "plain"],
+        &["plain", "\"Last, and open"],
+    ];
+    for (texts, delimiter) in tables.iter().flat_map(|texts| [(texts, '\t'), (texts, '|')]) {
+        let rows = texts.iter().enumerate().map(|(number, text)| format!("p{number}{delimiter}{text}\n"));
+        let table = format!("id{delimiter}text\n{}", rows.collect::<String>());
+        assert_refused("f.tsv", &table, "", "--quotes none");
+        assert_eq!(each("/text", "f.tsv", &table, "--quotes none"), json!(texts));
+    }
+    let quoted = "id\ttext\na\t\"One, two\"\nb\t\"A \"\"word\"\"\"\n";
+    assert_eq!(each("/text", "f.tsv", quoted, ""), json!(["One, two", "A \"word\""]));
+    assert_eq!(each("/text", "f.tsv", "id\ttext\na\t\"One, two\"\n", "--quotes double"), json!(["One, two"]));
+}
+
+#[test]
+fn an_open_quote_never_swallows_rows() {
+    assert_refused("f.csv", "id,text\nq1,\"unclosed\nq2,second\nq3,\"third\"\n", "", "line 2: a quoted cell");
+    assert_refused("f.csv", "id,text\nq1,\"unclosed\nq2,second\nq3,a disk of 5\"\n", "", "look like rows");
+    assert_refused("f.csv", "id,text\nq1,\"He said \"no\" twice\"\n", "", "not doubled");
+    let sound = "\"id\";\"text\"\nq1;\"One; two\nthree; four\"\nq2;a disk of 5\"\n";
+    assert_eq!(each("/text", "f.csv", sound, ""), json!(["One; two\nthree; four", "a disk of 5\""]));
+}
+
+#[test]
+fn quotes_after_backslashes_are_read_only_by_option() {
+    for (cell, text) in [
+        (r#""He said \"no\", twice""#, r#"He said "no", twice"#),
+        (r#""\"Quoted\"""#, r#""Quoted""#),
+        (r#""Five inches: 5\"""#, r#"Five inches: 5""#),
+        (r#"Bare \"words\""#, r#"Bare "words""#),
+        (r#""C:\\ and \"D\" \\""#, r#"C:\ and "D" \"#),
+    ] {
+        let table = format!("id,text\na,{cell}\nb,\"next\"\n");
+        assert_refused("f.csv", &table, "", "--quotes backslash");
+        assert_eq!(each("/text", "f.csv", &table, "--quotes backslash"), json!([text, "next"]));
+    }
+    assert_eq!(each("/text", "f.csv", "id,text\na,\"C:\\\"\n", "--quotes double"), json!(["C:\\"]));
+    assert_eq!(each("/text", "f.csv", "id,text\na,\"a \\\"\" b\"\n", ""), json!(["a \\\" b"]));
+}
+
+fn json_lines(field: &str, values: &[&str]) -> String {
+    let line =
+        |(id, value)| format!("{{\"id\": {id}, \"text\": \"x\", \"fields\": {{\"{field}\": {value}}}}}\n");
+    values.iter().enumerate().map(line).collect()
+}
+
+fn table(field: &str, values: &[&str]) -> String {
+    let rows = values.iter().enumerate().map(|(id, value)| format!("{id},x,{value}\n"));
+    format!("id,text,{field}\n{}", rows.collect::<String>())
+}
+
+#[test]
+fn a_docket_is_kept_as_it_was_meant() {
+    let dockets = ["1.10", "1.1", "24-1138", "7"];
+    assert_eq!(
+        each("/fields/docket", "f.csv", table("docket", &dockets), ""),
+        json!(["1.10", "1.1", "24-1138", 7])
+    );
+    assert_eq!(
+        each("/fields/rule", "f.csv", table("rule", &["1.10", "1.1", "3.0"]), ""),
+        json!(["1.10", 1.1, 3.0])
+    );
+    assert_eq!(
+        each("/fields/fee", "f.csv", table("fee", &["12.50", "1.2505E+03"]), ""),
+        json!([12.5, 1250.5])
+    );
+    let lines = json_lines("docket", &["\"24-1138 \"", "1.10", "[\" 26-77\"]", "1234567890123456789012345"]);
+    let kept = json!(["24-1138", "1.10", ["26-77"], "1234567890123456789012345"]);
+    assert_eq!(each("/fields/docket", "f.jsonl", lines, ""), kept);
+}
+
+#[test]
+fn dates_pass_the_same_checks_in_every_format() {
+    for date in ["4/2/1950", "2 Apr 1950", "April 1950", "1950-02-30", "19500402", "4/1950", "-623289600000"]
+    {
+        let quoted = format!("\"{date}\"");
+        assert_refused("f.csv", table("filed", &[date]), "", "--type filed=");
+        assert_refused("f.jsonl", json_lines("filed", &[&quoted]), "", "--type filed=");
+        assert_refused("f.jsonl", json_lines("filed", &[&format!("[{quoted}]")]), "", "--type filed=");
+    }
+    let lines = json_lines("filed", &["\"4/2/1950\"", "\"1850-01\"", "[\"12/31/2019\"]"]);
+    let dates = json!(["1950-04-02", "1850-01", ["2019-12-31"]]);
+    assert_eq!(each("/fields/filed", "f.jsonl", lines, "--type filed=%m/%d/%Y"), dates);
+    assert_refused("f.csv", table("filed", &["4/2/50"]), "--type filed=%m/%d/%Y", "4/2/50");
+    assert!(Command::try_parse_from(["import", "f.csv", "--type", "filed=%m/%d/%y"]).is_err());
+}
+
+#[test]
+fn text_among_numbers_or_dates_gets_a_message() {
+    for (first, odd) in
+        [("12", "n/a"), ("12", "$1250.5"), ("12", "about 12"), ("12", "1.2E+07"), ("2019-04-02", "?")]
+    {
+        assert_refused("f.csv", table("fee", &[first, odd]), "", &format!("line 3: `fee` is \"{odd}\""));
+        let lines = json_lines("fee", &[&format!("\"{first}\""), &format!("\"{odd}\"")]);
+        assert_refused("f.jsonl", lines, "", &format!("line 2: `fee` is \"{odd}\""));
+    }
+    let fees = table("fee", &["n/a", "n/a", "12"]);
+    assert_refused("f.csv", &fees, "", "--null");
+    assert_eq!(each("/fields/fee", "f.csv", &fees, "--null n/a"), json!([null, null, 12]));
+    assert_eq!(each("/fields/fee", "f.csv", &fees, "--type fee=text"), json!(["n/a", "n/a", "12"]));
+    assert_eq!(
+        each("/fields/party", "f.csv", table("party", &["Doe", "Roe", "1199"]), ""),
+        json!(["Doe", "Roe", 1199])
+    );
+}
+
+#[test]
+fn an_option_that_names_a_missing_column_is_refused() {
+    for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
+        for options in ["--text-column titel,text", "--type titel=text", "--ignore titel"] {
+            assert_refused(name, content, options, "names \"titel\"");
+        }
+        assert_eq!(each("/fields/court", name, content, "--ignore court"), json!([null, null]));
+    }
+}
+
+#[test]
+fn two_files_of_one_name_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let [a, b] = ["A", "B"].map(|name| {
+        fs::create_dir(folder.path().join(name)).unwrap();
+        fs::write(folder.path().join(name).join("complaint.txt"), name).unwrap();
+        folder.path().join(name)
+    });
+    assert!(read_path(&a, &[b.to_str().unwrap()]).unwrap_err().contains("the same id, \"complaint.txt\""));
+    assert_eq!(read_path(&b, &["--id-prefix", "B/"]).unwrap()[0]["id"], "B/complaint.txt");
+}
+
+/// Pyarrow wrote it with page checksums and no compression, from the values below.
+#[cfg(feature = "parquet")]
+#[test]
+fn parquet_is_exact_or_refused() {
+    let bytes = include_bytes!("types.parquet");
+    let id = "12345678-1234-5678-1234-567812345678";
+    let fields = json!({
+        "serial": 12_345_678_901_234_567_891_u64, "wide": "99999999999999999999", "fee": 1250.5, "weight": 0.1,
+        "heard": "10:15:00", "hearings": ["2019-12-31T10:15:00Z"], "court": "ca1",
+    });
+    let filing = json!({"id": id, "revision": 1, "text": "Affirmed.", "fields": fields});
+    assert_eq!(read("f.parquet", bytes, &[]), Ok(json!([filing])));
+
+    let mut damaged = bytes.to_vec();
+    damaged[bytes.windows(8).position(|window| window == b"Affirmed").unwrap()] ^= 1;
+    assert_refused("f.parquet", damaged, "", "the file is damaged");
+}
+
+#[cfg(feature = "parquet")]
+#[test]
+fn a_parquet_interval_is_refused_or_ignored() {
+    use parquet::{
+        data_type::{ByteArrayType, FixedLenByteArrayType},
+        file::writer::SerializedFileWriter,
+        schema::parser::parse_message_type,
+    };
+    let schema = "message m { required binary id (UTF8); required binary text (UTF8); \
+                  required fixed_len_byte_array(12) term (INTERVAL); }";
+    let schema = parse_message_type(schema).unwrap().into();
+    let mut file = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+    let mut group = file.next_row_group().unwrap();
+    for text in [Some("a"), Some("Affirmed."), None] {
+        let mut column = group.next_column().unwrap().unwrap();
+        match text {
+            Some(text) => column.typed::<ByteArrayType>().write_batch(&[text.into()], None, None),
+            None => column.typed::<FixedLenByteArrayType>().write_batch(&[vec![0; 12].into()], None, None),
+        }
+        .unwrap();
+        column.close().unwrap();
+    }
+    group.close().unwrap();
+    let bytes = file.into_inner().unwrap();
+    assert_refused("f.parquet", &bytes, "", "`term`");
+    assert_eq!(each("/text", "f.parquet", &bytes, "--ignore term"), json!(["Affirmed."]));
+}

@@ -106,20 +106,22 @@ pub async fn run(args: Args) -> Result<()> {
         made_by: (status.models)
             .map(|it| MadeBy { dense: Some(it.dense.fingerprint), token: Some(it.token.fingerprint) }),
         bookmarks: models::cache("imports"),
+        origins: models::cache("origins"),
         patience: args.patience,
         progress,
     };
     let outcome = import.run().await?;
 
     let (seconds, missing) = (started.elapsed().as_secs_f64(), PerIndex::default());
-    let mut report = Report { filings: survey.filings, outcome, seconds, missing, warnings: Vec::new() };
+    let mut report =
+        Report { filings: survey.filings, outcome, seconds, missing, warnings: survey.warnings.clone() };
     report.warn_of_losses(&survey);
     report.warn_of_gaps(&client, &short, survey.encodable > 0).await;
     args.output.print(&report, Report::describe)
 }
 
 fn print_filings(input: &Input) -> Result<()> {
-    input.survey(None, || {})?;
+    input.survey(None, || {})?.warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
     let mut out = BufWriter::new(io::stdout().lock());
     for filing in input.filings() {
         writeln!(out, "{}", serde_json::to_string(&filing?)?)?;
@@ -162,6 +164,11 @@ impl Report {
             (survey.other_files, "file", "skipped: in a folder, only .txt and .md files are read"),
             (survey.empty, "filing", "had no text"),
             (survey.repeats, "filing", "replaced by a later one in the input with the same id and revision"),
+            (
+                self.outcome.strangers,
+                "filing",
+                "in the cluster replaced by a file of the same name and a higher revision",
+            ),
             (superseded, "filing", "not taken: that revision is sealed, or the cluster holds a higher one"),
         ] {
             self.warnings.extend((number > 0).then(|| format!("{} {what}.", count(number, noun))));

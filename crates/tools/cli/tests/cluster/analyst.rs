@@ -17,6 +17,10 @@ impl Desk {
         Self(tempfile::tempdir().unwrap())
     }
 
+    pub fn path(&self) -> &std::path::Path {
+        self.0.path()
+    }
+
     pub fn write(&self, name: &str, rows: impl IntoIterator<Item = Value>) {
         fs::write(
             self.0.path().join(name),

@@ -71,6 +71,20 @@ async fn status_and_holds_print_as_tables_or_json() {
 }
 
 #[tokio::test]
+async fn connection_options_go_anywhere() {
+    let url = format!("http://{}", shape().free_addresses(1).unwrap()[0]);
+    for line in [
+        "--url URL --json hold list",
+        "hold --url URL list",
+        "hold list --key k --url=URL",
+        "--url=URL status",
+    ] {
+        let error = tidemark(&line.replace("URL", &url).split(' ').collect::<Vec<_>>()).await.unwrap_err();
+        assert!(error.contains(&format!("cannot reach {url}")), "{line}: {error}");
+    }
+}
+
+#[tokio::test]
 async fn init_runs_only_once() {
     let cluster = Cluster::start().await;
     let again =

@@ -12,6 +12,8 @@ mod failover;
 mod faults;
 mod harness;
 mod holds;
+mod imports;
+mod keys;
 mod lag;
 mod limits;
 mod memory;

@@ -7,11 +7,18 @@ use std::{
 };
 
 use serde::{Deserializer, de};
+use serde_json::{Value, value::RawValue};
+use tidemark_core::spelling::{is_digits, is_numeral};
 
-use super::{MAX_ROW_BYTES, Rows, decode};
-use crate::{Place, filing::Row};
+use super::{MAX_ROW_BYTES, Reader, Rows, decode};
+use crate::{
+    Input, Place,
+    filing::Row,
+    options::{CellKind, column_name},
+    value,
+};
 
-pub fn rows<'a>(reader: Box<dyn BufRead>, file: Place) -> Rows<'a> {
+pub fn rows(reader: Reader, file: Place, input: &Input) -> Rows<'_> {
     let (mut reader, mut bytes, mut number) = (Some(reader), Vec::new(), 0);
     Box::new(iter::from_fn(move || {
         loop {
@@ -35,7 +42,7 @@ pub fn rows<'a>(reader: Box<dyn BufRead>, file: Place) -> Rows<'a> {
                 Ok("") => {}
                 Ok(line) => {
                     return Some(
-                        parse(line).map(|row| (place.clone(), row)).map_err(|cause| place.bad(cause)),
+                        parse(line, input).map(|row| (place.clone(), row)).map_err(|cause| place.bad(cause)),
                     );
                 }
                 Err(bad) => {
@@ -47,16 +54,16 @@ pub fn rows<'a>(reader: Box<dyn BufRead>, file: Place) -> Rows<'a> {
     }))
 }
 
-fn parse(line: &str) -> Result<Row, String> {
+fn parse(line: &str, input: &Input) -> Result<Row, String> {
     let mut json = serde_json::Deserializer::from_str(line);
-    let row = json.deserialize_map(Entries).and_then(|row| json.end().map(|()| row));
+    let row = json.deserialize_map(Entries(input)).and_then(|row| json.end().map(|()| row));
     row.map_err(|error| tidemark_client::api::json_problem(&error).replace(" at line 1 column", " at column"))
 }
 
 /// Unlike a map, keeps a key that is written twice, so that it is refused.
-struct Entries;
+struct Entries<'a>(&'a Input);
 
-impl<'de> de::Visitor<'de> for Entries {
+impl<'de> de::Visitor<'de> for Entries<'_> {
     type Value = Row;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -64,6 +71,38 @@ impl<'de> de::Visitor<'de> for Entries {
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, mut entries: A) -> Result<Row, A::Error> {
-        iter::from_fn(|| entries.next_entry().transpose()).collect()
+        let mut row = Row::new();
+        while let Some(name) = entries.next_key::<String>()? {
+            let column = column_name(&name);
+            let value = match self.0.is_text(&column) || ["vector", "tokens"].contains(&&*column) {
+                true => entries.next_value()?,
+                false => self
+                    .value(&column, entries.next_value::<&RawValue>()?.get())
+                    .map_err(de::Error::custom)?,
+            };
+            row.push((name, value));
+        }
+        Ok(row)
+    }
+}
+
+impl Entries<'_> {
+    /// A number whose digits matter and would not survive becomes text: a docket 1.10, or an id of 25 digits.
+    fn value(&self, column: &str, json: &str) -> Result<Value, String> {
+        if column == "fields" && json.starts_with('{') {
+            let mut members = serde_json::Map::new();
+            for (name, value) in parse(json, self.0)? {
+                if members.insert(name.clone(), value).is_some() {
+                    return Err(format!("{name:?} appears twice in `fields`"));
+                }
+            }
+            return Ok(members.into());
+        }
+        let is_name = value::is_for_dockets(column) || matches!(self.0.kind(column), Some(CellKind::Text));
+        let is_long = is_digits(json.trim_start_matches('-')) && value::exact_number(json).is_none();
+        if is_long || (is_name && json.contains('.') && is_numeral(json)) {
+            return Ok(json.into());
+        }
+        json.parse().map_err(|error| tidemark_client::api::json_problem(&error))
     }
 }

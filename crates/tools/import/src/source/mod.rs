@@ -1,15 +1,15 @@
 //! Reads each format into rows, one at a time.
 
-mod cell;
 mod jsonl;
 #[cfg(feature = "parquet")]
 mod parquet;
+mod records;
 mod table;
 mod text;
 
 use std::{
     fs::File,
-    io::{BufRead, BufReader, Read},
+    io::{BufReader, Read},
     iter,
     path::Path,
 };
@@ -23,17 +23,26 @@ use crate::{BadInput, Filing, Format, Input, Place, filing::Row};
 /// No larger row could be sent. It bounds the memory that a file with no line ends takes.
 const MAX_ROW_BYTES: u64 = MAX_BATCH_BYTES as u64;
 
+type Reader = BufReader<Box<dyn Read>>;
+
 /// After an error that leaves the rest of a file unreadable, it ends.
 type Rows<'a> = Box<dyn Iterator<Item = Result<(Place, Row), BadInput>> + 'a>;
 
 impl Input {
     /// Every filing, in the order of the files.
     pub fn filings(&self) -> impl Iterator<Item = Result<Filing, BadInput>> {
-        let rows = self
-            .files
-            .iter()
-            .flat_map(|path| self.rows(path).unwrap_or_else(|bad| Box::new(iter::once(Err(bad)))));
-        rows.map(|row| row.and_then(|(place, row)| Filing::new(row, self, place)))
+        self.files.iter().flat_map(move |path| {
+            let is_whole_file = self.format_of(path) == Some(Format::Text);
+            let rows = self.rows(path).unwrap_or_else(|bad| Box::new(iter::once(Err(bad))));
+            rows.map(move |row| {
+                let (place, row) = row?;
+                Ok(Filing { is_whole_file, ..Filing::new(row, self, place)? })
+            })
+        })
+    }
+
+    fn format_of(&self, path: &Path) -> Option<Format> {
+        if path.is_dir() { Some(Format::Text) } else { self.format.or(format_of(path)) }
     }
 
     fn rows<'a>(&'a self, path: &'a Path) -> Result<Rows<'a>, BadInput> {
@@ -42,8 +51,8 @@ impl Input {
         if !metadata.is_dir() && !metadata.is_file() {
             return Err(place.bad("the input is read twice, so it must be a file or a folder, not a pipe"));
         }
-        match if metadata.is_dir() { Some(Format::Text) } else { self.format.or(format_of(path)) } {
-            Some(Format::Jsonl) => Ok(jsonl::rows(open(&place)?, place)),
+        match self.format_of(path) {
+            Some(Format::Jsonl) => Ok(jsonl::rows(open(&place)?, place, self)),
             Some(Format::Csv) => table::rows(place, self),
             #[cfg(feature = "parquet")]
             Some(Format::Parquet) => parquet::rows(place, self),
@@ -71,11 +80,11 @@ fn format_of(path: &Path) -> Option<Format> {
     }
 }
 
-fn open(place: &Place) -> Result<Box<dyn BufRead>, BadInput> {
+fn open(place: &Place) -> Result<Reader, BadInput> {
     let file = File::open(&place.file).map_err(|error| place.bad(error))?;
     let is_gzip = lower_case_name(&place.file).ends_with(".gz");
     let bytes: Box<dyn Read> = if is_gzip { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
-    Ok(Box::new(BufReader::with_capacity(256 << 10, bytes)))
+    Ok(BufReader::with_capacity(256 << 10, bytes))
 }
 
 fn decode(bytes: &[u8]) -> Result<&str, &'static str> {

@@ -1,43 +1,115 @@
 //! CSV, with the delimiter under which the header has an id column.
 
-use std::{
-    cell::Cell,
-    io::{self, Read},
-    rc::Rc,
+use std::iter;
+
+use serde_json::Value;
+
+use super::{
+    Rows, open,
+    records::{Record, Records},
 };
-
-use csv::{ByteRecord, ReaderBuilder};
-
-use super::{MAX_ROW_BYTES, Rows, cell, decode, open};
-use crate::{BadInput, Input, Place, error::excerpt, filing::Row, options::column_name};
+use crate::{BadInput, Input, Place, error::excerpt, filing::Row, options::column_name, value};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const SUM_LABELS: [&str; 4] = ["total", "totals", "subtotal", "sum"];
-/// Read after the file. A quote that is never closed swallows it, and would otherwise go unnoticed.
-const LAST_LINE: &str = "\n\u{1}end\u{1}";
+const QUOTES_ADVICE: &str =
+    "Give --quotes none if quotes in this file are plain text, or --quotes double if they enclose cells";
 
 pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
-    let mut first_try = None;
+    let (mut no_id, mut unreadable) = (None, None);
     for delimiter in DELIMITERS {
-        let mut lines = Lines::open(&file, delimiter)?;
-        let Some(header) = lines.next() else { return Ok(Box::new(std::iter::empty())) };
-        let (place, header) = header?;
-        let names: Vec<_> = header.iter().map(|name| column_name(name)).collect();
-        if names.iter().any(|name| input.is_id(name)) {
-            return Ok(Box::new(lines.map(move |line| {
-                let (place, cells) = line?;
-                let row = row(&names, cells, delimiter, input).map_err(|cause| place.bad(cause))?;
-                Ok((place, row))
-            })));
+        let mut records = Records::new(file.clone(), open(&file)?, delimiter, input.quotes);
+        let header = match records.next() {
+            None => return Ok(Box::new(iter::empty())),
+            Some(Ok(header)) => header,
+            // Quoted names can't be read with the wrong delimiter.
+            Some(Err(bad)) => {
+                unreadable.get_or_insert(bad);
+                continue;
+            }
+        };
+        let names: Vec<_> = header.cells.iter().map(|name| column_name(name)).collect();
+        if let Some(id_column) = names.iter().position(|name| input.is_id(name)) {
+            let is_settled = input.quotes.is_some() || !header.quoted.is_empty();
+            let quoting = Quoting { delimiter, columns: names.len(), id_column, is_settled, doubtful: None };
+            return Ok(Box::new(Table { input, names, records, quoting }));
         }
-        first_try.get_or_insert_with(|| {
-            place.bad(format_args!(
+        no_id.get_or_insert_with(|| {
+            header.place.bad(format_args!(
                 "the header {} has no id column; remove any lines above the header, or give --id-column",
-                excerpt(&header.join(","))
+                excerpt(&header.cells.join(","))
             ))
         });
     }
-    Err(first_try.expect("a delimiter was tried"))
+    Err(no_id.or(unreadable).expect("a delimiter was tried"))
+}
+
+struct Table<'a> {
+    input: &'a Input,
+    names: Vec<String>,
+    records: Records,
+    quoting: Quoting,
+}
+
+impl Iterator for Table<'_> {
+    type Item = Result<(Place, Row), BadInput>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let Some(record) = self.records.next() else { return self.quoting.finish().map(Err) };
+        Some(record.and_then(|record| {
+            if self.input.quotes.is_none() {
+                self.quoting.check(&record)?;
+            }
+            let row = row(&self.names, record.cells, self.quoting.delimiter, self.input);
+            Ok((record.place.clone(), row.map_err(|cause| record.place.bad(cause))?))
+        }))
+    }
+}
+
+/// Refuses a file that is as sound with its quotes as text as with them around cells. Files with tabs or bars are
+/// often written with no quoting at all, and a paragraph of a filing may well begin and end with a quote.
+struct Quoting {
+    delimiter: u8,
+    columns: usize,
+    id_column: usize,
+    /// Whether the file has shown that it quotes its cells.
+    is_settled: bool,
+    /// The first row that the two readings differ on.
+    doubtful: Option<Place>,
+}
+
+impl Quoting {
+    fn check(&mut self, record: &Record) -> Result<(), BadInput> {
+        if record.quoted.is_empty() {
+            return Ok(());
+        }
+        let (delimiter, is_rare) = (char::from(self.delimiter), b"\t|".contains(&self.delimiter));
+        let spans_lines = record.cells.iter().any(|cell| cell.contains('\n'));
+        if !is_rare && !spans_lines {
+            return Ok(());
+        }
+        let written = record.cells.join(&delimiter.to_string());
+        let lines = || written.split('\n').filter(|line| !line.trim().is_empty());
+        let are_rows = lines().all(|line| line.split(delimiter).count() == self.columns);
+        // Prose has commas too, so there each line must also begin with an id like the first.
+        let shape =
+            |line: &str| line.split(delimiter).next().unwrap_or_default().replace(char::is_numeric, "");
+        let are_alike = || lines().all(|line| shape(line) == shape(&written) && !line.starts_with(delimiter));
+        if are_rows && lines().count() > 1 && (is_rare || are_alike()) {
+            let cause = "a quoted cell of this row runs over lines that look like rows of their own";
+            return Err(record.place.bad(format_args!("{cause}. {QUOTES_ADVICE}")));
+        }
+        self.is_settled |= record.doubles_a_quote || record.quoted.contains(&self.id_column) || !are_rows;
+        if is_rare {
+            self.doubtful.get_or_insert_with(|| record.place.clone());
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self) -> Option<BadInput> {
+        let place = self.doubtful.take().filter(|_| !self.is_settled)?;
+        Some(place.bad(format_args!("a cell stands in quotes that may be part of its text. {QUOTES_ADVICE}")))
+    }
 }
 
 fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Result<Row, String> {
@@ -59,8 +131,12 @@ fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Re
         return Err("the row is a spreadsheet's total, not a filing; remove it".into());
     }
     // A column with no name is padding, or a data frame's row numbers.
-    let wanted = names.iter().zip(cells).filter(|(name, _)| !name.is_empty() && !input.is_ignored(name));
-    wanted.map(|(name, cell)| Ok((name.clone(), cell::value(name, &cell, delimiter, input)?))).collect()
+    let value = |name: &str, cell: String| match input.is_ignored(name) {
+        true => Ok(Value::Null),
+        false => value::of_cell(name, &cell, delimiter, input),
+    };
+    let named = names.iter().zip(cells).filter(|(name, _)| !name.is_empty());
+    named.map(|(name, cell)| Ok((name.clone(), value(name, cell)?))).collect()
 }
 
 /// Whether the id is a label such as `Total` or `ca1 Total`, with at most a count where the text should be.
@@ -73,84 +149,4 @@ fn is_sum(names: &[String], cells: &[String], input: &Input) -> bool {
     let is_content = |name: &str| input.is_text(name) || ["vector", "tokens"].contains(&name);
     columns().any(|(name, cell)| input.is_id(name) && is_label(cell))
         && columns().all(|(name, cell)| !is_content(name) || cell.bytes().all(|byte| byte.is_ascii_digit()))
-}
-
-/// The rows that are not blank.
-struct Lines {
-    file: Place,
-    reader: Option<csv::Reader<Box<dyn Read>>>,
-    record: ByteRecord,
-    allowance: Rc<Cell<u64>>,
-}
-
-impl Lines {
-    fn open(file: &Place, delimiter: u8) -> Result<Self, BadInput> {
-        let allowance = Rc::new(Cell::new(0));
-        let bytes = Source {
-            after_return: false,
-            inner: open(file)?.chain(LAST_LINE.as_bytes()),
-            allowance: allowance.clone(),
-        };
-        let reader = ReaderBuilder::new()
-            .delimiter(delimiter)
-            .has_headers(false)
-            .flexible(true)
-            .from_reader(Box::new(bytes) as Box<dyn Read>);
-        Ok(Self { file: file.clone(), reader: Some(reader), record: ByteRecord::new(), allowance })
-    }
-}
-
-impl Iterator for Lines {
-    type Item = Result<(Place, Vec<String>), BadInput>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        let mut reader = self.reader.take()?;
-        loop {
-            self.allowance.set(MAX_ROW_BYTES);
-            let read = reader.read_byte_record(&mut self.record);
-            let bytes = self.record.as_slice();
-            let is_open = bytes.ends_with(LAST_LINE.as_bytes());
-            // Counted back from the row's end, since the reader's own start is that of any blank lines before it.
-            let line_ends = bytes.iter().filter(|&&byte| byte == b'\n').count() + usize::from(!is_open);
-            let place =
-                self.file.at("line", reader.position().line().saturating_sub(line_ends as u64).max(1));
-            match read {
-                Err(error) => return Some(Err(place.bad(error))),
-                Ok(_) if is_open => {
-                    return Some(Err(place.bad("a quote in this row is never closed")));
-                }
-                Ok(more) if !more || bytes == LAST_LINE.trim_start().as_bytes() => return None,
-                Ok(_) if bytes.trim_ascii().is_empty() => continue,
-                Ok(_) => {}
-            }
-            let cells = self.record.iter().map(|cell| decode(cell).map(String::from));
-            let cells = cells.collect::<Result<_, _>>().map_err(|cause| place.bad(cause));
-            self.reader = cells.is_ok().then_some(reader);
-            return Some(cells.map(|cells| (place, cells)));
-        }
-    }
-}
-
-/// Makes every line end a line feed, and fails once one row has used up its allowance.
-struct Source<R> {
-    inner: R,
-    allowance: Rc<Cell<u64>>,
-    after_return: bool,
-}
-
-impl<R: Read> Read for Source<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.inner.read(buffer)?;
-        let left = self.allowance.get().checked_sub(length as u64);
-        let too_long = || io::Error::other("the row is longer than 64 MiB; is a quote left open?");
-        self.allowance.set(left.ok_or_else(too_long)?);
-        let mut kept = 0;
-        for place in 0..length {
-            let byte = buffer[place];
-            buffer[kept] = if byte == b'\r' { b'\n' } else { byte };
-            kept += usize::from(!(self.after_return && byte == b'\n'));
-            self.after_return = byte == b'\r';
-        }
-        if kept == 0 && length > 0 { self.read(buffer) } else { Ok(kept) }
-    }
 }

@@ -55,7 +55,7 @@ fn row(root: &Path, entry: &DirEntry, input: &Input) -> Result<(Place, Row), Bad
     let text =
         decode(&bytes).map_err(|cause| place.bad(cause))?.trim().replace("\r\n", "\n").replace('\r', "\n");
     let row = vec![
-        (input.id_column.clone().unwrap_or("id".into()), id.into()),
+        (input.id_column.clone().unwrap_or("id".into()), format!("{}{id}", input.id_prefix).into()),
         (input.text_column.last().cloned().unwrap_or_default(), text.into()),
         ("title".into(), title.into()),
     ];

@@ -1,0 +1,112 @@
+//! Checks that need the whole input: columns that an option names and no row has, and columns of mixed kinds.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Map, Value};
+use tidemark_core::spelling;
+
+use crate::{BadInput, Filing, Input, Place, error::excerpt, value};
+
+/// Bounds the memory for input whose every row has new keys.
+const MAX_COLUMNS: usize = 10_000;
+/// What people and programs write where they have no value.
+const PLACEHOLDERS: [&str; 14] =
+    ["n/a", "na", "n.a.", "#n/a", "nan", "nat", "null", "none", "\\n", "-", "--", "?", "unknown", "tbd"];
+
+/// The values of one field.
+#[derive(Default)]
+struct Column {
+    numbers: u64,
+    dates: u64,
+    words: Sample,
+    placeholders: Sample,
+    /// Such as `24-1138` or `12A`, which often stand among plain numbers and are meant as they are.
+    codes: Sample,
+}
+
+#[derive(Default)]
+struct Sample {
+    count: u64,
+    first: Option<(Place, String)>,
+}
+
+pub struct Columns<'a> {
+    input: &'a Input,
+    /// For each of [`Input::named_columns`], whether a row has had it.
+    found: Vec<bool>,
+    fields: BTreeMap<String, Column>,
+}
+
+impl<'a> Columns<'a> {
+    pub fn new(input: &'a Input) -> Self {
+        Self { input, found: vec![false; input.named_columns().count()], fields: BTreeMap::new() }
+    }
+
+    pub fn add(&mut self, filing: &Filing) {
+        self.found.iter_mut().zip(&filing.has_named).for_each(|(found, has)| *found |= has);
+        let fields =
+            filing.fields.iter().flat_map(|it| serde_json::from_str::<Map<_, _>>(it.json())).flatten();
+        for (name, value) in fields {
+            let is_open = self.input.kind(&name).is_none() && !self.input.is_prose(&name);
+            if is_open && (self.fields.len() < MAX_COLUMNS || self.fields.contains_key(&name)) {
+                self.fields.entry(name).or_default().add(&value, &filing.place);
+            }
+        }
+    }
+
+    pub fn faults(&self) -> impl Iterator<Item = BadInput> {
+        let missing = self.input.named_columns().zip(&self.found).filter(|(_, found)| !**found);
+        let missing = missing.map(|((option, name), _)| {
+            let cause = format!("{option} names {}, but the input has no such column or key", excerpt(name));
+            Place::file(&self.input.files[0]).bad(cause)
+        });
+        missing.chain(self.fields.iter().filter_map(|(name, column)| {
+            let ordered = column.numbers + column.dates;
+            let odd = [&column.placeholders].into_iter().chain((ordered >= column.words.count).then_some(&column.words));
+            let (place, text) = odd.filter(|_| ordered > 0).find_map(|sample| sample.first.as_ref())?;
+            Some(place.bad(format_args!(
+                "`{name}` is {text}, among {} that ranges compare; mend it, give --null {text} if it means no \
+                 value, or keep it with --type {name}=text",
+                column.kind()
+            )))
+        }))
+    }
+
+    pub fn warnings(&self) -> Vec<String> {
+        let warning = |(name, column): (&String, &Column)| {
+            let ordered = column.numbers + column.dates;
+            let is_mixed = ordered >= column.codes.count && !value::is_for_dockets(name);
+            let (place, text) = column.codes.first.as_ref().filter(|_| is_mixed)?;
+            let cause =
+                format!("`{name}` is {text}, among {}. A range of those will not find it.", column.kind());
+            Some(place.bad(cause).to_string())
+        };
+        self.fields.iter().filter_map(warning).collect()
+    }
+}
+
+impl Column {
+    fn add(&mut self, value: &Value, place: &Place) {
+        let text = match value {
+            Value::Number(_) => return self.numbers += 1,
+            Value::Array(elements) => return elements.iter().for_each(|element| self.add(element, place)),
+            Value::String(text) if !text.is_empty() => text,
+            _ => return,
+        };
+        let is_code = text.contains(|c: char| c.is_ascii_digit())
+            && text.chars().all(|c| c.is_alphanumeric() || "-:/._()".contains(c));
+        let sample = match text {
+            _ if spelling::is_numeral(text) => return self.numbers += 1,
+            _ if spelling::days(text).is_some() => return self.dates += 1,
+            _ if PLACEHOLDERS.iter().any(|it| it.eq_ignore_ascii_case(text)) => &mut self.placeholders,
+            _ if is_code => &mut self.codes,
+            _ => &mut self.words,
+        };
+        sample.count += 1;
+        sample.first.get_or_insert_with(|| (place.clone(), excerpt(text)));
+    }
+
+    fn kind(&self) -> &'static str {
+        if self.dates > self.numbers { "dates" } else { "numbers" }
+    }
+}

@@ -1,0 +1,151 @@
+//! The value that a field is stored with. Every format passes the same checks.
+//!
+//! A date or a number in a local spelling would be stored without complaint, and then fall outside every range.
+//! Those are refused, until an option says how to read them.
+
+use jiff::civil::Date;
+use serde_json::{Number, Value};
+use tidemark_core::spelling::{self, is_digits, is_numeral};
+
+use crate::{Input, error::excerpt, options::CellKind};
+
+/// Words that name a column of dates.
+const DATE_WORDS: [&str; 6] = ["date", "filed", "decided", "argued", "datefiled", "datedecided"];
+/// Words that name a column of quantities, in which 12.50 means 12.5.
+const QUANTITY_WORDS: [&str; 12] =
+    ["amount", "award", "cost", "costs", "damages", "fee", "fees", "fine", "price", "rate", "score", "total"];
+
+fn is_named(column: &str, words: &[&str]) -> bool {
+    column
+        .split(|c: char| !c.is_alphabetic())
+        .any(|word| words.iter().any(|it| it.eq_ignore_ascii_case(word)))
+}
+
+/// Whether the column's values name something, so that their spelling matters and their size does not.
+pub fn is_for_dockets(column: &str) -> bool {
+    is_named(column, &["docket", "docketnumber", "dockets"])
+}
+
+fn unclear(column: &str, text: &str, what: &str) -> String {
+    format!("`{column}` is {}, {what}, or keep it with --type {column}=text", excerpt(text))
+}
+
+/// The type of a CSV cell, which says none itself. [`field`] checks it afterwards.
+pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result<Value, String> {
+    let text = cell.trim();
+    if input.is_text(column) {
+        return Ok(text.into());
+    } else if text.is_empty() {
+        return Ok(Value::Null);
+    } else if input.is_id(column)
+        || ["revision", "vector", "tokens", "fields"].contains(&column)
+        || input.kind(column).is_some()
+    {
+        return Ok(text.into());
+    } else if let Ok(flag) = text.to_ascii_lowercase().parse::<bool>() {
+        return Ok(flag.into());
+    } else if let Some(has_all_digits) = scientific(text) {
+        let number = text.parse::<Number>().ok().filter(|_| has_all_digits && !is_for_dockets(column));
+        let advice = "which a spreadsheet may have rounded; write it in full";
+        return number.map(Value::Number).ok_or_else(|| unclear(column, text, advice));
+    }
+    let Some(number) = exact_number(text) else { return Ok(text.into()) };
+    let Some((_, decimals)) = text.split_once('.') else { return Ok(number.into()) };
+    // Where cells are parted by semicolons, the comma is the decimal mark and the point parts thousands.
+    if delimiter == b';' && decimals.len() == 3 {
+        let advice = format!("whose point may part thousands; if not, give --type {column}=number");
+        return Err(unclear(column, text, &advice));
+    }
+    // As a number, section 1.10 would become section 1.1. Data frames write 3 as 3.0 once its column has a gap.
+    let loses_zero = decimals.ends_with('0') && !decimals.trim_matches('0').is_empty();
+    let is_name = is_for_dockets(column) || (loses_zero && !is_named(column, &QUANTITY_WORDS));
+    Ok(if is_name { text.into() } else { number.into() })
+}
+
+/// For a number such as `1.2505E+03`, whether all the digits of its whole part are written.
+fn scientific(text: &str) -> Option<bool> {
+    let (digits, exponent) = text.split_once(['e', 'E'])?;
+    // Without a sign, as in 24E113, it is a code.
+    let exponent: i64 =
+        exponent.parse().ok().filter(|_| exponent.starts_with(['+', '-']) && is_numeral(digits))?;
+    Some(digits.split_once('.').map_or(0, |(_, decimals)| decimals.len() as i64) >= exponent)
+}
+
+/// The number of a numeral, unless it has leading zeros or more digits than a number can keep.
+pub fn exact_number(text: &str) -> Option<Number> {
+    let number: Number = is_numeral(text).then(|| text.parse().ok())??;
+    let shortest = if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text };
+    let is_whole = !number.is_f64();
+    let is_kept = || text.contains('.') && number.as_f64().is_some_and(|it| it.to_string() == shortest);
+    (is_whole || is_kept()).then_some(number)
+}
+
+/// A field as it is stored. Null is no value.
+pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String> {
+    let kind = input.kind(column);
+    let written = match &value {
+        Value::String(text) => text.trim().to_owned(),
+        Value::Array(elements) => {
+            let element = |element: &Value| match kind {
+                Some(CellKind::List) => {
+                    Ok(element.as_str().map_or(element.clone(), |text| text.trim().into()))
+                }
+                _ => field(column, element.clone(), input),
+            };
+            let elements: Vec<_> = elements.iter().map(element).collect::<Result<_, _>>()?;
+            return Ok(elements.into_iter().filter(|element| !element.is_null()).collect());
+        }
+        Value::Null | Value::Object(_) => return Ok(value),
+        other => other.to_string(),
+    };
+    let unclear = |what: &str| Err(unclear(column, &written, what));
+    let local_date = |text: &str| {
+        let advice = format!("a date that is not YYYY-MM-DD; give its form, as in --type {column}=%m/%d/%Y");
+        Err(self::unclear(column, text, &advice))
+    };
+    match kind {
+        _ if input.null.contains(&written) => Ok(Value::Null),
+        Some(CellKind::Text) => Ok(written.into()),
+        Some(_) if written.is_empty() => Ok(Value::Null),
+        Some(CellKind::Number) if value.is_number() => Ok(value),
+        Some(CellKind::Number) => match exact_number(&written) {
+            Some(number) => Ok(number.into()),
+            None => unclear("which is no number that can be kept exactly; mend it, name it in --null"),
+        },
+        Some(CellKind::List) => {
+            let items = written.split(';').map(str::trim).filter(|item| !item.is_empty());
+            items
+                .map(|item| if spelling::is_other_date(item) { local_date(item) } else { Ok(item.into()) })
+                .collect()
+        }
+        Some(CellKind::Date(format)) => match Date::strptime(format, &written) {
+            Ok(date) if date.year() >= 1000 => Ok(date.to_string().into()),
+            Ok(_) => unclear("whose year does not say its century; write it with four digits"),
+            Err(_) if spelling::days(&written).is_some() => Ok(written.into()),
+            Err(_) => unclear(&format!("which is no date of the form {format}; mend it, name it in --null")),
+        },
+        None if input.is_prose(column) => Ok(if value.is_string() { written.into() } else { value }),
+        None if spelling::is_other_date(&written) => local_date(&written),
+        None if spelling::is_other_number(&written) => {
+            unclear("a number with a comma, a unit or spaces; write it as 1234.5")
+        }
+        None if is_named(column, &DATE_WORDS)
+            && !is_named(column, &["by", "id"])
+            && is_counted_date(&written) =>
+        {
+            unclear(&format!(
+                "a spreadsheet's count of days, or another date with no clear form; save the column as dates, give its \
+             form, as in --type {column}=%Y%m%d"
+            ))
+        }
+        None => Ok(if value.is_string() { written.into() } else { value }),
+    }
+}
+
+/// Whether it is a date that has lost its form: days since 1900, seconds since 1970, `20190402` or `4/2019`.
+fn is_counted_date(text: &str) -> bool {
+    let is_count =
+        is_numeral(text) && text.trim_start_matches('-').split('.').next().is_some_and(|it| it.len() > 4);
+    let is_month = text.split_once(['/', '-']).is_some_and(|(a, b)| is_digits(a) && is_digits(b));
+    is_count || (is_month && spelling::days(text).is_none())
+}
