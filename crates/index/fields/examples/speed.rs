@@ -36,7 +36,8 @@ fn main() {
     let origins: Vec<Origin> = (0..ROWS).map(|row| Origin { segment: 0, row }).collect();
     time("merging all rows", || written(|out| FieldsSegment::merge(&[&segment], &origins, out)));
 
-    for restriction in [Restriction::Court(7), Restriction::Filed(Day(9000), Day(11_000))] {
+    let court = Restriction { courts: vec![7], ..Default::default() };
+    for restriction in [court, Restriction { filed: Some((Day(9000), Day(11_000))), ..Default::default() }] {
         let filter = restriction.filter();
         time(&format!("{restriction:?} to a test of one row"), || segment.matcher(&filter));
         time(&format!("{restriction:?} to a bitmap"), || segment.matcher(&filter).rows());

@@ -207,7 +207,7 @@ impl Bench {
 
     fn search(&self, query: &Query) {
         let (store, shape) = (&self.store, self.corpus.shape());
-        let text = Arc::new(tidemark_text::Query::parse(&query.text(), Syntax::Legal).unwrap());
+        let text = Arc::new(tidemark_text::Query::parse(&query.wording.text, Syntax::Legal).unwrap());
         let vector = Arc::new(Vectors::quantize(&query.vector, shape.dense_dims).unwrap());
         let probes = store.assignment().1.values().next_back().map(|codebook| codebook.probes(&vector));
         // A gateway's watermark trails a little.
@@ -219,7 +219,9 @@ impl Bench {
             keyword: Some(KeywordStage { query: text, statistics: Arc::new(prepared.statistics.unwrap()) }),
             dense: Some(DenseStage { vector, probes: probes.into_iter().collect(), exact: false }),
             tokens: Some(Arc::new(Vectors::quantize(&query.tokens, shape.token_dims).unwrap())),
-            filter: Arc::new(query.restriction.map(|restriction| restriction.filter()).unwrap_or_default()),
+            filter: Arc::new(
+                query.restriction.as_ref().map(|restriction| restriction.filter()).unwrap_or_default(),
+            ),
             same_revision: false,
             candidates: 100,
             depth: 30,

@@ -9,7 +9,8 @@ use tidemark_workload::CorpusShape;
 
 use crate::{
     drive::{self, fleet, load},
-    options::{Part, Traffic},
+    kinds,
+    options::{Part, Source, Traffic},
     plan::{Plan, since_epoch},
     record::{Record, Run},
     report::Report,
@@ -21,6 +22,7 @@ const START_DELAY_MS: u64 = 2000;
 const PEAK_STRIDE: f64 = 1.5;
 const PEAK_PRECISION: f64 = 1.05;
 const MAX_PEAK_RUNS: usize = 12;
+const EMPTY: &str = "the cluster is empty; run `tidemark bench load` first";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -37,6 +39,8 @@ enum Command {
         part: Part,
         #[command(flatten)]
         corpus: CorpusShape,
+        #[command(flatten)]
+        source: Source,
         #[command(flatten)]
         connection: ClientOptions,
     },
@@ -64,6 +68,17 @@ enum Command {
         /// Also write the report as JSON
         #[arg(long, value_name = "FILE")]
         json: Option<PathBuf>,
+        #[command(flatten)]
+        source: Source,
+    },
+    /// Report the CPU time and latency of each kind of search, on a loaded cluster that is otherwise idle
+    Kinds {
+        #[command(flatten)]
+        options: kinds::Options,
+        #[command(flatten)]
+        source: Source,
+        #[command(flatten)]
+        connection: ClientOptions,
     },
     /// One index's writers; `run` starts these
     #[command(hide = true)]
@@ -80,14 +95,16 @@ struct RunOptions {
     #[command(flatten)]
     corpus: CorpusShape,
     #[command(flatten)]
+    source: Source,
+    #[command(flatten)]
     connection: ClientOptions,
 }
 
 /// Fails if the run could not be made or an answer was wrong, but not if the cluster was merely slow.
 pub async fn run(args: Args) -> Result<()> {
     match *args.command {
-        Command::Load { part, corpus, connection } => {
-            load::load(&Client::new(&connection)?, corpus, part).await
+        Command::Load { part, corpus, source, connection } => {
+            load::load(&Client::new(&connection)?, &source, corpus, part).await
         }
         Command::Run { part, start_at, record: path, options } => {
             let part = part.unwrap_or(Part::WHOLE);
@@ -95,14 +112,20 @@ pub async fn run(args: Args) -> Result<()> {
             let record = run_part(&options, options.traffic.clone(), part, start_at).await?;
             path.map_or(Ok(()), |path| save(&path, &record))?;
             match part {
-                Part::WHOLE => publish(&report(vec![record]).await?, options.json.as_deref()),
+                Part::WHOLE => {
+                    publish(&report(&options.source, vec![record]).await?, options.json.as_deref())
+                }
                 _ => Ok(()),
             }
         }
         Command::Peak(options) => peak(&options).await,
-        Command::Report { records, json } => {
+        Command::Report { records, json, source } => {
             let records = records.iter().map(|path| Record::read(path)).collect::<Result<_>>()?;
-            publish(&report(records).await?, json.as_deref())
+            publish(&report(&source, records).await?, json.as_deref())
+        }
+        Command::Kinds { options, source, connection } => {
+            let ledger = load::prepare(&Client::new(&connection)?, &source, Part::WHOLE).await?;
+            kinds::run(&connection, source.reopen(ledger.context(EMPTY)?.corpus)?, &options).await
         }
         Command::Fleet(connection) => fleet::serve(Client::new(&connection)?).await,
     }
@@ -115,21 +138,28 @@ async fn run_part(
     start: Option<Timestamp>,
 ) -> Result<Record> {
     let client = Client::new(&options.connection)?;
-    let mut ledger = load::prepare(&client, part).await?;
+    let mut ledger = load::prepare(&client, &options.source, part).await?;
     if ledger.is_none() && part == Part::WHOLE {
-        load::load(&client, options.corpus, part).await?;
-        ledger = load::prepare(&client, part).await?;
+        load::load(&client, &options.source, options.corpus, part).await?;
+        ledger = load::prepare(&client, &options.source, part).await?;
     }
-    let ledger = ledger.context("the cluster is empty; run `tidemark bench load` first")?;
+    let ledger = ledger.context(EMPTY)?;
     let soon = Timestamp(since_epoch().as_millis() as i64).plus_millis(START_DELAY_MS);
-    drive::drive(&options.connection, &ledger, Plan::new(&ledger, traffic, start.unwrap_or(soon))?, part)
-        .await
+    drive::drive(
+        &options.connection,
+        &options.source,
+        &ledger,
+        Plan::new(&ledger, traffic, start.unwrap_or(soon))?,
+        part,
+    )
+    .await
 }
 
-async fn report(records: Vec<Record>) -> Result<Report> {
+async fn report(source: &Source, records: Vec<Record>) -> Result<Report> {
     let run = Run::merge(records)?;
+    let corpus = source.reopen(run.plan.corpus)?;
     eprintln!("Checking the sampled answers against brute force.");
-    Ok(tokio::task::spawn_blocking(move || Report::new(&run)).await?)
+    Ok(tokio::task::spawn_blocking(move || Report::new(&corpus, &run)).await?)
 }
 
 fn publish(report: &Report, json: Option<&Path>) -> Result<()> {
@@ -145,7 +175,8 @@ async fn peak(options: &RunOptions) -> Result<()> {
     let (mut best, mut too_high) = (None, None);
     for _ in 0..MAX_PEAK_RUNS {
         let traffic = Traffic { searches: vec![rate.round().max(1.0) as u32], ..options.traffic.clone() };
-        let report = report(vec![run_part(options, traffic, Part::WHOLE, None).await?]).await?;
+        let report =
+            report(&options.source, vec![run_part(options, traffic, Part::WHOLE, None).await?]).await?;
         if report.verification.violations.total() > 0 {
             return publish(&report, options.json.as_deref());
         }

@@ -38,6 +38,8 @@ pub struct Ledger {
     pub last_run: Range<u64>,
     pub last_writers: u64,
     pub bursts: Vec<Burst>,
+    #[serde(default)]
+    pub mass_sealed: bool,
 }
 
 /// The ledger document's fields, whose values cannot be objects.
@@ -49,7 +51,7 @@ struct Stored {
 
 impl Ledger {
     pub fn new(corpus: CorpusShape) -> Self {
-        Self { corpus, runs: 0, last_run: 0..0, last_writers: 0, bursts: Vec::new() }
+        Self { corpus, runs: 0, last_run: 0..0, last_writers: 0, bursts: Vec::new(), mass_sealed: false }
     }
 
     pub fn with_run(&self, plan: &Plan) -> Self {
@@ -59,7 +61,8 @@ impl Ledger {
             last_run: plan.blocks(),
             last_writers: plan.traffic.writers,
             bursts,
-            ..*self
+            corpus: plan.corpus,
+            mass_sealed: self.mass_sealed || plan.traffic.mass_seal,
         }
     }
 

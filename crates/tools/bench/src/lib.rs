@@ -1,4 +1,4 @@
-//! `tidemark bench`: drives a cluster with the stand-in workload, and checks its answers against brute force.
+//! `tidemark bench`: drives a cluster with a generated workload, and checks its answers against brute force.
 //!
 //! It knows the cluster only through the public API. A run has three steps:
 //!
@@ -8,6 +8,7 @@
 
 mod commands;
 mod drive;
+mod kinds;
 mod latency;
 mod ledger;
 mod options;

@@ -1,11 +1,12 @@
 //! What the user chooses about a run.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, path::PathBuf, str::FromStr};
 
+use anyhow::{Result, ensure};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use tidemark_core::Index;
-use tidemark_workload::QueryShape;
+use tidemark_workload::{Corpus, CorpusShape, QueryShape};
 
 /// All rates are for the whole cluster, however many machines share the work.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
@@ -39,7 +40,22 @@ pub struct Traffic {
     /// This index's fleet falls 60 s behind, then catches up
     #[arg(long, value_name = "INDEX")]
     pub skew: Option<Index>,
-    /// Measured seconds before the burst or the skew
+    /// With --skew: 70% of the searches set a staleness limit, in place of 30%
+    #[arg(long, requires = "skew")]
+    pub doomed: bool,
+    /// With --skew: the new documents of its first 50 s are near-duplicates, and a third of the searches aim at them
+    #[arg(long, requires = "skew")]
+    pub dump: bool,
+    /// With --skew: most searches aim at the load's --near-duplicates, which are all sealed 10 s into it
+    #[arg(long, requires = "skew", conflicts_with = "dump")]
+    pub mass_seal: bool,
+    /// New vectors move to a new region every 10 s, and a third of the searches aim at them
+    #[arg(long, conflicts_with_all = ["dump", "mass_seal"])]
+    pub drift: bool,
+    /// Shell commands that kill a node and, 25 s later, start it again
+    #[arg(long, num_args = 2, value_names = ["KILL", "START"])]
+    pub loss: Vec<String>,
+    /// Measured seconds before the burst, the skew, the drift or the loss
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     pub calm: u32,
     /// Answers of each of five kinds to check against brute force
@@ -47,6 +63,31 @@ pub struct Traffic {
     pub checks: u32,
     #[command(flatten)]
     pub queries: QueryShape,
+}
+
+/// Where this machine has the real text, if any.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, clap::Args)]
+#[command(next_help_heading = "Corpus")]
+pub struct Source {
+    /// Use the real-text workload, from the folder that benchmarks/opinions.py makes
+    #[arg(long, value_name = "FOLDER", env = "TIDEMARK_OPINIONS")]
+    opinions: Option<PathBuf>,
+}
+
+impl Source {
+    pub fn open(&self, shape: CorpusShape) -> Result<Corpus> {
+        Ok(Corpus::open(shape, self.opinions.as_deref())?)
+    }
+
+    /// The generator of a corpus that a cluster already holds.
+    pub fn reopen(&self, loaded: CorpusShape) -> Result<Corpus> {
+        let corpus = Corpus::open(loaded, loaded.opinions.and(self.opinions.as_deref()))?;
+        ensure!(
+            *corpus.shape() == loaded,
+            "the corpus is real text; give --opinions the folder that it came from"
+        );
+        Ok(corpus)
+    }
 }
 
 /// One machine's share of the work: the `number`th of `count`, from 1.

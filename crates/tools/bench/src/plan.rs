@@ -1,6 +1,7 @@
 //! A run's timetable. Every process works out the same one from the options, the ledger and the start time.
 
 use std::{
+    num::NonZeroU64,
     ops::Range,
     time::{Duration, Instant, SystemTime},
 };
@@ -23,6 +24,11 @@ pub const SEARCH_GOAL_MS: f64 = 200.0;
 pub const STALENESS_LIMIT_MS: u64 = 5000;
 const BURST_SECONDS: Seconds = 15.0;
 const SKEW_SECONDS: Seconds = 60.0;
+const DUMP_SECONDS: Seconds = 50.0;
+pub const LOSS_SECONDS: Seconds = 25.0;
+pub const MASS_SEAL_INDEX: Index = Index::Keyword;
+/// How far into the skew the mass seal comes.
+const MASS_SEAL_AFTER: Seconds = 10.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -32,12 +38,15 @@ pub struct Plan {
     /// Earlier runs delivered all the blocks before this one.
     pub first_block: u64,
     pub earlier_bursts: Vec<Burst>,
+    /// An earlier run sealed the load's near-duplicates.
+    pub mass_sealed: bool,
 }
 
 impl Plan {
     pub fn new(ledger: &Ledger, traffic: Traffic, start: Timestamp) -> Result<Self> {
         let (first_block, earlier_bursts) = (ledger.last_run.end, ledger.bursts.clone());
-        let plan = Self { corpus: ledger.corpus, traffic, start, first_block, earlier_bursts };
+        let Ledger { corpus, mass_sealed, .. } = *ledger;
+        let mut plan = Self { corpus, traffic, start, first_block, earlier_bursts, mass_sealed };
         ensure!(
             plan.traffic.searches.len() == 1 || plan.traffic.seconds.is_multiple_of(WINDOW_SECONDS),
             "with several rates, --seconds must be a multiple of {WINDOW_SECONDS}"
@@ -46,7 +55,30 @@ impl Plan {
             let needed = during.end - plan.measured().start;
             ensure!(during.end < plan.measured().end, "the burst or skew needs --seconds above {needed}");
         }
+        let block_after = |seconds| plan.first_block_from(plan.upset_time() + seconds);
+        let (upset, dump_end) = (block_after(0.0), block_after(DUMP_SECONDS));
+        if plan.traffic.dump {
+            ensure!(corpus.dump.is_none(), "this cluster has had its dump; load a new one");
+            plan.corpus.dump = Some((upset, dump_end));
+        }
+        if plan.traffic.drift && corpus.drift_events.is_none() {
+            plan.corpus.drift_from = upset;
+            plan.corpus.drift_events = NonZeroU64::new((plan.traffic.writes * WINDOW_SECONDS).into());
+        }
+        ensure!(
+            !plan.traffic.mass_seal || (corpus.near_duplicates > 0 && !mass_sealed),
+            "a mass seal needs a new cluster, loaded with --near-duplicates"
+        );
         Ok(plan)
+    }
+
+    /// When the calm ends.
+    pub fn upset_time(&self) -> Seconds {
+        self.measured().start + f64::from(self.traffic.calm)
+    }
+
+    pub fn mass_seal_time(&self) -> Option<Seconds> {
+        self.traffic.mass_seal.then(|| self.upset_time() + MASS_SEAL_AFTER)
     }
 
     /// The part of the warm-up that shows what writes cost without searches.
@@ -84,7 +116,7 @@ impl Plan {
 
     /// The index with a burst or a skew, and when.
     pub fn disturbance(&self) -> Option<(Index, Range<Seconds>)> {
-        let start = self.measured().start + f64::from(self.traffic.calm);
+        let start = self.upset_time();
         let burst = self.traffic.burst.map(|index| (index, start..start + BURST_SECONDS));
         burst.or(self.traffic.skew.map(|index| (index, start..start + SKEW_SECONDS)))
     }

@@ -6,16 +6,17 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_api::{SearchResponse, Stages};
 use tidemark_core::{Commit, PerIndex};
-use tidemark_workload::Block;
+use tidemark_workload::{Block, QueryKind};
 
 use crate::{
+    drive::usage::CpuTime,
     latency::Latency,
     options::Part,
     plan::{Plan, SEARCH_GOAL_MS, Seconds},
     requests::Question,
 };
 
-pub const RECORD_VERSION: u32 = 1;
+pub const RECORD_VERSION: u32 = 2;
 /// Enough to start looking for the cause.
 const EXAMPLES_KEPT: usize = 3;
 
@@ -28,6 +29,7 @@ pub struct Record {
     pub searches: Searches,
     /// One a second, in the first part alone.
     pub snapshots: Vec<Snapshot>,
+    pub mass_seals: Vec<MassSeal>,
 }
 
 impl Record {
@@ -54,17 +56,24 @@ pub struct Run {
     pub plan: Plan,
     pub batches: PerIndex<Vec<Batch>>,
     pub searches: Vec<Searches>,
+    /// The most that the parts' clocks can have differed by, if their writes show it.
+    pub clock_difference: Option<Seconds>,
     pub snapshots: Vec<Snapshot>,
+    pub mass_seals: Vec<MassSeal>,
 }
 
 impl Run {
+    pub fn new(plan: Plan) -> Self {
+        let (batches, searches, snapshots, mass_seals) = Default::default();
+        Self { plan, batches, searches, snapshots, mass_seals, clock_difference: None }
+    }
+
     pub fn merge(mut records: Vec<Record>) -> Result<Self> {
         records.sort_by_key(|record| record.part.number);
         let plan = records.first().context("there are no records")?.plan.clone();
         let count = records[0].part.count;
         ensure!(records.len() == count as usize, "the run had {count} parts, not {}", records.len());
-        let mut run =
-            Self { plan, batches: PerIndex::default(), searches: Vec::new(), snapshots: Vec::new() };
+        let mut run = Self { clock_difference: clock_difference(&records), ..Self::new(plan) };
         for (number, mut record) in (1..).zip(records) {
             ensure!(record.part == Part { number, count }, "part {number}/{count} is missing");
             ensure!(record.plan == run.plan, "part {number} had other options or another start than part 1");
@@ -73,9 +82,40 @@ impl Run {
             }
             run.searches.push(record.searches);
             run.snapshots.extend(record.snapshots);
+            run.mass_seals.extend(record.mass_seals);
         }
         Ok(run)
     }
+}
+
+/// A batch is stamped between its sending and its answer, which bounds the lead of its writer's clock over the
+/// cluster's. The cluster's clock may itself be set, so only batches of one index and one second are compared.
+fn clock_difference(records: &[Record]) -> Option<Seconds> {
+    let mut leads = BTreeMap::<_, BTreeMap<u32, (Seconds, Seconds)>>::new();
+    for record in records {
+        for (index, batches) in record.batches.iter() {
+            for batch in batches {
+                let parts = leads.entry((index, batch.commit_time as i64)).or_default();
+                let (least, most) = parts.entry(record.part.number).or_insert((f64::MIN, f64::MAX));
+                *least = least.max(batch.sent - batch.commit_time);
+                *most = most.min(batch.acknowledged - batch.commit_time);
+            }
+        }
+    }
+    let complete = leads.values().filter(|parts| parts.len() == records.len());
+    let spread = |parts: &BTreeMap<u32, (Seconds, Seconds)>| {
+        let (least, most) =
+            parts.values().fold((f64::MAX, f64::MIN), |all, it| (all.0.min(it.0), all.1.max(it.1)));
+        most - least
+    };
+    complete.map(spread).reduce(f64::min)
+}
+
+/// One batch of a mass seal: the near-duplicates after the last batch's, through this one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct MassSeal {
+    pub through_document: u64,
+    pub commit: Commit,
 }
 
 /// An acknowledged write of `blocks` blocks of one writer, from `first` on.
@@ -102,6 +142,7 @@ pub struct Searches {
     /// For each measured second, by when the searches were due.
     #[serde(default)]
     pub seconds: Vec<Tally>,
+    pub kinds: BTreeMap<QueryKind, Latency>,
     /// The pages of slow readers, who come on top of the rate.
     pub pages: Latency,
     /// How late the generator sent its searches. It is part of their latency.
@@ -170,10 +211,8 @@ pub struct Snapshot {
     pub disk_bytes: u64,
     pub resident_bytes: u64,
     pub anonymous_bytes: u64,
-    /// CPU time since the first snapshot, on all nodes, by kind of work.
-    pub work_seconds: BTreeMap<String, f64>,
-    /// The same for the rest of the CPU time, by role.
-    pub other_seconds: BTreeMap<String, f64>,
+    /// Since the first snapshot.
+    pub cpu: CpuTime,
 }
 
 /// Counts of what went wrong, by kind.

@@ -1,10 +1,10 @@
 //! The generator's events and queries as requests.
 
 use serde::{Deserialize, Serialize};
-use tidemark_api::{Fields, Op, SearchFilter, SearchRequest, Session, Tokens, Vector};
-use tidemark_core::{Index, Revision};
+use tidemark_api::{Fields, Op, SearchFilter, SearchRequest, Session, Syntax, Tokens, Vector};
+use tidemark_core::Index;
 use tidemark_workload::{
-    Block, Corpus, CorpusShape, EventKind, Form, Query, QueryShape, Version, document_id,
+    Block, Corpus, CorpusShape, EventKind, Query, QueryShape, Version, Wording, document_id,
 };
 
 pub const CANDIDATES: usize = SearchRequest::DEFAULT_CANDIDATES as usize;
@@ -59,10 +59,7 @@ pub enum Kind {
     Dense,
     DenseFiltered,
     /// Made from a document that has just been written.
-    DenseFresh {
-        document: u64,
-        revision: Revision,
-    },
+    DenseFresh,
 }
 
 /// Enough to make a search again.
@@ -70,44 +67,54 @@ pub enum Kind {
 pub struct Question {
     pub kind: Kind,
     pub number: u64,
+    /// The document that it aims at, if it is not one of the workload's own.
+    pub about: Option<Version>,
 }
 
 impl Question {
-    pub fn query(self, corpus: &Corpus, shape: &QueryShape) -> Query {
-        let dense = |query| Query { form: Form::AnyWord, snippets: false, ..query };
-        let unfiltered = |query| Query { restriction: None, ..dense(query) };
-        match self.kind {
-            Kind::Pipeline | Kind::Keyword => corpus.query(shape, self.number),
-            Kind::Dense => unfiltered(corpus.query(shape, self.number)),
-            Kind::DenseFiltered => {
-                let mut queries = (self.number..).map(|number| corpus.query(shape, number));
-                dense(queries.find(|query| query.restriction.is_some()).expect("a fifth have a filter"))
-            }
-            Kind::DenseFresh { document, revision } => {
-                unfiltered(corpus.query_about(shape, self.number, Version { document, revision }))
-            }
-        }
+    pub fn new(kind: Kind, number: u64) -> Self {
+        Self { kind, number, about: None }
     }
 
-    pub fn has_text(self) -> bool {
-        matches!(self.kind, Kind::Pipeline | Kind::Keyword)
+    pub fn query(self, corpus: &Corpus, shape: &QueryShape) -> Query {
+        let numbered = |number| match self.about {
+            Some(version) => corpus.query_about(shape, number, version),
+            None => corpus.query(shape, number),
+        };
+        // Words that require nothing of the dense stage are left out. The others must be sent.
+        let dense = |query: Query| {
+            let wording = if query.wording.required.is_empty() { Wording::default() } else { query.wording };
+            Query { wording, snippets: false, ..query }
+        };
+        match self.kind {
+            Kind::Pipeline | Kind::Keyword => numbered(self.number),
+            Kind::Dense | Kind::DenseFresh => Query { restriction: None, ..dense(numbered(self.number)) },
+            Kind::DenseFiltered => {
+                let mut queries = (self.number..).map(numbered);
+                dense(queries.find(|query| query.restriction.is_some()).expect("a fifth have a filter"))
+            }
+        }
     }
 
     pub fn has_vector(self) -> bool {
         self.kind != Kind::Keyword
     }
 
-    pub fn request(self, corpus: &Corpus, shape: &QueryShape) -> SearchRequest {
+    pub fn request(self, corpus: &Corpus, shape: &QueryShape) -> (Query, SearchRequest) {
         let query = self.query(corpus, shape);
-        let pipeline = self.kind == Kind::Pipeline;
-        SearchRequest {
-            text: self.has_text().then(|| query.text()),
-            vector: self.has_vector().then_some(Vector(query.vector)),
-            tokens: pipeline.then(|| Tokens::new(query.tokens, corpus.shape().token_dims)),
-            filter: query.restriction.map(|restriction| SearchFilter(restriction.filter())),
-            limit: (!pipeline).then_some(CANDIDATES as u64),
+        let (pipeline, text) = (self.kind == Kind::Pipeline, &query.wording.text);
+        let stages = u64::from(!text.is_empty()) + u64::from(self.has_vector());
+        let request = SearchRequest {
+            text: (!text.is_empty()).then(|| text.clone()),
+            syntax: query.wording.is_plain.then_some(Syntax::Plain),
+            vector: self.has_vector().then(|| Vector(query.vector.clone())),
+            tokens: pipeline.then(|| Tokens::new(query.tokens.clone(), corpus.shape().token_dims)),
+            filter: query.restriction.as_ref().map(|restriction| SearchFilter(restriction.filter())),
+            limit: (!pipeline).then_some(stages * CANDIDATES as u64),
+            candidates: (!pipeline).then_some(CANDIDATES as u64),
             snippets: query.snippets,
             ..Default::default()
-        }
+        };
+        (query, request)
     }
 }

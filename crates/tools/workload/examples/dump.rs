@@ -14,6 +14,7 @@
 //! | 5, 6, 7 | where it ends in `text.utf8`, `words.u32` and `tokens.f32` | the same |
 
 use std::{
+    collections::HashMap,
     error::Error,
     fs::{self, File},
     io::{self, BufWriter, Write},
@@ -22,9 +23,7 @@ use std::{
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidemark_workload::{
-    Block, Corpus, CorpusShape, EventKind, Query, QueryShape, Restriction, Version, Word, spell,
-};
+use tidemark_workload::{Block, Corpus, CorpusShape, EventKind, Query, QueryShape, Restriction, Version};
 
 const FORMAT_VERSION: u32 = 1;
 const ANY: i64 = -1;
@@ -48,7 +47,9 @@ impl<const WIDTH: usize> Column<WIDTH> {
     }
 }
 
-struct Table {
+struct Table<'a> {
+    /// Each word's number, which both tables share.
+    numbers: &'a mut HashMap<String, u32>,
     rows: Column<8>,
     text: Column<1>,
     words: Column<4>,
@@ -56,10 +57,11 @@ struct Table {
     tokens: Column<4>,
 }
 
-impl Table {
-    fn create(folder: &Path) -> io::Result<Self> {
+impl<'a> Table<'a> {
+    fn create(folder: &Path, numbers: &'a mut HashMap<String, u32>) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         Ok(Self {
+            numbers,
             rows: Column::create(folder, "rows.i64")?,
             text: Column::create(folder, "text.utf8")?,
             words: Column::create(folder, "words.u32")?,
@@ -68,10 +70,15 @@ impl Table {
         })
     }
 
-    fn push(&mut self, head: [i64; 5], words: &[Word], vector: &[f32], tokens: &[f32]) -> io::Result<()> {
+    fn push(&mut self, head: [i64; 5], text: &str, vector: &[f32], tokens: &[f32]) -> io::Result<()> {
+        let number = |word| {
+            let next = self.numbers.len() as u32;
+            *self.numbers.entry(word).or_insert(next)
+        };
+        let words: Vec<u32> = tidemark_text::words(text).into_iter().map(number).collect();
         let ends = [
-            self.text.extend(spell(words).as_bytes(), u8::to_le_bytes)?,
-            self.words.extend(words, u32::to_le_bytes)?,
+            self.text.extend(text.as_bytes(), u8::to_le_bytes)?,
+            self.words.extend(&words, u32::to_le_bytes)?,
             self.tokens.extend(tokens, f32::to_le_bytes)?,
         ];
         self.vectors.extend(vector, f32::to_le_bytes)?;
@@ -93,7 +100,7 @@ fn dump_documents(mut table: Table, corpus: &Corpus, changes: usize) -> io::Resu
         let fields = corpus.fields(version);
         let day = fields.filed.0.into();
         let head = [version.document as i64, deleted.into(), fields.court.into(), day, day];
-        table.push(head, &corpus.words(version), &corpus.vector(version), &corpus.tokens(version))?;
+        table.push(head, &corpus.text(version), &corpus.vector(version), &corpus.tokens(version))?;
     }
     table.finish()
 }
@@ -103,12 +110,15 @@ fn dump_searches(mut table: Table, corpus: &Corpus, searches: usize) -> io::Resu
     for _ in 0..searches {
         let number = Query::draw_number(random);
         let query = corpus.query(&QueryShape::default(), number);
-        let (court, first, last) = match query.restriction {
-            None => (ANY, ANY, ANY),
-            Some(Restriction::Court(court)) => (court.into(), ANY, ANY),
-            Some(Restriction::Filed(first, last)) => (ANY, first.0.into(), last.0.into()),
-        };
-        table.push([number as i64, 0, court, first, last], &query.words, &query.vector, &query.tokens)?;
+        let Restriction { courts, filed, .. } = query.restriction.unwrap_or_default();
+        let court = courts.first().map_or(ANY, |&court| court.into());
+        let (first, last) = filed.map_or((ANY, ANY), |(first, last)| (first.0.into(), last.0.into()));
+        table.push(
+            [number as i64, 0, court, first, last],
+            &query.wording.text,
+            &query.vector,
+            &query.tokens,
+        )?;
     }
     table.finish()
 }
@@ -120,9 +130,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (folder, shape) =
         (Path::new(folder), CorpusShape { documents: documents.parse()?, ..Default::default() });
-    let corpus = Corpus::new(shape);
-    dump_documents(Table::create(&folder.join("documents"))?, &corpus, changes.parse()?)?;
-    dump_searches(Table::create(&folder.join("searches"))?, &corpus, searches.parse()?)?;
+    let (corpus, numbers) = (Corpus::new(shape), &mut HashMap::new());
+    dump_documents(Table::create(&folder.join("documents"), numbers)?, &corpus, changes.parse()?)?;
+    dump_searches(Table::create(&folder.join("searches"), numbers)?, &corpus, searches.parse()?)?;
     let description = format!(r#"{{"version": {FORMAT_VERSION}, "documents": {}}}"#, shape.documents);
     Ok(fs::write(folder.join("dump.json"), description)?)
 }

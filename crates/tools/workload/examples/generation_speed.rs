@@ -14,7 +14,6 @@ fn time<T>(name: &str, make: impl Fn(u64) -> T) {
 
 fn main() {
     let corpus = Corpus::new(CorpusShape::default());
-    time("words", |number| corpus.words(Version::loaded(number)));
     time("text", |number| corpus.text(Version::loaded(number)));
     time("fields", |number| corpus.fields(Version::loaded(number)).json());
     time("vector", |number| corpus.vector(Version::loaded(number)));

@@ -31,11 +31,14 @@ pub struct Fields {
     /// 0 is the busiest.
     pub court: u32,
     pub filed: Day,
+    /// The opinion that real text is from.
+    pub case: Option<u32>,
 }
 
 impl Fields {
     pub fn json(&self) -> String {
-        format!(r#"{{"court":"{}","filed":"{}"}}"#, court_name(self.court), self.filed)
+        let case = self.case.map_or(String::new(), |case| format!(r#""case":"{}","#, case_name(case)));
+        format!(r#"{{{case}"court":"{}","filed":"{}"}}"#, court_name(self.court), self.filed)
     }
 }
 
@@ -43,27 +46,35 @@ fn court_name(court: u32) -> String {
     format!("c{court}")
 }
 
-/// A search's filter.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Restriction {
-    Court(u32),
+fn case_name(case: u32) -> String {
+    format!("o{case}")
+}
+
+/// A search's filter. All of its parts must match.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Restriction {
+    /// Any court will do if there are none.
+    pub courts: Vec<u32>,
     /// Both ends are included.
-    Filed(Day, Day),
+    pub filed: Option<(Day, Day)>,
+    pub case: Option<u32>,
 }
 
 impl Restriction {
-    pub fn admits(self, fields: Fields) -> bool {
-        match self {
-            Self::Court(court) => fields.court == court,
-            Self::Filed(first, last) => (first..=last).contains(&fields.filed),
-        }
+    pub fn admits(&self, fields: Fields) -> bool {
+        (self.courts.is_empty() || self.courts.contains(&fields.court))
+            && self.filed.is_none_or(|(first, last)| (first..=last).contains(&fields.filed))
+            && self.case.is_none_or(|case| fields.case == Some(case))
     }
 
-    pub fn filter(self) -> Filter {
+    pub fn filter(&self) -> Filter {
         let end = |day: Day| Bound::Included(Scalar::Text(day.to_string()));
-        Filter(vec![match self {
-            Self::Court(court) => ("court".into(), Condition::AnyOf(vec![Scalar::Text(court_name(court))])),
-            Self::Filed(first, last) => ("filed".into(), Condition::Range(end(first), end(last))),
-        }])
+        let courts = self.courts.iter().map(|&court| Scalar::Text(court_name(court)));
+        let parts = [
+            ("case", self.case.map(|case| Condition::AnyOf(vec![Scalar::Text(case_name(case))]))),
+            ("court", (!self.courts.is_empty()).then(|| Condition::AnyOf(courts.collect()))),
+            ("filed", self.filed.map(|(first, last)| Condition::Range(end(first), end(last)))),
+        ];
+        Filter(parts.into_iter().filter_map(|(name, condition)| Some((name.into(), condition?))).collect())
     }
 }

@@ -1,7 +1,8 @@
-//! The stand-in workload's documents, changes and searches, generated from a seed.
+//! The benchmark workloads' documents, changes and searches, generated from a seed.
 //!
-//! Everything is a pure function of the shape and a number, so writers and checkers on different machines
-//! agree without talking.
+//! The stand-in makes up its words and topics. The real-text workload cuts windows from court opinions. In both,
+//! everything is a pure function of the shape and a number, so writers and checkers on different machines agree
+//! without talking.
 //!
 //! ```
 //! use tidemark_workload::{Corpus, CorpusShape, QueryShape, Version};
@@ -16,17 +17,22 @@
 mod corpus;
 mod events;
 mod fields;
+mod opinions;
 mod query;
 mod random;
 mod shape;
-mod words;
+mod stand_in;
+mod version;
+mod wording;
 
-pub use corpus::{Corpus, Version, document_id, document_number};
+pub use corpus::Corpus;
 pub use events::{BURST_FACTOR, Block, EVENTS_PER_BLOCK, Event, EventKind};
 pub use fields::{Day, Fields, Restriction};
-pub use query::{Form, Query};
-pub use shape::{CorpusShape, QueryShape};
-pub use words::{VOCABULARY, Word, spell};
+pub use query::Query;
+pub use shape::{CorpusShape, QueryKind, QueryShape};
+pub use stand_in::spell;
+pub use version::{Version, document_id, document_number};
+pub use wording::{Chain, Reach, Term, Wording};
 
 #[cfg(test)]
 mod tests;

@@ -1,30 +1,20 @@
-//! Searches, each made from one document.
+//! Searches, and the options that both workloads give them.
 
-use rand::{Rng, seq::IndexedRandom};
+use rand::Rng;
 
 use crate::{
-    Corpus, Day, QueryShape, Restriction, Version, Word,
+    Corpus, Day, QueryKind, QueryShape, Restriction, Version, Wording,
+    corpus::Source,
     fields::DAYS,
-    random::{Random, Stream, blur, zipf},
-    spell,
+    random::{Random, Stream, zipf},
 };
 
 const DISTINCT_QUERIES: u64 = 10_000_000;
-const MAX_DISTANCE: usize = 10;
-
-/// What a query asks of its words.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Form {
-    AnyWord,
-    Phrase,
-    /// Two words, at most this far apart.
-    Near(usize),
-}
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Query {
-    pub words: Vec<Word>,
-    pub form: Form,
+    pub kind: QueryKind,
+    pub wording: Wording,
     pub vector: Vec<f32>,
     /// Row after row.
     pub tokens: Vec<f32>,
@@ -33,90 +23,82 @@ pub struct Query {
 }
 
 impl Query {
+    pub(crate) fn new(kind: QueryKind, wording: Wording, vector: Vec<f32>, tokens: Vec<f32>) -> Self {
+        Self { kind, wording, vector, tokens, restriction: None, snippets: false }
+    }
+
     /// The number of the next query that a user sends. Some are far more popular than others.
     pub fn draw_number(random: &mut impl Rng) -> u64 {
         zipf(random, DISTINCT_QUERIES, 0.7)
     }
-
-    pub fn text(&self) -> String {
-        match self.form {
-            Form::AnyWord => spell(&self.words),
-            Form::Phrase => format!("\"{}\"", spell(&self.words)),
-            Form::Near(distance) => {
-                format!("{} /{distance} {}", spell(&self.words[..1]), spell(&self.words[1..]))
-            }
-        }
-    }
-
-    /// Whether a text has what the query requires of every hit. Plain words require nothing.
-    pub fn admits(&self, text: &[Word]) -> bool {
-        let places = |word: Word| (0..text.len()).filter(move |&place| text[place] == word);
-        match self.form {
-            Form::AnyWord => true,
-            Form::Phrase => text.windows(self.words.len()).any(|window| window == self.words),
-            Form::Near(distance) => places(self.words[0]).any(|first| {
-                places(self.words[1]).any(|second| (1..=distance).contains(&first.abs_diff(second)))
-            }),
-        }
-    }
 }
 
 impl Corpus {
-    /// Query `number`, made from a random document of the load.
+    /// Query `number`: made from a random document of the stand-in's load, or from an opinion that is held out.
     pub fn query(&self, shape: &QueryShape, number: u64) -> Query {
-        let document =
-            Stream::Query.open(self.shape().seed, number, 0).random_range(0..self.shape().documents);
-        self.query_about(shape, number, Version::loaded(document))
+        self.make_query(shape, number, None)
     }
 
     pub fn query_about(&self, shape: &QueryShape, number: u64, source: Version) -> Query {
-        let random = &mut Stream::Query.open(self.shape().seed, number, 1);
-        let (form, words) = choose_words(random, shape, &self.words(source));
-        let mut vector = self.vector(source);
-        blur(random, &mut vector, 0.5);
+        self.make_query(shape, number, Some(source))
+    }
+
+    fn make_query(&self, shape: &QueryShape, number: u64, about: Option<Version>) -> Query {
+        let stream = |purpose| Stream::Query.open(self.shape().seed, number, purpose);
+        let any_document = Version::loaded(stream(0).random_range(0..self.shape().documents));
+        let random = &mut stream(1);
+        let (query, snippets) = match &self.source {
+            Source::StandIn(source) => (source.query(random, shape, about.unwrap_or(any_document)), 0.0),
+            Source::Opinions(source) => (source.query(random, shape, about), 0.5),
+        };
         Query {
-            form,
-            vector,
-            tokens: self.token_vectors(random, &words, shape.query_tokens as usize),
-            words,
-            restriction: self.choose_restriction(random, shape),
-            snippets: random.random_bool(shape.snippets),
+            restriction: self.choose_restriction(random, shape, any_document),
+            snippets: random.random_bool(shape.snippets.unwrap_or(snippets)),
+            ..query
         }
     }
 
-    /// A filter has nothing to do with the query's document, which is the hard case for a dense index.
-    fn choose_restriction(&self, random: &mut Random, shape: &QueryShape) -> Option<Restriction> {
+    /// A filter has nothing to do with the query's words, which is the hard case for a dense index.
+    fn choose_restriction(
+        &self,
+        random: &mut Random,
+        shape: &QueryShape,
+        any: Version,
+    ) -> Option<Restriction> {
+        let mut restriction = Restriction::default();
         if let Some(share) = shape.selectivity {
             let start = random.random::<f64>() * (1.0 - share);
             let (first, end) = (Day::at_share(start), Day::at_share(start + share));
-            return Some(Restriction::Filed(first, Day(end.0.saturating_sub(1)).max(first)));
+            restriction.filed = Some((first, Day(end.0.saturating_sub(1)).max(first)));
+            return Some(restriction);
         }
-        match random.random_range(0..100) {
-            0..15 => Some(Restriction::Court(self.courts.draw(random))),
-            15..20 => {
-                let days = random.random_range(1..=10) * 365;
-                let first = random.random_range(0..=DAYS - days);
-                Some(Restriction::Filed(Day(first), Day(first + days - 1)))
+        match (&self.source, random.random_range(0..100)) {
+            (Source::StandIn(_), 0..15) => restriction.courts = vec![self.courts.draw(random)],
+            (Source::Opinions(_), 0..15) => restriction.courts = self.some_courts(random),
+            (Source::StandIn(_), 15..20) | (Source::Opinions(_), 15..30) => {
+                restriction.filed = Some(some_years(random))
             }
-            _ => None,
+            (Source::Opinions(_), 30..40) => {
+                restriction.courts = self.some_courts(random);
+                restriction.filed = Some(some_years(random));
+            }
+            (Source::Opinions(_), 40..45) => restriction.case = self.fields(any).case,
+            _ => return None,
         }
+        Some(restriction)
+    }
+
+    fn some_courts(&self, random: &mut Random) -> Vec<u32> {
+        let mut courts: Vec<u32> =
+            (0..random.random_range(1..=3)).map(|_| self.courts.draw(random)).collect();
+        courts.sort_unstable();
+        courts.dedup();
+        courts
     }
 }
 
-fn choose_words(random: &mut Random, shape: &QueryShape, text: &[Word]) -> (Form, Vec<Word>) {
-    let choice: f64 = random.random();
-    if choice < shape.phrases {
-        let length = random.random_range(2..=4).min(text.len());
-        let start = random.random_range(0..=text.len() - length);
-        return (Form::Phrase, text[start..start + length].to_vec());
-    }
-    if choice < shape.phrases + shape.proximity {
-        let distance = random.random_range(2..=MAX_DISTANCE);
-        let gap = random.random_range(1..=distance.min(text.len() - 1));
-        let start = random.random_range(0..text.len() - gap);
-        return (Form::Near(distance), vec![text[start], text[start + gap]]);
-    }
-    let usual = if random.random_bool(0.9) { 2..=8 } else { 9..=24 };
-    let count = shape.query_words.unwrap_or(random.random_range(usual));
-    (Form::AnyWord, (0..count).filter_map(|_| text.choose(random).copied()).collect())
+fn some_years(random: &mut Random) -> (Day, Day) {
+    let days = random.random_range(1..=10) * 365;
+    let first = random.random_range(0..=DAYS - days);
+    (Day(first), Day(first + days - 1))
 }

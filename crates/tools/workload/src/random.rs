@@ -20,6 +20,8 @@ pub(crate) enum Stream {
     Tokens,
     Event,
     Query,
+    Window,
+    Drift,
 }
 
 impl Stream {
@@ -102,7 +104,7 @@ pub(crate) fn blur(random: &mut Random, vector: &mut [f32], weight: f32) {
     normalize(vector);
 }
 
-fn normalize(vector: &mut [f32]) {
+pub(crate) fn normalize(vector: &mut [f32]) {
     // Eight sums side by side vectorise.
     let mut sums = [0.0_f32; 8];
     let (lanes, rest) = vector.as_chunks::<8>();
@@ -111,4 +113,12 @@ fn normalize(vector: &mut [f32]) {
     }
     let scale = sums.iter().sum::<f32>().sqrt().recip();
     vector.iter_mut().for_each(|value| *value *= scale);
+}
+
+/// Makes a near-duplicate: replaces one word in forty.
+pub(crate) fn vary<T>(random: &mut Random, words: &mut [T], mut any_word: impl FnMut(&mut Random) -> T) {
+    for _ in 0..words.len().div_ceil(40) {
+        let place = random.random_range(0..words.len());
+        words[place] = any_word(random);
+    }
 }

@@ -22,6 +22,10 @@ fn dot(a: &[f32], b: &[f32]) -> f64 {
     a.iter().zip(b).map(|(a, b)| f64::from(a * b)).sum()
 }
 
+fn words(corpus: &Corpus, version: Version) -> Vec<String> {
+    corpus.text(version).split(' ').map(String::from).collect()
+}
+
 fn loaded() -> impl Iterator<Item = Version> {
     (0..DOCUMENTS).map(Version::loaded)
 }
@@ -31,7 +35,7 @@ fn loaded() -> impl Iterator<Item = Version> {
 fn content_is_the_same_in_every_build() {
     let corpus = Corpus::new(small());
     let version = Block(9).events(corpus.shape(), false).nth(2).unwrap().version;
-    let (words, fields) = (spell(&corpus.words(version)[..4]), corpus.fields(version).json());
+    let (words, fields) = (words(&corpus, version)[..4].join(" "), corpus.fields(version).json());
     let (vector, token) = (corpus.vector(version)[0], corpus.tokens(version)[0]);
     assert_eq!(
         format!("{} {words} {fields} {vector:.4} {token:.4}", version.document),
@@ -42,23 +46,17 @@ fn content_is_the_same_in_every_build() {
 #[test]
 fn documents_have_the_stated_distributions() {
     let corpus = Corpus::new(small());
-    let texts: Vec<Vec<Word>> = loaded().map(|version| corpus.words(version)).collect();
+    let texts: Vec<Vec<String>> = loaded().map(|version| words(&corpus, version)).collect();
     assert!(texts.iter().all(|text| (10..=1000).contains(&text.len())));
     assert_near(share(&texts, |text| text.len() < 80), 0.5);
     // The harmonic sums of a million and of 200 ranks are 14.39 and 5.88.
-    assert_near(share(texts.iter().flatten(), |&word| word == 0), 0.55 / 0.9 / 14.39);
+    assert_near(share(texts.iter().flatten(), |word| *word == spell(&[0])), 0.55 / 0.9 / 14.39);
     assert_near(share(loaded(), |version| corpus.fields(version).court == 0), 1.0 / 5.88);
     for (version, text) in loaded().zip(&texts).take(200) {
         let (vector, tokens) = (corpus.vector(version), corpus.tokens(version));
         assert_eq!(tokens.len(), (text.len() / 6).clamp(4, 32) * 32);
         assert!(tokens.chunks(32).chain([&vector[..]]).all(|row| (dot(row, row) - 1.0).abs() < 1e-4));
     }
-}
-
-#[test]
-fn no_two_words_are_spelt_alike() {
-    let all = spell(&(0..VOCABULARY).collect::<Vec<_>>());
-    assert_eq!(all.split(' ').collect::<HashSet<_>>().len(), VOCABULARY as usize);
 }
 
 #[test]
@@ -79,9 +77,15 @@ fn queries_have_the_stated_mix() {
     let corpus = Corpus::new(small());
     let queries: Vec<Query> =
         (0..20_000).map(|number| corpus.query(&QueryShape::default(), number)).collect();
-    assert_near(share(&queries, |query| query.words.len() > 8), 0.1);
-    assert_near(share(&queries, |query| matches!(query.restriction, Some(Restriction::Court(_)))), 0.15);
-    assert_near(share(&queries, |query| matches!(query.restriction, Some(Restriction::Filed(..)))), 0.05);
+    assert_near(share(&queries, |query| query.wording.optional.len() > 8), 0.1);
+    assert_near(
+        share(&queries, |query| query.restriction.as_ref().is_some_and(|it| it.courts.len() == 1)),
+        0.15,
+    );
+    assert_near(
+        share(&queries, |query| query.restriction.as_ref().is_some_and(|it| it.filed.is_some())),
+        0.05,
+    );
 }
 
 #[test]
@@ -90,9 +94,13 @@ fn other_query_shapes_are_as_asked() {
     let shape = QueryShape { selectivity: Some(0.1), phrases: 0.5, proximity: 0.5, ..QueryShape::default() };
     for (number, source) in (0..10).zip(loaded()) {
         let query = corpus.query_about(&shape, number, source);
-        assert!(query.admits(&corpus.words(source)) && !query.admits(&query.words[..1]));
+        let parsed = tidemark_text::Query::parse(&query.wording.text, Default::default()).unwrap();
+        assert!(
+            parsed.matches(&corpus.text(source))
+                && !parsed.matches(&query.wording.scored().next().unwrap().text)
+        );
         assert_near(
-            share(loaded(), |version| query.restriction.unwrap().admits(corpus.fields(version))),
+            share(loaded(), |version| query.restriction.as_ref().unwrap().admits(corpus.fields(version))),
             0.1,
         );
     }

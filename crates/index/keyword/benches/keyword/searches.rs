@@ -18,7 +18,7 @@ use tidemark_fields::FieldsSegment;
 use tidemark_keyword::{Instructions, KeywordSegment, Ranking, Source, Tally, search_with};
 use tidemark_segment::{Collector, Scored, Sections, Stopped};
 use tidemark_text::{Query, Statistics, Syntax};
-use tidemark_workload::{Corpus, QueryShape, Restriction, spell};
+use tidemark_workload::{Corpus, QueryShape, spell};
 
 use crate::{open, timed, write_documents, write_to};
 
@@ -72,7 +72,7 @@ fn query_filter(corpus: &Corpus, kind: &str, number: u64) -> Filter {
         QueryShape { selectivity: percent.map(|percent: f64| percent / 100.0), ..QueryShape::default() };
     let restriction = |number| corpus.query(&shape, number).restriction;
     let chosen = match kind {
-        "court" => (100 * number..).filter_map(restriction).find(|one| matches!(one, Restriction::Court(_))),
+        "court" => (100 * number..).filter_map(restriction).find(|one| !one.courts.is_empty()),
         _ if kind == "standard" || percent.is_some() => restriction(number),
         _ => None,
     };
@@ -92,12 +92,13 @@ fn query_text(corpus: &Corpus, kind: &str, number: u64) -> String {
         // A long query is pasted text: one filing's words, and then another's.
         "50" | "200" | "1024" => {
             let texts =
-                (0..).map(|next| corpus.words(tidemark_workload::Version::loaded(number * 100 + next)));
-            return spell(&Vec::from_iter(texts.flatten().take(kind.parse().expect("it is a number"))));
+                (0..).map(|next| corpus.text(tidemark_workload::Version::loaded(number * 100 + next)));
+            let words = texts.flat_map(|text| tidemark_text::words(&text));
+            return Vec::from_iter(words.take(kind.parse().expect("it is a number"))).join(" ");
         }
         _ => {}
     }
-    let text = corpus.query(&shape, number).text();
+    let text = corpus.query(&shape, number).wording.text;
     let words: Vec<&str> = text.split(' ').collect();
     match kind {
         "and-not" => format!("{} AND {} NOT {}", words[0], words[1], words[2]),

@@ -22,7 +22,7 @@ use super::{
     load::{remove_writer, wait_until_searchable},
 };
 use crate::{
-    options::Part,
+    options::{Part, Source},
     plan::{Plan, Seconds, tick},
     record::Batch,
     requests::{batch_limit, block_ops, writer_name},
@@ -34,6 +34,7 @@ const CATCH_UP_FACTOR: f64 = 5.0;
 #[derive(Serialize, Deserialize)]
 pub struct Orders {
     pub plan: Plan,
+    pub source: Source,
     pub part: Part,
     pub index: Index,
 }
@@ -62,12 +63,12 @@ pub async fn run_process(connection: &ClientOptions, orders: Orders) -> Result<V
 pub async fn serve(client: Client) -> Result<()> {
     let line =
         std::io::stdin().lines().next().context("a fleet takes its orders from `tidemark bench run`")??;
-    let Orders { plan, part, index } = serde_json::from_str(&line)?;
+    let Orders { plan, source, part, index } = serde_json::from_str(&line)?;
     std::thread::spawn(|| {
         std::io::stdin().lines().map_while(Result::ok).for_each(drop);
         std::process::exit(1);
     });
-    let driver = Driver::new(client, plan, part);
+    let driver = Driver::new(client, &source, plan, part)?;
     let writers = part.share(driver.plan.traffic.writers).map(|number| {
         let writer = Writer { driver: driver.clone(), index, number };
         async { tokio::spawn(writer.run()).await? }

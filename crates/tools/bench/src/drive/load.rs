@@ -12,12 +12,12 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_api::{ErrorCode, Op, ReadRequest, Session, Status};
 use tidemark_client::Client;
 use tidemark_core::{Commits, Index};
-use tidemark_workload::{BURST_FACTOR, Block, Corpus, CorpusShape, EVENTS_PER_BLOCK, Version, document_id};
+use tidemark_workload::{BURST_FACTOR, Block, CorpusShape, EVENTS_PER_BLOCK, Version, document_id};
 
 use super::PATIENCE;
 use crate::{
     ledger::Ledger,
-    options::Part,
+    options::{Part, Source},
     requests::{batch_limit, block_ops, put, searchable_probe, writer_name},
 };
 
@@ -41,9 +41,14 @@ async fn inspect(client: &Client) -> Result<(Status, Option<Ledger>)> {
 }
 
 /// Loads this part's share of the corpus. Loading again changes nothing.
-pub async fn load(client: &Client, corpus: CorpusShape, part: Part) -> Result<()> {
+pub async fn load(client: &Client, source: &Source, corpus: CorpusShape, part: Part) -> Result<()> {
     let (status, ledger) = inspect(client).await?;
-    let corpus = CorpusShape { dense_dims: status.dense_dims, token_dims: status.token_dims, ..corpus };
+    let generator = source.open(CorpusShape {
+        dense_dims: status.dense_dims,
+        token_dims: status.token_dims,
+        ..corpus
+    })?;
+    let corpus = *generator.shape();
     match ledger {
         Some(ledger) => {
             ensure!(ledger.corpus == corpus, "this cluster holds another corpus: {:?}", ledger.corpus);
@@ -58,7 +63,7 @@ pub async fn load(client: &Client, corpus: CorpusShape, part: Part) -> Result<()
     let size = batch_limit(&corpus).min(DOCUMENTS_PER_BATCH);
     let batches =
         part.share(corpus.documents.div_ceil(size)).map(|number| batch(number, size, 0..corpus.documents));
-    let (started, generator) = (Instant::now(), Corpus::new(corpus));
+    let started = Instant::now();
     let puts = move |index, document| vec![put(&generator, index, Version::loaded(document))];
     let count = write_all(client, "loading", batches.collect(), Arc::new(puts)).await?;
     let seconds = started.elapsed().as_secs_f64();
@@ -68,7 +73,7 @@ pub async fn load(client: &Client, corpus: CorpusShape, part: Part) -> Result<()
 }
 
 /// The ledger of a loaded cluster, after finishing the last run's writes if it was cut short.
-pub async fn prepare(client: &Client, part: Part) -> Result<Option<Ledger>> {
+pub async fn prepare(client: &Client, source: &Source, part: Part) -> Result<Option<Ledger>> {
     let (status, Some(ledger)) = inspect(client).await? else { return Ok(None) };
     let loaded = status.indexes.values().all(|index| index.documents > ledger.corpus.documents);
     ensure!(loaded || ledger.last_run.end > 0, "the load is incomplete; run `tidemark bench load` again");
@@ -88,7 +93,7 @@ pub async fn prepare(client: &Client, part: Part) -> Result<Option<Ledger>> {
             continue;
         }
         let size = (batch_limit(&ledger.corpus) / (EVENTS_PER_BLOCK * BURST_FACTOR)).max(1);
-        let (generator, bursts) = (Corpus::new(ledger.corpus), ledger.bursts.clone());
+        let (generator, bursts) = (source.reopen(ledger.corpus)?, ledger.bursts.clone());
         let ops = Arc::new(move |index, block| {
             let burst = bursts.iter().any(|burst| burst.covers(index, Block(block)));
             block_ops(&generator, index, Block(block), burst).collect()

@@ -5,6 +5,8 @@ pub mod load;
 mod monitor;
 mod paging;
 mod searches;
+mod upsets;
+pub mod usage;
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,7 +17,7 @@ use tidemark_workload::Corpus;
 
 use crate::{
     ledger::Ledger,
-    options::Part,
+    options::{Part, Source},
     plan::{Clock, Plan},
     record::{RECORD_VERSION, Record},
 };
@@ -33,14 +35,26 @@ pub struct Driver {
 }
 
 impl Driver {
-    fn new(client: Client, plan: Plan, part: Part) -> Arc<Self> {
-        Arc::new(Self { client, corpus: Corpus::new(plan.corpus), clock: Clock::new(&plan), plan, part })
+    fn new(client: Client, source: &Source, plan: Plan, part: Part) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            client,
+            corpus: source.reopen(plan.corpus)?,
+            clock: Clock::new(&plan),
+            plan,
+            part,
+        }))
     }
 }
 
-pub async fn drive(connection: &ClientOptions, ledger: &Ledger, plan: Plan, part: Part) -> Result<Record> {
+pub async fn drive(
+    connection: &ClientOptions,
+    source: &Source,
+    ledger: &Ledger,
+    plan: Plan,
+    part: Part,
+) -> Result<Record> {
     raise_file_limit();
-    let driver = Driver::new(Client::new(connection)?, plan.clone(), part);
+    let driver = Driver::new(Client::new(connection)?, source, plan.clone(), part)?;
     let late = driver.clock.now();
     ensure!(late < 0.0, "the start time passed {late:.1} s ago; choose a later --start-at");
     // Every part has read the ledger by the start, so only then may it change.
@@ -48,9 +62,16 @@ pub async fn drive(connection: &ClientOptions, ledger: &Ledger, plan: Plan, part
         driver.clock.sleep_until(0.0).await;
         if part.is_first() { ledger.with_run(&plan).write(&driver.client).await } else { Ok(()) }
     };
-    let fleet = |index| fleet::run_process(connection, fleet::Orders { plan: plan.clone(), part, index });
-    let ((), keyword, dense, token, searches, snapshots) = tokio::try_join!(
+    let fleet = |index| {
+        fleet::run_process(
+            connection,
+            fleet::Orders { plan: plan.clone(), source: source.clone(), part, index },
+        )
+    };
+    let ((), (), mass_seals, keyword, dense, token, searches, snapshots) = tokio::try_join!(
         note_run,
+        upsets::loss(&driver),
+        upsets::mass_seal(&driver),
         fleet(Index::Keyword),
         fleet(Index::Dense),
         fleet(Index::Token),
@@ -58,7 +79,7 @@ pub async fn drive(connection: &ClientOptions, ledger: &Ledger, plan: Plan, part
         async { if part.is_first() { monitor::watch(&driver, connection).await } else { Ok(Vec::new()) } },
     )?;
     let batches = PerIndex { keyword, dense, token };
-    Ok(Record { version: RECORD_VERSION, plan, part, batches, searches, snapshots })
+    Ok(Record { version: RECORD_VERSION, plan, part, batches, searches, snapshots, mass_seals })
 }
 
 /// Each search in flight takes a connection. If the limit stays low, the report shows the misses.

@@ -1,33 +1,24 @@
 //! Reads the cluster's status once a second, for its lag, size and CPU time.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    time::Duration,
-};
+use std::collections::BTreeMap;
 
 use anyhow::Result;
-use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use tidemark_api::{NodeState, NodeStatus, NodeUsage, Status};
-use tidemark_client::{Client, ClientOptions};
+use tidemark_client::ClientOptions;
 
-use super::Driver;
+use super::{
+    Driver,
+    usage::{TIMEOUT, Usage},
+};
 use crate::record::Snapshot;
 
-/// A later answer would be filed under the wrong time.
-const TIMEOUT: Duration = Duration::from_secs(2);
-/// Each gateway that is asked calls every node. Past this many calls, more gateways' CPU time goes uncounted.
-const MAX_USAGE_CALLS: usize = 400;
-
 pub(super) async fn watch(driver: &Driver, connection: &ClientOptions) -> Result<Vec<Snapshot>> {
-    let only = |url: &String| Client::new(&ClientOptions { urls: vec![url.clone()], ..connection.clone() });
-    let asked = (MAX_USAGE_CALLS / driver.client.status().await?.nodes.len().max(1)).max(1);
-    let gateways = connection.urls.iter().take(asked).map(only).collect::<Result<Vec<_>, _>>()?;
+    let mut usage = Usage::new(connection, &driver.client.status().await?)?;
     let (client, end) = (driver.client.with_timeout(TIMEOUT), driver.plan.measured().end as u64);
     let style =
         ProgressStyle::with_template("running {wide_bar} {pos}/{len} s").expect("the template is valid");
     let progress = ProgressBar::new(end).with_style(style);
-    let mut last_seen = HashMap::new();
     let mut snapshots: Vec<Snapshot> = Vec::new();
     for second in 0..=end {
         if driver.clock.now() > second as f64 + 1.0 {
@@ -35,57 +26,28 @@ pub(super) async fn watch(driver: &Driver, connection: &ClientOptions) -> Result
         }
         driver.clock.sleep_until(second as f64).await;
         progress.set_position(second);
-        if let (Ok(status), nodes) = tokio::join!(client.status(), usage(&gateways)) {
-            let last = snapshots.last().cloned().unwrap_or_default();
-            snapshots.push(advance(
-                Snapshot { time: second as f64, ..last },
-                &status,
-                &nodes,
-                &mut last_seen,
-            ));
+        if let (Ok(status), nodes) = tokio::join!(client.status(), usage.read()) {
+            let mut cpu = snapshots.last().map(|last| last.cpu.clone()).unwrap_or_default();
+            usage.add_gains(&nodes, &mut cpu);
+            snapshots.push(Snapshot { time: second as f64, cpu, ..sizes(&status, &nodes) });
         }
     }
     progress.finish_and_clear();
     Ok(snapshots)
 }
 
-/// Each gateway tells of the other roles and of itself alone.
-async fn usage(gateways: &[Client]) -> Vec<NodeUsage> {
-    let answers =
-        join_all(gateways.iter().map(async |gateway| gateway.with_timeout(TIMEOUT).usage().await)).await;
-    let mut nodes: Vec<NodeUsage> = answers.into_iter().flatten().flat_map(|usage| usage.nodes).collect();
-    nodes.sort_by(|a, b| a.address.cmp(&b.address));
-    nodes.dedup_by(|a, b| a.address == b.address);
-    nodes
-}
-
-/// Adds up each node's gain since it was last seen, so that a restart or a silence loses little.
-fn advance(
-    mut snapshot: Snapshot,
-    status: &Status,
-    nodes: &[NodeUsage],
-    last_seen: &mut HashMap<String, NodeUsage>,
-) -> Snapshot {
+fn sizes(status: &Status, nodes: &[NodeUsage]) -> Snapshot {
     let memory = |bytes: fn(&NodeUsage) -> u64| {
         one_copy(&status.nodes, |shard| nodes.iter().find(|node| node.address == shard.address).map(bytes))
     };
-    snapshot.lag_ms = status.indexes.map(|index| index.lag_ms);
-    snapshot.documents = status.indexes.keyword.documents;
-    snapshot.disk_bytes = one_copy(&status.nodes, |shard| shard.disk_bytes);
-    snapshot.resident_bytes = memory(|node| node.resident_bytes);
-    snapshot.anonymous_bytes = memory(|node| node.anonymous_bytes);
-    for node in nodes {
-        let before = last_seen.insert(node.address.clone(), node.clone());
-        let Some(before) = before.filter(|before| before.cpu_seconds <= node.cpu_seconds) else { continue };
-        let mut rest = node.cpu_seconds - before.cpu_seconds;
-        for (work, seconds) in &node.work_seconds {
-            let gain = seconds - before.work_seconds.get(work).unwrap_or(&0.0);
-            *snapshot.work_seconds.entry(work.clone()).or_default() += gain;
-            rest -= gain;
-        }
-        *snapshot.other_seconds.entry(node.role.to_string()).or_default() += rest;
+    Snapshot {
+        lag_ms: status.indexes.map(|index| index.lag_ms),
+        documents: status.indexes.keyword.documents,
+        disk_bytes: one_copy(&status.nodes, |shard| shard.disk_bytes),
+        resident_bytes: memory(|node| node.resident_bytes),
+        anonymous_bytes: memory(|node| node.anonymous_bytes),
+        ..Snapshot::default()
     }
-    snapshot
 }
 
 /// The size of one copy of the data: the sum over partitions of the mean of their ready replicas. A partition

@@ -44,12 +44,12 @@ pub(super) async fn run(analysts: &Analysts) {
 
 async fn read(analysts: &Analysts, readers: &Readers, sampled: bool) {
     let Driver { plan, clock, .. } = &*analysts.driver;
-    let (question, mut request) = analysts.ask(Kind::Pipeline);
+    let (question, query, mut request) = analysts.ask(Kind::Pipeline);
     let mut pages: Vec<SearchResponse> = Vec::new();
     let mut due = clock.now();
     while due < plan.measured().end && pages.len() <= MAX_PAGES {
         clock.sleep_until(due).await;
-        let outcome = analysts.send(&request, sampled).await;
+        let outcome = analysts.send(&query, &request, sampled).await;
         let mut seen = analysts.seen.lock();
         let measured = plan.measured().contains(&due);
         let page = match outcome {

@@ -21,6 +21,10 @@ use crate::{
 
 const SESSIONS: u32 = 9000;
 const SHARE_WITH_LIMIT: f64 = 0.3;
+const DOOMED_SHARE_WITH_LIMIT: f64 = 0.7;
+/// The shares of searches that aim at a drift or a dump, and at what a mass seal will hide.
+const AIMED_SHARE: f64 = 1.0 / 3.0;
+const AIMED_SHARE_OF_MASS_SEAL: f64 = 2.0 / 3.0;
 /// The searches in flight are at most this long's arrivals. One that finds no place is a miss.
 const IN_FLIGHT_SECONDS: Seconds = 0.5;
 const MIN_PLACES: u32 = 256;
@@ -92,9 +96,20 @@ impl Analysts {
         self.driver.part.share(checks.into()).map(move |number| measured.start + (number as f64 + 0.5) * gap)
     }
 
-    pub fn ask(&self, kind: Kind) -> (Question, SearchRequest) {
-        let question = Question { kind, number: Query::draw_number(&mut rand::rng()) };
-        (question, question.request(&self.driver.corpus, &self.driver.plan.traffic.queries))
+    pub fn ask(&self, kind: Kind) -> (Question, Query, SearchRequest) {
+        let Driver { corpus, plan, clock, .. } = &*self.driver;
+        let (traffic, now) = (&plan.traffic, clock.now());
+        let is_aimed = now >= plan.upset_time() && rand::random_bool(AIMED_SHARE);
+        let about = if kind == Kind::DenseFresh || (traffic.drift && is_aimed) {
+            Some(Block(plan.first_block_from(now - FRESH_AGE)).appended(&plan.corpus))
+        } else {
+            let at_duplicates = (traffic.dump && is_aimed)
+                || (traffic.mass_seal && rand::random_bool(AIMED_SHARE_OF_MASS_SEAL));
+            at_duplicates.then_some(Version::ORIGINAL)
+        };
+        let question = Question { kind, number: Query::draw_number(&mut rand::rng()), about };
+        let (query, request) = question.request(corpus, &traffic.queries);
+        (question, query, request)
     }
 
     async fn search(&self, due: Seconds, sampled: bool) {
@@ -103,14 +118,15 @@ impl Analysts {
             return self.miss(due, "generator behind", "the load generator needs more CPU".into());
         }
         let analyst = rand::random_range(0..self.sessions.len());
-        let (question, mut request) = self.ask(Kind::Pipeline);
+        let (question, query, mut request) = self.ask(Kind::Pipeline);
         request.session = Some(*self.sessions[analyst].lock());
-        let cautious = (analyst as f64) < SHARE_WITH_LIMIT * self.sessions.len() as f64;
+        let share = if plan.traffic.doomed { DOOMED_SHARE_WITH_LIMIT } else { SHARE_WITH_LIMIT };
+        let cautious = (analyst as f64) < share * self.sessions.len() as f64;
         request.max_staleness_ms = cautious.then_some(STALENESS_LIMIT_MS);
 
         let sent = clock.now();
         let observed = sampled || rand::random::<f64>() * plan.search_rate(due) < OBSERVATIONS_PER_SECOND;
-        let outcome = self.send(&request, observed).await;
+        let outcome = self.send(&query, &request, observed).await;
         let latency = clock.now() - due;
         if let Ok(response) = &outcome {
             let mut session = self.sessions[analyst].lock();
@@ -122,6 +138,7 @@ impl Analysts {
             Ok(response) => {
                 let seen = &mut *self.seen.lock();
                 seen.tally(due - plan.measured().start, Some(latency));
+                seen.kinds.entry(query.kind).or_default().record(latency);
                 let window = &mut seen.windows[window];
                 window.latency.record(latency);
                 window.max_staleness_ms = window.max_staleness_ms.max(response.staleness_ms);
@@ -132,7 +149,10 @@ impl Analysts {
             Err(error) if required_refusal(&request, &error).is_some() => {
                 self.seen.lock().windows[window].too_stale += 1
             }
-            Err(error) => self.miss(due, &cause(&error), error.to_string()),
+            Err(error) => {
+                self.seen.lock().kinds.entry(query.kind).or_default().miss();
+                self.miss(due, &cause(&error), error.to_string());
+            }
         }
     }
 
@@ -146,13 +166,18 @@ impl Analysts {
     }
 
     /// Sends a search, and checks all that can be checked from the answer alone.
-    pub async fn send(&self, request: &SearchRequest, observed: bool) -> Result<SearchResponse, Error> {
+    pub async fn send(
+        &self,
+        query: &Query,
+        request: &SearchRequest,
+        observed: bool,
+    ) -> Result<SearchResponse, Error> {
         let Driver { client, clock, .. } = &*self.driver;
         let sent = clock.now();
         let outcome = client.search(request).await;
         let stages = match &outcome {
             Ok(response) => {
-                if let Some(problem) = broken_promise(request, response) {
+                if let Some(problem) = broken_promise(query, request, response) {
                     let asked = (request.session, request.max_staleness_ms, &request.text, &request.filter);
                     self.seen.lock().violations.add(problem, format!("{asked:?} got {:?}", response.stages));
                 }
@@ -170,24 +195,19 @@ impl Analysts {
 
     /// Asks single stages for all their candidates, which a top ten cannot show. These searches are not timed.
     async fn sample_stages(&self) {
-        let Driver { plan, clock, .. } = &*self.driver;
-        let sample_at = async |time: Seconds| {
-            let block = Block(plan.first_block_from(time - FRESH_AGE));
-            let Version { document, revision } = block.appended(&plan.corpus);
-            for kind in
-                [Kind::Keyword, Kind::Dense, Kind::DenseFiltered, Kind::DenseFresh { document, revision }]
-            {
-                let (question, request) = self.ask(kind);
-                if let Ok(response) = self.send(&request, true).await {
+        let clock = &self.driver.clock;
+        let sample = async |()| {
+            for kind in [Kind::Keyword, Kind::Dense, Kind::DenseFiltered, Kind::DenseFresh] {
+                let (question, query, request) = self.ask(kind);
+                if let Ok(response) = self.send(&query, &request, true).await {
                     self.seen.lock().samples.push(Sample { question, pages: vec![response] });
                 }
             }
         };
-        let times = stream::iter(self.check_times()).then(async |time| {
-            clock.sleep_until(time).await;
-            time
-        });
-        times.for_each_concurrent(None, sample_at).await;
+        stream::iter(self.check_times())
+            .then(|time| clock.sleep_until(time))
+            .for_each_concurrent(None, sample)
+            .await;
     }
 }
 
@@ -209,10 +229,10 @@ pub(super) fn cause(error: &Error) -> String {
     }
 }
 
-fn broken_promise(request: &SearchRequest, response: &SearchResponse) -> Option<&'static str> {
+fn broken_promise(query: &Query, request: &SearchRequest, response: &SearchResponse) -> Option<&'static str> {
     let stalest = response.stages.values().map(|stage| stage.staleness_ms).max();
     let unconstrained = request.filter.is_none() && request.vector.is_some() && request.cursor.is_none();
-    let binding = request.text.as_ref().is_some_and(|text| text.contains(['"', '/']));
+    let binding = !query.wording.required.is_empty();
     let problems = [
         (
             request.session.is_some_and(|session| !response.at().reaches(&session.0)),

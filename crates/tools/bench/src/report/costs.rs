@@ -96,5 +96,6 @@ fn rates(snapshots: &[Snapshot]) -> (Shares, Shares) {
         let gain = |name| (last_seconds[name] - first_seconds.get(name).unwrap_or(&0.0)).max(0.0);
         last_seconds.keys().map(|name| (name.clone(), gain(name) * 1e6 / (last.time - first.time))).collect()
     };
+    let (first, last) = (&first.cpu, &last.cpu);
     (rates(&first.work_seconds, &last.work_seconds), rates(&first.other_seconds, &last.other_seconds))
 }

@@ -5,11 +5,13 @@ mod print;
 mod verdict;
 mod writes;
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::Serialize;
 use tidemark_core::PerIndex;
+use tidemark_workload::{Corpus, QueryKind};
 
+pub use self::print::{shares, spread};
 use self::{
     costs::Costs,
     verdict::Condition,
@@ -34,6 +36,7 @@ pub struct Report {
     windows: Vec<Period>,
     /// The runs of seconds, since the end of the warm-up, in each of which p99 missed the goal.
     slow_spells: Vec<Range<usize>>,
+    kinds: BTreeMap<QueryKind, Summary>,
     pages: Summary,
     peak_paged_commits: usize,
     generator_lateness: Summary,
@@ -108,13 +111,14 @@ fn slow_spells(parts: &[Searches]) -> Vec<Range<usize>> {
 
 impl Report {
     /// Takes a while: it verifies the answers.
-    pub fn new(run: &Run) -> Self {
+    pub fn new(corpus: &Corpus, run: &Run) -> Self {
         let (plan, parts) = (&run.plan, || run.searches.iter());
         let merged = |latency: fn(&Searches) -> &Latency| parts().map(latency).sum::<Latency>().summary();
         let mut misses = Findings::default();
         parts().for_each(|part| misses.merge(&part.misses));
         let overall = Period::new(run, plan.measured());
         let pages = merged(|part| &part.pages);
+        let of_kind = |kind| parts().filter_map(|part| part.kinds.get(kind)).sum::<Latency>().summary();
         let page_rate = (pages.count - pages.misses) as f64 / (plan.measured().end - plan.measured().start);
         let mut report = Self {
             version: REPORT_VERSION,
@@ -122,6 +126,7 @@ impl Report {
             steps: (0..plan.traffic.searches.len()).map(|step| Period::new(run, plan.step(step))).collect(),
             windows: plan.windows().map(|window| Period::new(run, window)).collect(),
             slow_spells: slow_spells(&run.searches),
+            kinds: parts().flat_map(|part| part.kinds.keys()).map(|kind| (*kind, of_kind(kind))).collect(),
             pages,
             peak_paged_commits: parts().map(|part| part.peak_paged_commits).max().unwrap_or(0),
             generator_lateness: merged(|part| &part.lateness),
@@ -132,7 +137,7 @@ impl Report {
             disturbance: Disturbance::new(run),
             costs: Costs::new(run, overall.answered_rate + page_rate),
             overall,
-            verification: verify(run),
+            verification: verify(corpus, run),
             conditions: Vec::new(),
             counts: false,
         };

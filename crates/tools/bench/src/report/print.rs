@@ -8,7 +8,7 @@ use std::{
 use tidemark_core::PerIndex;
 
 use super::{Period, Report, costs::Size};
-use crate::{latency::Summary, record::Findings};
+use crate::{latency::Summary, record::Findings, verify::Share};
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -32,7 +32,7 @@ fn p99(summary: &Summary) -> String {
     if summary.p99_ms.is_none() && summary.misses > 0 { "missed".into() } else { millis(summary.p99_ms) }
 }
 
-fn spread(summary: &Summary) -> String {
+pub fn spread(summary: &Summary) -> String {
     format!("p50 {}, p99 {}, max {} ms", millis(summary.p50_ms), p99(summary), millis(summary.max_ms))
 }
 
@@ -48,7 +48,7 @@ fn findings(f: &mut Formatter<'_>, title: &str, findings: &Findings) -> fmt::Res
     Ok(())
 }
 
-fn shares(micros: &BTreeMap<String, f64>, digits: usize) -> String {
+pub fn shares(micros: &BTreeMap<String, f64>, digits: usize) -> String {
     let parts: Vec<String> =
         micros.iter().map(|(name, micros)| format!("{name} {micros:.digits$}")).collect();
     format!("{:.digits$} µs ({})", micros.values().sum::<f64>().abs(), parts.join(", "))
@@ -76,6 +76,9 @@ impl Report {
         let Period { searches, too_stale, .. } = &self.overall;
         writeln!(f, "Searches")?;
         writeln!(f, "  {} timed: {}", searches.count, spread(searches))?;
+        for (kind, summary) in self.kinds.iter().filter(|_| self.kinds.len() > 1) {
+            writeln!(f, "    {} of {kind}: {}", summary.count, spread(summary))?;
+        }
         writeln!(f, "  {} missed, {too_stale} refused as their staleness limit required", searches.misses)?;
         if let Some(longest) = self.slow_spells.iter().max_by_key(|spell| spell.len()) {
             let (all, start) =
@@ -148,6 +151,15 @@ impl Report {
         for (name, share) in { checks.quality }.named() {
             let value = share.value().map_or("-".into(), |value| format!("{value:.4}"));
             writeln!(f, "  {name:<35} {value:>6} ({} of {})", share.found, share.of)?;
+        }
+        let recall = |share: &Share| share.value().map_or("-".into(), |value| format!("{value:.3}"));
+        let kinds: Vec<_> =
+            checks.recall_by_kind.iter().map(|(kind, share)| format!("{kind} {}", recall(share))).collect();
+        writeln!(f, "  dense recall@100 by kind: {}", kinds.join(", "))?;
+        let windows: Vec<_> = checks.recall_by_window.iter().map(recall).collect();
+        writeln!(f, "  dense recall@100 in each 10 s: {}", windows.join(" "))?;
+        if let Some(difference) = staleness.clock_difference_ms {
+            writeln!(f, "  the load generators' clocks differed by at most {difference:.0} ms")?;
         }
         write!(f, "  staleness of {} answers against a true lag of up to ", staleness.answers_checked)?;
         writeln!(f, "{:.0} ms: overstated by {}", staleness.max_true_lag_ms, spread(&staleness.overstated))?;

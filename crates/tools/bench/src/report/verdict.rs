@@ -4,7 +4,10 @@ use serde::Serialize;
 use tidemark_core::Index;
 
 use super::{Period, Report, writes::WRITE_LIMIT_MS};
-use crate::plan::SEARCH_GOAL_MS;
+use crate::{
+    plan::SEARCH_GOAL_MS,
+    verify::{Quality, Share},
+};
 
 const LEAST_QUALITY: f64 = 0.95;
 const DRAIN_LIMIT_SECONDS: f64 = 120.0;
@@ -53,6 +56,12 @@ pub fn conditions(report: &Report) -> Vec<Condition> {
     let level = report.costs.disk_growth.is_some_and(|growth| growth < DISK_GROWTH_LIMIT);
     let mut quality = verification.quality;
     let keyword_exact = quality.keyword_exact.value() == Some(1.0);
+    // With few writes or narrow searches, no true neighbour may happen to be fresh. Every other figure must be there.
+    let Quality { recall_unfiltered, recall_filtered, recall_fresh_queries, top_ten_overlap, .. } = quality;
+    let is_judged = [recall_unfiltered, recall_filtered, recall_fresh_queries, top_ten_overlap]
+        .iter()
+        .all(|share| share.of > 0);
+    let is_good = |share: &Share| share.value().is_none_or(|value| value >= LEAST_QUALITY);
     let mut conditions = vec![
         ("search p99 is under 200 ms", report.overall.searches.p99_under(SEARCH_GOAL_MS)),
         (
@@ -69,10 +78,9 @@ pub fn conditions(report: &Report) -> Vec<Condition> {
         ("keyword top 100 is exact", keyword_exact),
         (
             "recall and top 10 overlap are at least 0.95",
-            quality
-                .named()
-                .iter()
-                .all(|(_, share)| share.value().is_some_and(|value| value >= LEAST_QUALITY)),
+            is_judged
+                && quality.named().iter().all(|(_, share)| is_good(share))
+                && verification.recall_by_kind.values().all(is_good),
         ),
         (STEADY, level && measured.end - measured.start >= STEADY_SECONDS),
     ];
@@ -82,5 +90,11 @@ pub fn conditions(report: &Report) -> Vec<Condition> {
             disturbance.drain_seconds.is_some_and(|time| time < DRAIN_LIMIT_SECONDS),
         )
     }));
+    if report.plan.traffic.drift {
+        conditions.push((
+            "recall is at least 0.95 in every 10 s",
+            verification.recall_by_window.iter().all(is_good),
+        ));
+    }
     conditions.into_iter().map(|(name, met)| Condition { name, met }).collect()
 }

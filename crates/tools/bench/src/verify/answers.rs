@@ -1,6 +1,9 @@
 //! Compares one answer with the truth at its commits.
 
-use std::collections::{BTreeSet, HashSet};
+use std::{
+    collections::{BTreeSet, HashSet},
+    ops::AddAssign,
+};
 
 use serde::Serialize;
 use serde_json::Value;
@@ -11,6 +14,7 @@ use tidemark_workload::{Block, Corpus, Version, document_number};
 use super::{
     brute_force::{Candidate, Job, Truth, dot},
     history::{History, View},
+    reading::{Meaning, Reading, Terms},
 };
 use crate::{
     ledger::LEDGER_ID,
@@ -45,6 +49,12 @@ impl Share {
     }
 }
 
+impl AddAssign for Share {
+    fn add_assign(&mut self, other: Self) {
+        *self = Self { found: self.found + other.found, of: self.of + other.of };
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Quality {
     /// Counts whole lists; the others count hits.
@@ -70,9 +80,17 @@ impl Quality {
         ]
     }
 
+    /// Over all the searches that asked for the dense stage's candidates.
+    pub fn recall(&self) -> Share {
+        let mut all = self.recall_unfiltered;
+        all += self.recall_filtered;
+        all += self.recall_fresh_queries;
+        all
+    }
+
     pub fn merge(&mut self, other: &Self) {
         for ((_, share), (_, other)) in self.named().into_iter().zip({ *other }.named()) {
-            *share = Share { found: share.found + other.found, of: share.of + other.of };
+            *share += *other;
         }
     }
 }
@@ -82,6 +100,8 @@ struct Judge<'a> {
     history: &'a History<'a>,
     job: &'a Job,
     truth: &'a Truth,
+    terms: Terms,
+    meaning: Meaning,
     violations: Findings,
 }
 
@@ -92,7 +112,9 @@ pub fn judge(
     truth: &Truth,
     pages: &[SearchResponse],
 ) -> (Quality, Findings) {
-    let mut judge = Judge { corpus, history, job, truth, violations: Findings::default() };
+    let mut terms = Terms::default();
+    let meaning = terms.add(&job.query.wording);
+    let mut judge = Judge { corpus, history, job, truth, terms, meaning, violations: Findings::default() };
     for page in pages {
         page.hits
             .iter()
@@ -102,7 +124,7 @@ pub fn judge(
     let quality = match job.question.kind {
         Kind::Pipeline => judge.pipeline(pages),
         Kind::Keyword => judge.keyword_stage(&pages[0].hits),
-        Kind::Dense | Kind::DenseFiltered | Kind::DenseFresh { .. } => judge.dense_stage(&pages[0]),
+        Kind::Dense | Kind::DenseFiltered | Kind::DenseFresh => judge.dense_stage(&pages[0]),
     };
     (quality, judge.violations)
 }
@@ -122,7 +144,7 @@ impl Judge<'_> {
             let example = format!(
                 "{} for {:?} ({question:?}) at {}, deletes through {}",
                 detail(),
-                query.text(),
+                query.wording.text,
                 view.at,
                 view.seals
             );
@@ -140,14 +162,16 @@ impl Judge<'_> {
         });
 
         let versions = hit.revisions.map(|&revision| Version { document, revision });
-        let (text, fields) = (self.corpus.words(versions.keyword), self.corpus.fields(versions.keyword));
+        let (mut text, fields) = (Reading::default(), self.corpus.fields(versions.keyword));
+        self.terms.read(&self.corpus.text(versions.keyword), &mut text);
         let parsed = |json: &str| serde_json::from_str::<Value>(json).ok();
         self.require(
             parsed(hit.fields.json()) == parsed(&fields.json()),
             "a hit has the wrong fields",
             || id.clone(),
         );
-        let admitted = query.admits(&text) && query.restriction.is_none_or(|filter| filter.admits(fields));
+        let admitted = self.meaning.admits(&text)
+            && query.restriction.as_ref().is_none_or(|filter| filter.admits(fields));
         self.require(admitted, "a hit fails the filter or the phrase", || id.clone());
         self.require(hit.snippet.is_some() == query.snippets, "a snippet is missing or unasked for", || {
             id.clone()
@@ -157,6 +181,8 @@ impl Judge<'_> {
         let (ordering, gathered) = match self.job.question.kind {
             Kind::Pipeline => (reported.token, reported.keyword.or(reported.dense)),
             Kind::Keyword => (reported.keyword, reported.keyword),
+            // Two stages are fused by rank.
+            _ if self.job.has_text() => (Some(hit.score), reported.keyword.or(reported.dense)),
             _ => (reported.dense, reported.dense),
         };
         self.require(
@@ -169,9 +195,9 @@ impl Judge<'_> {
                 (exact, (f64::from(score) - exact).abs() <= VECTOR_TOLERANCE * vectors as f64)
             };
             let (exact, close) = match index {
-                Index::Keyword if !self.job.question.has_text() => (0.0, false),
+                Index::Keyword if !self.job.has_text() => (0.0, false),
                 Index::Keyword => {
-                    let exact = self.truth.bm25.score(&query.words, &text);
+                    let exact = self.truth.bm25.score(&self.meaning, &text);
                     (exact, keyword_scores_agree(score, exact))
                 }
                 Index::Dense => within(dot(&query.vector, &self.corpus.vector(versions.dense)), 1),
@@ -218,8 +244,9 @@ impl Judge<'_> {
     }
 
     fn dense_stage(&mut self, page: &SearchResponse) -> Quality {
-        let (best, found) = (self.truth.dense.as_deref().unwrap_or_default(), documents(&page.hits));
-        self.require_full(&page.hits, best.len());
+        let hits: Vec<Hit> = page.hits.iter().filter(|hit| hit.scores.dense.is_some()).cloned().collect();
+        let (best, found) = (&self.truth.dense, documents(&hits));
+        self.require_full(&hits, best.len());
         let fresh_since = self.history.plan.time_of(page.stages.dense.commit_time) - FRESH_FOR;
         let is_fresh = |candidate: &&Candidate| {
             let block = Block::of(self.held(Index::Dense, candidate.document));
@@ -232,7 +259,7 @@ impl Judge<'_> {
         let mut quality = Quality { recall_fresh_neighbours, ..Default::default() };
         *match self.job.question.kind {
             Kind::DenseFiltered => &mut quality.recall_filtered,
-            Kind::DenseFresh { .. } => &mut quality.recall_fresh_queries,
+            Kind::DenseFresh => &mut quality.recall_fresh_queries,
             _ => &mut quality.recall_unfiltered,
         } = Share::count(best.iter().map(is_found));
         quality
@@ -240,13 +267,9 @@ impl Judge<'_> {
 
     fn pipeline(&mut self, pages: &[SearchResponse]) -> Quality {
         let Truth { keyword, dense, .. } = self.truth;
-        let united: BTreeSet<u64> =
-            keyword.iter().chain(dense.iter().flatten()).map(|best| best.document).collect();
+        let united: BTreeSet<u64> = keyword.iter().chain(dense).map(|best| best.document).collect();
         self.require_full(&pages[0].hits, united.len().min(PAGE));
         self.check_keyword_candidates(pages);
-        if dense.is_none() {
-            return Quality::default();
-        }
         let score =
             |document| self.token_score(Version { document, revision: self.held(Index::Token, document) });
         let mut ranking: Vec<(f64, u64)> =

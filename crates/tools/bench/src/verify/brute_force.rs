@@ -7,13 +7,14 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use tidemark_core::{DocKey, Index};
-use tidemark_workload::{Corpus, Form, Query, VOCABULARY, Version, Word, document_id};
+use tidemark_workload::{Corpus, Query, Version, document_id};
 
-use super::history::{History, View};
+use super::{
+    bm25::{Bm25, Counts},
+    history::{History, View},
+    reading::{Meaning, Reading, Terms},
+};
 use crate::requests::{CANDIDATES, Question};
-
-const K1: f64 = 1.2;
-const B: f64 = 0.75;
 
 pub struct Job {
     pub question: Question,
@@ -21,12 +22,22 @@ pub struct Job {
     pub view: View,
 }
 
+impl Job {
+    pub fn has_text(&self) -> bool {
+        !self.query.wording.text.is_empty()
+    }
+
+    /// Whether its text decides which documents the dense stage may find.
+    fn binds_dense(&self) -> bool {
+        self.question.has_vector() && !self.query.wording.required.is_empty()
+    }
+}
+
 #[derive(Default)]
 pub struct Truth {
     pub bm25: Bm25,
     pub keyword: Vec<Candidate>,
-    /// `None` without a vector, or if a phrase binds the dense stage: that would take every document's text.
-    pub dense: Option<Vec<Candidate>>,
+    pub dense: Vec<Candidate>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,42 +51,20 @@ pub struct Candidate {
 pub fn solve(corpus: &Corpus, history: &History, jobs: &[Job]) -> Vec<Truth> {
     let mut truths: Vec<Truth> = jobs.iter().map(|_| Truth::default()).collect();
 
-    let pass = Pass::new(corpus, history, jobs, Index::Keyword, |job| job.question.has_text());
+    let pass = Pass::new(corpus, history, jobs, Index::Keyword, Job::has_text);
     let mentions = Mentions::new(&pass);
     let formulas = pass.count_words(&mentions);
-    let best = pass.best_by_words(&mentions, &formulas);
-    for ((&(place, _), bm25), keyword) in pass.jobs.iter().zip(formulas).zip(best) {
-        truths[place] = Truth { bm25, keyword, dense: None };
+    let (keyword, dense) = pass.best_by_words(&mentions, &formulas);
+    for (((&(place, _), bm25), keyword), dense) in pass.jobs.iter().zip(formulas).zip(keyword).zip(dense) {
+        truths[place] = Truth { bm25, keyword, dense };
     }
 
-    let has_dense_truth = |job: &Job| job.question.has_vector() && job.query.form == Form::AnyWord;
-    let pass = Pass::new(corpus, history, jobs, Index::Dense, has_dense_truth);
+    let pass =
+        Pass::new(corpus, history, jobs, Index::Dense, |job| job.question.has_vector() && !job.binds_dense());
     for (&(place, _), best) in pass.jobs.iter().zip(pass.best_by_vector()) {
-        truths[place].dense = Some(best);
+        truths[place].dense = best;
     }
     truths
-}
-
-/// BM25, with one commit's statistics.
-#[derive(Clone, Default)]
-pub struct Bm25 {
-    /// For each word of the query, in order.
-    weights: Vec<f64>,
-    mean_length: f64,
-}
-
-impl Bm25 {
-    pub fn score(&self, query: &[Word], text: &[Word]) -> f64 {
-        let term =
-            |(place, word)| self.term(place, text.iter().filter(|&other| other == word).count(), text.len());
-        query.iter().enumerate().map(term).sum()
-    }
-
-    fn term(&self, place: usize, occurrences: usize, length: usize) -> f64 {
-        let occurrences = occurrences as f64;
-        self.weights[place] * occurrences
-            / (occurrences + K1 * (1.0 - B + B * length as f64 / self.mean_length))
-    }
 }
 
 pub fn dot(a: &[f32], b: &[f32]) -> f64 {
@@ -137,59 +126,57 @@ impl<'a> Pass<'a> {
     }
 
     fn count_words(&self, mentions: &Mentions) -> Vec<Bm25> {
-        #[derive(Clone)]
-        struct Counts {
-            documents: u64,
-            words: u64,
-            frequencies: Vec<u64>,
-        }
-
-        let zero = |(_, job): &(_, &Job)| Counts {
-            documents: 0,
-            words: 0,
-            frequencies: vec![0; job.query.words.len()],
-        };
-        let shares = self.scan(self.jobs.iter().map(zero).collect::<Vec<_>>(), |counts, version, slots| {
-            let text = self.corpus.words(version);
+        let zero =
+            |meaning: &Meaning| Counts { documents: 0, words: 0, frequencies: vec![0; meaning.scored.len()] };
+        let initial = (mentions.meanings.iter().map(zero).collect::<Vec<_>>(), Reading::default());
+        let shares = self.scan(initial, |(counts, text), version, slots| {
+            mentions.terms.read(&self.corpus.text(version), text);
             for counts in &mut counts[slots.clone()] {
                 counts.documents += 1;
-                counts.words += text.len() as u64;
+                counts.words += text.length() as u64;
             }
-            mentions
-                .each_in(&text, &slots, |mention, _| counts[mention.slot].frequencies[mention.place] += 1);
+            mentions.each_in(text, &slots, |mention, _| counts[mention.slot].frequencies[mention.place] += 1);
         });
-        let formula = |(slot, (_, job)): (usize, &(usize, &Job))| {
-            let total = |part: &dyn Fn(&Counts) -> u64| {
-                shares.iter().map(|share| part(&share[slot])).sum::<u64>() as f64
-            };
-            // The ledger is a document too, with no words.
-            let documents = total(&|counts| counts.documents) + 1.0;
-            let weight = |place: usize| {
-                let frequency = total(&|counts| counts.frequencies[place]);
-                ((documents - frequency + 0.5) / (frequency + 0.5)).ln_1p()
-            };
-            let weights = (0..job.query.words.len()).map(weight).collect();
-            Bm25 { weights, mean_length: total(&|counts| counts.words) / documents }
-        };
-        self.jobs.iter().enumerate().map(formula).collect()
+        let formula = |slot| Bm25::new(&shares.iter().map(|(counts, _)| &counts[slot]).collect::<Vec<_>>());
+        (0..self.jobs.len()).map(formula).collect()
     }
 
-    fn best_by_words(&self, mentions: &Mentions, formulas: &[Bm25]) -> Vec<Vec<Candidate>> {
-        let initial = (vec![Best::new(0.0); self.jobs.len()], vec![0.0; self.jobs.len()]);
-        let shares = self.scan(initial, |(best, scores), version, slots| {
-            let text = self.corpus.words(version);
+    /// The keyword stage's candidates, and the dense stage's where the text binds it.
+    fn best_by_words(
+        &self,
+        mentions: &Mentions,
+        formulas: &[Bm25],
+    ) -> (Vec<Vec<Candidate>>, Vec<Vec<Candidate>>) {
+        let best = vec![Best::new(f64::MIN); self.jobs.len()];
+        let initial = (best.clone(), best, vec![0.0; self.jobs.len()], Reading::default());
+        let shares = self.scan(initial, |(by_words, by_vector, scores, text), version, slots| {
+            mentions.terms.read(&self.corpus.text(version), text);
             scores[slots.clone()].fill(0.0);
-            mentions.each_in(&text, &slots, |Mention { slot, place }, occurrences| {
-                scores[slot] += formulas[slot].term(place, occurrences, text.len());
+            mentions.each_in(text, &slots, |Mention { slot, place }, occurrences| {
+                scores[slot] += formulas[slot].term(place, occurrences, text.length());
             });
-            for slot in slots {
-                let (score, job) = (scores[slot], self.jobs[slot].1);
-                if score > 0.0 && score >= best[slot].floor && job.query.admits(&text) {
-                    self.offer(&mut best[slot], job, version, score);
+            for slot in slots.filter(|&slot| scores[slot] > 0.0) {
+                let (job, ranks) = (self.jobs[slot].1, scores[slot] >= by_words[slot].floor);
+                if !(ranks || job.binds_dense()) || !mentions.meanings[slot].admits(text) {
+                    continue;
+                }
+                if ranks {
+                    self.offer(&mut by_words[slot], job, version, scores[slot]);
+                }
+                if job.binds_dense()
+                    && let Some(held) = self.history.eligible(version.document, job.view)
+                {
+                    let score = dot(
+                        &job.query.vector,
+                        &self.corpus.vector(Version { revision: held.dense, ..version }),
+                    );
+                    self.offer(&mut by_vector[slot], job, version, score);
                 }
             }
         });
-        Best::merge(shares.into_iter().map(|(best, _)| best))
+        let (by_words, by_vector): (Vec<_>, Vec<_>) =
+            shares.into_iter().map(|share| (share.0, share.1)).unzip();
+        (Best::merge(by_words.into_iter()), Best::merge(by_vector.into_iter()))
     }
 
     fn best_by_vector(&self) -> Vec<Vec<Candidate>> {
@@ -210,13 +197,13 @@ impl<'a> Pass<'a> {
         let document = version.document;
         let Some(held) = self.history.eligible(document, job.view) else { return };
         let fields = || self.corpus.fields(Version { document, revision: held.keyword });
-        if job.query.restriction.is_none_or(|restriction| restriction.admits(fields())) {
+        if job.query.restriction.as_ref().is_none_or(|restriction| restriction.admits(fields())) {
             best.push(Candidate { document, score, key: DocKey::of(&document_id(document)) });
         }
     }
 }
 
-/// One word of one query.
+/// One scored term of one query.
 #[derive(Clone, Copy)]
 struct Mention {
     slot: usize,
@@ -224,32 +211,31 @@ struct Mention {
 }
 
 struct Mentions {
-    /// Says the same as `by_word`, and fits the cache.
-    mentioned: Vec<bool>,
-    by_word: Vec<Vec<Mention>>,
+    terms: Terms,
+    /// For each slot.
+    meanings: Vec<Meaning>,
+    /// Each in the order of their slots.
+    by_term: Vec<Vec<Mention>>,
 }
 
 impl Mentions {
     fn new(pass: &Pass) -> Self {
-        let mut by_word = vec![Vec::new(); VOCABULARY as usize];
-        for (slot, (_, job)) in pass.jobs.iter().enumerate() {
-            for (place, &word) in job.query.words.iter().enumerate() {
-                by_word[word as usize].push(Mention { slot, place });
+        let mut terms = Terms::default();
+        let meanings: Vec<_> = pass.jobs.iter().map(|(_, job)| terms.add(&job.query.wording)).collect();
+        let mut by_term = vec![Vec::new(); terms.count()];
+        for (slot, meaning) in meanings.iter().enumerate() {
+            for (place, &term) in meaning.scored.iter().enumerate() {
+                by_term[term].push(Mention { slot, place });
             }
         }
-        Self { mentioned: by_word.iter().map(|mentions| !mentions.is_empty()).collect(), by_word }
+        Self { terms, meanings, by_term }
     }
 
-    /// Calls `visit` with each mention, by these slots, of a word of the text, and how often the text has it.
-    fn each_in(&self, text: &[Word], slots: &Range<usize>, mut visit: impl FnMut(Mention, usize)) {
-        let mut words = text.to_vec();
-        words.retain(|&word| self.mentioned[word as usize]);
-        words.sort_unstable();
-        for run in words.chunk_by(|a, b| a == b) {
-            for &mention in
-                self.by_word[run[0] as usize].iter().filter(|mention| slots.contains(&mention.slot))
-            {
-                visit(mention, run.len());
+    /// Calls `visit` with each mention, by these slots, of a term of the text, and how often the text has it.
+    fn each_in(&self, text: &Reading, slots: &Range<usize>, mut visit: impl FnMut(Mention, usize)) {
+        for &term in text.found() {
+            for &mention in self.by_term[term].iter().filter(|mention| slots.contains(&mention.slot)) {
+                visit(mention, text.occurrences(term));
             }
         }
     }

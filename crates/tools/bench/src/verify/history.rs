@@ -5,7 +5,11 @@ use tidemark_api::Stages;
 use tidemark_core::{Commit, Commits, Index, PerIndex, Revision};
 use tidemark_workload::{Block, EventKind, Version};
 
-use crate::{ledger::Burst, plan::Plan, record::Batch};
+use crate::{
+    ledger::Burst,
+    plan::{MASS_SEAL_INDEX, Plan},
+    record::{Batch, MassSeal, Run},
+};
 
 /// The pinned commits, and those up to which deletes were checked.
 #[derive(Clone, Copy, Debug)]
@@ -53,13 +57,15 @@ pub struct History<'a> {
     /// Where each document's changes start, and one more for the end.
     starts: Vec<u32>,
     bursts: Vec<Burst>,
+    mass_seals: &'a [MassSeal],
     /// For each of this run's blocks.
     batches: PerIndex<Vec<Option<&'a Batch>>>,
     unsure: PerIndex<Vec<&'a Batch>>,
 }
 
 impl<'a> History<'a> {
-    pub fn new(plan: &'a Plan, batches: &'a PerIndex<Vec<Batch>>) -> Self {
+    pub fn new(run: &'a Run) -> Self {
+        let Run { plan, batches, mass_seals, .. } = run;
         let events = |blocks: std::ops::Range<u64>, burst: bool| {
             let of_block = move |block| Block(block).events(&plan.corpus, burst);
             let wanted = move |kind| !burst || kind == EventKind::BurstEdit;
@@ -102,7 +108,7 @@ impl<'a> History<'a> {
         let unsure = PerIndex::from_fn(|index| {
             batches[index].iter().filter(|batch| batch.unsure_after.is_some()).collect()
         });
-        Self { plan, inherited, changes, starts, bursts, batches: by_block, unsure }
+        Self { plan, inherited, changes, starts, bursts, mass_seals, batches: by_block, unsure }
     }
 
     /// One more than the highest document number.
@@ -147,13 +153,23 @@ impl<'a> History<'a> {
         }
     }
 
+    /// The commit in which a mass seal deleted all of a document's revisions from an index.
+    fn mass_sealed(&self, index: Index, document: u64) -> Commit {
+        let corpus = &self.plan.corpus;
+        if index != MASS_SEAL_INDEX || document >= corpus.documents || !corpus.is_near_duplicate(document) {
+            return Commit::NEVER;
+        }
+        let batch = self.mass_seals.iter().find(|batch| document <= batch.through_document);
+        batch.map_or(if self.plan.mass_sealed { Commit::ZERO } else { Commit::NEVER }, |batch| batch.commit)
+    }
+
     /// Each version that an index ever held, with the commits at which it did.
     pub fn lifetimes(
         &self,
         index: Index,
         document: u64,
     ) -> impl Iterator<Item = (Version, std::ops::Range<Commit>)> {
-        let mut died = Commit::NEVER;
+        let mut died = self.mass_sealed(index, document);
         self.revisions(document).filter_map(move |revision| {
             let life = self.commit(index, revision)..died;
             died = died.min(life.start);
@@ -175,6 +191,9 @@ impl<'a> History<'a> {
 
     /// The three held revisions, if all three indexes hold the document and none of them is sealed.
     pub fn eligible(&self, document: u64, view: View) -> Option<PerIndex<Revision>> {
+        if self.mass_sealed(MASS_SEAL_INDEX, document) <= view.seals.merge(view.at)[MASS_SEAL_INDEX] {
+            return None;
+        }
         let mut held = PerIndex::<Option<Revision>>::default();
         for revision in (document < self.documents()).then(|| self.revisions(document))? {
             let is_delete = EventKind::of(revision) == EventKind::Delete;

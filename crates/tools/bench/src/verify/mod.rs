@@ -1,17 +1,23 @@
-//! Judges a run's sampled answers. It shares no code with the indexes, and never asks the cluster what it holds.
+//! Judges a run's sampled answers. It shares only the splitting of text with the indexes, and never asks the
+//! cluster what it holds.
 
 mod answers;
+mod bm25;
 mod brute_force;
 mod history;
+mod reading;
 mod staleness;
 
-use std::time::Instant;
+use std::{collections::BTreeMap, time::Instant};
 
 use rayon::prelude::*;
 use serde::Serialize;
-use tidemark_workload::Corpus;
+use tidemark_workload::{Corpus, QueryKind};
 
-pub use self::{answers::Quality, staleness::Staleness};
+pub use self::{
+    answers::{Quality, Share},
+    staleness::Staleness,
+};
 use self::{
     brute_force::Job,
     history::{History, View},
@@ -24,32 +30,39 @@ pub struct Verification {
     /// Answers at a commit that a write of unknown outcome may or may not be in.
     pub undecidable: usize,
     pub quality: Quality,
+    pub recall_by_kind: BTreeMap<QueryKind, Share>,
+    pub recall_by_window: Vec<Share>,
     pub staleness: Staleness,
     pub violations: Findings,
     pub seconds: f64,
 }
 
-pub fn verify(run: &Run) -> Verification {
+pub fn verify(corpus: &Corpus, run: &Run) -> Verification {
     let started = Instant::now();
-    let (corpus, history) = (Corpus::new(run.plan.corpus), History::new(&run.plan, &run.batches));
+    let history = History::new(run);
     let (samples, undecidable): (Vec<_>, Vec<_>) = (run.searches.iter().flat_map(|part| &part.samples))
         .partition(|sample| sample.pages.iter().all(|page| history.is_certain(View::of(&page.stages))));
     let jobs: Vec<Job> = (samples.iter())
         .map(|sample| Job {
             question: sample.question,
-            query: sample.question.query(&corpus, &run.plan.traffic.queries),
+            query: sample.question.query(corpus, &run.plan.traffic.queries),
             view: View::of(&sample.pages[0].stages),
         })
         .collect();
-    let truths = brute_force::solve(&corpus, &history, &jobs);
+    let truths = brute_force::solve(corpus, &history, &jobs);
     let judged: Vec<_> = (&samples, &jobs, &truths)
         .into_par_iter()
-        .map(|(sample, job, truth)| answers::judge(&corpus, &history, job, truth, &sample.pages))
+        .map(|(sample, job, truth)| answers::judge(corpus, &history, job, truth, &sample.pages))
         .collect();
 
     let mut verification =
         Verification { answers_checked: samples.len(), undecidable: undecidable.len(), ..Default::default() };
-    for (quality, violations) in &judged {
+    verification.recall_by_window = run.plan.windows().map(|_| Share::default()).collect();
+    for (((quality, violations), job), sample) in judged.iter().zip(&jobs).zip(&samples) {
+        *verification.recall_by_kind.entry(job.query.kind).or_default() += quality.recall();
+        if let Some(window) = run.plan.window_of(run.plan.time_of(sample.pages[0].stages.dense.commit_time)) {
+            verification.recall_by_window[window] += quality.recall();
+        }
         verification.quality.merge(quality);
         verification.violations.merge(violations);
     }

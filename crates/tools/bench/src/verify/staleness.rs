@@ -18,12 +18,10 @@ use crate::{
 
 /// Times are reported in whole milliseconds.
 const ROUNDING: Seconds = 0.002;
-/// The parts of a split run compare times from different machines.
+/// The parts of a split run compare times from different machines. This is taken where their writes show nothing.
 const CLOCK_DIFFERENCE: Seconds = 0.05;
 /// A watermark trails its source by a writer's tick and a commit, so a refusal this close to the limit is fair.
 const REFUSAL_MARGIN: Seconds = 1.0;
-/// A document that has been missing for longer is an orphan, and no longer counts.
-const ORPHAN_AGE: Seconds = 600.0;
 
 #[derive(Debug, Default, Serialize)]
 pub struct Staleness {
@@ -32,6 +30,7 @@ pub struct Staleness {
     /// Refusals of searches whose views were well within the limit.
     pub needless_refusals: u64,
     pub max_true_lag_ms: f64,
+    pub clock_difference_ms: Option<f64>,
     /// How much more than the true lag was reported, in the stalest stage.
     pub overstated: Summary,
 }
@@ -106,7 +105,8 @@ impl ProvenLead {
 
 pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Staleness {
     let plan = &run.plan;
-    let slack = if run.searches.len() > 1 { CLOCK_DIFFERENCE } else { ROUNDING };
+    let is_split = run.searches.len() > 1;
+    let slack = ROUNDING + if is_split { run.clock_difference.unwrap_or(CLOCK_DIFFERENCE) } else { 0.0 };
     let deliveries = PerIndex::from_fn(|index| Deliveries::new(run, index));
     let lead = ProvenLead::new(run);
     let (mut staleness, mut overstated) = (Staleness::default(), Latency::default());
@@ -155,7 +155,8 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
             }
         }
     }
-    Staleness { overstated: overstated.summary(), ..staleness }
+    let clock_difference_ms = run.clock_difference.filter(|_| is_split).map(|seconds| seconds * 1000.0);
+    Staleness { clock_difference_ms, overstated: overstated.summary(), ..staleness }
 }
 
 /// When another index got the first of the batch's new documents that `index` lacks. Writers overtake each other,
@@ -173,7 +174,7 @@ fn missing_since(
     };
     (history.plan.writer_blocks(batch.first, batch.blocks))
         .map_while(|block| Some((block, held_elsewhere_since(history, observation, block)?)))
-        .find(|&(block, since)| is_lacking(block) && observation.received - since < ORPHAN_AGE)
+        .find(|&(block, _)| is_lacking(block))
         .map(|(_, since)| since)
 }
 

@@ -14,9 +14,9 @@ use tidemark_workload::{Block, CorpusShape, EventKind, Version};
 use super::*;
 use crate::{
     ledger::{Burst, LEDGER_ID},
-    options::Traffic,
+    options::{Part, Traffic},
     plan::Plan,
-    record::{Batch, Observation, Sample, Searches},
+    record::{Batch, Observation, Record, Sample, Searches},
     requests::{Kind, Question, block_ops, put},
 };
 
@@ -46,6 +46,7 @@ static MODEL: LazyLock<Model> = LazyLock::new(|| {
         start: Timestamp(0),
         first_block: 100,
         earlier_bursts: vec![Burst { index: Index::Keyword, blocks: 20..40 }],
+        mass_sealed: false,
     };
     let corpus = Corpus::new(plan.corpus);
     let (mut log, mut batches) = (PerIndex::<Vec<_>>::default(), PerIndex::<Vec<_>>::default());
@@ -78,6 +79,10 @@ static MODEL: LazyLock<Model> = LazyLock::new(|| {
     log.keyword.push((Commit::ZERO, Op::put_text(LEDGER_ID, Revision(1), "", None)));
     Model { corpus, plan, log, batches }
 });
+
+fn verify(run: &Run) -> Verification {
+    super::verify(&MODEL.corpus, run)
+}
 
 fn commit_time(commit: Commit) -> f64 {
     0.5 + commit.0 as f64 / 2.0
@@ -180,16 +185,17 @@ impl Model {
     }
 
     fn sample(&self, kind: Kind, number: u64, view: View) -> Sample {
-        let question = Question { kind, number };
+        let about = (kind == Kind::DenseFresh).then(|| Block(110).appended(&self.plan.corpus));
+        let question = Question { kind, number, about };
         Sample {
             question,
-            pages: vec![self.search(&question.request(&self.corpus, &self.plan.traffic.queries), view)],
+            pages: vec![self.search(&question.request(&self.corpus, &self.plan.traffic.queries).1, view)],
         }
     }
 
     fn run(&self, samples: Vec<Sample>, observations: Vec<Observation>) -> Run {
         let searches = vec![Searches { samples, observations, ..Default::default() }];
-        Run { plan: self.plan.clone(), batches: self.batches.clone(), searches, snapshots: Vec::new() }
+        Run { batches: self.batches.clone(), searches, ..Run::new(self.plan.clone()) }
     }
 }
 
@@ -231,14 +237,7 @@ fn right_answers_pass_at_any_commits() {
         view("5.38.21", "5.40.21"),
         view("40.40.40", "40.40.40"),
     ];
-    let Version { document, revision } = Block(110).appended(&MODEL.plan.corpus);
-    let kinds = [
-        Kind::Pipeline,
-        Kind::Keyword,
-        Kind::Dense,
-        Kind::DenseFiltered,
-        Kind::DenseFresh { document, revision },
-    ];
+    let kinds = [Kind::Pipeline, Kind::Keyword, Kind::Dense, Kind::DenseFiltered, Kind::DenseFresh];
     let samples = (0..40).map(|number| MODEL.sample(kinds[number % 5], number as u64, views[number % 4]));
     let mut verification = verify(&MODEL.run(samples.collect(), Vec::new()));
     assert_eq!((verification.answers_checked, verification.violations.total()), (40, 0), "{verification:#?}");
@@ -376,4 +375,38 @@ fn commit_times_from_a_slow_clock_are_corrected_only_as_far_as_writes_prove() {
         });
         assert_eq!(verify(&run).violations.total(), violations);
     }
+}
+
+#[test]
+fn the_parts_clocks_are_compared_as_their_writes_show() {
+    // The second machine's clock is 70 ms ahead. Its batches seem to be acknowledged late, and the first
+    // machine's to be acknowledged before searches that were really sent sooner.
+    let violations = |lead: f64, early: f64| {
+        let record = |number: u32| {
+            let mut batches = MODEL.batches.clone();
+            for index in Index::ALL {
+                batches[index].retain(|batch| batch.commit.0 % 2 == u64::from(number) - 1);
+                batches[index].iter_mut().filter(|_| number == 2).for_each(|batch| {
+                    (batch.sent, batch.acknowledged) = (batch.sent + lead, batch.acknowledged + lead)
+                });
+            }
+            let sent = commit_time(Commit(20)) - early + lead;
+            let stages = stages(view("19.19.19", "19.19.19"), 5000);
+            let observation = Observation { sent, received: sent, stages, refused: false, paged: false };
+            let observations = Vec::from_iter((number == 2).then_some(observation));
+            let (plan, part) = (MODEL.plan.clone(), Part { number, count: 2 });
+            let searches = Searches { observations, ..Default::default() };
+            Record {
+                version: 0,
+                plan,
+                part,
+                batches,
+                searches,
+                snapshots: Vec::new(),
+                mass_seals: Vec::new(),
+            }
+        };
+        verify(&Run::merge(vec![record(1), record(2)]).unwrap()).violations.total()
+    };
+    assert_eq!([violations(0.07, 0.005), violations(0.07, -0.01), violations(0.0, -0.01)], [0, 3, 3]);
 }

@@ -6,7 +6,7 @@ use rand::RngCore;
 
 use crate::random::{Random, Stream, ZipfTable, mix};
 
-pub const VOCABULARY: u32 = 1_000_000;
+pub(crate) const VOCABULARY: u32 = 1_000_000;
 
 /// A word's rank in the vocabulary; 0 is the commonest.
 pub type Word = u32;
