@@ -1,25 +1,23 @@
-//! One partition of the stand-in with no network: loads it, then searches it under steady writes.
+//! One partition of a workload with no network: loads it, then searches it at rest or under steady writes.
 //!
-//!     cargo bench -p tidemark-store --bench partition -- FOLDER [DOCUMENTS [SECONDS [SEARCHERS [EVICTED]]]]
+//!     cargo bench -p tidemark-store --bench partition -- FOLDER --help
 //!
 //! A folder that is already loaded is reopened. Times are thread CPU, and leave out making the data.
-//! Writes are in proportion to the documents: 3,750 a second to each index for 2.5 million.
-//! EVICTED is a percentage of the files to drop from memory first, as a small memory would. Each searcher then
-//! makes 20 searches a second, and their wall time is what to read.
+
+mod options;
+mod searches;
 
 use std::{
     collections::BTreeMap,
     num::NonZero,
     path::Path,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+use clap::Parser;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::{
@@ -27,23 +25,21 @@ use rustix::{
     mm::{self, madvise},
 };
 use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, SlotRange, View,
+    Commit, CommitStamp, Index,
     record::{Changes, Delete, Put, Record},
 };
 use tidemark_env::Env;
-use tidemark_requests::{DenseStage, Fetch, Gather, GetDocument, KeywordStage, Prepare};
 use tidemark_store::{Store, StoreConfig, Tier};
-use tidemark_text::Syntax;
-use tidemark_vector::{Corpus as _, Trainer, Vectors};
+use tidemark_vector::{Corpus as _, Trainer};
 use tidemark_workload::{
-    Block, Corpus, CorpusShape, EVENTS_PER_BLOCK, EventKind, Query, QueryShape, Version, document_id,
+    Block, Corpus, CorpusShape, EVENTS_PER_BLOCK, EventKind, Query, Version, document_id,
 };
+
+use self::options::Options;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// One partition of eight; every generated document is given a key in it.
-const SLOTS: SlotRange = SlotRange { start: 0, end: 512 };
 const LOAD_COMMIT_DOCUMENTS: u64 = 1000;
 const COMMIT_PERIOD: Duration = Duration::from_millis(80);
 const RETAINED_COMMITS: u64 = 60_000 / COMMIT_PERIOD.as_millis() as u64;
@@ -54,13 +50,8 @@ struct Bench {
     env: Env,
     store: Store,
     corpus: Corpus,
+    options: Options,
     timings: Mutex<BTreeMap<String, Vec<Duration>>>,
-}
-
-fn key(document: u64) -> DocKey {
-    let mut key = DocKey::of(&document_id(document));
-    key.0[0] >>= 3;
-    key
 }
 
 impl Bench {
@@ -91,7 +82,7 @@ impl Bench {
             }
         };
         let put = |(&Version { document, revision }, content)| Put {
-            key: key(document),
+            key: self.options.key(document),
             id: document_id(document),
             revision,
             content,
@@ -180,7 +171,7 @@ impl Bench {
     }
 
     fn blocks_per_commit(&self) -> u64 {
-        let writes_per_second = self.corpus.shape().documents * 3750 / 2_500_000;
+        let writes_per_second = self.corpus.shape().documents * 30_000 / 20_000_000;
         (writes_per_second * COMMIT_PERIOD.as_millis() as u64).div_ceil(1000 * EVENTS_PER_BLOCK)
     }
 
@@ -192,8 +183,10 @@ impl Bench {
             let (mut deletes, mut versions) = (Vec::new(), Vec::new());
             for event in blocks.flat_map(|block| block.events(self.corpus.shape(), false)) {
                 match event.kind {
-                    EventKind::Delete => deletes
-                        .push(Delete { key: key(event.version.document), revision: event.version.revision }),
+                    EventKind::Delete => deletes.push(Delete {
+                        key: self.options.key(event.version.document),
+                        revision: event.version.revision,
+                    }),
                     _ => versions.push(event.version),
                 }
             }
@@ -203,42 +196,6 @@ impl Bench {
                 Changes { puts: self.puts(index, &versions), directives: Vec::new() },
             );
         }
-    }
-
-    fn search(&self, query: &Query) {
-        let (store, shape) = (&self.store, self.corpus.shape());
-        let text = Arc::new(tidemark_text::Query::parse(&query.wording.text, Syntax::Legal).unwrap());
-        let vector = Arc::new(Vectors::quantize(&query.vector, shape.dense_dims).unwrap());
-        let probes = store.assignment().1.values().next_back().map(|codebook| codebook.probes(&vector));
-        // A gateway's watermark trails a little.
-        let view = View { at: store.applied().map(|commit| Commit(commit.0 - 1)), seals: store.sealed() };
-        let prepare = Prepare { at: view.at, query: Some(text.clone()) };
-        let prepared = self.time("search: prepare", || store.prepare(&prepare, &|| false).unwrap());
-        let request = Gather {
-            view,
-            keyword: Some(KeywordStage { query: text, statistics: Arc::new(prepared.statistics.unwrap()) }),
-            dense: Some(DenseStage { vector, probes: probes.into_iter().collect(), exact: false }),
-            tokens: Some(Arc::new(Vectors::quantize(&query.tokens, shape.token_dims).unwrap())),
-            filter: Arc::new(
-                query.restriction.as_ref().map(|restriction| restriction.filter()).unwrap_or_default(),
-            ),
-            same_revision: false,
-            candidates: 100,
-            depth: 30,
-        };
-        let mut laps = vec![(Index::Keyword, self.env.thread_cpu_time())];
-        let gathered =
-            store.gather(&request, &|| false, &mut |stage| laps.push((stage, self.env.thread_cpu_time())));
-        let kind = if query.restriction.is_some() { "filtered" } else { "plain" };
-        laps.windows(2)
-            .for_each(|pair| self.note(format!("search: {}, {kind}", pair[1].0), pair[1].1 - pair[0].1));
-        self.note("search: whole gather", laps[laps.len() - 1].1 - laps[0].1);
-
-        let keys = gathered.unwrap().dense.candidates.iter().take(2).map(|candidate| candidate.key).collect();
-        self.time("search: fetch", || store.fetch(&Fetch { view, keys, snippets: None }, &|| false).unwrap());
-        self.time("search: missing_since alone", || {
-            store.get_document(&GetDocument { view, key: None }).unwrap()
-        });
     }
 
     fn evict(&self, folder: &Path, percent: u64) {
@@ -260,7 +217,7 @@ impl Bench {
     /// Prints the timings so far, with each one's share of `writes` writes to one index.
     fn report(&self, title: &str, writes: u64) {
         println!(
-            "\n{title}\n{:30}{:>9}{:>11}{:>11}{:>11}{:>11}",
+            "\n{title}\n{:40}{:>9}{:>11}{:>11}{:>11}{:>11}",
             "µs", "calls", "mean", "p99", "most", "a write"
         );
         for (name, mut times) in std::mem::take(&mut *self.timings.lock()) {
@@ -273,7 +230,7 @@ impl Bench {
             } else {
                 format!("{:.2}", total / writes as f64)
             };
-            println!("{name:30}{calls:9}{:11.1}{p99:11.0}{most:11.0}{share:>11}", total / calls as f64);
+            println!("{name:40}{calls:9}{:11.1}{p99:11.0}{most:11.0}{share:>11}", total / calls as f64);
         }
         Index::ALL.into_iter().for_each(|index| println!("{index}: {:?}", self.store.layout(index)));
         let progress = self.store.progress();
@@ -284,18 +241,26 @@ impl Bench {
 }
 
 fn main() {
-    let arguments: Vec<String> = std::env::args().skip(1).filter(|argument| argument != "--bench").collect();
-    let Some(folder) = arguments.first() else { return println!("name a folder to run this benchmark") };
-    let number = |place: usize, default| arguments.get(place).map_or(default, |text| text.parse().unwrap());
-    let (documents, duration) = (number(1, 2_500_000), Duration::from_secs(number(2, 90)));
-    let (searchers, evicted) = (number(3, 1), number(4, 0));
+    let options = Options::parse_from(std::env::args().filter(|argument| argument != "--bench"));
+    let Some(folder) = &options.folder.clone() else {
+        return println!("name a folder to run this benchmark");
+    };
+    let Options { searchers, evicted, .. } = options;
+    let (documents, duration) = (options.corpus.documents, Duration::from_secs(options.seconds));
 
+    let shape =
+        CorpusShape { dense_dims: options.dense_dims, token_dims: options.token_dims, ..options.corpus };
     let (env, corpus) =
-        (Env::real(Path::new(folder)).unwrap(), Corpus::new(CorpusShape { documents, ..Default::default() }));
-    let (config, started) =
-        (StoreConfig::new(SLOTS, corpus.shape().dense_dims, corpus.shape().token_dims), Instant::now());
-    let bench =
-        Bench { store: Store::open(env.disk(), config).unwrap(), env, corpus, timings: Mutex::default() };
+        (Env::real(folder).unwrap(), Corpus::open(shape, options.opinions.as_deref()).unwrap());
+    let config = StoreConfig::new(options.slots(), corpus.shape().dense_dims, corpus.shape().token_dims);
+    let started = Instant::now();
+    let bench = Bench {
+        store: Store::open(env.disk(), config).unwrap(),
+        env,
+        corpus,
+        options,
+        timings: Mutex::default(),
+    };
     if bench.store.documents() == 0 {
         bench.with_upkeep(|index| bench.load(index), || ());
         bench.report(&format!("Loaded and trained in {:.0?}", started.elapsed()), documents);
@@ -305,7 +270,10 @@ fn main() {
 
     if evicted > 0 {
         bench.store.maintain(Index::Dense, Tier::Disk).unwrap();
-        bench.evict(Path::new(folder), evicted);
+        bench.evict(folder, evicted);
+    }
+    if duration.is_zero() {
+        return bench.search_at_rest();
     }
 
     // Follows on from an earlier run in the same folder.
@@ -315,7 +283,7 @@ fn main() {
     let search = move |seed| {
         let random = &mut StdRng::seed_from_u64(seed);
         while started.elapsed() < duration {
-            let query = bench.corpus.query(&QueryShape::default(), Query::draw_number(random));
+            let query = bench.corpus.query(&bench.options.queries, Query::draw_number(random));
             let began = Instant::now();
             bench.search(&query);
             bench.note("search: wall time", began.elapsed());

@@ -1,0 +1,60 @@
+//! What the benchmark can be told.
+
+use std::path::PathBuf;
+
+use tidemark_core::{DocKey, SLOTS, SlotRange};
+use tidemark_workload::{CorpusShape, QueryShape, document_id};
+
+#[derive(clap::Parser)]
+#[command(mut_arg("documents", |documents| documents.default_value("2500000")))]
+pub struct Options {
+    pub folder: Option<PathBuf>,
+    /// The store is the first of this many partitions, a power of two. Every document is given a key in it
+    #[arg(long, default_value_t = 2)]
+    pub partitions: u8,
+    /// How long to search under writes, which are in proportion to the documents. With 0, the store stays as it is
+    #[arg(long, default_value_t = 0)]
+    pub seconds: u64,
+    /// How many searches to make at rest
+    #[arg(long, default_value_t = 2000)]
+    pub searches: u64,
+    /// Threads that search under writes
+    #[arg(long, default_value_t = 1)]
+    pub searchers: u64,
+    /// Candidates that the whole cluster wants from each stage
+    #[arg(long, default_value_t = 100)]
+    pub candidates: u32,
+    /// A percentage of the files to drop from memory first. Each searcher then makes 20 searches a second, and
+    /// their wall time is what to read
+    #[arg(long, default_value_t = 0)]
+    pub evicted: u64,
+    /// Use the real-text workload, from the folder that benchmarks/opinions.py makes
+    #[arg(long, value_name = "FOLDER")]
+    pub opinions: Option<PathBuf>,
+    #[arg(long, default_value_t = 64)]
+    pub dense_dims: usize,
+    #[arg(long, default_value_t = 32)]
+    pub token_dims: usize,
+    #[command(flatten)]
+    pub corpus: CorpusShape,
+    #[command(flatten)]
+    pub queries: QueryShape,
+}
+
+impl Options {
+    pub fn slots(&self) -> SlotRange {
+        SlotRange { start: 0, end: SLOTS >> self.partitions.ilog2() }
+    }
+
+    pub fn key(&self, document: u64) -> DocKey {
+        let mut key = DocKey::of(&document_id(document));
+        key.0[0] >>= self.partitions.ilog2();
+        key
+    }
+
+    /// About what a gateway asks of one partition: its share, and a margin for chance.
+    pub fn depth(&self) -> u32 {
+        let share = f64::from(self.candidates) / f64::from(self.partitions);
+        ((share + 3.0 * share.sqrt()) as u32).min(self.candidates)
+    }
+}

@@ -1,0 +1,82 @@
+//! Makes a search's requests as a gateway would, and times each step.
+
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+    time::Duration,
+};
+
+use tidemark_core::{Commit, Index, View};
+use tidemark_requests::{DenseStage, Fetch, Gather, Gathered, KeywordStage, Prepare};
+use tidemark_store::Tier;
+use tidemark_text::Syntax;
+use tidemark_vector::Vectors;
+use tidemark_workload::Query;
+
+use crate::Bench;
+
+const PAGE: usize = 10;
+
+impl Bench {
+    pub fn search(&self, query: &Query) -> Gathered {
+        let (store, shape) = (&self.store, self.corpus.shape());
+        let syntax = if query.wording.is_plain { Syntax::Plain } else { Syntax::Legal };
+        let text = Arc::new(tidemark_text::Query::parse(&query.wording.text, syntax).unwrap());
+        let vector = Arc::new(Vectors::quantize(&query.vector, shape.dense_dims).unwrap());
+        let probes = store.assignment().1.values().next_back().map(|codebook| codebook.probes(&vector));
+        let tokens = Some(Arc::new(Vectors::quantize(&query.tokens, shape.token_dims).unwrap()));
+        let filter = Arc::new(query.restriction.as_ref().map(|it| it.filter()).unwrap_or_default());
+        // A gateway's watermark trails a little.
+        let view = View { at: store.applied().map(|commit| Commit(commit.0 - 1)), seals: store.sealed() };
+
+        let mut laps = vec![("start", self.env.thread_cpu_time())];
+        let mut lap = |step| laps.push((step, self.env.thread_cpu_time()));
+        let prepared = store.prepare(&Prepare { at: view.at, query: Some(text.clone()) }, &|| false).unwrap();
+        lap("prepare");
+        let statistics = Arc::new(prepared.statistics.unwrap());
+        let request = Gather {
+            view,
+            keyword: Some(KeywordStage { query: text.clone(), statistics }),
+            dense: Some(DenseStage { vector, probes: probes.into_iter().collect(), exact: false }),
+            tokens,
+            filter,
+            same_revision: false,
+            candidates: self.options.candidates,
+            depth: self.options.depth(),
+        };
+        let gathered = store.gather(&request, &|| false, &mut |stage: Index| lap(stage.name())).unwrap();
+        let hits = gathered.keyword.candidates.iter().take(PAGE.div_ceil(self.options.partitions.into()));
+        let keys = hits.map(|candidate| candidate.key).collect();
+        store.fetch(&Fetch { view, keys, snippets: query.snippets.then_some(text) }, &|| false).unwrap();
+        lap("fetch");
+
+        let note = |step: &str, time: Duration| {
+            self.note(format!("search: {step}"), time);
+            self.note(format!("search: {step}, {}", query.kind), time);
+            if query.restriction.is_some() {
+                self.note(format!("search: {step}, with a filter"), time);
+            }
+        };
+        laps.windows(2).for_each(|pair| note(pair[1].0, pair[1].1 - pair[0].1));
+        note("whole", laps[laps.len() - 1].1 - laps[0].1);
+        gathered
+    }
+
+    /// The same searches every time, with digests that tell whether two builds gave the same candidates.
+    pub fn search_at_rest(&self) {
+        for index in Index::ALL {
+            while self.store.maintain(index, Tier::Disk).unwrap() {}
+        }
+        let mut digests = [DefaultHasher::new(), DefaultHasher::new()];
+        for number in 0..self.options.searches {
+            let gathered = self.search(&self.corpus.query(&self.options.queries, number));
+            for (digest, list) in digests.iter_mut().zip([gathered.keyword, gathered.dense]) {
+                for candidate in list.candidates {
+                    (candidate.key, candidate.score.to_bits(), candidate.token_score.to_bits()).hash(digest);
+                }
+            }
+        }
+        self.report("Searched at rest", 1);
+        println!("digests: keyword {:016x}, dense {:016x}", digests[0].finish(), digests[1].finish());
+    }
+}
