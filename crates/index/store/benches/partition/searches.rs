@@ -10,7 +10,7 @@ use tidemark_core::{Commit, Index, View};
 use tidemark_requests::{DenseStage, Fetch, Gather, Gathered, KeywordStage, Prepare};
 use tidemark_store::Tier;
 use tidemark_text::Syntax;
-use tidemark_vector::Vectors;
+use tidemark_vector::{Corpus as _, Vectors};
 use tidemark_workload::Query;
 
 use crate::Bench;

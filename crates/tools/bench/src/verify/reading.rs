@@ -58,14 +58,15 @@ impl Terms {
         found.drain(..).for_each(|term| places[term].clear());
         units.clear();
         let (mut words, mut unit) = (Words::new(text), [0; 2]);
-        while let Some((word, boundary)) = words.next_with_boundary() {
+        while let Some((word, marks)) = words.next_with_marks() {
             let roots = word.text.as_bytes().first_chunk().and_then(|first| self.roots.get(first));
             let roots = roots.into_iter().flatten().filter(|(root, _)| word.text.starts_with(root));
             for &term in roots.map(|(_, term)| term).chain(self.words.get(word.text)) {
                 found.extend(places[term].is_empty().then_some(term));
                 places[term].push(units.len());
             }
-            unit = Unit::ALL.map(|kind| unit[kind as usize] + u32::from(boundary.ends(kind)));
+            let starts = |kind: Unit| u32::from(marks.iter().any(|mark| mark == kind.into()));
+            unit = [Unit::Sentence, Unit::Paragraph].map(|kind| unit[kind as usize] + starts(kind));
             units.push(unit);
         }
     }
