@@ -2,10 +2,11 @@
 //!
 //! A sequencer sees two errors that no stamp shows: commit times that advanced by less than the time that
 //! passed, and watermarks from a clock that is ahead. It keeps upper bounds on both, and barriers report them.
+//! They also report the one thing that is taken off staleness: an admin's waiver.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Timestamp};
+use crate::{Commit, Timestamp, Waiver};
 
 /// Every barrier carries the steps. Joining two only makes an allowance larger.
 const MAX_STEPS: usize = 8;
@@ -22,9 +23,15 @@ pub struct Allowances {
     slipped_ms: u64,
     /// By commit: the largest lead since.
     leads: Steps<Commit>,
+    pub waiver: Option<Waiver>,
 }
 
 impl Allowances {
+    /// Takes over the bounds that an older format stored.
+    pub fn from_steps(setbacks: Vec<(Timestamp, u64)>, slipped_ms: u64, leads: Vec<(Commit, u64)>) -> Self {
+        Self { setbacks: Steps(setbacks), slipped_ms, leads: Steps(leads), waiver: None }
+    }
+
     /// Notes that at most `passed_ms` went by while commit times went from `previous` to `time`.
     pub fn note_tick(&mut self, previous: Timestamp, time: Timestamp, passed_ms: u64) {
         self.slipped_ms = (self.slipped_ms + passed_ms).saturating_sub(time.millis_since(previous));

@@ -11,6 +11,7 @@ pub mod record;
 pub mod spelling;
 mod time;
 mod view;
+mod waiver;
 
 pub use allowance::Allowances;
 pub use commit::{Commit, CommitStamp, Commits, InvalidSession};
@@ -20,6 +21,7 @@ pub use index::{Index, PerIndex, UnknownIndex};
 pub use models::{Model, Models};
 pub use time::{InvalidTime, Timestamp};
 pub use view::View;
+pub use waiver::Waiver;
 
 /// A node's advertised `HOST:PORT`, which is also its name in the cluster map.
 pub type Address = std::sync::Arc<str>;

@@ -1,11 +1,11 @@
 //! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Commit, CommitStamp, Commits, Index, SlotRange, Timestamp,
+    Commit, CommitStamp, Commits, Index, SlotRange, Timestamp, Waiver,
     record::{BatchId, BatchRef, Delete, Record},
 };
 
@@ -93,6 +93,13 @@ pub enum Action {
         id: String,
         owner: Option<Owner>,
     },
+    /// Replaces or lifts the index's waiver.
+    Waive(Option<Waiver>),
+    /// Makes the index count as complete only through a backup's time, until `awaited` ends that.
+    MarkRestored {
+        through: Timestamp,
+        awaited: Awaited,
+    },
     /// Keeps the records after a commit, but not their batches, or with `None` stops doing so.
     Follow {
         name: String,
@@ -101,6 +108,18 @@ pub enum Action {
     ChangeRules(RuleChange),
     /// Sets what gateways add to the commit numbers of a restored cluster, unless that is set already.
     OffsetCommits(u64),
+}
+
+/// The writer that stands for the backup which an index was restored from. Only an admin may remove it.
+pub const RESTORED_BACKUP: &str = "restored-backup";
+
+/// What must happen before a restored index counts as fresher than its backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Awaited {
+    /// Each of these sends a watermark. If there are none, any writer does.
+    Writers(BTreeSet<String>),
+    /// The index had writers whose names are not known, so an admin must say that they have caught up.
+    Admin,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -209,6 +228,8 @@ pub struct SequencerStatus {
     /// The size of the batches that have not been trimmed, counting each once.
     pub backlog_bytes: u64,
     pub writers: Vec<(String, Timestamp)>,
+    /// The writers of a restored index that have not sent a watermark since.
+    pub awaited: BTreeSet<String>,
     pub followers: Vec<(String, Commit)>,
 }
 

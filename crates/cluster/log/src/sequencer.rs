@@ -1,5 +1,6 @@
 //! An index's sequencer: the replicated state that orders batches into commits, and the leader that feeds it.
 
+mod commit_clock;
 mod driver;
 mod slack;
 mod state;

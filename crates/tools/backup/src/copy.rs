@@ -44,6 +44,7 @@ pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar)
         seals: Seals { through: at, deletes, recent: PerIndex::default(), rules: None, commit_offset },
     };
     backup.copy_rules(cluster).await?;
+    backup.save_writers(cluster).await?;
     backup.save_seals().await?;
     // Another run may have finished here meanwhile, and be followed. Not every store has conditional writes.
     check_unused(&backup.archive).await?;

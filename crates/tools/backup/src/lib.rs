@@ -12,6 +12,7 @@ mod error;
 mod follow;
 mod restore;
 mod rules;
+mod writers;
 
 pub use archive::Archive;
 pub use cluster::Cluster;

@@ -63,6 +63,7 @@ impl<'a> Restore<'a> {
         let writer = format!("{WRITER_PREFIX}{}", self.backup.manifest.id);
         let mark = Submission { watermarks: vec![(writer.clone(), Timestamp(0))], ..Submission::default() };
         try_join_all(Index::ALL.map(|index| self.submit(index, mark.clone()))).await?;
+        self.backup.mark_restored(self.cluster).await?;
 
         self.backup.begin("restoring", progress);
         self.send_deletes(progress).await?;

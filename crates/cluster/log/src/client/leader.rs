@@ -4,10 +4,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tidemark_core::{Commit, CommitStamp, Index};
+use tidemark_core::{Commit, CommitStamp, Index, Timestamp, Waiver};
 use tidemark_wire::{
     Address, Call, Refusal,
-    log::{Action, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
+    log::{Action, Awaited, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
 };
 use tokio::time::{Instant, sleep_until};
 
@@ -49,6 +49,27 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<CommitStamp, LogError> {
         self.order(index, Action::RemoveWriter(name.into()), deadline).await
+    }
+
+    /// Replaces the index's waiver, or with `None` lifts it.
+    pub async fn waive(
+        &self,
+        index: Index,
+        waiver: Option<Waiver>,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        self.order(index, Action::Waive(waiver), deadline).await
+    }
+
+    /// Makes the index count as complete only through a backup's time, until `awaited` ends that.
+    pub async fn mark_restored(
+        &self,
+        index: Index,
+        through: Timestamp,
+        awaited: Awaited,
+        deadline: Instant,
+    ) -> Result<CommitStamp, LogError> {
+        self.order(index, Action::MarkRestored { through, awaited }, deadline).await
     }
 
     /// Keeps the records after `copied` for the follower `name`, to be read with [`Self::kept_records`].

@@ -4,6 +4,7 @@
 //! commits larger, not queues longer.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,11 +12,11 @@ use std::{
     time::Duration,
 };
 
-use tidemark_consensus::{Group, Position, Voter};
+use tidemark_consensus::{Group, Position, Voter, VoterClocks};
 use tidemark_core::{Commit, Index, Timestamp};
 use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
-    Address, Refusal,
+    Refusal,
     map::{ClusterMap, TrimPoint},
 };
 use tokio::{
@@ -25,6 +26,7 @@ use tokio::{
 
 use super::{
     Waiting,
+    commit_clock::CommitClock,
     slack::Slack,
     state::{Outcome, Readings, Rules, State, Tick},
 };
@@ -40,6 +42,26 @@ const TICK_WEIGHT: usize = 40_000;
 
 /// A group that commits nothing for this long has lost its majority.
 const PROPOSAL_TIME: Duration = Duration::from_secs(10);
+
+/// When this node saw the last few commits, each with its time. An election can commit the old leader's last tick
+/// late, so the very last is not enough.
+#[derive(Default)]
+struct Watched(VecDeque<(Timestamp, Instant)>);
+
+impl Watched {
+    fn note(&mut self, time: Timestamp) {
+        self.0.truncate(3);
+        self.0.push_front((time, Instant::now()));
+    }
+
+    /// At least this long has passed since commit times showed `newest`.
+    fn since_ms(&self, newest: Timestamp) -> u64 {
+        let since = |&(time, seen): &(Timestamp, Instant)| {
+            (seen.elapsed().as_millis() as u64).saturating_sub(newest.millis_since(time))
+        };
+        self.0.iter().map(since).max().unwrap_or(0)
+    }
+}
 
 pub struct Driver {
     pub env: Env,
@@ -60,18 +82,27 @@ impl Driver {
         let mut slack = Slack::default();
         // This node's last commit, and the moment that its `elapsed_ms` stands for.
         let mut counted: Option<(Commit, Instant)> = None;
+        let (mut commit_clock, mut watched) = (None, Watched::default());
         let started = Instant::now();
         let mut proposed = started;
         loop {
             sleep_until(proposed + SHORTEST_GAP).await;
             let first = timeout_at(proposed + IDLE_GAP, self.queue.recv()).await.ok().flatten();
-            let (waiting, time) = (self.fill_tick(first), self.commit_time().await);
-            let Some((time, voters)) = time else {
-                self.refuse_until_leading(waiting).await;
+            let (waiting, clocks) = (self.fill_tick(first), self.voter_clocks().await);
+            let Some(clocks) = clocks else {
+                self.refuse_until_leading(waiting, &mut watched).await;
                 continue;
             };
 
             proposed = Instant::now();
+            let newest = self.group.read(State::newest);
+            let continues = counted.is_some_and(|(last, _)| last == newest.commit);
+            commit_clock.take_if(|_| !continues);
+            let start_clock = || {
+                let expected = self.group.read(|state| state.expected_time(&clocks.voters));
+                CommitClock::start(expected.unwrap_or(clocks.median), proposed)
+            };
+            let time = commit_clock.get_or_insert_with(start_clock).read(&clocks, proposed);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let point = *self.trim_point.borrow();
             let (checkpointed, everyone) = (point.checkpointed[self.index], point.unwanted[self.index]);
@@ -89,12 +120,17 @@ impl Driver {
                 trim,
                 orders: waiting.iter().map(|waiting| waiting.order.clone()).collect(),
                 leads: waiting.iter().flat_map(|waiting| waiting.leads.clone()).collect(),
-                readings: Readings { monotonic_ms: (proposed - started).as_millis() as u64, voters },
+                readings: Readings {
+                    monotonic_ms: (proposed - started).as_millis() as u64,
+                    voters: clocks.voters,
+                    watched_ms: if continues { 0 } else { watched.since_ms(newest.time) },
+                },
             };
             let committing = self.group.commit(&tick, proposed + PROPOSAL_TIME);
             match warn_if_slow("commit a tick", self.index, committing).await {
                 Ok((ticked, position)) => {
                     let commit = ticked.stamp.commit;
+                    watched.note(ticked.stamp.time);
                     // Whole milliseconds, so that the rest is counted next time. If the tick counted
                     // nothing, counting starts only now that it has committed: retention relies on that.
                     let continued = counted.zip(since).filter(|((last, _), _)| last.next() == commit);
@@ -141,19 +177,19 @@ impl Driver {
         taken
     }
 
-    /// The voters' median clock and each of their clocks, or `None` if this node does not lead.
-    async fn commit_time(&self) -> Option<(Timestamp, Vec<(Address, Timestamp)>)> {
+    /// `None` if this node does not lead.
+    async fn voter_clocks(&self) -> Option<VoterClocks> {
         while self.group.status().borrow().leading.is_some() {
             if let Some(clocks) = self.voter.clocks() {
-                return Some((clocks.median, clocks.voters));
+                return Some(clocks);
             }
             sleep(SHORTEST_GAP).await;
         }
         None
     }
 
-    async fn refuse_until_leading(&mut self, mut waiting: Vec<Waiting>) {
-        let mut status = self.group.status();
+    async fn refuse_until_leading(&mut self, mut waiting: Vec<Waiting>, watched: &mut Watched) {
+        let (mut status, mut applied) = (self.group.status(), self.group.applied());
         loop {
             let current = status.borrow_and_update().clone();
             refuse(std::mem::take(&mut waiting), &Refusal::NotLeader { leader: current.leader });
@@ -164,6 +200,7 @@ impl Driver {
                 biased;
                 Ok(()) = status.changed() => {}
                 Some(late) = self.queue.recv() => waiting.push(late),
+                Ok(()) = applied.changed() => watched.note(self.group.read(State::newest).time),
                 else => std::future::pending().await,
             }
         }

@@ -4,6 +4,7 @@ mod clocks;
 pub mod format1;
 mod history;
 mod holds;
+mod restored;
 mod retention;
 mod seal_rules;
 
@@ -19,11 +20,11 @@ use tidemark_core::{
 };
 use tidemark_wire::{
     Address, Refusal,
-    log::{Action, Hold, Leads, Order, Owner, Records, Rejection, SequencerStatus, Write},
+    log::{Action, Hold, Leads, Order, Owner, RESTORED_BACKUP, Records, Rejection, SequencerStatus, Write},
     seals::RuleBook,
 };
 
-use self::{clocks::Clocks, history::History, holds::Holds, retention::Retention, seal_rules::SealRules};
+use self::{clocks::Clocks, history::History, holds::Holds, restored::Restored, retention::Retention, seal_rules::SealRules};
 pub use self::{clocks::Readings, history::Trim};
 
 /// How many commits ahead an order may expire: 30 s at the fastest pace. Its outcome is kept that long.
@@ -81,6 +82,7 @@ pub struct State {
     retention: Retention,
     holds: Holds,
     writers: BTreeMap<String, Timestamp>,
+    restored: Restored,
     /// Every order that was decided and has not expired, by expiry and id.
     decided: BTreeMap<(Commit, u128), Outcome>,
     /// No record depends on it.
@@ -121,7 +123,8 @@ impl State {
         for order in &tick.orders {
             let key = (order.expires, order.id);
             if is_current(order, commit) && !self.decided.contains_key(&key) && fresh.insert(key) {
-                results.push((key, self.carry_out(tick.index, &order.action, &leads, &mut record)));
+                results
+                    .push((key, self.carry_out(tick.rules, tick.index, &order.action, &leads, &mut record)));
             }
         }
 
@@ -143,16 +146,29 @@ impl State {
 
     fn carry_out(
         &mut self,
+        rules: Rules,
         index: Index,
         action: &Action,
         leads: &BTreeMap<String, u64>,
         record: &mut Record,
     ) -> Result<(), Rejection> {
         match action {
-            Action::Write(write) => self.write(write, leads, record),
+            Action::Write(write) => self.write(rules, write, leads, record),
             Action::RemoveWriter(name) => {
+                if name == RESTORED_BACKUP {
+                    self.restored.end();
+                }
                 self.clocks.remove_writer(name);
                 self.writers.remove(name).map(drop).ok_or(Rejection::NotFound)
+            }
+            Action::Waive(waiver) => {
+                self.clocks.allowances.waiver = *waiver;
+                Ok(())
+            }
+            Action::MarkRestored { through, awaited } => {
+                self.writers.insert(RESTORED_BACKUP.into(), record.stamp.time.min(*through));
+                self.restored.begin(awaited.clone());
+                Ok(())
             }
             Action::PlaceHold { id, label, at, ttl_ms, owner } => {
                 let expires = record.stamp.time.plus_millis(*ttl_ms);
@@ -184,6 +200,7 @@ impl State {
 
     fn write(
         &mut self,
+        rules: Rules,
         write: &Write,
         leads: &BTreeMap<String, u64>,
         record: &mut Record,
@@ -195,10 +212,13 @@ impl State {
             return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
         }
         for (name, time) in &write.watermarks {
-            let (before, lead_ms) = (self.writers.get(name).copied(), leads.get(name).copied().unwrap_or(0));
-            self.clocks.note_watermark(name, before, *time, lead_ms, record.stamp.time);
+            self.clocks.note_watermark(name, *time, leads.get(name).copied().unwrap_or(0), record.stamp.time);
             let watermark = self.writers.entry(name.clone()).or_insert(*time);
-            *watermark = (*watermark).max(*time);
+            *watermark = if rules == Rules::Format1 { (*watermark).max(*time) } else { *time };
+            // The restore's own mark, in 1970, is no sign of the writers' return.
+            if *time > Timestamp(0) && self.restored.note_watermark(name) {
+                self.writers.remove(RESTORED_BACKUP);
+            }
         }
         record.batches.extend(write.batch.clone());
         record.deletes.extend(&write.deletes);
@@ -207,6 +227,11 @@ impl State {
 
     pub fn newest(&self) -> CommitStamp {
         self.newest
+    }
+
+    /// The time that it should be by the newest commit, and the voter's clock that has advanced least since.
+    pub fn expected_time(&self, voters: &[(Address, Timestamp)]) -> Option<Timestamp> {
+        self.clocks.least_passed_ms(voters).map(|passed_ms| self.newest.time.plus_millis(passed_ms))
     }
 
     pub fn clock_allowances(&self) -> &Allowances {
@@ -256,6 +281,7 @@ impl State {
             trimmed: self.history.trimmed(),
             backlog_bytes: self.backlog_bytes(),
             writers: self.writers.clone().into_iter().collect(),
+            awaited: self.restored.awaited(),
             followers: self.history.followers(),
         }
     }

@@ -11,6 +11,7 @@ mod hits;
 mod model;
 mod ranking;
 mod stages;
+mod watermarks;
 
 use std::{
     collections::{HashSet, VecDeque},

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp};
 
+use super::watermarks::Watermarks;
 use crate::{
     corpus::Content,
     history::{Batch, Change, Corpus, Doc, Moment},
@@ -123,7 +124,6 @@ pub struct Record {
     deletes: BTreeMap<(Revision, Moment), (Index, Option<Landing>)>,
     /// When each revision was first sent in a put.
     puts: BTreeMap<Revision, Moment>,
-    first_sent: Option<Moment>,
 }
 
 impl Record {
@@ -163,10 +163,6 @@ impl Record {
         newest.is_some_and(|(&revision, _)| self.sealed(revision, window) != Sealed::Yes)
     }
 
-    pub fn first_sent(&self) -> Option<Moment> {
-        self.first_sent
-    }
-
     fn forget(&mut self, horizon: Commits, before: Moment) {
         Index::ALL.into_iter().for_each(|index| self.timelines[index].forget_through(horizon[index]));
         // One old acknowledged delete stands for all those below it, and one old put likewise.
@@ -189,8 +185,7 @@ pub struct Model {
     /// The documents that some index holds at some commit that is remembered.
     current: BTreeMap<Doc, Record>,
     others: BTreeMap<Doc, Record>,
-    /// For each writer, its watermark from each commit on.
-    watermarks: PerIndex<BTreeMap<usize, BTreeMap<Commit, Timestamp>>>,
+    pub watermarks: PerIndex<Watermarks>,
     /// Stands for a document that no batch has named.
     blank: Record,
 }
@@ -211,7 +206,6 @@ impl Model {
     pub fn sending(&mut self, name: Moment, batch: &Batch) {
         for &change in batch.changes.iter().filter(|_| !batch.spoiled) {
             let record = self.record_mut(change.doc());
-            record.first_sent.get_or_insert(name);
             match change {
                 Change::Put(_, revision, _) => _ = record.puts.entry(revision).or_insert(name),
                 Change::Delete(_, revision) => {
@@ -252,17 +246,8 @@ impl Model {
             }
         }
         if let Some((writer, time)) = batch.watermark {
-            let marks = self.watermarks[batch.index].entry(writer).or_default();
-            let time =
-                marks.range(..=landing.latest).next_back().map_or(time, |(_, &earlier)| time.max(earlier));
-            marks.insert(landing.latest, time);
-            marks.range_mut(landing.latest..).for_each(|(_, later)| *later = time.max(*later));
+            self.watermarks[batch.index].landed(writer, time, landing.earliest..=landing.latest);
         }
-    }
-
-    /// The least watermark among the run's own writers.
-    pub fn source_time(&self, index: Index, commit: Commit) -> Option<Timestamp> {
-        self.watermarks[index].values().filter_map(|marks| Some(*marks.range(..=commit).next_back()?.1)).min()
     }
 
     /// Gives up answering for commits before `horizon`, and for requests sent before `before`.
@@ -273,7 +258,7 @@ impl Model {
             .for_each(|record| record.forget(horizon, before));
         self.others.extend(self.current.extract_if(.., |_, record| record.is_gone()));
         for index in Index::ALL {
-            self.watermarks[index].values_mut().for_each(|marks| keep_from(marks, horizon[index]));
+            self.watermarks[index].forget(horizon[index]);
         }
     }
 }

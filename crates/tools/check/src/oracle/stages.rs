@@ -13,9 +13,6 @@ use crate::{
     history::{Call, Document, Moment, Read, Search, SearchKind},
 };
 
-/// Well inside the ten minutes after which a missing document stops counting, even with wrong clocks.
-const SURELY_NO_ORPHAN_MS: u64 = 300_000;
-
 /// The commits at which to judge the answer's content, if it has any.
 type Envelope = Result<Option<Commits>, (Promise, String)>;
 
@@ -121,7 +118,11 @@ impl Oracle {
         {
             self.saw(index, commit, commit_time, call.received)?;
             let age = self.least_age_ms(index, commit, call.sent);
-            let trail = source_time.or(missing_since).map_or(0, |time| commit_time.millis_since(time));
+            let trail = source_time
+                .into_iter()
+                .chain(missing_since)
+                .min()
+                .map_or(0, |time| commit_time.millis_since(time));
             require!(
                 staleness_ms >= age + trail,
                 Staleness,
@@ -156,14 +157,13 @@ impl Oracle {
         for (index, stage) in stages.iter() {
             let Stage { commit, source_time, missing_since, .. } = *stage;
             if self.header.alone {
-                let expected = self.model.source_time(index, commit);
+                let expected = self.model.watermarks[index].source_times(commit);
                 require!(
-                    source_time == expected,
+                    source_time.map_or(expected.is_empty(), |time| expected.contains(&time)),
                     Staleness,
                     "{index} commit {commit} has the source time {source_time:?}, but its writers said {expected:?}"
                 );
             }
-            let newest = stages.values().map(|stage| stage.commit_time).max().expect("there are three");
             for (doc, record) in self.model.current() {
                 let state = record.at(index, commit);
                 if state.held.is_some() || state.deleted.is_some() {
@@ -176,11 +176,7 @@ impl Oracle {
                 };
                 let Some(got) = stages.iter().filter_map(got).min() else { continue };
                 require!(
-                    missing_since.is_some_and(|since| since <= got)
-                        || record.first_sent().is_none_or(|sent| {
-                            window.received.since(sent).as_millis() as u64 > SURELY_NO_ORPHAN_MS
-                        })
-                        || newest.millis_since(got) > SURELY_NO_ORPHAN_MS,
+                    missing_since.is_some_and(|since| since <= got),
                     Staleness,
                     "{index} commit {commit} lacks {doc}, which another index got by {got}, but missing_since is {:?}",
                     missing_since.map(|since| since.to_string())

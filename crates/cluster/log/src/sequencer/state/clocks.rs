@@ -2,7 +2,7 @@
 //!
 //! The time between two ticks of one leader is known from its monotonic clock. Across an election or an outage,
 //! each voter's wall clock is compared with its own earlier reading, so a clock that is wrong throughout does no
-//! harm. The longest of those counts, which is enough unless every one of them was set back meanwhile.
+//! harm. The longest of those counts, or what the leader's monotonic clock saw if its process ran throughout.
 
 use std::collections::BTreeMap;
 
@@ -23,30 +23,52 @@ pub struct Readings {
     pub monotonic_ms: u64,
     /// The wall clocks of a majority of the voters, or more.
     pub voters: Vec<(Address, Timestamp)>,
+    /// At least this long has passed since the previous commit, by the leader's monotonic clock.
+    pub watched_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Clocks {
     pub(super) last: Readings,
-    /// How far each writer's watermark may be ahead of the moment that it stands for.
-    pub(super) leads_ms: BTreeMap<String, u64>,
-    /// The commit time at which each writer's watermark arrived.
-    pub(super) arrivals: BTreeMap<String, Timestamp>,
+    pub(super) writers: BTreeMap<String, WriterClock>,
     pub allowances: Allowances,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriterClock {
+    /// Its highest watermark so far, and how far that may be ahead of the moment that it stands for.
+    pub highest: Timestamp,
+    pub highest_lead_ms: u64,
+    /// The same for its last watermark.
+    pub lead_ms: u64,
+    /// The commit time at which the highest arrived.
+    pub arrived: Timestamp,
+}
+
+impl Readings {
+    /// How far each voter's clock has moved since these readings.
+    fn advances_ms(&self, voters: &[(Address, Timestamp)]) -> impl Iterator<Item = i64> {
+        voters.iter().filter_map(|(voter, now)| {
+            self.voters.iter().find(|(other, _)| other == voter).map(|(_, then)| now.0 - then.0)
+        })
+    }
+}
+
 impl Clocks {
+    /// The shortest time since the last tick that a voter's clock shows, leaving out those that were set back.
+    pub fn least_passed_ms(&self, voters: &[(Address, Timestamp)]) -> Option<u64> {
+        self.last.advances_ms(voters).next()?;
+        Some(self.last.advances_ms(voters).filter_map(|ms| u64::try_from(ms).ok()).min().unwrap_or(0))
+    }
+
     pub fn note_tick(&mut self, previous: Timestamp, time: Timestamp, same_leader: bool, readings: Readings) {
         let last = std::mem::replace(&mut self.last, readings);
-        let by_own_clock = |(voter, now): &(Address, Timestamp)| {
-            last.voters.iter().find(|(other, _)| other == voter).map(|(_, then)| now.0 - then.0)
-        };
-        let passed_ms = match self.last.voters.iter().filter_map(by_own_clock).max() {
+        let passed_ms = match last.advances_ms(&self.last.voters).max() {
             _ if same_leader => self.last.monotonic_ms.saturating_sub(last.monotonic_ms),
             Some(longest) if longest < -READING_ERROR_MS => UNKNOWN_GAP_MS,
             longest => longest.unwrap_or(0).max(0) as u64,
         };
-        self.allowances.note_tick(previous, time, passed_ms);
+        self.allowances.note_tick(previous, time, passed_ms.max(self.last.watched_ms));
     }
 
     /// Notes a watermark that arrived by `now`, from a clock that is said to be at most `lead_ms` ahead.
@@ -54,28 +76,31 @@ impl Clocks {
     ///
     /// The writer measured its lead against an answer no older than that to its last watermark, if it had one.
     /// Whatever commit times have lost since then has added to the lead.
-    pub fn note_watermark(
-        &mut self,
-        writer: &str,
-        before: Option<Timestamp>,
-        watermark: Timestamp,
-        lead_ms: u64,
-        now: Timestamp,
-    ) {
-        // Sent again, a watermark is no fresher than it was the first time.
-        if before.is_none_or(|before| before < watermark) {
-            let earlier = before.map(|before| self.vouched(writer, before));
-            let answered = self.arrivals.insert(writer.into(), now).unwrap_or_default();
-            let lead_ms = lead_ms.saturating_add(self.allowances.lost_since_ms(answered));
-            let vouched = watermark.minus_millis(lead_ms).min(now);
-            let lead_ms = watermark.millis_since(earlier.map_or(vouched, |earlier| earlier.max(vouched)));
-            self.leads_ms.insert(writer.into(), lead_ms);
-        }
+    pub fn note_watermark(&mut self, writer: &str, watermark: Timestamp, lead_ms: u64, now: Timestamp) {
+        let known = self.writers.get(writer).copied();
+        let clock = match known {
+            // Sent again, a watermark is no fresher than it was the first time.
+            Some(known) if watermark == known.highest => {
+                WriterClock { lead_ms: known.highest_lead_ms, ..known }
+            }
+            // An older one may be a late duplicate, or come from another machine with a lead of its own.
+            Some(known) if watermark < known.highest => {
+                WriterClock { lead_ms: lead_ms.max(known.highest_lead_ms), ..known }
+            }
+            _ => {
+                let answered = known.map(|known| known.arrived).unwrap_or_default();
+                let lead_ms = lead_ms.saturating_add(self.allowances.lost_since_ms(answered));
+                let vouched = watermark.minus_millis(lead_ms).min(now);
+                let earlier = known.map(|known| known.highest.minus_millis(known.highest_lead_ms));
+                let lead_ms = watermark.millis_since(earlier.map_or(vouched, |earlier| earlier.max(vouched)));
+                WriterClock { highest: watermark, highest_lead_ms: lead_ms, lead_ms, arrived: now }
+            }
+        };
+        self.writers.insert(writer.into(), clock);
     }
 
     pub fn remove_writer(&mut self, writer: &str) {
-        self.leads_ms.remove(writer);
-        self.arrivals.remove(writer);
+        self.writers.remove(writer);
     }
 
     pub fn note_commit(&mut self, stamp: &CommitStamp, writers: &BTreeMap<String, Timestamp>) {
@@ -86,6 +111,6 @@ impl Clocks {
     }
 
     fn vouched(&self, writer: &str, watermark: Timestamp) -> Timestamp {
-        watermark.minus_millis(self.leads_ms.get(writer).copied().unwrap_or(0))
+        watermark.minus_millis(self.writers.get(writer).map_or(0, |clock| clock.lead_ms))
     }
 }

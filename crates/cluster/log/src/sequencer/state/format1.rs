@@ -74,7 +74,9 @@ struct Clocks {
     last: Readings,
     leads_ms: BTreeMap<String, u64>,
     arrivals: BTreeMap<String, Timestamp>,
-    allowances: Allowances,
+    setbacks: Vec<(Timestamp, u64)>,
+    slipped_ms: u64,
+    leads: Vec<(Commit, u64)>,
 }
 
 #[derive(Deserialize)]
@@ -149,7 +151,13 @@ pub fn tick(bytes: &[u8]) -> postcard::Result<super::Tick> {
 
 pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
     let (State { newest, history, retention, holds, writers, decided }, clocks) = with_tail(bytes)?;
-    let Clocks { last, leads_ms, arrivals, allowances } = clocks;
+    let Clocks { last, leads_ms, arrivals, setbacks, slipped_ms, leads } = clocks;
+    let writer_clocks = leads_ms.into_iter().filter_map(|(name, lead_ms)| {
+        let (highest, arrived) = (*writers.get(&name)?, *arrivals.get(&name)?);
+        Some((name, clocks::WriterClock { highest, highest_lead_ms: lead_ms, lead_ms, arrived }))
+    });
+    let allowances = Allowances::from_steps(setbacks, slipped_ms, leads);
+    let clocks = clocks::Clocks { last: last.into(), writers: writer_clocks.collect(), allowances };
     Ok(super::State {
         newest,
         history: history.into(),
@@ -159,13 +167,14 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         holds: holds.into(),
         writers,
         decided: decided.into_iter().map(|(key, outcome)| (key, outcome.map_err(Into::into))).collect(),
-        clocks: clocks::Clocks { last: last.into(), leads_ms, arrivals, allowances },
+        clocks,
+        restored: Default::default(),
     })
 }
 
 impl From<Readings> for clocks::Readings {
     fn from(Readings { monotonic_ms, voters }: Readings) -> Self {
-        Self { monotonic_ms, voters }
+        Self { monotonic_ms, voters, watched_ms: 0 }
     }
 }
 

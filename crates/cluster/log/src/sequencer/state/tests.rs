@@ -4,8 +4,10 @@ use tidemark_core::{
     record::{BatchId, BatchRef, Delete},
 };
 
-use super::{holds::MAX_OWN_HOLDS, *};
 use tidemark_core::record::HeldChange;
+use tidemark_wire::log::Awaited;
+
+use super::{holds::MAX_OWN_HOLDS, *};
 
 const INDEX: Index = Index::Dense;
 const RETENTION_MS: u64 = 1000;
@@ -30,7 +32,7 @@ impl Log {
             trim: self.trim,
             orders: orders.to_vec(),
             leads: Leads::new(),
-            readings: Readings { monotonic_ms: newest.elapsed_ms + passed_ms, voters: Vec::new() },
+            readings: Readings { monotonic_ms: newest.elapsed_ms + passed_ms, ..Readings::default() },
         }
     }
 
@@ -126,12 +128,13 @@ fn a_delayed_order_lands_up_to_its_expiry_and_no_later() {
 }
 
 #[test]
-fn source_time_is_the_least_watermark_and_none_goes_back() {
+fn source_time_is_the_least_of_the_writers_last_watermarks() {
     let mut log = Log::default();
     let mut source_time = |action| log.run(action).map(|stamp| stamp.source_time.map(|time| time.0));
     assert_eq!(source_time(write(1)), Ok(None));
     assert_eq!(source_time(watermark("a", 50)), Ok(Some(50)));
-    assert_eq!(source_time(watermark("a", 40)), Ok(Some(50)));
+    assert_eq!(source_time(watermark("a", 40)), Ok(Some(40)));
+    assert_eq!(source_time(watermark("a", 50)), Ok(Some(50)));
     assert_eq!(source_time(watermark("b", 30)), Ok(Some(30)));
     assert_eq!(source_time(Action::RemoveWriter("b".into())), Ok(Some(50)));
     assert_eq!(source_time(Action::RemoveWriter("b".into())), Err(Rejection::NotFound));
@@ -363,7 +366,7 @@ fn age_across_an_outage(before: [i64; 3], after: [i64; 3]) -> u64 {
     let mut stamps = [before, after].into_iter().map(|mut clocks| {
         let voters = ["a", "b", "c"].map(Address::from).into_iter().zip(clocks.map(Timestamp)).collect();
         clocks.sort_unstable();
-        let readings = Readings { monotonic_ms: 0, voters };
+        let readings = Readings { voters, ..Readings::default() };
         log.state
             .tick(Tick { time: Timestamp(clocks[1]), since: None, readings, ..log.next_tick(0, &[]) })
             .stamp
@@ -378,4 +381,59 @@ fn an_outage_is_timed_by_any_clock_that_was_not_set_back() {
     assert_eq!(age_across_an_outage([100_000, 100_000, 10_000], [80_000, 101_000, 50_000]), 40_000);
     let unknown = age_across_an_outage([100_000; 3], [80_000; 3]);
     assert!(unknown > 365 * 24 * 3600 * 1000);
+}
+
+#[test]
+fn an_outage_is_timed_by_a_leader_that_ran_throughout_though_every_clock_was_set_back() {
+    let mut log = Log::default();
+    let tick = |log: &Log, time, watched_ms| {
+        let readings = Readings { monotonic_ms: 0, voters: vec![("a".into(), Timestamp(time))], watched_ms };
+        Tick { time: Timestamp(time), since: None, readings, ..log.next_tick(0, &[]) }
+    };
+    log.state.tick(tick(&log, 100_000, 0));
+    log.state.tick(tick(&log, 110_000, 40_000));
+    assert_eq!(log.state.clock_allowances().lost_since_ms(Timestamp(100_000)), 30_000);
+}
+
+#[test]
+fn a_new_leader_expects_the_time_by_the_clock_that_moved_least_but_not_back() {
+    let mut log = Log::default();
+    let voters = |clocks: [i64; 3]| {
+        Vec::from_iter(["a", "b", "c"].map(Address::from).into_iter().zip(clocks.map(Timestamp)))
+    };
+    assert_eq!(log.state.expected_time(&voters([5000; 3])), None);
+    let readings = Readings { voters: voters([5000, 5000, 90_000]), ..Readings::default() };
+    log.state.tick(Tick { time: Timestamp(5000), readings, ..log.next_tick(0, &[]) });
+    assert_eq!(log.state.expected_time(&voters([907_000, 907_000, 92_000])), Some(Timestamp(7000)));
+    assert_eq!(log.state.expected_time(&voters([7000, 7000, 7000])), Some(Timestamp(7000)));
+}
+
+#[test]
+fn a_late_duplicate_from_a_fast_clock_is_no_fresher_than_it_was() {
+    let mut log = Log::default();
+    log.idle(1000);
+    log.run(watermark("fast", 61_020)).unwrap();
+    log.run(watermark("fast", 61_040)).unwrap();
+    log.idle(90_000);
+    for time in [61_020, 61_040] {
+        let stamp = log.run(watermark("fast", time)).unwrap();
+        let lead_ms = log.state.clock_allowances().lead_ms(stamp.commit);
+        assert_eq!((stamp.source_time, lead_ms), (Some(Timestamp(time)), 60_000));
+    }
+}
+
+#[test]
+fn a_restored_index_is_as_old_as_its_backup_until_all_its_writers_are_back_or_an_admin_says_so() {
+    let source_times = |awaited, actions: Vec<Action>| {
+        let mut log = Log::default();
+        log.idle(1000);
+        log.run(Action::MarkRestored { through: Timestamp(7), awaited }).unwrap();
+        Vec::from_iter(actions.into_iter().map(|action| log.run(action).unwrap().source_time.unwrap().0))
+    };
+    let writers = |names: &[&str]| Awaited::Writers(names.iter().map(|name| name.to_string()).collect());
+    let all_report = || vec![watermark("new", 900), watermark("a", 900), watermark("b", 800)];
+    assert_eq!(source_times(writers(&["a", "b"]), all_report()), [7, 7, 800]);
+    assert_eq!(source_times(writers(&[]), all_report()), [900, 900, 800]);
+    let accepted = [all_report(), vec![Action::RemoveWriter(RESTORED_BACKUP.into())]].concat();
+    assert_eq!(source_times(Awaited::Admin, accepted), [7, 7, 7, 800]);
 }

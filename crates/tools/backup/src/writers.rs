@@ -1,0 +1,51 @@
+//! The names of the writers that a backup's indexes had, and how old a restored index therefore is.
+
+use tidemark_core::{Index, PerIndex};
+use tidemark_wire::log::{Awaited, RESTORED_BACKUP};
+
+use crate::{
+    Backup, Cluster,
+    error::{Error, Result},
+};
+
+impl Backup {
+    fn writers_name(&self) -> String {
+        format!("{}/writers", self.manifest.id)
+    }
+
+    pub(crate) async fn save_writers(&self, cluster: &Cluster) -> Result<()> {
+        let mut all = PerIndex::from_fn(|_| Awaited::Admin);
+        for index in Index::ALL {
+            let status = cluster.sequencer(index).await?;
+            let mut names = status.awaited;
+            let awaits_nobody = names.is_empty();
+            names.extend(status.writers.into_iter().map(|(name, _)| name));
+            // The cluster may itself be a restored one that still waits for an admin.
+            if !(names.remove(RESTORED_BACKUP) && awaits_nobody) {
+                all[index] = Awaited::Writers(names);
+            }
+        }
+        self.archive.write(&self.writers_name(), &all).await
+    }
+
+    /// Makes each index of `cluster` count as no fresher than this backup, until its writers are back.
+    pub(crate) async fn mark_restored(&self, cluster: &Cluster) -> Result<()> {
+        let at = self.manifest.at;
+        let all: PerIndex<Awaited> = match self.archive.read(&self.writers_name()).await {
+            // Older backups have no such file.
+            Err(Error::Missing(_)) => at.map(|stamp| match stamp.source_time {
+                Some(_) => Awaited::Admin,
+                None => Awaited::Writers(Default::default()),
+            }),
+            found => found?,
+        };
+        for (index, stamp) in at.iter() {
+            let through = stamp.source_time.map_or(stamp.time, |source| source.min(stamp.time));
+            let mark = async |deadline| {
+                Ok(cluster.log.mark_restored(index, through, all[index].clone(), deadline).await?)
+            };
+            cluster.retry("note the backup's age", mark).await?;
+        }
+        Ok(())
+    }
+}
