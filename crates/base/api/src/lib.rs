@@ -15,6 +15,7 @@ mod search;
 mod session;
 mod status;
 mod vector;
+mod waiver;
 mod write;
 
 pub use error::{ApiError, ErrorBody, ErrorCode};
@@ -36,6 +37,7 @@ pub use status::{
     IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus, ZoneShortfall,
 };
 pub use vector::{Tokens, Vector};
+pub use waiver::{WaiverRequest, WaiverResponse};
 pub use write::{Fields, Op, OpKind, Wait, WriteRequest, WriteResponse};
 
 /// The schema of a `PerIndex<T>`.

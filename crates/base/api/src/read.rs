@@ -86,6 +86,9 @@ pub struct MissingQuery {
 pub struct MissingResponse {
     /// Oldest first.
     pub documents: Vec<MissingDocument>,
+    /// The time that the index's waiver reaches, if it has one.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub waived_through: Option<Timestamp>,
     pub cursor: Option<String>,
 }
 
@@ -94,6 +97,9 @@ pub struct MissingDocument {
     pub id: String,
     #[schema(value_type = String, format = DateTime)]
     pub since: Timestamp,
+    /// Present if the waiver covers it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub waived: bool,
 }
 
 /// `POST /v1/indexes/keyword/list`

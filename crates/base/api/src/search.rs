@@ -47,6 +47,9 @@ pub struct SearchRequest {
     /// A staler answer is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_staleness_ms: Option<u64>,
+    /// Staleness ignores this many of each stage's oldest missing documents; 0 to 100.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tolerate_missing: Option<u64>,
     /// The deadline; 2,000 by default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u64>,
@@ -162,13 +165,14 @@ pub struct Stage {
     /// The least watermark among the index's writers.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub source_time: Option<Timestamp>,
-    /// When another index first got the oldest unsealed document that this view lacks.
+    /// When another index first got the oldest unsealed document that this view lacks and no waiver covers.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub missing_since: Option<Timestamp>,
     pub staleness_ms: u64,
     /// The commit up to which this index's deletes were checked.
     #[schema(value_type = u64)]
     pub deletes_through: Commit,
-    /// How many documents would have been candidates, had this index received them.
-    pub left_out: u32,
+    /// How many documents would have been candidates, had this index received them, or under `same_revision` their
+    /// newest revision. Null only in a refusal.
+    pub left_out: Option<u32>,
 }

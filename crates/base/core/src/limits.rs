@@ -18,3 +18,5 @@ pub const MAX_HITS: usize = 1000;
 pub const MAX_CANDIDATES: usize = 2000;
 pub const MAX_READ_IDS: usize = 1000;
 pub const MAX_TIMEOUT_MS: u64 = 60_000;
+/// Each partition sends the times of one more missing document than a search tolerates.
+pub const MAX_TOLERATED_MISSING: u8 = 100;

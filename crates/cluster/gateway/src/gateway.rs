@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidemark_api::{
     ApiError, DocumentQuery, DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse,
     MissingQuery, MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SearchRequest,
-    SearchResponse, Status, Usage, WriteRequest, WriteResponse,
+    SearchResponse, Status, Usage, WaiverRequest, WaiverResponse, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tidemark_env::Env;
@@ -133,6 +133,24 @@ impl Gateway {
 
     pub async fn missing(&self, index: Index, query: MissingQuery) -> Result<MissingResponse, ApiError> {
         self.cluster()?.missing(index, query).await
+    }
+
+    pub async fn waive(&self, index: Index, request: WaiverRequest) -> Result<WaiverResponse, ApiError> {
+        let audit = Audit::begin(
+            "waive missing documents",
+            format!("{index}: {:.1000}", format!("{:?}", request.reason)),
+        );
+        let describe = |saved: &WaiverResponse| {
+            format!("commit {}, through {}", saved.commit, saved.waived_through.unwrap_or_default())
+        };
+        audit.around(self.cluster()?.waive(index, request), describe).await
+    }
+
+    pub async fn lift_waiver(&self, index: Index) -> Result<WaiverResponse, ApiError> {
+        let audit = Audit::begin("lift waiver", index.to_string());
+        audit
+            .around(self.cluster()?.set_waiver(index, None), |saved| format!("commit {}", saved.commit))
+            .await
     }
 
     pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {

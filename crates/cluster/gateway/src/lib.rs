@@ -18,8 +18,10 @@ mod receipts;
 mod seals;
 mod search;
 mod shards;
+mod staleness;
 mod status;
 mod view;
+mod waivers;
 mod write;
 
 pub use gateway::Gateway;

@@ -81,7 +81,7 @@ impl Metrics {
         for (index, stage) in stages.iter() {
             let labels = [("index", index.name())];
             self.staleness.get_or_create(&labels).observe(stage.staleness_ms as f64 / 1000.0);
-            self.left_out.get_or_create(&labels).inc_by(stage.left_out.into());
+            self.left_out.get_or_create(&labels).inc_by(stage.left_out.unwrap_or(0).into());
         }
     }
 

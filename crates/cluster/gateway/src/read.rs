@@ -17,7 +17,7 @@ use tidemark_core::{
 };
 use tidemark_wire::{
     Call,
-    shard::{Content, Fetched, GetDocument, Held, Missing, Prepare, Read},
+    shard::{Content, Fetched, GapsWanted, GetDocument, Held, Missing, Prepare, Read},
 };
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
@@ -29,7 +29,8 @@ use crate::{
     error::{check_at_most, not_found, overloaded},
     search::{Cursors, stored_fields},
     shards::Pace,
-    view::{Evidence, Failure, Pin, Wanted},
+    staleness::Evidence,
+    view::{Failure, Pin, Wanted},
 };
 
 /// These calls take no `timeout_ms`, and may move many megabytes.
@@ -95,13 +96,14 @@ impl Cluster {
                 let view = pin.view().await?;
                 let held = pin.read(index, Some(view.seals), keys).await?;
                 let stamp = if pin.wanted.max_staleness_ms.is_some() {
-                    let (evidence, _) = pin.get_document(view, None).await?;
-                    pin.stages(&evidence, &[index])?;
+                    let (evidence, _) = pin.get_document(view, None, pin.gaps_wanted()).await?;
+                    pin.stages(&evidence, &[index]).await?;
                     evidence.stamps[index]
                 } else {
                     let partition = keys.first().map_or(0, |key| key.partition(self.settings.partitions));
-                    pin.ask(partition, Prepare { at: view.at, query: None }, Pace::Lookup).await?.stamps
-                        [index]
+                    pin.ask(partition, Prepare { at: view.at, query: None, gaps: None }, Pace::Lookup)
+                        .await?
+                        .stamps[index]
                 };
                 Ok((stamp, held))
             })
@@ -120,12 +122,13 @@ impl Cluster {
         let wanted = Wanted { session: query.session.unwrap_or_default().0, ..Wanted::within(READ_TIMEOUT) };
         self.pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
-            let (evidence, document) = pin.get_document(view, Some(DocKey::of(id))).await?;
+            let (evidence, document) =
+                pin.get_document(view, Some(DocKey::of(id)), pin.gaps_wanted()).await?;
             // The same words whether it is sealed or unknown.
             let (Fetched { id, revisions, fields, .. }, text) = document.ok_or_else(|| {
                 not_found("no document with this id is available; one shows once all three indexes hold it")
             })?;
-            let stages = pin.stages(&evidence, &[])?;
+            let stages = pin.stages(&evidence, &[]).await?;
             self.waves.note_answered(view.at);
             Ok(DocumentResponse {
                 id,
@@ -145,17 +148,22 @@ impl Cluster {
         let after = query.cursor.map(|cursor| cursors.read::<(Timestamp, DocKey)>(&cursor)).transpose()?;
         let wanted = Wanted::within(READ_TIMEOUT);
         let pages = self.pinned(&wanted, |pin| async move {
-            let call = Missing { view: pin.view().await?, index, after, limit: MISSING_PAGE as u32 + 1 };
-            pin.ask_all(&call, Pace::Slow).await
+            let (view, waiver) = (pin.view().await?, pin.gaps_wanted().waivers[index]);
+            let call = Missing { view, index, waiver, after, limit: MISSING_PAGE as u32 + 1 };
+            Ok((pin.ask_all(&call, Pace::Slow).await?, waiver.map(|waiver| waiver.through)))
         });
-        let mut found: Vec<_> = pages.await?.into_iter().flatten().collect();
+        let (pages, waived_through) = pages.await?;
+        let mut found: Vec<_> = pages.into_iter().flatten().collect();
         found.sort_unstable_by_key(|document| (document.since, document.key));
         let has_more = found.len() > MISSING_PAGE;
         found.truncate(MISSING_PAGE);
         let cursor = found.last().filter(|_| has_more).map(|last| cursors.write(&(last.since, last.key)));
-        let documents =
-            found.into_iter().map(|document| MissingDocument { id: document.id, since: document.since });
-        Ok(MissingResponse { documents: documents.collect(), cursor })
+        let documents = found.into_iter().map(|document| MissingDocument {
+            id: document.id,
+            since: document.since,
+            waived: document.is_waived,
+        });
+        Ok(MissingResponse { documents: documents.collect(), waived_through, cursor })
     }
 }
 
@@ -205,19 +213,21 @@ impl Pin<'_> {
     }
 
     /// What all partitions know of the view's staleness, and the document if `key` names an eligible one.
-    async fn get_document(
+    pub async fn get_document(
         &self,
         view: View,
         key: Option<DocKey>,
+        gaps: GapsWanted,
     ) -> Result<(Evidence, Option<(Fetched, String)>), Failure> {
         let partitions = self.partitions();
         let calls = (0..partitions).map(|partition| {
             let key = key.filter(|key| key.partition(partitions) == partition);
-            self.ask_in_turn(partition, GetDocument { view, key }, key.is_some())
+            self.ask_in_turn(partition, GetDocument { view, key, gaps }, key.is_some())
         });
         let replies = try_join_all(calls).await?;
-        let mut evidence = Evidence { stamps: replies[0].stamps, seals: view.seals, ..Evidence::default() };
-        replies.iter().for_each(|reply| evidence.note_missing(reply.missing_since));
+        let mut evidence = Evidence::new(replies[0].stamps, view.seals, gaps.tolerated);
+        evidence.left_out = Some(PerIndex::default());
+        evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
         Ok((evidence, replies.into_iter().find_map(|reply| reply.document)))
     }
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, Timestamp, View};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, View};
 use tidemark_text::{Query, Snippet};
 use tidemark_vector::Vectors;
+
+use crate::{GapsWanted, OldestGaps};
 
 /// Asks for the hits of one page. A document that is not eligible in `view` comes back as `None`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,17 +26,18 @@ pub struct Fetched {
     pub snippet: Option<Snippet>,
 }
 
-/// Asks every partition for its `missing_since`, and the one that holds `key` for the document.
+/// Asks every partition for its oldest gaps, and the one that holds `key` for the document.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetDocument {
     pub view: View,
     pub key: Option<DocKey>,
+    pub gaps: GapsWanted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DocumentReply {
     pub stamps: PerIndex<CommitStamp>,
-    pub missing_since: PerIndex<Option<Timestamp>>,
+    pub gaps: OldestGaps,
     /// The document and its text, if it is eligible.
     pub document: Option<(Fetched, String)>,
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{DocKey, Filter, PerIndex, Timestamp, View};
+use tidemark_core::{DocKey, Filter, PerIndex, View};
 use tidemark_vector::Vectors;
 
-use crate::{DenseStage, KeywordStage};
+use crate::{DenseStage, GapsWanted, KeywordStage, OldestGaps};
 
 /// Asks a partition for its best eligible documents in each gathering stage, with their token scores.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,13 +21,14 @@ pub struct Gather {
     pub candidates: u32,
     /// How many this partition returns. A smaller depth yields a prefix of what a larger one does.
     pub depth: u32,
+    pub gaps: GapsWanted,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Gathered {
     pub keyword: StageList,
     pub dense: StageList,
-    pub missing_since: PerIndex<Option<Timestamp>>,
+    pub gaps: OldestGaps,
 }
 
 /// Both lists are ordered by score, descending, then by key.
@@ -51,6 +52,6 @@ pub struct Candidate {
 pub struct LeftOut {
     pub key: DocKey,
     pub score: f32,
-    /// The indexes whose pinned view holds no unsealed revision of it.
+    /// The indexes whose pinned view holds no unsealed revision of it, or under `same_revision` not the newest.
     pub lacking: PerIndex<bool>,
 }

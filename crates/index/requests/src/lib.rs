@@ -22,6 +22,6 @@ pub use export::{ExportPuts, Inventory, Stocked};
 pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};
 pub use keyword::KeywordStage;
 pub use listing::{List, Listed};
-pub use missing::{Missing, MissingDocument};
+pub use missing::{Gap, GapsWanted, Missing, MissingDocument, OldestGaps};
 pub use prepare::{Prepare, Prepared};
 pub use progress::{HoldCosts, Progress, Room};

@@ -7,10 +7,14 @@ use tidemark_core::{CommitStamp, Commits, PerIndex};
 use tidemark_text::{Query, Statistics};
 use tidemark_vector::Generation;
 
+use crate::{GapsWanted, OldestGaps};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Prepare {
     pub at: Commits,
     pub query: Option<Arc<Query>>,
+    /// For a search with a staleness limit, which can then be refused before it gathers.
+    pub gaps: Option<GapsWanted>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,4 +24,6 @@ pub struct Prepared {
     pub statistics: Option<Statistics>,
     /// The codebooks that the dense commit's rows are filed under.
     pub generations: Vec<Generation>,
+    /// Under the deletes up to the pinned commits only.
+    pub gaps: OldestGaps,
 }

@@ -82,11 +82,14 @@ fn many_missing(missing: u32) {
             View { at, seals: history.newest() }
         };
         let since = median(|run| {
-            let reply = store.get_document(&GetDocument { view: view(run), key: None }).unwrap();
-            assert!(reply.missing_since.token.is_some());
+            let reply = store
+                .get_document(&GetDocument { view: view(run), key: None, gaps: Default::default() })
+                .unwrap();
+            assert!(!reply.gaps.token.is_empty());
         });
         let page = median(|run| {
-            let request = Missing { view: view(run), index: Index::Token, after: None, limit: 1000 };
+            let request =
+                Missing { view: view(run), index: Index::Token, waiver: None, after: None, limit: 1000 };
             assert_eq!(store.missing(&request).unwrap().len(), 1000);
         });
         println!(

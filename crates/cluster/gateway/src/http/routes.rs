@@ -15,7 +15,7 @@ use serde_json::json;
 use tidemark_api::{self as api, ApiError, ErrorBody, parse_request};
 use tidemark_core::{Index, UnknownIndex, limits::MAX_BATCH_BYTES};
 use tidemark_env::Lane;
-use tidemark_wire::map::NodeAction;
+use tidemark_wire::{log::RESTORED_BACKUP, map::NodeAction};
 use tracing::{Instrument, Span};
 use utoipa::{
     OpenApi,
@@ -55,6 +55,7 @@ pub fn all() -> Router<Arc<Service>> {
         .route("/v1/indexes/{index}/read", post(read))
         .route("/v1/indexes/keyword/list", post(list))
         .route("/v1/indexes/{index}/missing", get(missing))
+        .route("/v1/indexes/{index}/waiver", post(waive).delete(lift_waiver))
         .route("/v1/indexes/{index}/writers/{*name}", delete(remove_writer))
         .route("/v1/holds", get(holds).post(place_hold))
         .route("/v1/holds/{id}", delete(release_hold))
@@ -70,7 +71,7 @@ pub fn all() -> Router<Arc<Service>> {
     paths(
         open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
-        forget, drain, undrain, readyz, metrics,
+        waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::export_seals, seals::import_seals
     ),
     components(schemas(ErrorBody)),
@@ -284,7 +285,29 @@ async fn missing(
     service.answer(to_json(&service.gateway.missing(index, query).await?))
 }
 
-/// Stops a writer's watermark from counting.
+/// Stops the documents that an index has lacked since some time or earlier from counting as staleness.
+#[utoipa::path(
+    post, path = "/v1/indexes/{index}/waiver", params(("index" = String, Path)), request_body = api::WaiverRequest,
+    responses((status = 200, description = "Saved", body = api::WaiverResponse))
+)]
+async fn waive(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
+    let index = index_named(&index)?;
+    let (key, body) = service.body(request, Role::Admin).await?;
+    done(&service.gateway.waive(index, service.parse(body).await?).instrument(caller(&key)).await?)
+}
+
+/// Makes all that an index lacks count as staleness again.
+#[utoipa::path(
+    delete, path = "/v1/indexes/{index}/waiver", params(("index" = String, Path)),
+    responses((status = 200, description = "Saved", body = api::WaiverResponse))
+)]
+async fn lift_waiver(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
+    let index = index_named(&index)?;
+    let key = service.allow(&request, &[Role::Admin])?;
+    done(&service.gateway.lift_waiver(index).instrument(caller(&key)).await?)
+}
+
+/// Stops a writer's watermark from counting. Removing `restored-backup` takes an admin.
 #[utoipa::path(
     delete, path = "/v1/indexes/{index}/writers/{name}", params(("index" = String, Path), ("name" = String, Path)),
     responses((status = 200, description = "The commit that removed it", body = api::WriteResponse))
@@ -295,7 +318,8 @@ async fn remove_writer(
     request: Request,
 ) -> Answer {
     let index = index_named(&index)?;
-    let key = service.allow(&request, &[Role::Write(index)])?;
+    let role = if name == RESTORED_BACKUP { Role::Admin } else { Role::Write(index) };
+    let key = service.allow(&request, &[role])?;
     done(&service.gateway.remove_writer(index, &name).instrument(caller(&key)).await?)
 }
 

@@ -13,10 +13,12 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use tidemark_api::{ApiError, Fields, Hit, SearchRequest, SearchResponse, Session, Snippet};
-use tidemark_core::{CommitStamp, Index, PerIndex, View};
+use tidemark_core::{Index, View};
 use tidemark_env::Lane;
 use tidemark_text::Statistics;
-use tidemark_wire::shard::{DenseStage, Fetch, Fetched, Gather, Gathered, KeywordStage, Prepare};
+use tidemark_wire::shard::{
+    DenseStage, Fetch, Fetched, GapsWanted, Gather, Gathered, KeywordStage, Prepare, Prepared,
+};
 use tokio::time::{Instant, timeout_at};
 
 pub use admission::Admission;
@@ -30,7 +32,8 @@ use crate::{
     cluster::Cluster,
     error::overloaded,
     shards::Pace,
-    view::{Evidence, Failure, Pin},
+    staleness::Evidence,
+    view::{Failure, Pin},
 };
 
 /// More would only queue on the shards' few threads for them, holding memory there.
@@ -93,13 +96,13 @@ impl Attempt<'_> {
         let Self { cluster, plan, pin } = self;
         let mut end_step = cluster.metrics.search_steps(plan.wanted.arrived);
         end_step("pin");
-        let ((stamps, gather), view) = try_join(self.prepare(), pin.view()).await?;
+        let ((prepared, gather), view) = try_join(self.prepare(), pin.view()).await?;
         end_step("prepare");
-        let mut evidence = Evidence { stamps, seals: view.seals, ..Evidence::default() };
-        // Waiting for fresher commits needs no gathering. A refusal does, to report every stage in full.
-        if let Err(Failure::Wait) = pin.stages(&evidence, &Index::ALL) {
-            return Err(Failure::Wait);
-        }
+        let mut evidence = Evidence::new(prepared[0].stamps, view.seals, plan.wanted.tolerate_missing);
+        evidence.set_gaps(prepared.iter().map(|reply| &reply.gaps));
+        // Neither a wait nor a refusal needs any gathering.
+        pin.stages(&evidence, &Index::ALL).await?;
+        let gather = Gather { gaps: pin.gaps_wanted(), ..gather };
 
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });
         let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
@@ -109,14 +112,14 @@ impl Attempt<'_> {
             (replies, merged) = self.gather(Gather { view, tokens: None, ..gather }).await?;
         }
         end_step("gather");
-        evidence.left_out = merged.left_out(&replies);
-        replies.into_iter().for_each(|reply| evidence.note_missing(reply.missing_since));
-        pin.stages(&evidence, &Index::ALL)?;
+        evidence.left_out = Some(merged.left_out(&replies));
+        evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
+        pin.stages(&evidence, &Index::ALL).await?;
 
         let (hits, offset) = self.page(view, &ranking, first.offset as usize).await?;
         end_step("fetch");
         let next = Place { view: first_view, offset: offset as u32 };
-        let stages = pin.stages(&evidence, &Index::ALL)?;
+        let stages = pin.stages(&evidence, &Index::ALL).await?;
         Ok(SearchResponse {
             hits,
             stages,
@@ -129,13 +132,14 @@ impl Attempt<'_> {
         })
     }
 
-    /// Learns the commits' stamps and statistics, and builds the call that gathers, all but its seals.
-    async fn prepare(&self) -> Result<(PerIndex<CommitStamp>, Gather), Failure> {
+    /// Learns the commits' stamps and statistics, and builds the call that gathers, all but what the barrier tells.
+    async fn prepare(&self) -> Result<(Vec<Prepared>, Gather), Failure> {
         let Self { cluster, plan, pin } = self;
-        let prepare = Prepare { at: pin.at, query: plan.query.clone() };
+        let gaps = plan.wanted.max_staleness_ms.map(|_| pin.gaps_wanted());
+        let prepare = Prepare { at: pin.at, query: plan.query.clone(), gaps };
         let replies = match plan.query {
             Some(_) => pin.ask_all(&prepare, plan.pace.for_lookups()).await?,
-            // Only statistics differ between partitions.
+            // There are no statistics to add up, and one partition's gaps show an index that lags.
             None => {
                 let partition = (pin.at.dense.0 % u64::from(cluster.settings.partitions)) as u16;
                 vec![pin.ask(partition, prepare, plan.pace.for_lookups()).await?]
@@ -168,8 +172,9 @@ impl Attempt<'_> {
             same_revision: plan.same_revision,
             candidates: plan.candidates,
             depth: first_depth(plan.candidates, cluster.settings.partitions),
+            gaps: GapsWanted::default(),
         };
-        Ok((replies[0].stamps, gather))
+        Ok((replies, gather))
     }
 
     async fn gather(&self, gather: Gather) -> Result<(Vec<Gathered>, Merged), Failure> {

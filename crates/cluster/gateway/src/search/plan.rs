@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tidemark_api::{ApiError, SearchRequest, Syntax};
 use tidemark_core::{
     Filter,
-    limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS},
+    limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
 };
 use tidemark_text::Query;
 use tidemark_vector::Vectors;
@@ -91,6 +91,15 @@ impl Plan {
         let limit = check_range("limit", request.limit(), MAX_HITS as u64)? as usize;
         let candidates = check_range("candidates", request.candidates(), MAX_CANDIDATES as u64)? as u32;
         let timeout = check_timeout(&request)?;
+        let tolerated = request.tolerate_missing.unwrap_or(0);
+        let tolerate_missing = u8::try_from(tolerated)
+            .ok()
+            .filter(|&count| count <= MAX_TOLERATED_MISSING)
+            .ok_or_else(|| {
+            ApiError::too_large(format!(
+                "`tolerate_missing` is {tolerated}; the limit is {MAX_TOLERATED_MISSING}"
+            ))
+        })?;
         let SearchRequest { same_revision, exact, .. } = request;
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
@@ -113,6 +122,7 @@ impl Plan {
             at: at.map(|at| at.map(|&commit| Some(commit))).unwrap_or_default(),
             seals: resume.map(|place| place.view.seals).unwrap_or_default(),
             max_staleness_ms: request.max_staleness_ms,
+            tolerate_missing,
             ..Wanted::within(timeout)
         };
         let heavy = (exact && vector.is_some())

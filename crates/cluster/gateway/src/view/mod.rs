@@ -1,10 +1,8 @@
-//! What every read shares: pinning commits, passing the seal barrier, and judging staleness.
+//! What every read shares: pinning commits, passing the seal barrier, and enforcing the staleness limit.
 
-mod history;
 mod pin;
 mod stages;
 mod waves;
 
 pub use pin::{Failure, MAX_OPEN_REQUESTS, Pin, Wanted};
-pub use stages::Evidence;
 pub use waves::Waves;

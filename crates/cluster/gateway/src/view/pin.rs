@@ -12,7 +12,10 @@ use futures::future::try_join_all;
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{Commit, Commits, DocKey, PerIndex, SlotRange, View};
 use tidemark_rpc::CallError;
-use tidemark_wire::{Call, Refusal, shard::Addressed};
+use tidemark_wire::{
+    Call, Refusal,
+    shard::{Addressed, GapsWanted},
+};
 use tokio::time::{Instant, sleep};
 
 use super::waves::{Seat, Seen};
@@ -44,6 +47,7 @@ pub struct Wanted {
     /// Deletes that an earlier page saw, which must stay seen.
     pub seals: Commits,
     pub max_staleness_ms: Option<u64>,
+    pub tolerate_missing: u8,
     pub arrived: Instant,
     pub deadline: Instant,
 }
@@ -57,6 +61,7 @@ impl Wanted {
             at: PerIndex::default(),
             seals: none,
             max_staleness_ms: None,
+            tolerate_missing: 0,
             arrived,
             deadline,
         }
@@ -91,7 +96,7 @@ pub enum Failure {
     Final(ApiError),
     /// Another attempt may succeed. The error is reported if the deadline comes first.
     Retry(ApiError),
-    /// The commits are a little too stale, and there is time to wait for fresher ones.
+    /// The commits are a little too stale, or their age is in doubt, and there is time to wait.
     Wait,
 }
 
@@ -206,6 +211,13 @@ impl Pin<'_> {
             |index| if named[index] > watermark[index].max(Commit(1)) { named[index] } else { Commit::ZERO };
         seen.check_exists(Commits::from_fn(unproven))?;
         Ok(View { at: self.at, seals: seen.commits().merge(named) })
+    }
+
+    /// Under the waivers that the pin's barrier showed, or before that the latest.
+    pub fn gaps_wanted(&self) -> GapsWanted {
+        let waivers =
+            self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.waivers).unwrap_or_default();
+        GapsWanted { waivers, tolerated: self.wanted.tolerate_missing, with_ids: false }
     }
 
     pub fn partitions(&self) -> u16 {

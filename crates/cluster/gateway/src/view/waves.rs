@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{CommitStamp, Commits, PerIndex, Timestamp};
+use tidemark_core::{CommitStamp, Commits, PerIndex, Timestamp, Waiver};
 use tidemark_env::Env;
 use tidemark_wire::Address;
 use tokio::{
@@ -18,11 +18,11 @@ use tokio::{
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-use super::history::{Diverged, History, Now, Sighting};
 use crate::{
     error::{no_such_commit, unavailable},
     numbering::Numbering,
     shards::{Rotation, Route, Shards, Survey},
+    staleness::{Diverged, History, Now, Sighting},
 };
 
 /// The time between two waves under load. A search waits half of it on average, and saves most of its cost
@@ -83,6 +83,7 @@ pub struct Seen {
     pub newest: PerIndex<CommitStamp>,
     pub leaders: PerIndex<Option<Address>>,
     pub numbering: Numbering,
+    pub waivers: PerIndex<Option<Waiver>>,
     ceiling: Commits,
 }
 
@@ -189,7 +190,7 @@ impl Waves {
         let ceiling = ceiling.merge(newest.map(|stamp| stamp.commit));
         let numbering = Numbering { offset: passed.commit_offset };
         let seen =
-            Arc::new(Seen { number, started, newest, numbering, leaders: passed.leaders.clone(), ceiling });
+            Arc::new(Seen { number, started, newest, numbering, leaders: passed.leaders.clone(), waivers: memory.history.waivers(), ceiling });
         drop(memory);
         self.passed.send_if_modified(|latest| {
             let is_later = latest.as_ref().is_none_or(|latest| latest.number < number);

@@ -19,8 +19,7 @@ use crate::error::check_at_most;
 
 /// Every writer's name is kept in the sequencer's state.
 const MAX_WRITER_BYTES: usize = 256;
-/// A watermark never goes back, so one in the future would stand still until then. This allows for
-/// wrong clocks, but not for a wrong time zone.
+/// How far in the future a watermark may be. This allows for wrong clocks, but not for a wrong time zone.
 const MAX_WATERMARK_LEAD_MS: u64 = 10 * 60 * 1000;
 
 /// What one index takes.
@@ -44,6 +43,9 @@ impl Target {
             (Some(writer), _) if writer.is_empty() => return Err(ApiError::invalid("`writer` is empty")),
             (Some(writer), _) => check_at_most("`writer`", writer.len(), MAX_WRITER_BYTES, "bytes")?,
             (None, None) => {}
+        }
+        if request.writer.as_deref() == Some(tidemark_wire::log::RESTORED_BACKUP) {
+            return Err(ApiError::invalid("that `writer` name stands for a restored backup; choose another"));
         }
         if request.clock_lead_ms.is_some() && request.complete_through.is_none() {
             return Err(ApiError::invalid("`clock_lead_ms` needs `complete_through`, which it qualifies"));

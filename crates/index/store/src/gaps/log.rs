@@ -11,6 +11,11 @@ use crate::table::{Ordinal, packed::PackedCommit};
 const MAX_BATCH: usize = 1024;
 /// A mark takes as many bytes as three gaps.
 const MARK_SPACING: usize = 32;
+/// The seconds of this many runs of closed gaps are remembered: several seconds' worth at the highest rate.
+const RECENT_RUNS: usize = 4096;
+const RUN_GAPS: usize = 64;
+/// Passing over a second in order is about this many times quicker than looking one up.
+const SCAN_SPEEDUP: usize = 4;
 
 /// A put, which a view includes by its pinned commits, or a delete, which it includes by its seals.
 #[derive(Clone, Copy, PartialEq)]
@@ -103,10 +108,54 @@ impl Second {
     }
 }
 
+/// Which seconds the latest gaps were closed in. A hold keeps closed gaps for days, and this spares a recent view
+/// from looking at each of those seconds.
+#[derive(Default)]
+struct Recent {
+    runs: VecDeque<Run>,
+    /// Of the gaps that came before those runs.
+    forgotten: Reach,
+}
+
+struct Run {
+    /// Of all gaps up to the end of this run.
+    reach: Reach,
+    gaps: usize,
+    seconds: Vec<i64>,
+}
+
+impl Recent {
+    fn add(&mut self, second: i64, by: Event) {
+        if self.runs.back().is_none_or(|run| run.gaps == RUN_GAPS) {
+            let reach = self.runs.back().map_or(self.forgotten, |run| run.reach);
+            if self.runs.len() == RECENT_RUNS {
+                self.forgotten = self.runs.pop_front().expect("it is full").reach;
+            }
+            self.runs.push_back(Run { reach, gaps: 0, seconds: Vec::new() });
+        }
+        let run = self.runs.back_mut().expect("there is a run with room");
+        run.reach.add(by);
+        run.gaps += 1;
+        if !run.seconds.contains(&second) {
+            run.seconds.push(second);
+        }
+    }
+
+    /// Includes every second with a gap that is not closed in `view`. `None` if the view is too old to tell, or if
+    /// that would take more than `most` steps.
+    fn unsettled(&self, view: &View, most: usize) -> Option<BTreeSet<i64>> {
+        let runs = self.runs.range(self.runs.partition_point(|run| run.reach.is_in(view))..);
+        let mut seconds = runs.flat_map(|run| &run.seconds).copied();
+        let found = self.forgotten.is_in(view).then(|| seconds.by_ref().take(most).collect());
+        found.filter(|_| seconds.next().is_none())
+    }
+}
+
 #[derive(Default)]
 struct State {
     open: BTreeSet<(Timestamp, Ordinal)>,
     closed: BTreeMap<i64, Second>,
+    recent: Recent,
     /// No readable view is older.
     oldest: Commits,
 }
@@ -118,6 +167,7 @@ impl State {
         }
         let gap = Closed { ordinal, millisecond: (since.0 % 1000) as u16, by };
         self.closed.entry(since.0 / 1000).or_default().add(gap);
+        self.recent.add(since.0 / 1000, by);
     }
 }
 
@@ -181,13 +231,22 @@ impl GapLog {
             }
         }
 
+        let state = self.0.read();
+        let unsettled = state.recent.unsettled(view, state.closed.len() / SCAN_SPEEDUP);
+        drop(state);
         let mut next = from.0 / 1000;
         while next <= until.0 / 1000 {
             let state = self.0.read();
-            let mut seconds = state.closed.range(next..=until.0 / 1000);
-            let Some((&start, second)) = seconds.find(|(_, second)| !second.reach.is_in(view)) else {
-                break;
+            let (range, is_unsettled) =
+                (next..=until.0 / 1000, |(_, second): &(&i64, &Second)| !second.reach.is_in(view));
+            let found = match &unsettled {
+                Some(starts) => starts
+                    .range(range)
+                    .filter_map(|start| state.closed.get_key_value(start))
+                    .find(is_unsettled),
+                None => state.closed.range(range).find(is_unsettled),
             };
+            let Some((&start, second)) = found else { break };
             let unclosed = second.unsettled(view).filter(|gap| !gap.by.is_in(view));
             let gaps =
                 unclosed.map(|gap| (Timestamp(start * 1000 + i64::from(gap.millisecond)), gap.ordinal));
@@ -209,6 +268,28 @@ mod tests {
     fn view(commit: u64) -> View {
         let at = PerIndex::from_fn(|_| Commit(commit));
         View { at, seals: at }
+    }
+
+    #[test]
+    fn a_recent_view_finds_its_leads_without_looking_at_all_that_a_hold_keeps() {
+        let log = GapLog::default();
+        let close = |second: u32, commit| {
+            let since = Timestamp(i64::from(second) * 1000);
+            log.add_closed(since, Ordinal(second), Event::put(Index::Dense, Commit(commit)));
+        };
+        (0..300_000).for_each(|second| close(second, u64::from(second) + 1));
+        close(7, 300_001);
+        let leads = |at| {
+            let (mut leads, end) = (Vec::new(), Timestamp(i64::MAX));
+            log.visit(&view(at), Timestamp(0), end, |_, ordinal| {
+                leads.push(ordinal.0);
+                end
+            });
+            leads
+        };
+        assert_eq!(leads(299_998), [7, 299_998, 299_999]);
+        assert!(log.0.read().recent.unsettled(&view(299_998), 2 * RUN_GAPS).is_some());
+        assert_eq!(leads(10).len(), 299_991);
     }
 
     #[test]

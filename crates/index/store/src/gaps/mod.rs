@@ -31,6 +31,8 @@ fn others(index: Index) -> impl Iterator<Item = Index> {
 #[derive(Default)]
 pub struct Gaps {
     logs: PerPair<GapLog>,
+    /// The same again for the documents that have had a delete. A waiver's time does not settle whether it covers those.
+    after_deletes: PerPair<GapLog>,
 }
 
 /// A document's open gaps, taken just before a change to it.
@@ -131,6 +133,12 @@ impl Gaps {
         }
     }
 
+    fn logs_of(&self, document: &Document, lacking: Index, holder: Index) -> impl Iterator<Item = &GapLog> {
+        let after_delete =
+            (!document.tombstones().is_empty()).then_some(&self.after_deletes[lacking][holder]);
+        std::iter::once(&self.logs[lacking][holder]).chain(after_delete)
+    }
+
     fn update_open(&self, ordinal: Ordinal, document: &Document, before: &OpenGaps, event: Event) {
         let after = OpenGaps::of(document);
         if after == *before {
@@ -138,13 +146,12 @@ impl Gaps {
         }
         for lacking in Index::ALL {
             for holder in others(lacking) {
-                let log = &self.logs[lacking][holder];
                 let (was, is) = (before.0[lacking][holder], after.0[lacking][holder]);
                 if let Some(since) = was.filter(|_| was != is) {
-                    log.close(since, ordinal, event);
+                    self.logs_of(document, lacking, holder).for_each(|log| log.close(since, ordinal, event));
                 }
                 if let Some(since) = is.filter(|_| was != is) {
-                    log.open(since, ordinal);
+                    self.logs_of(document, lacking, holder).for_each(|log| log.open(since, ordinal));
                 }
             }
         }
@@ -166,9 +173,11 @@ impl Gaps {
                     continue;
                 }
                 previous[lacking] = Some((since, event));
-                match event {
-                    Some(event) => self.logs[lacking][holder].add_closed(since, ordinal, event),
-                    None => self.logs[lacking][holder].open(since, ordinal),
+                for log in self.logs_of(document, lacking, holder) {
+                    match event {
+                        Some(event) => log.add_closed(since, ordinal, event),
+                        None => log.open(since, ordinal),
+                    }
                 }
             }
         }
@@ -177,7 +186,9 @@ impl Gaps {
     /// Forgets the gaps that are closed in every view from `oldest` on.
     pub fn prune(&self, oldest: Commits) {
         for lacking in Index::ALL {
-            others(lacking).for_each(|holder| self.logs[lacking][holder].prune(oldest));
+            for logs in [&self.logs, &self.after_deletes] {
+                others(lacking).for_each(|holder| logs[lacking][holder].prune(oldest));
+            }
         }
     }
 
@@ -189,14 +200,36 @@ impl Gaps {
         view: &View,
         times: PerIndex<Timestamp>,
         from: Timestamp,
-        mut visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
+        visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
     ) {
-        let mut wanted = Timestamp(i64::MAX);
-        for holder in others(lacking) {
-            self.logs[lacking][holder].visit(view, from, wanted.min(times[holder]), |since, ordinal| {
-                wanted = visit(since, ordinal).map_or(wanted, |until| until.min(wanted));
-                wanted
-            });
-        }
+        visit_logs(&self.logs, lacking, view, times, from, visit);
+    }
+
+    /// Like [`Self::visit`] from the beginning, but only for documents that have had a delete.
+    pub fn visit_after_deletes(
+        &self,
+        lacking: Index,
+        view: &View,
+        times: PerIndex<Timestamp>,
+        visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
+    ) {
+        visit_logs(&self.after_deletes, lacking, view, times, Timestamp(0), visit);
+    }
+}
+
+fn visit_logs(
+    logs: &PerPair<GapLog>,
+    lacking: Index,
+    view: &View,
+    times: PerIndex<Timestamp>,
+    from: Timestamp,
+    mut visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
+) {
+    let mut wanted = Timestamp(i64::MAX);
+    for holder in others(lacking) {
+        logs[lacking][holder].visit(view, from, wanted.min(times[holder]), |since, ordinal| {
+            wanted = visit(since, ordinal).map_or(wanted, |until| until.min(wanted));
+            wanted
+        });
     }
 }

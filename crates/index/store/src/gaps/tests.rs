@@ -61,6 +61,12 @@ fn every_view_that_lacks_a_document_gets_a_lead_to_it() {
                     None
                 });
                 assert!(is_found, "seed {seed}: {index} at {view:?}");
+                let mut is_found = document.sealed(&view.seals) == Revision(0);
+                gaps.visit_after_deletes(index, &view, PerIndex::from_fn(|_| since), |lead, _| {
+                    is_found |= lead == since;
+                    None
+                });
+                assert!(is_found, "seed {seed}: {index} at {view:?}, after a delete");
             }
         }
     }

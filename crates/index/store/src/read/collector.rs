@@ -14,7 +14,7 @@ use super::{Reader, check, conditions::Conditions, scarce::Pass};
 use crate::{
     formats::IndexFormat,
     segment::{self, Segment},
-    table::Ordinal,
+    table::{Ordinal, Version},
 };
 
 /// A gathering stage's best documents, and those that it left out.
@@ -29,7 +29,7 @@ pub struct Ranked {
     pub score: f32,
     pub key: DocKey,
     pub ordinal: Ordinal,
-    /// The birth of the unsealed version in each pinned view.
+    /// The birth of the unsealed version in each pinned view. Under `same_revision`, only the newest revision counts.
     pub born: PerIndex<Option<Commit>>,
 }
 
@@ -163,13 +163,18 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         if F::INDEX == Index::Dense && born.values().any(Option::is_none) {
             self.sealed_since += usize::from(table.sight(ordinal, &self.as_pinned()).born != born);
         }
-        if born[F::INDEX].is_none() || self.same_revision && document.has_mixed_revisions {
+        if born[F::INDEX].is_none() {
             return None;
         }
         // Adding zero turns -0.0 into 0.0, so that scores which compare equal also tie.
-        let ranked = Ranked { score: score + 0.0, key: document.key, ordinal, born };
+        let mut ranked = Ranked { score: score + 0.0, key: document.key, ordinal, born };
         if !self.pass.takes(&born) {
             return None;
+        }
+        if self.same_revision && document.has_mixed_revisions {
+            let revisions = table.lock(ordinal).unsealed(&view).map(|version| version.map(Version::revision));
+            let newest = revisions.values().max().copied().flatten();
+            ranked.born = PerIndex::from_fn(|index| born[index].filter(|_| revisions[index] == newest));
         }
 
         let Some(conditions) = &mut self.conditions else { return Some(ranked) };

@@ -80,7 +80,7 @@ impl Store {
         self.with_view(request.view, |reader| {
             let found = request.key.map(|key| reader.find_eligible(key)).transpose()?.flatten();
             let document = found.map(|found| (found.fetched(None), found.text()));
-            Ok(DocumentReply { stamps: reader.stamps(), missing_since: reader.missing_since(), document })
+            Ok(DocumentReply { stamps: reader.stamps(), gaps: reader.oldest_gaps(request.gaps)?, document })
         })
     }
 

@@ -21,7 +21,7 @@ impl Store {
     ) -> Result<Gathered, ReadError> {
         self.check_query(request)?;
         self.with_view(request.view, |reader| {
-            let missing_since = reader.missing_since();
+            let gaps = reader.oldest_gaps(request.gaps)?;
             let filters = SegmentFilters::new(&reader.keyword, &request.filter);
             let scarcity = reader.scarcity(self.config.scarce_documents);
             let (mut keyword, mut dense) = (Stage::default(), Stage::default());
@@ -60,7 +60,7 @@ impl Store {
                 });
                 StageList { candidates: candidates.collect(), left_out }
             };
-            Ok(Gathered { keyword: list(keyword), dense: list(dense), missing_since })
+            Ok(Gathered { keyword: list(keyword), dense: list(dense), gaps })
         })
     }
 

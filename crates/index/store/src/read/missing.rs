@@ -1,35 +1,40 @@
 //! The documents that one index lacks and another has.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
-use tidemark_core::{Index, PerIndex, Timestamp, View};
-use tidemark_requests::{Missing, MissingDocument, ReadError};
+use tidemark_core::{Index, PerIndex, Timestamp, View, Waiver};
+use tidemark_requests::{Gap, GapsWanted, Missing, MissingDocument, OldestGaps, ReadError};
 
 use super::{Halt, Reader};
-use crate::{Store, store::with_index, table::Ordinal};
+use crate::{
+    Store,
+    store::with_index,
+    table::{Document, Ordinal},
+};
 
-/// A document that has been missing for longer than this is an orphan, and says nothing about lag.
-const ORPHAN_AFTER_MS: i64 = 10 * 60 * 1000;
+/// Enough for a few gateways, each a commit or two apart, and for both of a search's rounds.
+const REMEMBERED_VIEWS: usize = 16;
 
-/// Enough for a few gateways, each a commit or two apart.
-const REMEMBERED_VIEWS: usize = 8;
+type Question = (View, GapsWanted);
+type Oldest = Arc<PerIndex<BTreeSet<(Timestamp, Ordinal)>>>;
 
-type MissingSince = PerIndex<Option<Timestamp>>;
-
-/// `missing_since` depends on the view alone, and searches that arrive together share theirs.
+/// The oldest gaps do not depend on the query, and searches that arrive together share their view.
 #[derive(Default)]
-pub struct RecentViews(Mutex<VecDeque<(View, MissingSince)>>);
+pub struct RecentViews(Mutex<VecDeque<(Question, Oldest)>>);
 
 impl RecentViews {
-    fn get_or(&self, view: View, work_out: impl FnOnce() -> MissingSince) -> MissingSince {
-        let known = self.0.lock().iter().find(|entry| entry.0 == view).map(|entry| entry.1);
+    fn get_or(&self, question: Question, work_out: impl FnOnce() -> Oldest) -> Oldest {
+        let known = self.0.lock().iter().find(|entry| entry.0 == question).map(|entry| entry.1.clone());
         known.unwrap_or_else(|| {
             // If the view expires meanwhile this may be wrong, but then nobody gets an answer at it again.
             let answer = work_out();
             let mut recent = self.0.lock();
             recent.truncate(REMEMBERED_VIEWS - 1);
-            recent.push_front((view, answer));
+            recent.push_front((question, answer.clone()));
             answer
         })
     }
@@ -40,23 +45,54 @@ impl Reader<'_> {
         self.stamps().map(|stamp| stamp.time)
     }
 
-    /// For each index, when the oldest document that it lacks reached another index, orphans apart.
-    pub(super) fn missing_since(&self) -> MissingSince {
-        self.recent_views.get_or(self.view, || self.find_missing_since())
+    pub(super) fn oldest_gaps(&self, wanted: GapsWanted) -> Result<OldestGaps, Halt> {
+        let count = usize::from(wanted.tolerated) + 1;
+        let oldest = self.recent_views.get_or((self.view, GapsWanted { with_ids: false, ..wanted }), || {
+            Arc::new(PerIndex::from_fn(|index| self.find_oldest(index, wanted.waivers[index], count)))
+        });
+        let describe = |&(since, ordinal)| {
+            Ok(Gap { since, id: wanted.with_ids.then(|| self.id(ordinal)).transpose()?.map(Into::into) })
+        };
+        PerIndex::try_from_fn(|index| oldest[index].iter().map(describe).collect())
     }
 
-    fn find_missing_since(&self) -> MissingSince {
-        let times = self.times();
-        let now = times.values().max().copied().unwrap_or_default();
-        let from = Timestamp((now.0 - ORPHAN_AFTER_MS).max(0));
-        PerIndex::from_fn(|index| {
-            let mut oldest = None;
-            self.documents.gaps.visit(index, &self.view, times, from, |since, ordinal| {
-                let is_missing =
-                    self.documents.table.lock(ordinal).missing_since(index, &self.view) == Some(since);
-                is_missing.then(|| Timestamp(oldest.insert(since).0 - 1))
-            });
-            oldest
+    /// It never looks at the bulk of the waived documents, of which there may be millions.
+    fn find_oldest(
+        &self,
+        index: Index,
+        waiver: Option<Waiver>,
+        count: usize,
+    ) -> BTreeSet<(Timestamp, Ordinal)> {
+        let mut oldest = BTreeSet::new();
+        let mut check = |since, ordinal| {
+            let document = self.documents.table.lock(ordinal);
+            if document.missing_since(index, &self.view) == Some(since)
+                && !self.is_waived(&document, since, waiver)
+            {
+                oldest.insert((since, ordinal));
+            }
+            if oldest.len() > count {
+                oldest.pop_last();
+            }
+            oldest.last().filter(|_| oldest.len() == count).map(|last| Timestamp(last.0.0 - 1))
+        };
+        let (gaps, times) = (&self.documents.gaps, self.times());
+        let mut from = Timestamp(0);
+        if let Some(Waiver { through, .. }) = waiver {
+            gaps.visit_after_deletes(index, &self.view, times.map(|&time| time.min(through)), &mut check);
+            from = from.max(through.plus_millis(1));
+        }
+        gaps.visit(index, &self.view, times, from, check);
+        oldest
+    }
+
+    fn is_waived(&self, document: &Document, since: Timestamp, waiver: Option<Waiver>) -> bool {
+        waiver.is_some_and(|waiver| {
+            let is_older = |index| {
+                let tombstone = document.tombstone_at(index, self.view.seals[index]);
+                tombstone.is_none_or(|tombstone| tombstone.commit.get() <= waiver.granted_at[index])
+            };
+            since <= waiver.through && Index::ALL.into_iter().all(is_older)
         })
     }
 
@@ -82,15 +118,16 @@ impl Store {
                 if request.after < Some(place)
                     && document.missing_since(request.index, &reader.view) == Some(since)
                 {
-                    page.insert(place, ordinal);
+                    page.insert(place, (ordinal, reader.is_waived(&document, since, request.waiver)));
                 }
                 if page.len() > limit {
                     page.pop_last();
                 }
                 (page.len() == limit).then(|| page.last_key_value().map_or(Timestamp(-1), |(last, _)| last.0))
             });
-            let describe =
-                |((since, key), ordinal)| Ok(MissingDocument { since, key, id: reader.id(ordinal)? });
+            let describe = |((since, key), (ordinal, is_waived))| {
+                Ok(MissingDocument { since, key, id: reader.id(ordinal)?, is_waived })
+            };
             page.into_iter().map(describe).collect()
         })
     }

@@ -19,6 +19,7 @@ impl Store {
                 stamps: reader.stamps(),
                 statistics: statistics.transpose()?,
                 generations: reader.dense.snapshot.assignments.at(request.at.dense).generations(),
+                gaps: request.gaps.map(|wanted| reader.oldest_gaps(wanted)).transpose()?.unwrap_or_default(),
             })
         })
     }

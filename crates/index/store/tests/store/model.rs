@@ -85,7 +85,7 @@ impl Model {
             let (has, sealed) = (self.unsealed(view, document), self.sealed(view, document));
             let since = |held: &&Held| if held.first.0 > sealed { held.first.1 } else { held.time };
             let since = has.values().flatten().map(since).min().filter(|_| has[index].is_none())?;
-            Some(MissingDocument { since, key: key(document), id: id(document) })
+            Some(MissingDocument { since, key: key(document), id: id(document), is_waived: false })
         };
         let mut all: Vec<_> = (0..self.documents).filter_map(missing).collect();
         all.sort_by_key(|document| (document.since, document.key));
@@ -133,10 +133,10 @@ impl Model {
                 .map(|held| dot(&held.filing.vector, &search.vector))
         });
 
-        let now = Index::ALL.into_iter().map(|index| self.at(view, index).time).max().unwrap();
-        let recent =
-            |index| self.missing(view, index).into_iter().find(|gap| now.millis_since(gap.since) <= 600_000);
-        assert_eq!(gathered.missing_since, PerIndex::from_fn(|index| recent(index).map(|gap| gap.since)));
+        for (index, gaps) in gathered.gaps.iter() {
+            let oldest = self.missing(view, index).into_iter().take(1).map(|gap| gap.since);
+            assert!(gaps.iter().map(|gap| gap.since).eq(oldest));
+        }
     }
 
     fn check_stage(
@@ -149,10 +149,10 @@ impl Model {
         let mut expected = BTreeMap::new();
         for document in 0..self.documents {
             let has = self.unsealed(view, document);
-            let revisions = || has.values().flatten().map(|held| held.revision);
-            if let Some(score) =
-                score(&has).filter(|_| !search.same_revision || revisions().min() == revisions().max())
-            {
+            let newest = has.values().flatten().map(|held| held.revision).max();
+            if let Some(score) = score(&has) {
+                let has = has
+                    .map(|held| held.filter(|held| !search.same_revision || Some(held.revision) == newest));
                 expected.insert(key(document), (score, has));
             }
         }
@@ -179,7 +179,7 @@ impl Model {
         let mut found: Vec<MissingDocument> = Vec::new();
         loop {
             let after = found.last().map(|last| (last.since, last.key));
-            let page = store.missing(&Missing { view, index, after, limit }).unwrap();
+            let page = store.missing(&Missing { view, index, waiver: None, after, limit }).unwrap();
             let is_last = page.len() < limit as usize;
             found.extend(page);
             if is_last {

@@ -45,7 +45,10 @@ impl Search {
     }
 
     pub fn statistics(&self, store: &Store, view: View) -> Result<Statistics, ReadError> {
-        Ok(store.prepare(&Prepare { at: view.at, query: Some(self.query()) }, &|| false)?.statistics.unwrap())
+        Ok(store
+            .prepare(&Prepare { at: view.at, query: Some(self.query()), gaps: None }, &|| false)?
+            .statistics
+            .unwrap())
     }
 
     pub fn request(&self, view: View, statistics: Statistics) -> Gather {
@@ -60,6 +63,7 @@ impl Search {
             same_revision: self.same_revision,
             candidates: self.candidates,
             depth: self.depth,
+            gaps: Default::default(),
         }
     }
 

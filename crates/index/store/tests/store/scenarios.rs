@@ -2,9 +2,11 @@
 
 use std::{cell::Cell, sync::Arc};
 
-use tidemark_core::{Index, PerIndex, Revision, SlotRange, View};
+use tidemark_core::{Index, PerIndex, Revision, SlotRange, Timestamp, View, Waiver};
 use tidemark_env::MemoryDisk;
-use tidemark_requests::{ExportPuts, Fetch, GetDocument, Inventory, Missing, Read, ReadError, Stocked};
+use tidemark_requests::{
+    ExportPuts, Fetch, GapsWanted, Gathered, GetDocument, Inventory, Missing, Read, ReadError, Stocked,
+};
 use tidemark_store::{Store, StoreConfig};
 
 use crate::{
@@ -60,8 +62,10 @@ fn a_delete_that_is_sealed_but_not_applied_hides_a_filing_on_every_route() {
             store.fetch(&Fetch { view, keys: vec![key(1)], snippets: None }, &|| false),
             Ok(vec![None])
         );
-        let reply = store.get_document(&GetDocument { view, key: Some(key(1)) }).unwrap();
-        assert_eq!((reply.document, reply.missing_since), (None, PerIndex::default()));
+        let reply = store
+            .get_document(&GetDocument { view, key: Some(key(1)), gaps: GapsWanted::default() })
+            .unwrap();
+        assert_eq!((reply.document, reply.gaps), (None, PerIndex::default()));
         assert!(Index::ALL.into_iter().all(|other| read(&store, view, other, [1])[0].content.is_none()));
         // A cursor chooses its candidates again under its first page's seals.
         assert!(finds(&store, first_page, 1));
@@ -87,40 +91,69 @@ fn a_filing_that_the_reranker_lacks_is_left_out_and_then_comes_first() {
         let left_out: Vec<_> = list.left_out.iter().map(|out| (out.key, out.lacking)).collect();
         assert_eq!(left_out, [(key(99), PerIndex { keyword: false, dense: false, token: true })]);
     }
-    assert_eq!(gathered.missing_since, PerIndex { keyword: None, dense: None, token: Some(arrived) });
+    assert_eq!(missing_since(&gathered), PerIndex { keyword: None, dense: None, token: Some(arrived) });
 
     history.commit(Index::Token, [best]);
     history.feed(&store);
     let after = search.run(&store, history.view());
     assert_eq!((after.keyword.candidates[0].key, after.dense.candidates[0].key), (key(99), key(99)));
-    assert_eq!(after.missing_since, PerIndex::default());
+    assert_eq!(missing_since(&after), PerIndex::default());
     assert_eq!(search.run(&store, before), gathered);
 }
 
+fn missing_since(gathered: &Gathered) -> PerIndex<Option<Timestamp>> {
+    gathered.gaps.map(|gaps| gaps.first().map(|gap| gap.since))
+}
+
 #[test]
-fn an_orphan_stays_listed_but_stops_counting_as_lag() {
+fn a_waiver_covers_what_was_missing_but_not_what_a_later_put_or_delete_makes_so() {
+    let (mut history, _, store) = loaded(1);
+    let through = history.commit(Index::Keyword, [put(0, 2), put(1, 1)]).time;
+    let waiver = Some(Waiver { through, granted_at: history.view().at });
+    let oldest = |history: &mut History, tolerated| {
+        history.feed(&store);
+        let gaps = GapsWanted { waivers: PerIndex::from_fn(|_| waiver), tolerated, with_ids: true };
+        let reply = store.get_document(&GetDocument { view: history.view(), key: None, gaps }).unwrap();
+        Vec::from_iter(reply.gaps.token.into_iter().map(|gap| String::from(gap.id.unwrap())))
+    };
+    assert!(oldest(&mut history, 100).is_empty());
+    for document in [2, 3] {
+        history.now = history.now.plus_millis(1000);
+        history.commit(Index::Keyword, [put(document, 1)]);
+    }
+    assert_eq!(oldest(&mut history, 0), [id(2)]);
+    // This leaves only the keyword index's revision 2, which it has had since before the waiver.
+    history.commit(Index::Dense, [Op::Delete(0, 1)]);
+    assert_eq!(oldest(&mut history, 1), [id(0), id(2)]);
+    assert_eq!(oldest(&mut history, 100), [id(0), id(2), id(3)]);
+}
+
+#[test]
+fn no_time_ends_a_missing_document() {
     let (mut history, _, store) = loaded(1);
     let arrived = history.commit(Index::Keyword, [put(1, 1)]).time;
-    for (millis, counts) in [(600_000, true), (1, false)] {
+    for millis in [600_000, 1, 86_400_000] {
         history.now = history.now.plus_millis(millis);
         history.expire();
         history.feed(&store);
         let view = history.view();
-        assert_eq!(Search::default().run(&store, view).missing_since.dense, counts.then_some(arrived));
-        let listed = store.missing(&Missing { view, index: Index::Dense, after: None, limit: 9 }).unwrap();
+        assert_eq!(missing_since(&Search::default().run(&store, view)).dense, Some(arrived));
+        let listed = store
+            .missing(&Missing { view, index: Index::Dense, waiver: None, after: None, limit: 9 })
+            .unwrap();
         assert_eq!(listed.into_iter().map(|gap| (gap.id, gap.since)).collect::<Vec<_>>(), [(id(1), arrived)]);
     }
 }
 
 #[test]
-fn an_old_filing_put_again_after_a_seal_is_no_orphan() {
+fn an_old_filing_put_again_after_a_seal_is_missing_only_since_then() {
     let (mut history, _, store) = loaded(1);
     history.now = history.now.plus_millis(86_400_000);
     history.commit(Index::Token, [Op::Delete(0, 1)]);
     let arrived = history.commit(Index::Keyword, [put(0, 2)]).time;
     history.feed(&store);
-    let missing_since = Search::default().run(&store, history.view()).missing_since;
-    assert_eq!(missing_since, PerIndex { keyword: None, dense: Some(arrived), token: Some(arrived) });
+    let since = missing_since(&Search::default().run(&store, history.view()));
+    assert_eq!(since, PerIndex { keyword: None, dense: Some(arrived), token: Some(arrived) });
 }
 
 #[test]

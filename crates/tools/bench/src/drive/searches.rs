@@ -143,7 +143,8 @@ impl Analysts {
                 window.latency.record(latency);
                 window.max_staleness_ms = window.max_staleness_ms.max(response.staleness_ms);
                 seen.short_lists += u64::from((response.hits.len() as u64) < request.limit());
-                seen.with_left_out += u64::from(response.stages.values().any(|stage| stage.left_out > 0));
+                seen.with_left_out +=
+                    u64::from(response.stages.values().any(|stage| stage.left_out > Some(0)));
                 seen.samples.extend(sampled.then(|| Sample { question, pages: vec![response] }));
             }
             Err(error) if required_refusal(&request, &error).is_some() => {

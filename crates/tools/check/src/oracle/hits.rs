@@ -95,14 +95,27 @@ impl Oracle {
     /// Others' documents might be counted too, so this needs a cluster of its own.
     fn judge_left_out(&self, page: &Page, now: &Window) -> Verdict {
         for (index, stage) in
-            page.answer.stages.iter().filter(|(_, stage)| self.header.alone && stage.left_out > 0)
+            page.answer.stages.iter().filter(|(_, stage)| self.header.alone && stage.left_out != Some(0))
         {
             let countable = self.model.current().filter(|(_, record)| {
                 let held = record.at(index, stage.commit).held.as_ref();
-                held.is_none_or(|put| record.sealed(put.revision, now) != Sealed::No)
-                    && record.may_be_counted(now)
+                let is_behind = |revision| {
+                    let mut stages = page.answer.stages.iter();
+                    stages.any(|(other, stage)| {
+                        record
+                            .at(other, stage.commit)
+                            .held
+                            .as_ref()
+                            .is_some_and(|put| put.revision > revision)
+                    })
+                };
+                held.is_none_or(|put| {
+                    record.sealed(put.revision, now) != Sealed::No
+                        || page.query.same_revision && is_behind(put.revision)
+                }) && record.may_be_counted(now)
             });
-            let (reported, countable) = (stage.left_out as usize, countable.count());
+            let (reported, countable) =
+                (stage.left_out.map_or(usize::MAX, |count| count as usize), countable.count());
             require!(
                 reported <= countable,
                 Sealed,

@@ -158,17 +158,17 @@ pub fn stages(stages: &Stages) -> String {
             ms @ ..10_000 => format!("{ms} ms"),
             ms => humantime::format_duration(Duration::from_secs(ms.div_ceil(1000))).to_string(),
         };
-        let left_out = or_dash(Some(stage.left_out).filter(|&count| count > 0));
+        let left_out = or_dash(stage.left_out.filter(|&count| count > 0));
         [index.to_string(), stage.commit.to_string(), stage.commit_time.to_string(), age, left_out]
     });
     table(["stage", "commit", "commit time", "staleness", "left out"], rows)
 }
 
 fn left_out(response: &SearchResponse) -> String {
-    let lacking = || response.stages.iter().filter(|(_, stage)| stage.left_out > 0);
+    let lacking = || response.stages.iter().filter(|(_, stage)| stage.left_out > Some(0));
     let mut warnings: String = lacking()
         .map(|(index, stage)| {
-            let filings = count(stage.left_out.into(), "filing");
+            let filings = count(stage.left_out.unwrap_or(0).into(), "filing");
             format!("Warning: left out at least {filings} that the {index} index has not received.\n")
         })
         .collect();

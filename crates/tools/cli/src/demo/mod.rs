@@ -92,7 +92,7 @@ impl Demo {
         }
         let before = self.search(filings::search(NEW_QUERY)).await?;
         ensure!(
-            !shows(&before, &filing.id) && before.stages.token.left_out == 1,
+            !shows(&before, &filing.id) && before.stages.token.left_out == Some(1),
             "the filing was not left out"
         );
         print("The token stage reports one filing left out. Now its token vectors arrive.")?;
@@ -144,7 +144,7 @@ impl Demo {
                 index.to_string(),
                 stage.commit.to_string(),
                 format!("{} ms", stage.staleness_ms),
-                stage.left_out.to_string(),
+                stage.left_out.unwrap_or(0).to_string(),
             ]
         });
         print(format_args!(

@@ -221,7 +221,9 @@ fn intersection_and_seals(history: &History) {
                 .for_each(|held| _ = held.text.get_or_insert_default());
         }
     });
-    history.catches_in_searches(Promise::Sealed, "left out", |_, answer| answer.stages.token.left_out += 150);
+    history.catches_in_searches(Promise::Sealed, "left out", |_, answer| {
+        answer.stages.token.left_out = Some(150)
+    });
 }
 
 fn one_commit(history: &History) {

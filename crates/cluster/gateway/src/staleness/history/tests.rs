@@ -131,11 +131,11 @@ fn commit_times_from_the_future_are_not_believed() {
 }
 
 #[test]
-fn a_missing_document_counts_only_without_a_source_time() {
+fn a_missing_document_counts_whatever_the_source_time_says() {
     let world = healthy();
     let (history, since) = (world.history_until(5000), Some(Timestamp(EPOCH_MS + 1000)));
     let staleness = |stamp| history.staleness_ms(Index::Token, &stamp, since, world.now(5000));
-    assert_eq!(staleness(world.stamp(20)), Some(50));
+    assert_eq!(staleness(world.stamp(20)), Some(4050));
     assert_eq!(staleness(CommitStamp { source_time: None, ..world.stamp(20) }), Some(4050));
 }
 
@@ -221,4 +221,16 @@ fn an_outage_counts_though_the_gateway_and_a_voter_are_slow() {
 fn a_slow_gateway_takes_the_time_of_day_from_the_voters() {
     let world = World { gateway_skew: -3_600_000, ..healthy() };
     assert_eq!(world.history_until(2000).wall(world.now(2010)), Timestamp(EPOCH_MS + 2010));
+}
+
+#[test]
+fn a_pause_of_the_gateway_does_not_age_the_commits_made_meanwhile() {
+    let world = healthy();
+    let mut history = world.history_until(5000);
+    for time in (15_000..=15_250).step_by(BARRIER_GAP_MS as usize) {
+        world.observe(&mut history, time, world.stamp(world.newest(time))).unwrap();
+        assert_eq!(history.is_settling(world.now(time)), time < 15_250);
+    }
+    let age = |commit| history.age_ms(Index::Dense, &world.stamp(commit), world.now(15_250));
+    assert_eq!([21, 59, 60].map(age), [Some(10_050), Some(550), Some(300)]);
 }

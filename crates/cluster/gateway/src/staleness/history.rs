@@ -11,11 +11,13 @@
 //!   by the sequencers' monotonic clocks or by their commit times, with what the sequencer saw those times
 //!   lose. Or, if that is more, the fastest clock that the latest barrier read, less the commit's time.
 //!
+//! Where a long gap between barriers leaves the second measure loose, as after a pause, the third may replace it.
+//!
 //! A source time or `missing_since` is placed against commit times, again with the sequencer's [`Allowances`].
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use tidemark_core::{Allowances, Commit, CommitStamp, Commits, Index, PerIndex, Timestamp};
+use tidemark_core::{Allowances, Commit, CommitStamp, Commits, Index, PerIndex, Timestamp, Waiver};
 use tokio::time::Instant;
 
 /// More than a retention window of commits at their fastest.
@@ -23,6 +25,15 @@ const MAX_CEILINGS: usize = 4096;
 
 /// This machine's clock may be this far ahead of the others before it counts as wrong.
 const CLOCK_TOLERANCE_MS: u64 = 1000;
+
+/// A commit that is placed in time to within this needs no other measure.
+const TIGHT: Duration = Duration::from_millis(250);
+
+/// If the newest commit is placed no better than this, answers wait for the next one.
+const LOOSE: Duration = Duration::from_millis(700);
+
+/// By then a healthy index has made another commit.
+const SETTLING: Duration = Duration::from_millis(400);
 
 /// What one barrier showed.
 pub struct Sighting<'a> {
@@ -63,7 +74,8 @@ struct Timeline {
     newest: CommitStamp,
     /// As of `newest`.
     allowances: Arc<Allowances>,
-    newest_seen: Option<Instant>,
+    /// When each commit was first seen. Both ascend, and the last is `newest`.
+    arrivals: VecDeque<(Commit, Instant)>,
     /// Nothing after the commit existed at the instant. Both strictly ascend.
     ceilings: VecDeque<(Commit, Instant)>,
 }
@@ -78,10 +90,14 @@ impl History {
         self.timelines.map(|timeline| timeline.newest)
     }
 
+    pub fn waivers(&self) -> PerIndex<Option<Waiver>> {
+        self.timelines.map(|timeline| timeline.allowances.waiver)
+    }
+
     pub fn observe(&mut self, sighting: &Sighting<'_>, now: Now) -> Result<(), Diverged> {
         for (index, timeline) in self.timelines.iter() {
             let (known, shown) = (timeline.newest, sighting.newest[index]);
-            let known_before = timeline.newest_seen.is_some_and(|seen| seen < sighting.started);
+            let known_before = timeline.arrivals.back().is_some_and(|&(_, seen)| seen < sighting.started);
             if (known_before && sighting.ceiling[index] < known.commit)
                 || (shown.commit == known.commit && shown.hash != known.hash && known.commit > Commit::ZERO)
             {
@@ -91,7 +107,11 @@ impl History {
         for index in Index::ALL {
             let timeline = &mut self.timelines[index];
             if sighting.newest[index].commit > timeline.newest.commit {
-                (timeline.newest, timeline.newest_seen) = (sighting.newest[index], Some(now.monotonic));
+                timeline.newest = sighting.newest[index];
+                if timeline.arrivals.len() == MAX_CEILINGS {
+                    timeline.arrivals.pop_front();
+                }
+                timeline.arrivals.push_back((timeline.newest.commit, now.monotonic));
                 timeline.allowances = sighting.allowances[index].clone();
             }
             timeline.note_ceiling(sighting.ceiling[index], sighting.started);
@@ -125,11 +145,11 @@ impl History {
     /// The age of a commit, or `None` until one has been seen to arrive: the newest may be from before an outage.
     pub fn age_ms(&self, index: Index, stamp: &CommitStamp, now: Now) -> Option<u64> {
         let timeline = &self.timelines[index];
-        let wall = self.wall(now);
         let since = |instant: Instant| millis(now.monotonic - instant);
-        let by_monotonic = match timeline.absent_at(stamp.commit) {
-            Some(absent) => since(absent),
-            None => {
+        let (absent, present) = (timeline.absent_at(stamp.commit), timeline.present_at(stamp.commit));
+        let by_monotonic = match absent {
+            Some(absent) if present.is_none_or(|present| present - absent <= TIGHT) => since(absent),
+            _ => {
                 let newest = timeline.newest;
                 let newest_age = since(timeline.absent_at(newest.commit)?);
                 let gap = newest
@@ -138,13 +158,34 @@ impl History {
                     .max(timeline.between(stamp.time, newest.time));
                 // Only wall clocks can have measured an outage, and the one right clock may be the fastest.
                 let fastest = self.median_wall(now).plus_millis(self.fastest_ahead_ms);
-                (newest_age + gap).max(fastest.millis_since(stamp.time))
+                let age = (newest_age + gap).max(fastest.millis_since(stamp.time));
+                age.max(present.map_or(0, since)).min(absent.map_or(u64::MAX, since))
             }
         };
-        Some(by_monotonic.max(wall.millis_since(stamp.time)))
+        Some(by_monotonic.max(self.wall(now).millis_since(stamp.time)))
     }
 
-    /// The commit's age, plus how far its writers trailed it. Also `None` until a barrier has told a new writer's lead.
+    /// Whether this gateway has just gone without barriers for a while, and so would overstate ages by that long
+    /// until it sees the next commits arrive.
+    pub fn is_settling(&self, now: Now) -> bool {
+        self.timelines.values().any(|timeline| {
+            timeline.arrivals.back().is_some_and(|&(newest, seen)| {
+                now.monotonic - seen < SETTLING
+                    && timeline.absent_at(newest).is_some_and(|absent| seen - absent > LOOSE)
+            })
+        })
+    }
+
+    /// How far the voters' clocks are ahead of an index that is still committing, if that is far enough to matter.
+    pub fn jump_ms(&self, index: Index, now: Now) -> Option<u64> {
+        let timeline = &self.timelines[index];
+        let made = millis(now.monotonic - timeline.absent_at(timeline.newest.commit)?);
+        let ahead = self.median_wall(now).millis_since(timeline.newest.time.plus_millis(made));
+        Some(ahead).filter(|&ahead| ahead > CLOCK_TOLERANCE_MS)
+    }
+
+    /// The commit's age, plus how far its writers or a missing document trailed it.
+    /// Also `None` until a barrier has told a new writer's lead.
     pub fn staleness_ms(
         &self,
         index: Index,
@@ -157,12 +198,10 @@ impl History {
         if stamp.commit > timeline.newest.commit && stamp.source_time.is_some_and(adds_writer) {
             return None;
         }
-        let complete = timeline.vouched_source_time(stamp).or(missing_since);
+        let complete = timeline.complete_through(stamp, missing_since);
         let trailing = complete.map_or(0, |complete| timeline.between(complete, stamp.time));
         let mut staleness = self.age_ms(index, stamp, now)?.saturating_add(trailing);
-        if stamp.source_time.is_none()
-            && let Some(since) = missing_since
-        {
+        if let Some(since) = missing_since {
             // It is the time of another index's commit, which another leader's clock may have stamped.
             let has_reached = |other: &(Index, &Timeline)| other.0 != index && other.1.newest.time >= since;
             for (other, timeline) in self.timelines.iter().filter(has_reached) {
@@ -176,8 +215,9 @@ impl History {
     /// How much of the commit's staleness allows for wrong clocks.
     pub fn allowance_ms(&self, index: Index, stamp: &CommitStamp, missing_since: Option<Timestamp>) -> u64 {
         let timeline = &self.timelines[index];
-        let complete = timeline.vouched_source_time(stamp).or(missing_since).unwrap_or(stamp.time);
-        let lead = stamp.source_time.map_or(0, |claimed| claimed.millis_since(complete));
+        let complete = timeline.complete_through(stamp, missing_since).unwrap_or(stamp.time);
+        let claimed = stamp.source_time.into_iter().chain(missing_since).min();
+        let lead = claimed.map_or(0, |claimed| claimed.millis_since(complete));
         timeline.allowances.lost_since_ms(complete).saturating_add(lead)
     }
 }
@@ -187,6 +227,10 @@ impl Timeline {
     fn between(&self, from: Timestamp, to: Timestamp) -> u64 {
         let lost = if from <= to { self.allowances.lost_since_ms(from) } else { 0 };
         to.millis_since(from).saturating_add(lost)
+    }
+
+    fn complete_through(&self, stamp: &CommitStamp, missing_since: Option<Timestamp>) -> Option<Timestamp> {
+        self.vouched_source_time(stamp).into_iter().chain(missing_since).min()
     }
 
     /// The commit's source time, less what its writers' clocks may lead by. A commit that is newer than the
@@ -208,6 +252,11 @@ impl Timeline {
             self.ceilings.pop_front();
         }
         self.ceilings.push_back((ceiling, at));
+    }
+
+    /// The first moment at which the commit is known to have existed.
+    fn present_at(&self, commit: Commit) -> Option<Instant> {
+        self.arrivals.get(self.arrivals.partition_point(|&(seen, _)| seen < commit)).map(|&(_, at)| at)
     }
 
     /// The last moment at which the commit is known not to have existed.

@@ -1,0 +1,27 @@
+//! Waivers for missing documents.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, Timestamp};
+use utoipa::ToSchema;
+
+/// `POST /v1/indexes/{index}/waiver`
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WaiverRequest {
+    /// Documents that have been missing since this time or earlier stop counting. By default, all that are missing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub through: Option<Timestamp>,
+    /// For the audit log.
+    pub reason: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WaiverResponse {
+    /// The commit that saved the change.
+    #[schema(value_type = u64)]
+    pub commit: Commit,
+    /// Null once the waiver is lifted.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub waived_through: Option<Timestamp>,
+}

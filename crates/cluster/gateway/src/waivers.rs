@@ -1,0 +1,64 @@
+//! Granting and lifting an index's waiver. Its sequencer keeps it, and every barrier reports it.
+
+use std::time::Duration;
+
+use tidemark_api::{ApiError, WaiverRequest, WaiverResponse};
+use tidemark_core::{Index, Timestamp, Waiver};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    cluster::Cluster,
+    error::{check_at_most, from_log, unavailable},
+    write::SUBMIT_TIMEOUT,
+};
+
+/// The reason goes on one line of the audit log.
+const MAX_REASON_BYTES: usize = 1000;
+
+/// Every healthy index commits several times in this time.
+const COMMIT_PATIENCE: Duration = Duration::from_secs(3);
+const LOOK_PAUSE: Duration = Duration::from_millis(25);
+
+impl Cluster {
+    pub async fn waive(&self, index: Index, request: WaiverRequest) -> Result<WaiverResponse, ApiError> {
+        if request.reason.trim().is_empty() {
+            return Err(ApiError::invalid("a waiver needs a `reason`, for the audit log"));
+        }
+        check_at_most("`reason`", request.reason.len(), MAX_REASON_BYTES, "bytes")?;
+        let waiver = self.waiver_through(request.through).await?;
+        self.set_waiver(index, Some(waiver)).await
+    }
+
+    pub async fn set_waiver(&self, index: Index, waiver: Option<Waiver>) -> Result<WaiverResponse, ApiError> {
+        let saved = self.log.waive(index, waiver, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
+        Ok(WaiverResponse { commit: saved.commit, waived_through: waiver.map(|waiver| waiver.through) })
+    }
+
+    /// Waits until every index has committed after `through`, so that no later put can fall under the waiver.
+    async fn waiver_through(&self, through: Option<Timestamp>) -> Result<Waiver, ApiError> {
+        let deadline = Instant::now() + COMMIT_PATIENCE;
+        let barrier =
+            async || self.waves.pass_within(COMMIT_PATIENCE).await.ok_or_else(|| self.waves.no_barrier());
+        let mut seen = barrier().await?;
+        let latest = seen.newest.values().map(|stamp| stamp.time).max().unwrap_or_default();
+        let waiver = Waiver { through: through.unwrap_or(latest), granted_at: seen.commits() };
+        if waiver.through > latest.plus_millis(COMMIT_PATIENCE.as_millis() as u64 / 2) {
+            return Err(ApiError::invalid(format!(
+                "`through` is {}, but the newest commit is from {latest}; only what is already missing can be waived",
+                waiver.through
+            )));
+        }
+        while let Some((behind, _)) = { seen.newest }.iter().find(|(_, stamp)| stamp.time <= waiver.through) {
+            if Instant::now() > deadline {
+                return Err(unavailable(format!(
+                    "the {behind} index has no commit from after {}; check its leader and the log nodes' clocks, or \
+                     give an earlier `through`",
+                    waiver.through
+                )));
+            }
+            sleep(LOOK_PAUSE).await;
+            seen = barrier().await?;
+        }
+        Ok(waiver)
+    }
+}
