@@ -99,6 +99,17 @@ def test_any_id_can_be_fetched(url, id):
         assert client.document(id).text == "Peña"
 
 
+def test_a_missing_document_can_be_waived(url):
+    with Client(url) as client:
+        client.write("dense", [Put("lost", 1, vector=[0.0] * 64)], wait="searchable")
+        since = client.missing("token")["lost"]
+        assert client.waive("token", "it has no text", through=since) == since
+        assert client.search("tort", tolerate_missing=1).stages["token"].missing_since is None
+        client.lift_waiver("token")
+        assert client.search("tort", tolerate_missing=1).stages["token"].missing_since <= since
+        client.write("dense", [Delete("lost", 1)])
+
+
 def test_errors_name_their_cause(url):
     with Client(url) as client:
         with pytest.raises(ApiError, match="16 dimensions") as refused:

@@ -38,6 +38,8 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
     write = _awaited(Calls.write)
     remove_writer = _awaited(Calls.remove_writer)
     missing = _awaited(Calls.missing)
+    waive = _awaited(Calls.waive)
+    lift_waiver = _awaited(Calls.lift_waiver)
     hold = _awaited(Calls.hold)
     holds = _awaited(Calls.holds)
     end_hold = _awaited(Calls.end_hold)

@@ -139,6 +139,15 @@ class Calls:
             after = f"?cursor={path_part(page['cursor'])}"
         return {document["id"]: datetime.fromisoformat(document["since"]) for document in found[:limit]}
 
+    def waive(self, index: Index, reason: str, *, through: datetime | None = None) -> Call[datetime]:
+        """Stops what the index has lacked since `through` or earlier, by default all, from counting as staleness."""
+        body = encode({"reason": reason, "through": through})
+        answer = yield from self.send("POST", f"/v1/indexes/{index}/waiver", body)
+        return datetime.fromisoformat(answer["waived_through"])
+
+    def lift_waiver(self, index: Index) -> Call[None]:
+        yield from self.send("DELETE", f"/v1/indexes/{index}/waiver")
+
     def hold(self, label: str, lasts: timedelta, *, at: Commits | None = None) -> Call[Hold]:
         body = encode({"label": label, "ttl_seconds": int(lasts.total_seconds()), "at": at})
         return Hold.from_json((yield from self.send("POST", "/v1/holds", body, repeatable=False)))

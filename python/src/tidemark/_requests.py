@@ -46,6 +46,7 @@ class Query(TypedDict, total=False):
     limit: int
     candidates: int
     max_staleness_ms: int
+    tolerate_missing: int
     timeout_ms: int
     at: Commits
     cursor: str

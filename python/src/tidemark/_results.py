@@ -24,7 +24,8 @@ class Stage:
     missing_since: datetime | None
     staleness_ms: int
     deletes_through: int
-    left_out: int
+    left_out: int | None
+    """`None` only in a refusal."""
 
 
 def stages_from(stages: dict[Index, Json]) -> dict[Index, Stage]:

@@ -37,6 +37,8 @@ class Client(BaseClient[httpx.Client]):
     write = _blocking(Calls.write)
     remove_writer = _blocking(Calls.remove_writer)
     missing = _blocking(Calls.missing)
+    waive = _blocking(Calls.waive)
+    lift_waiver = _blocking(Calls.lift_waiver)
     hold = _blocking(Calls.hold)
     holds = _blocking(Calls.holds)
     end_hold = _blocking(Calls.end_hold)

@@ -1,7 +1,7 @@
 //! Waivers for missing documents.
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Timestamp};
+use tidemark_core::Timestamp;
 use utoipa::ToSchema;
 
 /// `POST /v1/indexes/{index}/waiver`
@@ -18,10 +18,6 @@ pub struct WaiverRequest {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WaiverResponse {
-    /// The commit that saved the change.
-    #[schema(value_type = u64)]
-    pub commit: Commit,
-    /// Null once the waiver is lifted.
-    #[schema(value_type = Option<String>, format = DateTime)]
-    pub waived_through: Option<Timestamp>,
+    #[schema(value_type = String, format = DateTime)]
+    pub waived_through: Timestamp,
 }

@@ -140,17 +140,16 @@ impl Gateway {
             "waive missing documents",
             format!("{index}: {:.1000}", format!("{:?}", request.reason)),
         );
-        let describe = |saved: &WaiverResponse| {
-            format!("commit {}, through {}", saved.commit, saved.waived_through.unwrap_or_default())
-        };
-        audit.around(self.cluster()?.waive(index, request), describe).await
+        audit
+            .around(self.cluster()?.waive(index, request), |saved| {
+                format!("through {}", saved.waived_through)
+            })
+            .await
     }
 
-    pub async fn lift_waiver(&self, index: Index) -> Result<WaiverResponse, ApiError> {
+    pub async fn lift_waiver(&self, index: Index) -> Result<(), ApiError> {
         let audit = Audit::begin("lift waiver", index.to_string());
-        audit
-            .around(self.cluster()?.set_waiver(index, None), |saved| format!("commit {}", saved.commit))
-            .await
+        audit.around(self.cluster()?.set_waiver(index, None), |()| "done".into()).await
     }
 
     pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {

@@ -26,12 +26,12 @@ impl Cluster {
         }
         check_at_most("`reason`", request.reason.len(), MAX_REASON_BYTES, "bytes")?;
         let waiver = self.waiver_through(request.through).await?;
-        self.set_waiver(index, Some(waiver)).await
+        self.set_waiver(index, Some(waiver)).await?;
+        Ok(WaiverResponse { waived_through: waiver.through })
     }
 
-    pub async fn set_waiver(&self, index: Index, waiver: Option<Waiver>) -> Result<WaiverResponse, ApiError> {
-        let saved = self.log.waive(index, waiver, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
-        Ok(WaiverResponse { commit: saved.commit, waived_through: waiver.map(|waiver| waiver.through) })
+    pub async fn set_waiver(&self, index: Index, waiver: Option<Waiver>) -> Result<(), ApiError> {
+        self.log.waive(index, waiver, Instant::now() + SUBMIT_TIMEOUT).await.map(drop).map_err(from_log)
     }
 
     /// Waits until every index has committed after `through`, so that no later put can fall under the waiver.

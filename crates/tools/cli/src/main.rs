@@ -54,6 +54,8 @@ enum Command {
     Seals(client::seals::Args),
     /// Show each index's commits and lag, and each node's state
     Status(client::status::Args),
+    /// List the filings that an index lacks, waive them, or accept a restored backup's age
+    Staleness(client::staleness::Args),
     /// Keep commits readable for longer, so that a cited search can be repeated
     Hold(client::hold::Args),
     /// Measure a cluster under the stand-in workload, and check its answers
@@ -100,6 +102,7 @@ async fn main() -> ExitCode {
         Command::Seal(args) => client::seal::run(args).await,
         Command::Seals(args) => client::seals::run(args).await,
         Command::Status(args) => client::status::run(args).await,
+        Command::Staleness(args) => client::staleness::run(args).await,
         Command::Hold(args) => client::hold::run(args).await,
         Command::Check(args) => client::check::run(args).await,
         Command::Bench(args) => tidemark_bench::run(args).await,

@@ -7,7 +7,8 @@ use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use tidemark_api::{
     DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse, OpenedReceipt,
     ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage, SealRule, SealRuleList, SealRuleRequest,
-    SealRuleResponse, SearchRequest, SearchResponse, Session, Status, Usage, WriteRequest, WriteResponse,
+    SealRuleResponse, SearchRequest, SearchResponse, Session, Status, Usage, WaiverRequest, WaiverResponse,
+    WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -85,6 +86,14 @@ impl Client {
     pub async fn missing(&self, index: Index, cursor: Option<&str>) -> Result<MissingResponse, Error> {
         let query = cursor.map_or(String::new(), |cursor| format!("?cursor={}", escaped(cursor)));
         self.get(format!("/v1/indexes/{index}/missing{query}")).await
+    }
+
+    pub async fn waive(&self, index: Index, waiver: &WaiverRequest) -> Result<WaiverResponse, Error> {
+        self.call(&Request::post(format!("/v1/indexes/{index}/waiver"), waiver)).await
+    }
+
+    pub async fn lift_waiver(&self, index: Index) -> Result<(), Error> {
+        self.delete(format!("/v1/indexes/{index}/waiver")).await
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<(), Error> {

@@ -299,12 +299,13 @@ async fn waive(State(service): Shared, Path(index): Path<String>, request: Reque
 /// Makes all that an index lacks count as staleness again.
 #[utoipa::path(
     delete, path = "/v1/indexes/{index}/waiver", params(("index" = String, Path)),
-    responses((status = 200, description = "Saved", body = api::WaiverResponse))
+    responses((status = 200, description = "Lifted"))
 )]
 async fn lift_waiver(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
     let key = service.allow(&request, &[Role::Admin])?;
-    done(&service.gateway.lift_waiver(index).instrument(caller(&key)).await?)
+    service.gateway.lift_waiver(index).instrument(caller(&key)).await?;
+    done(&json!({ "waived_through": null }))
 }
 
 /// Stops a writer's watermark from counting. Removing `restored-backup` takes an admin.

@@ -189,8 +189,15 @@ impl Waves {
         let newest = memory.history.newest();
         let ceiling = ceiling.merge(newest.map(|stamp| stamp.commit));
         let numbering = Numbering { offset: passed.commit_offset };
-        let seen =
-            Arc::new(Seen { number, started, newest, numbering, leaders: passed.leaders.clone(), waivers: memory.history.waivers(), ceiling });
+        let seen = Arc::new(Seen {
+            number,
+            started,
+            newest,
+            numbering,
+            leaders: passed.leaders.clone(),
+            waivers: memory.history.waivers(),
+            ceiling,
+        });
         drop(memory);
         self.passed.send_if_modified(|latest| {
             let is_later = latest.as_ref().is_none_or(|latest| latest.number < number);

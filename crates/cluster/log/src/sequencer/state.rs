@@ -24,7 +24,10 @@ use tidemark_wire::{
     seals::RuleBook,
 };
 
-use self::{clocks::Clocks, history::History, holds::Holds, restored::Restored, retention::Retention, seal_rules::SealRules};
+use self::{
+    clocks::Clocks, history::History, holds::Holds, restored::Restored, retention::Retention,
+    seal_rules::SealRules,
+};
 pub use self::{clocks::Readings, history::Trim};
 
 /// How many commits ahead an order may expire: 30 s at the fastest pace. Its outcome is kept that long.

@@ -23,7 +23,6 @@ struct Held {
 
 #[derive(Clone, Default)]
 struct State {
-    time: Timestamp,
     held: BTreeMap<u32, Held>,
     deleted: BTreeMap<u32, u64>,
 }
@@ -39,7 +38,7 @@ impl Model {
     }
 
     pub fn commit(&mut self, index: Index, stamp: CommitStamp, ops: &[Op]) {
-        let mut state = State { time: stamp.time, ..self.states[index].last().unwrap().clone() };
+        let mut state = self.states[index].last().unwrap().clone();
         for op in ops {
             if let &Op::Delete(document, revision) = op {
                 let deleted = state.deleted.entry(document).or_default();

@@ -10,4 +10,5 @@ pub mod seal;
 mod seal_file;
 pub mod seals;
 pub mod search;
+pub mod staleness;
 pub mod status;

@@ -48,6 +48,9 @@ pub struct Args {
     /// Refuse an answer that is staler than this, such as 2s
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     max_staleness: Option<Duration>,
+    /// Leave this many of each stage's oldest missing filings out of its staleness, up to 100
+    #[arg(long, value_name = "COUNT")]
+    tolerate_missing: Option<u64>,
     /// Repeat a search at exactly these commits
     #[arg(long, value_name = "K.D.T")]
     at: Option<Commits>,
@@ -80,6 +83,7 @@ pub async fn run(args: Args) -> Result<()> {
         keyword_only: args.keyword_only,
         same_revision: args.same_revision,
         max_staleness_ms: args.max_staleness.map(milliseconds),
+        tolerate_missing: args.tolerate_missing,
         at: args.at,
         session: args.session.map(Session),
         cursor: args.cursor,

@@ -26,4 +26,5 @@ mod restart;
 mod retention;
 mod scores;
 mod seals;
+mod staleness;
 mod upgrades;

@@ -8,5 +8,6 @@ mod full_disks;
 mod growth;
 mod placement;
 mod seeds;
+mod staleness;
 mod support;
 mod training;

@@ -1,5 +1,6 @@
 //! Backups and restores, by the commands that an operator uses.
 
+mod age;
 mod outages;
 mod refusals;
 mod s3;

@@ -1,0 +1,79 @@
+//! `tidemark staleness`.
+
+use anyhow::Result;
+use tidemark_client::{
+    Client, ClientOptions,
+    api::{MissingDocument, MissingResponse, WaiverRequest},
+};
+use tidemark_core::{Index, Timestamp};
+use tidemark_wire::log::RESTORED_BACKUP;
+
+use super::output::{Format, or_dash, print, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List the filings that an index lacks and another has, oldest first
+    Missing {
+        index: Index,
+        /// Show the next page
+        #[arg(long)]
+        cursor: Option<String>,
+    },
+    /// Stop filings that will never reach an index from counting as its staleness
+    Waive {
+        index: Index,
+        /// Only those that have been missing since this time or earlier [default: all that are missing]
+        #[arg(long, value_name = "TIME")]
+        through: Option<Timestamp>,
+        /// For the audit log
+        #[arg(long)]
+        reason: String,
+    },
+    /// Make all that an index lacks count again
+    Unwaive { index: Index },
+    /// Stop counting the age of the backup that the cluster was restored from
+    AcceptBackup,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = Client::new(&args.client)?;
+    match args.command {
+        Command::Missing { index, cursor } => args.format.print(&client.missing(index, cursor.as_deref()).await?, describe),
+        Command::Waive { index, through, reason } => {
+            args.format.print(&client.waive(index, &WaiverRequest { through, reason }).await?, |saved| {
+                format!(
+                    "Filings that the {index} index has lacked since {} or earlier do not count as staleness. \
+                     Searches still cannot find them.",
+                    saved.waived_through
+                )
+            })
+        }
+        Command::Unwaive { index } => Ok(client.lift_waiver(index).await?),
+        Command::AcceptBackup => {
+            for (index, status) in client.status().await?.indexes.iter() {
+                if status.writers.iter().any(|writer| writer.name == RESTORED_BACKUP) {
+                    client.remove_writer(index, RESTORED_BACKUP).await?;
+                }
+            }
+            print("No backup's age counts as staleness.")
+        }
+    }
+}
+
+fn describe(page: &MissingResponse) -> String {
+    let row = |document: &MissingDocument| {
+        [document.id.clone(), document.since.to_string(), or_dash(document.waived.then_some("yes"))]
+    };
+    let more = page.cursor.as_ref().map(|cursor| format!("\nThere are more: add --cursor {cursor}"));
+    table(["id", "since", "waived"], page.documents.iter().map(row)) + &more.unwrap_or_default()
+}

@@ -1,0 +1,59 @@
+//! The remedies for a document that never reaches one index.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::{process::Command, time::sleep};
+
+use crate::harness::*;
+
+pub async fn staleness_command(gateway: &Gateway, words: &str) -> Result<String, String> {
+    outcome(Command::new(PROGRAM).args(["staleness", "--url", &gateway.url]).args(words.split(' '))).await
+}
+
+#[tokio::test]
+async fn a_missing_document_is_named_and_can_be_tolerated_waived_sealed_or_delivered() {
+    let cluster = Cluster::start().await;
+    cluster.load(&ranked(0..3)).await;
+    for rank in 3..6 {
+        cluster.load_into(&["keyword", "dense"], &ranked([rank])).await;
+        sleep(Duration::from_millis(10)).await;
+    }
+    sleep(Duration::from_secs(6)).await;
+    let missing = cluster.get("/v1/indexes/token/missing").await.unwrap()["documents"].take();
+    let search = async |tolerated: u64| {
+        cluster.try_search(json!({"max_staleness_ms": 5000, "tolerate_missing": tolerated})).await
+    };
+    let is_refused_for = async |tolerated, rank| {
+        let refused = search(tolerated).await.unwrap_err();
+        for words in [&name(rank), "Deliver", "seal", "waive", "tolerate_missing"] {
+            refused.assert(503, "too_stale", words);
+        }
+    };
+    is_refused_for(0, 3).await;
+    is_refused_for(2, 5).await;
+    assert_eq!(search(3).await.unwrap()["stages"]["token"]["missing_since"], missing[0]["since"]);
+    search(101).await.unwrap_err().assert(413, "too_large", "tolerate_missing");
+
+    let waive = async |body| cluster.post("/v1/indexes/token/waiver", body).await.unwrap_err();
+    waive(json!({"reason": " "})).await.assert(400, "invalid_request", "reason");
+    waive(json!({"reason": "all", "through": "2999-01-01T00:00:00Z"})).await.assert(
+        400,
+        "invalid_request",
+        "through",
+    );
+    let through = missing[0]["since"].as_str().unwrap();
+    staleness_command(&cluster.gateways[1], &format!("waive token --reason blank --through {through}"))
+        .await
+        .unwrap();
+    is_refused_for(0, 4).await;
+    let listed = staleness_command(&cluster, "missing token").await.unwrap();
+    assert_eq!((listed.matches("yes").count(), listed.contains(&name(3))), (1, true), "{listed}");
+
+    cluster.load_into(&["token"], &ranked([4])).await;
+    cluster.search(json!({"session": cluster.load(&[]).await})).await;
+    cluster.write("dense", deletes([5], 1)).await;
+    assert_eq!(search(0).await.unwrap()["stages"]["token"]["missing_since"], Value::Null);
+    staleness_command(&cluster, "unwaive token").await.unwrap();
+    is_refused_for(0, 3).await;
+}
