@@ -149,7 +149,9 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         })?;
     }
     print(format_args!(
-        "Restored. Any filing that was sealed after {} must be sealed again.",
+        "Restored. Any filing that was sealed after {} must be sealed again.\nSearches count as no fresher than \
+         the backup until the writers have delivered again and sent watermarks, or you run `tidemark staleness \
+         accept-backup`.",
         backup.seals.reach()
     ))
 }
