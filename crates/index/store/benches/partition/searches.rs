@@ -31,10 +31,13 @@ impl Bench {
 
         let mut laps = vec![("start", self.env.thread_cpu_time())];
         let mut lap = |step| laps.push((step, self.env.thread_cpu_time()));
-        let prepared = store.prepare(&Prepare { at: view.at, query: Some(text.clone()) }, &|| false).unwrap();
+        let prepared = store
+            .prepare(&Prepare { at: view.at, query: Some(text.clone()), gaps: None }, &|| false)
+            .unwrap();
         lap("prepare");
         let statistics = Arc::new(prepared.statistics.unwrap());
         let request = Gather {
+            gaps: Default::default(),
             view,
             keyword: Some(KeywordStage { query: text.clone(), statistics }),
             dense: Some(DenseStage { vector, probes: probes.into_iter().collect(), exact: false }),

@@ -163,9 +163,7 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         if F::INDEX == Index::Dense && born.values().any(Option::is_none) {
             self.sealed_since += usize::from(table.sight(ordinal, &self.as_pinned()).born != born);
         }
-        if born[F::INDEX].is_none() {
-            return None;
-        }
+        born[F::INDEX]?;
         // Adding zero turns -0.0 into 0.0, so that scores which compare equal also tie.
         let mut ranked = Ranked { score: score + 0.0, key: document.key, ordinal, born };
         if !self.pass.takes(&born) {
