@@ -140,7 +140,7 @@ class Calls:
         return {document["id"]: datetime.fromisoformat(document["since"]) for document in found[:limit]}
 
     def waive(self, index: Index, reason: str, *, through: datetime | None = None) -> Call[datetime]:
-        """Stops what the index has lacked since `through` or earlier, by default all, from counting as staleness."""
+        """Stops what the index has lacked since `through` (by default now) or earlier from counting."""
         body = encode({"reason": reason, "through": through})
         answer = yield from self.send("POST", f"/v1/indexes/{index}/waiver", body)
         return datetime.fromisoformat(answer["waived_through"])
