@@ -108,6 +108,8 @@ pub enum Action {
     ChangeRules(RuleChange),
     /// Sets what gateways add to the commit numbers of a restored cluster, unless that is set already.
     OffsetCommits(u64),
+    /// See [`tidemark_core::Fence`].
+    PlaceFence,
 }
 
 /// The writer that stands for the backup which an index was restored from. Only an admin may remove it.

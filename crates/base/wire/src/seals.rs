@@ -63,17 +63,6 @@ pub struct RuleBook {
     pub edition: u64,
 }
 
-impl RuleBook {
-    /// Whether any rule matches a document's fields, which are a JSON object.
-    pub fn seals(&self, fields: &str) -> bool {
-        if self.rules.is_empty() {
-            return false;
-        }
-        let fields = serde_json::from_str(fields).unwrap_or_default();
-        self.rules.values().any(|rule| rule.filter.matches(&fields))
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RuleChange {
     /// Leaves a rule that exists as it is. A new one is dated now, unless `created` says otherwise.

@@ -16,6 +16,8 @@ pub struct Addressed<C> {
     pub slots: SlotRange,
     /// A recent commit of each index with its hash. A shard with another hash there refuses.
     pub history: PerIndex<(Commit, u64)>,
+    /// A keyword commit that the shard must have applied, besides those that the call names.
+    pub fence: Commit,
     pub call: C,
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{Allowances, CommitStamp, Index};
+use tidemark_core::{Allowances, CommitStamp, Index, ReadTerms};
 use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
@@ -37,9 +37,9 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
         CommitStamp::default()
     }
 
-    /// What gateways add to commit numbers. Barriers report it.
-    fn commit_offset(&self) -> u64 {
-        0
+    /// What barriers report for gateways to read by.
+    fn terms(&self) -> ReadTerms {
+        ReadTerms::default()
     }
 
     /// What barriers report with the newest commit.

@@ -8,13 +8,16 @@
 use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
 use tidemark_core::{Commit, Commits, DocKey};
 use tidemark_wire::shard::List;
+use tokio::time::Instant;
 
 use crate::{
     cluster::Cluster,
+    error::from_log,
     read::READ_TIMEOUT,
     search::{Cursors, checked_filter},
     shards::Pace,
     view::Wanted,
+    write::SUBMIT_TIMEOUT,
 };
 
 /// Each partition may send this many ids, of up to 512 bytes.
@@ -50,6 +53,9 @@ impl Cluster {
         let mut found: Vec<_> = pages.await?.into_iter().flatten().collect();
         found.sort_unstable_by_key(|document| document.key);
         let cursor = (found.len() > PAGE).then(|| cursors.write(&(least, Some(found[PAGE - 1].key))));
+        if past_revisions && cursor.is_none() {
+            self.log.place_fence(Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
+        }
         let documents = found.into_iter().take(PAGE).map(|it| ListedDocument {
             id: it.id,
             revision: it.revision,

@@ -156,7 +156,7 @@ impl<T: Outgoing> Outgoing for Result<T, ApiError> {
 impl Cluster {
     /// As of the latest barrier.
     pub fn numbering(&self) -> Numbering {
-        self.waves.seen().map(|seen| seen.numbering).unwrap_or_default()
+        Numbering { offset: self.waves.seen().map_or(0, |seen| seen.terms.commit_offset) }
     }
 
     /// For a call that passes no barrier of its own.

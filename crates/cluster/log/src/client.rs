@@ -5,6 +5,7 @@ mod holds;
 mod leader;
 mod peers;
 mod records;
+mod screen;
 mod seal_rules;
 mod submit;
 mod window;
@@ -20,12 +21,11 @@ use tidemark_wire::{
     Address, Call, Refusal,
     log::{CopiesStatus, GetCopies, Rejection},
     map::{ClusterMap, NodeState},
-    seals::RuleBook,
 };
 use tokio::{sync::watch, time::Instant};
 
-pub use self::submit::Submission;
 use self::{leader::Leader, peers::Suspects, window::Window};
+pub use self::{screen::Screen, submit::Submission};
 use crate::placement::{self, COPIES};
 
 /// Encoding or checking this much takes about as long as handing it to another thread and back.
@@ -67,7 +67,7 @@ pub struct LogClient {
     /// Gives this client its own favourite nodes, so that many clients spread evenly.
     salt: [u8; 8],
     indexes: Arc<PerIndex<Knowledge>>,
-    rule_book: Arc<Mutex<Arc<RuleBook>>>,
+    rule_book: Arc<Mutex<Arc<Screen>>>,
 }
 
 #[derive(Default)]

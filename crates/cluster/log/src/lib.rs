@@ -12,6 +12,6 @@ mod readiness;
 mod sequencer;
 mod store;
 
-pub use client::{LogClient, LogError, Submission};
+pub use client::{LogClient, LogError, Screen, Submission};
 pub use node::{LogNode, StartError};
 pub use store::OpenError;

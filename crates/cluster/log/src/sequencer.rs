@@ -14,7 +14,7 @@ use std::{
 };
 
 use tidemark_consensus::{FormatError, Group, StateMachine};
-use tidemark_core::{Allowances, Commit, CommitStamp, Index};
+use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms};
 use tidemark_wire::{
     Address, Refusal,
     log::{Action, Hold, Leads, Order, Owner, Records, SequencerStatus},
@@ -64,8 +64,8 @@ impl StateMachine for State {
         self.newest()
     }
 
-    fn commit_offset(&self) -> u64 {
-        self.offset()
+    fn terms(&self) -> ReadTerms {
+        self.read_terms()
     }
 
     fn allowances(&self) -> Allowances {

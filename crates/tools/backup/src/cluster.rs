@@ -4,15 +4,14 @@
 use std::{fmt::Display, sync::Arc, time::Duration};
 
 use tidemark_consensus::Barrier;
-use tidemark_core::{CommitStamp, Index, PerIndex, SlotRange};
+use tidemark_core::{Commit, CommitStamp, Index, PerIndex, SlotRange};
 use tidemark_env::Env;
-use tidemark_log::{LogClient, LogError};
+use tidemark_log::{LogClient, LogError, Screen};
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
     log::{Rejection, SequencerStatus},
     map::{ClusterMap, NodeState, Role, Settings, WatchMap},
-    seals::RuleBook,
     shard::{Addressed, GetProgress, Progress},
 };
 use tokio::{
@@ -127,10 +126,10 @@ impl Cluster {
     /// What clients see added to every commit number.
     pub(crate) async fn commit_offset(&self) -> Result<u64> {
         let pass = async |deadline| self.barrier.pass_now(deadline).await.map_err(Failure::passing);
-        Ok(self.retry("learn the commit numbers", pass).await?.commit_offset)
+        Ok(self.retry("learn the commit numbers", pass).await?.terms.commit_offset)
     }
 
-    pub(crate) async fn seal_rules(&self) -> Result<Arc<RuleBook>> {
+    pub(crate) async fn seal_rules(&self) -> Result<Arc<Screen>> {
         let ask = async |deadline| self.log.seal_rules(deadline).await.map_err(Failure::passing);
         self.retry("read the seal rules", ask).await
     }
@@ -148,7 +147,7 @@ impl Cluster {
         call: C,
     ) -> Result<C::Reply> {
         let history = at.map(|stamp| (stamp.commit, stamp.hash));
-        let request = Addressed { slots: self.slots(partition), history, call };
+        let request = Addressed { slots: self.slots(partition), history, fence: Commit::ZERO, call };
         let answer = self.on_replicas("read", partition, async |replica, deadline| {
             self.rpc.call(replica, &request, deadline).await.map_err(|error| Failure::of_call(replica, error))
         });

@@ -3,8 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_core::record::Delete;
-use tidemark_log::Submission;
-use tidemark_wire::seals::{Rule, RuleBook, RuleChange, RuleId};
+use tidemark_log::{Screen, Submission};
+use tidemark_wire::seals::{Rule, RuleChange, RuleId};
 
 use crate::{
     Backup, Cluster,
@@ -62,7 +62,7 @@ impl Backup {
 
 /// Turns the keyword puts that match a rule into deletes of their revisions. The filing may have stopped matching
 /// since the backup, so later revisions are left to be tested when they arrive.
-pub(crate) fn screen(book: &RuleBook, submission: &mut Submission) {
+pub(crate) fn screen(book: &Screen, submission: &mut Submission) {
     submission.screened = Some(book.version);
     let matching = submission.puts.extract_if(.., |put| {
         tidemark_keyword::fields_of(&put.content).is_ok_and(|fields| book.seals(fields))

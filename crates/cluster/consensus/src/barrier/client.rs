@@ -109,7 +109,7 @@ impl Barrier {
         Ok(Passed {
             stamps: settled.map(|(_, known)| known.stamp),
             allowances: PerIndex::from_fn(|index| answers[settled[index].0].allowances[index].clone()),
-            commit_offset: settled.keyword.1.commit_offset,
+            terms: settled.keyword.1.terms,
             ceiling: settled.map(|(_, known)| known.ceiling),
             sources: settled.map(|(source, _)| Address::clone(source)),
             leaders: settled.map(|(_, known)| known.leader.clone()),

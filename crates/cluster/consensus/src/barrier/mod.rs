@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 pub use client::Barrier;
 pub(crate) use rule::Knowledge;
-use tidemark_core::{Allowances, CommitStamp, Commits, PerIndex, Timestamp};
+use tidemark_core::{Allowances, CommitStamp, Commits, PerIndex, ReadTerms, Timestamp};
 use tidemark_wire::Address;
 use tokio::time::Instant;
 
@@ -28,8 +28,8 @@ pub struct Passed {
     pub stamps: PerIndex<CommitStamp>,
     /// As of those stamps.
     pub allowances: PerIndex<Arc<Allowances>>,
-    /// What clients see added to every commit number: 0 unless the cluster was restored.
-    pub commit_offset: u64,
+    /// As of the keyword stamp.
+    pub terms: ReadTerms,
     /// No commit above these existed at `started`, acknowledged or not.
     pub ceiling: Commits,
     /// A voter that has applied each stamp.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, CommitStamp};
+use tidemark_core::{Commit, CommitStamp, ReadTerms};
 use tidemark_wire::Address;
 
 use crate::{claims::Claim, messages::Lineage, roster::Roster};
@@ -17,7 +17,7 @@ pub(crate) struct Knowledge {
     pub applied: u64,
     pub roster: Arc<Roster>,
     pub stamp: CommitStamp,
-    pub commit_offset: u64,
+    pub terms: ReadTerms,
     /// The commit that it would reach if each entry that it has not applied made one.
     pub ceiling: Commit,
     pub leader: Option<Address>,
@@ -58,7 +58,7 @@ mod tests {
             stamp: CommitStamp { commit: Commit(5), hash, ..CommitStamp::default() },
             ceiling: Commit(5),
             leader: None,
-            commit_offset: 0,
+            terms: ReadTerms::default(),
         };
         let (a, b) = (&"a".into(), &"b".into());
         assert!(settle(&[(a, &known(1)), (b, &known(1))]).is_some());

@@ -178,7 +178,7 @@ impl Replica {
             applied: applied.log_id.next_index(),
             roster: applied.roster.clone(),
             stamp: applied.stamp,
-            commit_offset: applied.commit_offset,
+            terms: applied.terms,
             ceiling: Commit(applied.stamp.commit.0 + unapplied),
             leader: status.leader.clone(),
         };

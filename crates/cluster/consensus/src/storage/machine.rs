@@ -15,7 +15,7 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::{Mutex, RwLock};
-use tidemark_core::{Allowances, CommitStamp};
+use tidemark_core::{Allowances, CommitStamp, ReadTerms};
 use tidemark_env::{Env, Lane, state_file};
 use tokio::sync::watch;
 
@@ -32,7 +32,7 @@ type Frozen = Box<dyn FnOnce() -> Bytes + Send + Sync>;
 pub(crate) trait Application: Send + Sync {
     fn apply(&self, command: &Encoded) -> Result<Encoded, FormatError>;
     fn stamp(&self) -> (CommitStamp, Allowances);
-    fn commit_offset(&self) -> u64;
+    fn terms(&self) -> ReadTerms;
     /// Copies the state now, to be encoded later.
     fn freeze(&self) -> Frozen;
     fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError>;
@@ -50,8 +50,8 @@ impl<M: StateMachine> Application for RwLock<M> {
         (state.stamp(), state.allowances())
     }
 
-    fn commit_offset(&self) -> u64 {
-        self.read().commit_offset()
+    fn terms(&self) -> ReadTerms {
+        self.read().terms()
     }
 
     fn freeze(&self) -> Frozen {
@@ -75,7 +75,7 @@ pub(crate) struct Applied {
     pub roster: Arc<Roster>,
     pub stamp: CommitStamp,
     pub allowances: Arc<Allowances>,
-    pub commit_offset: u64,
+    pub terms: ReadTerms,
 }
 
 impl Applied {
@@ -153,9 +153,9 @@ impl Machine {
 
     fn publish(&self, log_id: Option<LogId>, membership: Option<StoredMembership>) {
         let (count, (stamp, allowances)) = (log_id.next_index(), self.0.application.stamp());
-        let commit_offset = self.0.application.commit_offset();
+        let terms = self.0.application.terms();
         self.0.applied.send_modify(|applied| {
-            applied.commit_offset = commit_offset;
+            applied.terms = terms;
             (applied.log_id, applied.stamp, applied.allowances) = (log_id, stamp, Arc::new(allowances));
             if let Some(membership) = membership {
                 applied.set_membership(membership);

@@ -12,10 +12,10 @@ use tidemark_api::{
     SealRuleResponse, SearchFilter,
 };
 use tidemark_core::{DocKey, Index, record::Delete};
-use tidemark_log::{LogError, Submission};
+use tidemark_log::{LogError, Screen, Submission};
 use tidemark_wire::{
     log::Rejection,
-    seals::{Rule, RuleBook, RuleChange, RuleId},
+    seals::{Rule, RuleChange, RuleId},
 };
 use tokio::time::Instant;
 
@@ -67,7 +67,7 @@ impl Gateway {
 
 impl Cluster {
     /// The rules, with every change that has been acknowledged.
-    pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<RuleBook>, ApiError> {
+    pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<Screen>, ApiError> {
         self.log.seal_rules(deadline).await.map_err(|refusal| {
             unavailable(format!(
                 "the log could not give the seal rules ({refusal}); try again, and see /v1/status"

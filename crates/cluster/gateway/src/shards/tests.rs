@@ -95,7 +95,8 @@ impl Partition {
 
     async fn call_at(&self, first: &Arc<Replica>, at: Commits, pace: Pace) -> Result<(u64, u128), CallError> {
         let call = HoldCosts { holds: Vec::new() };
-        let request = Addressed { slots: SlotRange::ALL, history: Default::default(), call };
+        let request =
+            Addressed { slots: SlotRange::ALL, history: Default::default(), fence: Default::default(), call };
         let started = Instant::now();
         let reply =
             self.shards.call(0, Some(first), at, &request, pace, started + Duration::from_secs(2)).await?;

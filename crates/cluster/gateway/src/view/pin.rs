@@ -227,7 +227,10 @@ impl Pin<'_> {
     /// Calls one partition.
     pub async fn ask<C: Call>(&self, partition: u16, call: C, pace: Pace) -> Result<C::Reply, Failure> {
         let newest = self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.newest).unwrap_or_default();
+        let fence =
+            self.passed.get().map_or(Commit::ZERO, |seen| seen.terms.fence.needed_for(self.at.keyword));
         let request = Addressed {
+            fence,
             slots: SlotRange::of_partition(partition, self.partitions()),
             history: newest.map(|stamp| (stamp.commit, stamp.hash)),
             call,

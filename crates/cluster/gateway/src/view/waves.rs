@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{CommitStamp, Commits, PerIndex, Timestamp, Waiver};
+use tidemark_core::{CommitStamp, Commits, PerIndex, ReadTerms, Timestamp, Waiver};
 use tidemark_env::Env;
 use tidemark_wire::Address;
 use tokio::{
@@ -20,7 +20,6 @@ use tokio::{
 
 use crate::{
     error::{no_such_commit, unavailable},
-    numbering::Numbering,
     shards::{Rotation, Route, Shards, Survey},
     staleness::{Diverged, History, Now, Sighting},
 };
@@ -82,7 +81,7 @@ pub struct Seen {
     pub started: Instant,
     pub newest: PerIndex<CommitStamp>,
     pub leaders: PerIndex<Option<Address>>,
-    pub numbering: Numbering,
+    pub terms: ReadTerms,
     pub waivers: PerIndex<Option<Waiver>>,
     ceiling: Commits,
 }
@@ -188,12 +187,11 @@ impl Waves {
         }
         let newest = memory.history.newest();
         let ceiling = ceiling.merge(newest.map(|stamp| stamp.commit));
-        let numbering = Numbering { offset: passed.commit_offset };
         let seen = Arc::new(Seen {
             number,
             started,
             newest,
-            numbering,
+            terms: passed.terms,
             leaders: passed.leaders.clone(),
             waivers: memory.history.waivers(),
             ceiling,

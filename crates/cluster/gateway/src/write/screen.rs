@@ -12,8 +12,7 @@ use tidemark_core::{
     record::{Delete, Put},
 };
 use tidemark_env::Lane;
-use tidemark_log::Submission;
-use tidemark_wire::seals::RuleBook;
+use tidemark_log::{Screen, Submission};
 use tokio::time::Instant;
 
 use super::{SUBMIT_TIMEOUT, queue::Unsaved};
@@ -25,7 +24,7 @@ const INLINE_TESTS: usize = 64;
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Splits off the puts that match a rule.
-fn split(book: &RuleBook, puts: Vec<Put>) -> (Vec<Put>, Vec<Put>) {
+fn split(book: &Screen, puts: Vec<Put>) -> (Vec<Put>, Vec<Put>) {
     puts.into_iter().partition(|put| {
         book.seals(tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it"))
     })
@@ -55,7 +54,7 @@ impl Cluster {
 
     async fn screen(
         &self,
-        book: Arc<RuleBook>,
+        book: Arc<Screen>,
         submission: &mut Submission,
         listed: &mut DeleteList,
     ) -> Result<(), ApiError> {

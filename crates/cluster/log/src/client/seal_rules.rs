@@ -6,28 +6,33 @@ use tidemark_core::{CommitStamp, Index};
 use tidemark_wire::{
     Refusal,
     log::Action,
-    seals::{GetRules, RuleBook, RuleChange},
+    seals::{GetRules, RuleChange},
 };
 use tokio::time::Instant;
 
-use super::{LogClient, LogError};
+use super::{LogClient, LogError, Screen};
 
 impl LogClient {
     /// The rules, with every change that has been acknowledged.
-    pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<RuleBook>, Refusal> {
+    pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<Screen>, Refusal> {
         let known = self.last_seal_rules();
         let request = GetRules { known_edition: known.edition };
         let Some(newer) = self.ask_leader(Index::Keyword, &request, deadline).await.reply? else {
             return Ok(known);
         };
-        let newer = Arc::new(newer);
+        let newer = Arc::new(Screen::new(newer));
         *self.rule_book.lock() = newer.clone();
         Ok(newer)
     }
 
     /// The rules as this client last read them, which may be out of date.
-    pub fn last_seal_rules(&self) -> Arc<RuleBook> {
+    pub fn last_seal_rules(&self) -> Arc<Screen> {
         self.rule_book.lock().clone()
+    }
+
+    /// Places a [`tidemark_core::Fence`].
+    pub async fn place_fence(&self, deadline: Instant) -> Result<CommitStamp, LogError> {
+        self.order(Index::Keyword, Action::PlaceFence, deadline).await
     }
 
     pub async fn change_seal_rules(

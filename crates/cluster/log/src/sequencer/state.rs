@@ -15,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Index, Timestamp,
+    Allowances, Commit, CommitStamp, Fence, Index, ReadTerms, Timestamp,
     record::{Delete, Record},
 };
 use tidemark_wire::{
@@ -91,8 +91,8 @@ pub struct State {
     /// No record depends on it.
     clocks: Clocks,
     seal_rules: SealRules,
-    /// What gateways add to commit numbers. Only a restored cluster's keyword index has one.
-    commit_offset: u64,
+    /// Only the keyword index's are used.
+    terms: ReadTerms,
 }
 
 impl State {
@@ -192,9 +192,13 @@ impl State {
             Action::ChangeRules(change) => {
                 self.seal_rules.change(change, &record.stamp, record.previous_hash)
             }
+            Action::PlaceFence => {
+                self.terms.fence = Fence { commit: record.stamp.commit, floor: self.retention.floor() };
+                Ok(())
+            }
             Action::OffsetCommits(offset) => {
-                if self.commit_offset == 0 {
-                    self.commit_offset = *offset;
+                if self.terms.commit_offset == 0 {
+                    self.terms.commit_offset = *offset;
                 }
                 Ok(())
             }
@@ -272,8 +276,8 @@ impl State {
         self.seal_rules.book()
     }
 
-    pub fn offset(&self) -> u64 {
-        self.commit_offset
+    pub fn read_terms(&self) -> ReadTerms {
+        self.terms
     }
 
     pub fn status(&self, leader: Address) -> SequencerStatus {

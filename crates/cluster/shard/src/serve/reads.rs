@@ -57,9 +57,10 @@ async fn answer<C: StoreCall>(
     request: Addressed<C>,
     deadline: Instant,
 ) -> Result<Answer<C::Reply>, Refusal> {
-    let Addressed { slots, history, call } = request;
+    let Addressed { slots, history, fence, call } = request;
     let replica = holding(&shard, slots)?;
-    let needs = call.needs();
+    let mut needs = call.needs();
+    needs.at.keyword = needs.at.keyword.max(fence);
     replica
         .reach(needs.at, needs.seals.merge(history.map(|(commit, _)| *commit)), deadline - REPLY_MARGIN)
         .await?;

@@ -136,6 +136,26 @@ async fn a_filing_that_left_a_docket_is_sealed_through_its_last_revision_there()
 }
 
 #[tokio::test]
+async fn a_replica_that_lags_shows_no_expired_revision_from_a_sealed_docket() {
+    let delay = |node: &mut tidemark_local::Node| {
+        node.arguments.extend((node.plan.name == "shard-1").then(|| "--apply-delay=keyword=6s".into()));
+    };
+    let settings = Settings { partitions: 1, retention_ms: 1000, ..SETTINGS };
+    let (cluster, desk) = (Cluster::start_with(settings, delay).await, Desk::new());
+    let session = cluster.load(&[in_docket(0, 1, "old")]).await;
+    let at = commits(&cluster.search(json!({"session": session})).await);
+    let hold = cluster.post("/v1/holds", json!({"ttl_seconds": 600, "at": at})).await.unwrap();
+    let session = cluster.load(&[in_docket(0, 2, "new")]).await;
+    cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
+    cluster.delete(&format!("/v1/holds/{}", hold["id"].as_str().unwrap())).await.unwrap();
+
+    assert_eq!(desk.json(&cluster, "seal --where docket=old --forever").await["documents"], json!([]));
+    let replay = cluster.try_search(json!({"at": at, "vector": null, "tokens": null})).await;
+    assert_eq!(replay.unwrap_err().status, 410);
+    assert_eq!(shown(&cluster).await, names([0]));
+}
+
+#[tokio::test]
 async fn a_seal_below_the_revision_that_is_held_says_that_it_is_still_shown() {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
     cluster.load(&[in_docket(0, 2, "a"), in_docket(1, 1, "a"), in_docket(2, 2, "b")]).await;

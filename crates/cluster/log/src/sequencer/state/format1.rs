@@ -163,7 +163,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         history: history.into(),
         retention,
         seal_rules: Default::default(),
-        commit_offset: 0,
+        terms: Default::default(),
         holds: holds.into(),
         writers,
         decided: decided.into_iter().map(|(key, outcome)| (key, outcome.map_err(Into::into))).collect(),

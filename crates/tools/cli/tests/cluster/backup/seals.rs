@@ -116,3 +116,13 @@ async fn the_commits_of_the_old_cluster_are_refused_after_each_restore() {
     old.start_stopped().await;
     assert_eq!(ids(&use_own_commits(&old).await), names(2..4));
 }
+
+/// It has six filings. The first was sealed before it was made, and a follower added the seal of the second.
+#[tokio::test]
+async fn a_backup_of_format_1_is_restored_with_its_seals() {
+    let (folder, target) = (tempfile::tempdir().unwrap(), Cluster::start().await);
+    let archive = zstd::Decoder::new(&include_bytes!("format-1.tar.zst")[..]).unwrap();
+    tar::Archive::new(archive).unpack(&folder).unwrap();
+    Place::folder(folder.path()).run(RESTORE, Some(&target)).await.unwrap();
+    assert_eq!(shown(&target).await, names(2..6));
+}
