@@ -141,3 +141,8 @@ fn every_listed_spelling_has_its_verdict() {
         assert_eq!(parse(&query).matches(&text), verdict, "{line}");
     }
 }
+
+#[test]
+fn what_is_sought_leaves_out_exclusions_and_other_spellings() {
+    assert_eq!(parse("\"Harlow & Venn\" 合同 -patent").sought(), "harlow venn 合同");
+}

@@ -55,8 +55,7 @@ pub async fn complete(
     let encode = env.run(Lane::Search, move || {
         let text = request.text.as_deref().unwrap_or_default();
         let query = parse_query(text, request.syntax)?;
-        let sought = query.terms().iter().filter(|term| term.repeats > 0).map(|term| term.text.as_str());
-        let sought = sought.collect::<Vec<_>>().join(" ");
+        let sought = query.sought();
         // With no word, nothing matches. Operators mean nothing to a model, and to it a word after NOT is a
         // word wanted.
         if !sought.is_empty() {

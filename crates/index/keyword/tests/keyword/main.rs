@@ -3,6 +3,7 @@
 mod language;
 mod naive;
 mod ranking;
+mod rules;
 mod scifact;
 mod segments;
 mod statistics;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use error::{Problem, QueryError};
 
-use crate::{Mark, Rules, Unit, scan::Scan};
+use crate::{Mark, Rules, Unit, scan::Scan, words::is_unspaced_word};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Syntax {
@@ -115,6 +115,12 @@ impl Query {
     /// The terms, in the order of their first use. They are distinct, except that each group has its own.
     pub fn terms(&self) -> &[Term] {
         &self.terms
+    }
+
+    /// The words that it looks for, as text without operators. A run of unspaced characters is given whole.
+    pub fn sought(&self) -> String {
+        let sought = self.terms.iter().filter(|term| term.repeats > 0 && !is_unspaced_word(&term.text));
+        Vec::from_iter(sought.map(|term| term.text.as_str())).join(" ")
     }
 
     /// The unquoted citations, docket numbers and runs of unspaced characters, whose words score only where

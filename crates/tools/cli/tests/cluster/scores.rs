@@ -55,6 +55,26 @@ async fn each_stage_scores_by_its_formula() {
 }
 
 #[tokio::test]
+async fn a_docket_number_alone_and_an_exclusion_bind_dense_hits() {
+    let cluster = Cluster::start().await;
+    let texts = ["No. 3:25-cv-00026-ABC, patent license", "No. 3:25-cv-00025, license", "3 cv 25 00025"];
+    let filings: Vec<_> =
+        (0..3).map(|rank| Filing { text: texts[rank].into(), ..Filing::ranked(rank) }).collect();
+    let session = cluster.load(&filings).await;
+    for text in
+        ["3:25-cv-00025", "No. 3:25-cv-00025", "3:25-cv-00025-ABC", "license -patent", "license % patent"]
+    {
+        assert_eq!(
+            ids(&cluster.search(json!({"text": text, "session": session})).await),
+            names([1]),
+            "{text}"
+        );
+    }
+    let refused = cluster.try_search(json!({"text": "court:ca1 license"})).await.unwrap_err();
+    refused.assert(400, "invalid_request", "use `filter`");
+}
+
+#[tokio::test]
 async fn keyword_search_on_scifact_matches_the_reference() {
     let Some(folder) = shared_data("scifact") else { return eprintln!("skipped: no SciFact data") };
     let cluster = Cluster::start().await;

@@ -1,0 +1,53 @@
+//! Rows that were split into words by different rules, in one index.
+
+use tidemark_core::Commit;
+use tidemark_keyword::{Change, Tally};
+use tidemark_text::{Query, Rules, Statistics, Syntax};
+
+use crate::support::*;
+
+fn parse(query: &str) -> Query {
+    Query::parse(query, Syntax::Legal).unwrap()
+}
+
+/// The same text twice, merged: document 0 under the first rules and document 1 under the second.
+fn mixed() -> Vec<Part> {
+    let texts = vec!["qualified *692 immu\u{ad}\nnity 合同 在Harlow案".to_owned(); 2];
+    let parts =
+        [Part::build_under(Rules::First, &texts, &[0]), Part::build_under(Rules::Second, &texts, &[1])];
+    vec![Part::merge(&parts, |_| true)]
+}
+
+#[test]
+fn each_row_is_found_by_the_rules_that_it_was_put_under() {
+    let parts = mixed();
+    let searcher = Searcher::new(&parts, &[true; 2]);
+    for (query, expected) in [
+        ("\"qualified immunity\"", &[1][..]),
+        ("nity", &[0]),
+        ("harlow", &[1]),
+        ("合同", &[0, 1]),
+        ("\"合同\"", &[0, 1]),
+        ("在Harlow案", &[0, 1]),
+    ] {
+        let mut found = Vec::from_iter(searcher.best(&parse(query), 9).iter().map(|hit| hit.0));
+        found.sort();
+        assert_eq!(found, expected, "{query}");
+    }
+}
+
+#[test]
+fn a_dying_row_takes_away_the_words_that_it_brought() {
+    let (parts, query) = (mixed(), parse("qualified immu nity immunity harlow 合同"));
+    let (part, segments) = (&parts[0], segments(&parts));
+    for dying in [0, 1] {
+        let tally = Tally::rebuild(Commit(1), &segments, |_| part.row_set(|_| true));
+        let mut change = Change::default();
+        change.add_deaths(&[(&part.segment, part.rows(|document| document == dying)[0])]);
+        tally.apply(Commit(2), &change);
+        let left: Statistics = tally
+            .statistics(&query, Commit(2), &segments, |_| part.row_set(|n| n != dying), &mut || Ok(()))
+            .unwrap();
+        assert_eq!(left, Searcher::new(&parts, &[dying != 0, dying != 1]).statistics(&query));
+    }
+}
