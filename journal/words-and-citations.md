@@ -37,7 +37,7 @@ that a short filing with the query's other words can still outrank a long one th
 ## Unicode
 
 The compiler had Unicode 17, and the guess was that the ICU4X data already in the build matched it. It has Unicode 18, and
-differed in 31 ranges of new letters. With those masked, a digest over every assigned plane equals that of the first
+differed in 32 ranges of new letters. With those masked, a digest over every assigned plane equals that of the first
 rules as built on the standard library, and all words and boundaries of the 2,000 opinions agree.
 
 ## Prose
