@@ -8,21 +8,22 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_wire::{Address, Link, Refusal};
-use tokio::{io::AsyncRead, sync::oneshot, time::Instant};
+use tokio::{
+    io::AsyncRead,
+    sync::oneshot,
+    time::{Instant, timeout_at},
+};
 
 use crate::{
     CallError, LinkError, Node,
-    frame::{self, FrameReader, Header, Kind},
+    frame::{self, Arrivals, FrameReader, Header, Kind},
     handshake,
     outbox::Outbox,
     ticks, ticks_in,
@@ -49,6 +50,7 @@ fn silence_limit(link: Link) -> Duration {
 pub(crate) struct Connection {
     calls: Mutex<Calls>,
     outbox: Outbox,
+    pub arrivals: Arrivals,
 }
 
 #[derive(Default)]
@@ -130,8 +132,19 @@ impl Connection {
 }
 
 impl Pending {
-    pub async fn reply(&mut self) -> Result<Bytes, LinkError> {
-        (&mut self.reply).await.unwrap_or(Err(LinkError::Closed))
+    pub async fn reply(&mut self) -> Result<Bytes, CallError> {
+        let sent = Instant::now();
+        loop {
+            if let Ok(reply) = timeout_at(self.deadline, &mut self.reply).await {
+                return Ok(reply.unwrap_or(Err(LinkError::Closed))?);
+            }
+            // A server always answers a transfer, so while it is heard, the request or the reply is on its way.
+            let heard = *self.connection.arrivals.last.lock();
+            let later = heard
+                .filter(|heard| self.request.kind == Kind::Transfer && *heard > sent)
+                .map(|heard| heard + silence_limit(Link::Bulk));
+            self.deadline = later.filter(|later| *later > Instant::now()).ok_or(CallError::Timeout)?;
+        }
     }
 }
 
@@ -166,12 +179,11 @@ impl Driver {
         };
         let _open = self.node.counters.count_connection(|traffic| &mut traffic.outgoing_connections);
         let (reader, writer) = tokio::io::split(stream);
-        let heard = AtomicBool::new(false);
         let Err(error) = tokio::select! {
             biased;
-            outcome = self.watch(&heard) => outcome,
+            outcome = self.watch() => outcome,
             outcome = self.connection.outbox.write_to(writer, paced, &self.node.counters) => outcome,
-            outcome = self.read(FrameReader::new(reader, &heard)) => outcome,
+            outcome = self.read(FrameReader::new(reader, &self.connection.arrivals)) => outcome,
         };
         tracing::debug!(%peer, ?link, %error, "a connection ended");
         self.leave_table(|| true);
@@ -195,14 +207,14 @@ impl Driver {
                     }
                 }
                 Kind::Alive => {}
-                Kind::Request | Kind::Cancel => return Err(LinkError::Malformed),
+                Kind::Request | Kind::Transfer | Kind::Cancel => return Err(LinkError::Malformed),
             }
         }
     }
 
     /// Ends the connection once the peer is silent or nobody uses it.
-    async fn watch(&self, heard: &AtomicBool) -> Result<Infallible, LinkError> {
-        let mut ticks = ticks();
+    async fn watch(&self) -> Result<Infallible, LinkError> {
+        let (mut ticks, heard) = (ticks(), &self.connection.arrivals.heard);
         let (mut silent_ticks, mut idle_ticks) = (0, 0);
         loop {
             ticks.tick().await;

@@ -15,9 +15,13 @@ use std::{
 };
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use parking_lot::Mutex;
 use serde::Serialize;
 use tidemark_wire::Refusal;
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    time::Instant,
+};
 
 use crate::LinkError;
 
@@ -38,6 +42,8 @@ pub(crate) enum Kind {
     Reply,
     /// The server is there, but has nothing else to say yet.
     Alive,
+    /// A request whose caller may wait past the deadline, and must be told if the handler has run out of time.
+    Transfer,
 }
 
 /// A few bits of the cluster's random id, or zero from a node that has yet to join one.
@@ -81,7 +87,7 @@ impl Header {
     fn take(bytes: &mut impl Buf) -> Option<(Self, usize)> {
         let length = bytes.get_u32_le() as usize;
         let header = Self {
-            kind: *[Kind::Request, Kind::Cancel, Kind::Reply, Kind::Alive]
+            kind: *[Kind::Request, Kind::Cancel, Kind::Reply, Kind::Alive, Kind::Transfer]
                 .get(usize::from(bytes.get_u8()))?,
             call: bytes.get_u64_le(),
             cluster: ClusterTag(bytes.get_u32_le()),
@@ -118,28 +124,51 @@ pub(crate) fn size_with_header(message: &[u8]) -> u64 {
 pub(crate) struct FrameReader<'a, R> {
     stream: R,
     buffer: BytesMut,
+    arrivals: &'a Arrivals,
+}
+
+/// What a connection's reader tells those who watch it.
+#[derive(Default)]
+pub(crate) struct Arrivals {
     /// Set whenever bytes arrive, so that a peer in the middle of a long frame doesn't look silent.
-    heard: &'a AtomicBool,
+    pub heard: AtomicBool,
+    /// When they last did.
+    pub last: Mutex<Option<Instant>>,
+    is_in_message: AtomicBool,
+}
+
+impl Arrivals {
+    /// Whether a message is partly here, and has not stalled for longer than `span`.
+    pub fn is_receiving(&self, span: Duration) -> bool {
+        self.is_in_message.load(Relaxed) && self.last.lock().is_some_and(|last| last.elapsed() <= span)
+    }
 }
 
 impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
-    pub fn new(stream: R, heard: &'a AtomicBool) -> Self {
-        Self { stream, buffer: BytesMut::new(), heard }
+    pub fn new(stream: R, arrivals: &'a Arrivals) -> Self {
+        Self { stream, buffer: BytesMut::new(), arrivals }
     }
 
     pub async fn next(&mut self) -> Result<(Header, Bytes), LinkError> {
         self.fill(HEADER_BYTES).await?;
         let (header, length) = Header::take(&mut self.buffer).ok_or(LinkError::Malformed)?;
+        self.arrivals.is_in_message.store(true, Relaxed);
+        let message = self.message(length).await?;
+        self.arrivals.is_in_message.store(false, Relaxed);
+        Ok((header, message))
+    }
+
+    async fn message(&mut self, length: usize) -> Result<Bytes, LinkError> {
         if length <= READ_BYTES.max(self.buffer.len()) {
             self.fill(length).await?;
-            return Ok((header, self.buffer.split_to(length).freeze()));
+            return Ok(self.buffer.split_to(length).freeze());
         }
         let mut message = Vec::with_capacity(length).limit(length);
         message.put(&mut self.buffer);
         while message.has_remaining_mut() {
-            Self::read(&mut self.stream, self.heard, &mut message).await?;
+            Self::read(&mut self.stream, self.arrivals, &mut message).await?;
         }
-        Ok((header, message.into_inner().into()))
+        Ok(message.into_inner().into())
     }
 
     async fn fill(&mut self, length: usize) -> Result<(), LinkError> {
@@ -147,16 +176,17 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
             if self.buffer.capacity() - self.buffer.len() < READ_BYTES / 2 {
                 self.buffer.reserve(READ_BYTES);
             }
-            Self::read(&mut self.stream, self.heard, &mut self.buffer).await?;
+            Self::read(&mut self.stream, self.arrivals, &mut self.buffer).await?;
         }
         Ok(())
     }
 
-    async fn read(stream: &mut R, heard: &AtomicBool, into: &mut impl BufMut) -> Result<(), LinkError> {
+    async fn read(stream: &mut R, arrivals: &Arrivals, into: &mut impl BufMut) -> Result<(), LinkError> {
         if stream.read_buf(into).await? == 0 {
             return Err(LinkError::Closed);
         }
-        heard.store(true, Relaxed);
+        arrivals.heard.store(true, Relaxed);
+        *arrivals.last.lock() = Some(Instant::now());
         Ok(())
     }
 }

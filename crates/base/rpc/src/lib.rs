@@ -24,7 +24,7 @@ use std::{
 use parking_lot::RwLock;
 use tidemark_env::{Env, Listener};
 use tidemark_wire::{Address, Call, Link, Refusal};
-use tokio::time::{Instant, Interval, MissedTickBehavior, timeout_at};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use client::Connection;
 pub use error::{CallError, LinkError, ListenError};
@@ -81,19 +81,47 @@ impl Rpc {
         request: &C,
         deadline: Instant,
     ) -> Result<C::Reply, CallError> {
+        self.exchange(Kind::Request, to, request, deadline).await
+    }
+
+    /// As [`Self::call`], for a request or reply that may be too large to cross a thin link in time. The peer has
+    /// the usual time for its work, and the caller waits on for as long as it hears from the peer.
+    pub async fn transfer<C: Call>(
+        &self,
+        to: &Address,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<C::Reply, CallError> {
+        self.exchange(Kind::Transfer, to, request, deadline).await
+    }
+
+    /// Whether a reply is arriving from this peer just now. If so, a late call may only be waiting for
+    /// this node's own link, and asking another peer as well would slow it further.
+    pub fn is_receiving(&self, peer: &Address, link: Link) -> bool {
+        let connections = self.0.connections.read();
+        connections.get(&(peer.clone(), link)).is_some_and(|it| it.arrivals.is_receiving(2 * TICK))
+    }
+
+    async fn exchange<C: Call>(
+        &self,
+        kind: Kind,
+        to: &Address,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<C::Reply, CallError> {
         let remaining = deadline.saturating_duration_since(Instant::now());
         if remaining.is_zero() {
             return Err(CallError::Timeout);
         }
         let frame = frame::encode(request)?;
         let sent_bytes = frame.len();
-        let header = Header { method: C::METHOD, remaining, ..self.0.header(Kind::Request, 0) };
+        let header = Header { method: C::METHOD, remaining, ..self.0.header(kind, 0) };
         let mut pending = client::send(&self.0, to, request.link(), header, frame, deadline)?;
         self.0.counters.count::<C>(|method| {
             method.calls_made += 1;
             method.bytes_sent += sent_bytes as u64;
         });
-        let reply = timeout_at(deadline, pending.reply()).await.map_err(|_| CallError::Timeout)??;
+        let reply = pending.reply().await?;
         self.0.counters.count::<C>(|method| method.bytes_received += frame::size_with_header(&reply));
         let reply: Result<C::Reply, Refusal> =
             postcard::from_bytes(&reply).map_err(|_| LinkError::Malformed)?;

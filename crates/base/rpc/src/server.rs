@@ -3,10 +3,7 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -24,7 +21,7 @@ use tokio::{
 use crate::{
     Context, LinkError, Node, Router,
     client::{IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT},
-    frame::{self, FrameReader, Header, Kind},
+    frame::{self, Arrivals, FrameReader, Header, Kind},
     handshake,
     outbox::Outbox,
     router::refusal_frame,
@@ -75,12 +72,12 @@ impl Session {
         let _open = self.node.counters.count_connection(|traffic| &mut traffic.incoming_connections);
         let _cancel = CancelAll(&self);
         let (reader, writer) = tokio::io::split(stream);
-        let heard = AtomicBool::new(false);
+        let arrivals = Arrivals::default();
         tokio::select! {
             biased;
-            outcome = self.reassure(&heard) => outcome,
+            outcome = self.reassure(&arrivals) => outcome,
             outcome = self.outbox.write_to(writer, paced, &self.node.counters) => outcome,
-            outcome = self.read(FrameReader::new(reader, &heard)) => outcome,
+            outcome = self.read(FrameReader::new(reader, &arrivals)) => outcome,
         }
     }
 
@@ -94,7 +91,7 @@ impl Session {
             match header.kind {
                 // Any frame shows the client our cluster, and it will report the mismatch.
                 _ if header.cluster.conflicts_with(self.node.cluster_tag()) => self.say_alive(),
-                Kind::Request => self.start(header, message),
+                Kind::Request | Kind::Transfer => self.start(header, message),
                 Kind::Cancel => {
                     if let Some(handler) = self.running.lock().remove(&header.call) {
                         handler.abort();
@@ -118,9 +115,13 @@ impl Session {
         let context = Context { deadline: Instant::now() + request.remaining };
         let answer = async move {
             let work = session.router.answer(&session.node, request.method, message, context);
-            // Past the deadline the caller has given up, and nothing need be sent.
-            if let Ok(frame) = timeout_at(context.deadline, work).await {
-                session.reply(request.call, frame);
+            match timeout_at(context.deadline, work).await {
+                Ok(frame) => session.reply(request.call, frame),
+                Err(_) if request.kind == Kind::Transfer => {
+                    session.reply(request.call, refusal_frame(Refusal::DeadlinePassed))
+                }
+                // The caller has given up, and nothing need be sent.
+                Err(_) => {}
             }
             session.running.lock().remove(&request.call);
         };
@@ -136,13 +137,13 @@ impl Session {
     }
 
     /// Keeps a waiting client from taking us for dead, and ends the connection if the client has vanished.
-    async fn reassure(&self, heard: &AtomicBool) -> Result<Infallible, LinkError> {
+    async fn reassure(&self, arrivals: &Arrivals) -> Result<Infallible, LinkError> {
         let mut ticks = ticks();
         let mut idle_ticks = 0;
         let mut owed = false;
         loop {
             ticks.tick().await;
-            let active = heard.swap(false, Relaxed) || !self.running.lock().is_empty();
+            let active = arrivals.heard.swap(false, Relaxed) || !self.running.lock().is_empty();
             // What we said during the last tick may have come before what we heard, so a debt is carried over.
             if !self.outbox.spoke.swap(false, Relaxed) && (active || owed) {
                 self.say_alive();

@@ -371,3 +371,24 @@ async fn large_messages_cross_real_sockets_with_and_without_tls() {
         assert!(rpc.call(&address, &request, Instant::now() + ms(60_000)).await.unwrap() == payload);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_outlasts_its_deadline_only_while_it_moves() {
+    let pair = Pair::start().await;
+    pair.bed.network.set_bandwidth(CLIENT, Some(8_000_000));
+    let large = |after_ms| Echo { payload: vec![7; 10_000_000].into(), ..slow(after_ms) };
+    let transfer = async |request: Echo| {
+        let began = Instant::now();
+        let reply = pair.client.transfer(&SERVER.into(), &request, began + ms(500)).await;
+        (reply.map(|payload| payload.len()), began.elapsed().as_secs())
+    };
+    assert_eq!(transfer(large(400)).await, (Ok(10_000_000), 20));
+    assert_eq!(transfer(large(600)).await, (Err(Refusal::DeadlinePassed.into()), 10));
+    assert_eq!(transfer(slow(600)).await.1, 0);
+
+    let cut = async {
+        sleep(ms(15_000)).await;
+        pair.bed.network.isolate(CLIENT);
+    };
+    assert_eq!(tokio::join!(transfer(large(0)), cut).0, (Err(LinkError::Silent.into()), 16));
+}

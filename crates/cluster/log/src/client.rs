@@ -123,11 +123,17 @@ impl LogClient {
     }
 
     async fn call<C: Call>(&self, to: &Address, request: &C, deadline: Instant) -> Result<C::Reply, Refusal> {
-        self.rpc.call(to, request, deadline).await.map_err(|error| match error {
-            CallError::Refused(refusal) => refusal,
-            CallError::Timeout => Refusal::DeadlinePassed,
-            unreachable => Refusal::NotReady(format!("log node {to}: {unreachable}")),
-        })
+        self.rpc.call(to, request, deadline).await.map_err(|error| refusal(to, error))
+    }
+
+    /// See [`Rpc::transfer`].
+    async fn transfer<C: Call>(
+        &self,
+        to: &Address,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<C::Reply, Refusal> {
+        self.rpc.transfer(to, request, deadline).await.map_err(|error| refusal(to, error))
     }
 
     /// Runs a job over `bytes` of data, away from the network's threads if that is a lot.
@@ -138,5 +144,13 @@ impl LogClient {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         if bytes <= INLINE_BYTES { job() } else { self.env.run(Lane::Io(index), job).await }
+    }
+}
+
+fn refusal(node: &Address, error: CallError) -> Refusal {
+    match error {
+        CallError::Refused(refusal) => refusal,
+        CallError::Timeout => Refusal::DeadlinePassed,
+        unreachable => Refusal::NotReady(format!("log node {node}: {unreachable}")),
     }
 }

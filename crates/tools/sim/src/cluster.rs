@@ -190,6 +190,17 @@ impl Cluster {
         self.bed.crash(address);
     }
 
+    /// Retires a shard's machine, and starts its disk at a new address.
+    pub fn move_shard(self: &Arc<Self>, shard: &Address, zone: Option<String>) -> Address {
+        self.retire(shard);
+        let spare = self.machines.lock()[shard].identity.spare;
+        let successor = self.add_in_zone(Role::Shard, spare, zone);
+        self.kill(&successor);
+        self.bed.disk(&successor).restore(&self.bed.disk(shard).snapshot());
+        self.boot(&successor);
+        successor
+    }
+
     /// Restarts two machines, each with the other's disk.
     pub fn swap_disks(self: &Arc<Self>, one: &Address, other: &Address) {
         let images = [other, one].map(|address| {

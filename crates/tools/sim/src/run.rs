@@ -12,6 +12,7 @@ use crate::{
     Cluster, DIMENSIONS, Shape,
     faults::Faults,
     trace::{self, Counts},
+    within,
 };
 
 /// So that every run has answers from before its first fault.
@@ -58,7 +59,8 @@ pub async fn simulate(seed: u64) -> Outcome {
         let recovered = async {
             faults.inflict().await?;
             tracing::info!("the faults are over");
-            cluster.until_healthy(RECOVERY_PATIENCE).await
+            cluster.until_healthy(RECOVERY_PATIENCE).await?;
+            within(RECOVERY_PATIENCE, async || faults.check_zones().await).await
         };
         if let Err(error) = recovered.await {
             failures.borrow_mut().push(format!("service did not return: {error:#}"));

@@ -25,6 +25,8 @@ use super::{Listener, Network, Stream};
 /// With [`PACKETS_IN_FLIGHT`], a few megabytes, as in a TCP connection's buffers.
 const PACKET_BYTES: usize = 64 << 10;
 const PACKETS_IN_FLIGHT: usize = 64;
+/// The connections that share a thin link take turns, in pieces of this size.
+const THIN_PIECE_BYTES: usize = 8 << 10;
 const BACKLOG: usize = 4096;
 
 /// A node is named by the address that it listens on. Clones are the same network.
@@ -32,6 +34,13 @@ const BACKLOG: usize = 4096;
 pub struct MemoryNetwork {
     nodes: Arc<Mutex<BTreeMap<String, Node>>>,
     conditions: watch::Sender<Conditions>,
+    thin_links: Arc<Mutex<BTreeMap<String, ThinLink>>>,
+}
+
+struct ThinLink {
+    bits_per_second: u64,
+    /// When all that has been given a turn will have passed: outwards, and inwards.
+    free_at: [Instant; 2],
 }
 
 #[derive(Default)]
@@ -120,8 +129,31 @@ impl MemoryNetwork {
         self.conditions.send_modify(|conditions| conditions.extra_delays.extend([(address.into(), delay)]));
     }
 
-    /// Ends every cut, isolation, redirection and extra delay.
+    /// Limits what this node sends, and what it receives, over all its connections together. `None` lifts the limit.
+    pub fn set_bandwidth(&self, address: &str, bits_per_second: Option<u64>) {
+        let mut links = self.thin_links.lock();
+        links.remove(address);
+        let link =
+            |bits_per_second| (address.into(), ThinLink { bits_per_second, free_at: [Instant::now(); 2] });
+        links.extend(bits_per_second.map(link));
+    }
+
+    /// Books a turn on the thin links of both ends, if there are any, and returns when the bytes will have passed.
+    fn book(&self, from: &str, to: &str, bytes: usize) -> Option<Instant> {
+        let mut links = self.thin_links.lock();
+        let book = |(direction, node): (usize, &str)| {
+            let ThinLink { bits_per_second, free_at } = links.get_mut(node).filter(|_| from != to)?;
+            let needed = Duration::from_nanos(bytes as u64 * 8_000_000_000 / *bits_per_second);
+            // Timers fire up to a millisecond late, which must not leave the link idle.
+            free_at[direction] = free_at[direction].max(Instant::now() - Duration::from_millis(1)) + needed;
+            Some(free_at[direction])
+        };
+        [from, to].into_iter().enumerate().filter_map(book).max()
+    }
+
+    /// Ends every cut, isolation, redirection, extra delay and limit on bandwidth.
     pub fn heal(&self) {
+        self.thin_links.lock().clear();
         self.conditions.send_modify(|conditions| {
             *conditions = Conditions { delay: conditions.delay, ..Conditions::default() }
         });
@@ -167,13 +199,20 @@ impl MemoryNetwork {
             }
         };
         let deliver = async move {
-            while let Some((arrival, packet)) = in_flight.recv().await {
+            while let Some((arrival, mut packet)) = in_flight.recv().await {
                 if arrival > Instant::now() {
                     sleep_until(arrival).await;
                 }
                 self.passable(from, to, towards).await;
-                if sink.write_all(&packet).await.is_err() {
-                    return;
+                while !packet.is_empty() {
+                    let mut length = packet.len();
+                    if let Some(passed) = self.book(from, to, length.min(THIN_PIECE_BYTES)) {
+                        length = length.min(THIN_PIECE_BYTES);
+                        sleep_until(passed).await;
+                    }
+                    if sink.write_all(&packet.split_to(length)).await.is_err() {
+                        return;
+                    }
                 }
             }
             self.passable(from, to, towards).await;

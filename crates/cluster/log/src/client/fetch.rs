@@ -9,7 +9,7 @@ use tidemark_core::{
     record::{BatchId, BatchRef, Changes, Record},
 };
 use tidemark_wire::{
-    Address, Refusal,
+    Address, Link, Refusal,
     batch::{BatchError, Slice},
     log::FetchBatches,
 };
@@ -50,17 +50,19 @@ impl<'a, T> Wanted<'a, T> {
 
 impl LogClient {
     /// What each record's batches hold for `slots`. `Expired` means that they have been trimmed.
+    ///
+    /// The deadline bounds the wait for the next batch, and moves on whenever one has arrived.
     pub async fn changes(
         &self,
         index: Index,
         records: &[impl Borrow<Record>],
         slots: SlotRange,
-        deadline: Instant,
+        mut deadline: Instant,
     ) -> Result<Vec<Changes>, Refusal> {
         let records: Vec<&Record> = records.iter().map(Borrow::borrow).collect();
         let mut wanted: Vec<_> = records.iter().flat_map(|record| &record.batches).map(Wanted::new).collect();
         loop {
-            self.search(index, &mut wanted, slots, Slice::decode, deadline).await;
+            deadline = self.search(index, &mut wanted, slots, Slice::decode, deadline).await;
             let commits =
                 records.iter().flat_map(|record| record.batches.iter().map(|_| record.stamp.commit));
             let Some((commit, _)) = commits.zip(&wanted).find(|(_, batch)| batch.found.is_none()) else {
@@ -107,22 +109,27 @@ impl LogClient {
         wanted.into_iter().filter_map(|batch| batch.found).collect()
     }
 
-    /// Goes on until each batch is found or every node has failed to supply it.
+    /// Goes on until each batch is found or every node has failed to supply it. Returns the new deadline.
     async fn search<T: Send + 'static>(
         &self,
         index: Index,
         wanted: &mut [Wanted<'_, T>],
         slots: SlotRange,
         read: Reader<T>,
-        deadline: Instant,
-    ) {
+        mut deadline: Instant,
+    ) -> Instant {
+        let allowed = deadline.saturating_duration_since(Instant::now());
         let suspects = &self.indexes[index].slow_for_batches;
         let mut calls = FuturesUnordered::new();
         while wanted.iter().any(|batch| batch.found.is_none()) {
             let now = Instant::now();
             for batch in wanted.iter_mut() {
                 if let Some((node, _)) = batch.awaited.take_if(|(_, overdue)| *overdue <= now) {
+                    // If the slow link is the node's, the next fetch avoids it. If it is ours, a second copy would only compete.
                     suspects.add(&node);
+                    if self.rpc.is_receiving(&node, Link::Batches(index)) {
+                        batch.awaited = Some((node, now + patience(0)));
+                    }
                 }
             }
             for (node, places) in assign(wanted, &suspects.order(&self.map(), &self.salt), slots) {
@@ -135,7 +142,7 @@ impl LogClient {
                 biased;
                 finished = calls.next() => match finished {
                     Some(finished) => finished,
-                    None => return,
+                    None => break,
                 },
                 () = sleep_until(overdue.unwrap_or(deadline)), if overdue.is_some() => continue,
             };
@@ -146,11 +153,13 @@ impl LogClient {
                 batch.awaited.take_if(|(awaited, _)| *awaited == node);
                 if let Some(found) = parts.next().flatten() {
                     (batch.found, batch.awaited) = (Some(found), None);
+                    deadline = Instant::now() + allowed;
                 } else if number >= answered {
                     batch.asked.retain(|asked| *asked != node);
                 }
             }
         }
+        deadline
     }
 
     async fn fetch<T: Send + 'static>(
@@ -160,7 +169,7 @@ impl LogClient {
         read: Reader<T>,
         deadline: Instant,
     ) -> Result<Vec<Option<T>>, Refusal> {
-        let slices = self.call(node, &request, deadline).await?;
+        let slices = self.transfer(node, &request, deadline).await?;
         let (FetchBatches { index, batches, slots }, node) = (request, node.clone());
         let bytes = slices.iter().flatten().map(Slice::bytes).sum();
         let check = move |(slice, id): (Option<Slice>, BatchId)| {

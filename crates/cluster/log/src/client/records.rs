@@ -5,10 +5,10 @@ use std::time::Duration;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidemark_core::{Commit, Index};
 use tidemark_wire::{
-    Address, Refusal,
+    Address, Call, Refusal,
     log::{GetRecords, Records},
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{LogClient, peers::RETRY_PAUSE};
 
@@ -16,7 +16,7 @@ use super::{LogClient, peers::RETRY_PAUSE};
 /// too. The wait doubles each time, so that an idle index is polled on two voters, not all.
 const RECORD_PATIENCE: Duration = Duration::from_millis(50);
 
-/// After this, the voters that refused are tried again.
+/// After this, unless a reply is on its way, the voters that refused are tried again.
 const ROUND: Duration = Duration::from_millis(500);
 
 impl LogClient {
@@ -57,13 +57,22 @@ impl LogClient {
             if let Some(node) = nodes.get(place) {
                 polls.push(async move { (place, self.poll(node, request, deadline).await) });
             }
+            // A voter whose reply is arriving is not late.
+            let is_arriving =
+                || nodes.iter().take(place + 1).any(|node| self.rpc.is_receiving(node, request.link()));
+            let overdue = async {
+                sleep(patience).await;
+                while is_arriving() {
+                    sleep(patience).await;
+                }
+            };
             let (answered, reply) = tokio::select! {
                 biased;
                 finished = polls.next() => match finished {
                     Some(finished) => finished,
                     None => break,
                 },
-                () = sleep_until(Instant::now() + patience), if place + 1 < nodes.len() => {
+                () = overdue, if place + 1 < nodes.len() => {
                     patience *= 2;
                     continue;
                 }
@@ -93,7 +102,7 @@ impl LogClient {
         request: &GetRecords,
         deadline: Instant,
     ) -> Result<Records, Refusal> {
-        let reply = self.call(node, request, deadline).await?;
+        let reply = self.transfer(node, request, deadline).await?;
         let records = &reply.records;
         let sound = !records.is_empty()
             && records.iter().zip(1..).all(|(record, distance)| {

@@ -29,6 +29,7 @@ const PARENT_PATIENCE: Duration = LONGEST_WAIT.saturating_mul(2);
 const CATCHING_UP_PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than an election. Past it, one call goes to the log although the parents are well.
 const UPSTREAM_PATIENCE: Duration = Duration::from_secs(4);
+/// For a log that sends nothing. A long reply may take any time.
 const LOG_PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
@@ -94,7 +95,7 @@ impl<'a> Source<'a> {
         let patience = if self.replica.is_ready() { PARENT_PATIENCE } else { CATCHING_UP_PATIENCE };
         let (mut line, give_up) = (VecDeque::from_iter(parents.usable()), Instant::now() + UPSTREAM_PATIENCE);
         while let Some(parent) = line.pop_front().filter(|_| Instant::now() < give_up) {
-            match self.shard.rpc.call(&parent, &request, Instant::now() + patience).await {
+            match self.shard.rpc.transfer(&parent, &request, Instant::now() + patience).await {
                 Ok(reply) => return Some(reply),
                 Err(CallError::Refused(Refusal::Behind { .. })) => {
                     parents.note_behind(&parent);

@@ -4,7 +4,7 @@
 //! for a copy while it has room, but a large one can outlast that, so it runs in passes. Each fetches only the
 //! files that the peer has written since the last, until little is left to replay.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream};
 use tidemark_core::{Commits, Index, SlotRange};
@@ -17,7 +17,7 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::on_disk;
+use super::{loans::IDLE_LIMIT, on_disk};
 use crate::{Shard, follow::tree};
 
 /// The kernel gives a file huge pages only if it is written in whole ones.
@@ -122,7 +122,11 @@ impl PeerCopy<'_> {
                 on_disk(shard, move |disk| disk.remove(&name)).await?;
             }
             for file in files.iter().filter(|file| !have.contains(file)) {
-                self.copy_file(file).await?;
+                tokio::select! {
+                    biased;
+                    copied = self.copy_file(file) => copied?,
+                    never = self.keep_loan(file) => match never {},
+                }
             }
             have = files;
             let took = started.elapsed();
@@ -138,11 +142,20 @@ impl PeerCopy<'_> {
         Ok(())
     }
 
+    /// On a thin link, the chunks that have been asked for can take longer than the peer keeps an unused loan.
+    async fn keep_loan(&self, file: &LentFile) -> Infallible {
+        let nothing = ReadLentFile { loan: self.loan, name: file.name.clone(), offset: 0, length: 0 };
+        loop {
+            sleep(IDLE_LIMIT / 4).await;
+            let _ = self.shard.rpc.call(&self.peer, &nothing, Instant::now() + IDLE_LIMIT / 4).await;
+        }
+    }
+
     async fn copy_file(&self, file: &LentFile) -> Result<(), CopyError> {
         let read = |offset| async move {
             let request =
                 ReadLentFile { loan: self.loan, name: file.name.clone(), offset, length: CHUNK_BYTES };
-            (offset, self.shard.rpc.call(&self.peer, &request, Instant::now() + CALL_PATIENCE).await)
+            (offset, self.shard.rpc.transfer(&self.peer, &request, Instant::now() + CALL_PATIENCE).await)
         };
         let offsets = (0..file.bytes.max(1)).step_by(CHUNK_BYTES as usize);
         let mut chunks = stream::iter(offsets).map(read).buffered(CHUNKS_IN_FLIGHT);

@@ -6,6 +6,7 @@
 mod disks;
 mod members;
 mod network;
+mod placement;
 mod processes;
 
 use std::{
@@ -46,6 +47,10 @@ enum Kind {
     FlippedBit,
     AddNode,
     Drain,
+    SwappedDisks,
+    MovedMachine,
+    ZoneOutage,
+    ThinLink,
 }
 
 /// Longer than the log is kept, and than a dead node keeps its place.
@@ -62,6 +67,7 @@ pub(crate) struct Faults {
     losses: disks::Losses,
     draining: RefCell<Vec<Address>>,
     added: Cell<usize>,
+    has_thin_link: Cell<bool>,
     end: Cell<Instant>,
     /// Some runs keep their gateways, whose long memory is a case of its own.
     restarts_gateways: bool,
@@ -89,6 +95,7 @@ impl Faults {
             losses: disks::Losses::default(),
             draining: RefCell::default(),
             added: Cell::default(),
+            has_thin_link: Cell::default(),
             end: Cell::new(Instant::now()),
         }
     }
@@ -122,6 +129,10 @@ impl Faults {
             Kind::Partition => return self.partition(kind, false).await,
             Kind::OneWayPartition => return self.partition(kind, true).await,
             Kind::AddNode => return self.add_node(),
+            Kind::SwappedDisks => return self.swap_disks(),
+            Kind::MovedMachine => return self.move_machine(),
+            Kind::ZoneOutage => return self.cut_off_zone().await,
+            Kind::ThinLink => return self.thin_link().await,
             _ => {}
         }
         let role = self.pick(&[Role::Log, Role::Log, Role::Log, Role::Shard, Role::Shard, Role::Gateway]);
@@ -141,9 +152,7 @@ impl Faults {
                 self.lose_disk(kind, address, self.duration()).await
             }
             Kind::Drain => self.drain(address).await,
-            Kind::Blackout | Kind::Partition | Kind::OneWayPartition | Kind::AddNode => {
-                unreachable!("they have no victim")
-            }
+            _ => unreachable!("the others choose their own victims"),
         }
     }
 

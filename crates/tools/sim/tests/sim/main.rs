@@ -10,4 +10,5 @@ mod placement;
 mod seeds;
 mod staleness;
 mod support;
+mod thin_links;
 mod training;

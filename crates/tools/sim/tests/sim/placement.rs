@@ -43,24 +43,13 @@ async fn until_spread(cluster: &Arc<Cluster>, zones: usize) {
     within(seconds(60), check).await.unwrap();
 }
 
-/// Starts a shard in another zone, with its disk.
-fn move_shard(cluster: &Arc<Cluster>, shard: &Address, zone: Option<String>) -> Address {
-    cluster.retire(shard);
-    let image = cluster.bed.disk(shard).snapshot();
-    let successor = cluster.add_in_zone(Role::Shard, false, zone);
-    cluster.kill(&successor);
-    cluster.bed.disk(&successor).restore(&image);
-    cluster.boot(&successor);
-    successor
-}
-
 #[tokio::test(start_paused = true)]
 async fn shards_that_start_at_new_addresses_keep_their_partitions() {
     let (cluster, client) = with_trimmed_log(0).await;
     let mut moved = Vec::new();
     let map = cluster.map().await.unwrap();
     for partition in [2, 1, 0] {
-        moved.extend(map.replicas(partition).map(|it| (move_shard(&cluster, &it.address, None), partition)));
+        moved.extend(map.replicas(partition).map(|it| (cluster.move_shard(&it.address, None), partition)));
     }
     cluster.until_healthy(seconds(15)).await.unwrap();
     for (shard, partition) in moved {
@@ -111,7 +100,7 @@ async fn crowd_partition_zero(cluster: &Arc<Cluster>) -> Vec<Address> {
     let mut moved = Vec::new();
     for (partition, zones) in [(0, ["a", "a"]), (1, ["b", "c"]), (2, ["b", "c"])] {
         for (member, zone) in map.replicas(partition).zip(zones) {
-            moved.push(move_shard(cluster, &member.address, Some(zone.into())));
+            moved.push(cluster.move_shard(&member.address, Some(zone.into())));
         }
     }
     moved
