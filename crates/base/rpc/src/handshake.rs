@@ -4,9 +4,9 @@
 //! changes, so any two versions can tell that they differ. TLS follows if the nodes have a key. The flags
 //! only make for a clear message: a node with a key never goes on without TLS, whatever the peer claims.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
-use tidemark_env::Stream;
+use tidemark_env::{Network, Stream};
 use tidemark_wire::PROTOCOL_VERSION;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -19,6 +19,9 @@ const MAGIC: [u8; 4] = *b"TDMK";
 const HAS_KEY: u8 = 1;
 const PACED: u8 = 2;
 
+/// A resolver usually gives a silent name server 5 s before it asks the next.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// TCP would repeat a lost SYN ever more slowly. Starting afresh finds a healed network within this time.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -26,8 +29,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn connect(node: &Node, address: &str, paced: bool) -> Result<Box<dyn Stream>, LinkError> {
-    let network = node.env.network();
-    let mut stream = within(CONNECT_TIMEOUT, async { Ok(network.connect(address).await?) }).await?;
+    let mut stream = open(&*node.env.network(), address).await?;
     within(HANDSHAKE_TIMEOUT, async {
         greet(node, &mut stream, paced).await?;
         match &node.key {
@@ -36,6 +38,18 @@ pub(crate) async fn connect(node: &Node, address: &str, paced: bool) -> Result<B
         }
     })
     .await
+}
+
+/// Tries each of the name's addresses in turn.
+async fn open(network: &dyn Network, address: &str) -> Result<Box<dyn Stream>, LinkError> {
+    let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable).into();
+    for found in within(LOOKUP_TIMEOUT, async { Ok(network.resolve(address).await?) }).await? {
+        match within(CONNECT_TIMEOUT, async { Ok(network.connect(&found).await?) }).await {
+            Ok(stream) => return Ok(stream),
+            Err(error) => failure = error,
+        }
+    }
+    Err(failure)
 }
 
 /// Also returns whether the client asked for paced writes.

@@ -22,6 +22,10 @@ impl Network for TcpNetwork {
         })
     }
 
+    fn resolve<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Vec<String>>> {
+        Box::pin(async move { Ok(lookup_host(address).await?.map(|found| found.to_string()).collect()) })
+    }
+
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
         Box::pin(async move { prepare(TcpStream::connect(address).await?) })
     }
