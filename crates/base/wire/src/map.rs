@@ -220,3 +220,12 @@ impl Call for Administer {
     const METHOD: u16 = 203;
     type Reply = ();
 }
+
+/// To the map's leader: how many log nodes should vote.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetVoterCount(pub u8);
+
+impl Call for SetVoterCount {
+    const METHOD: u16 = 209;
+    type Reply = ();
+}

@@ -5,7 +5,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{Address, Refusal};
 use tokio::time::{Instant, sleep};
@@ -55,7 +59,7 @@ pub async fn create(
 /// Restarts each leaderless group from the most advanced log among `survivors`, and makes them its voters.
 ///
 /// Whatever only the other nodes held is lost. They must be stopped first. One that starts later sets its
-/// log aside.
+/// log aside. It is refused while every group has a working majority.
 pub async fn force_recovery(
     rpc: &Rpc,
     survivors: &BTreeSet<Address>,
@@ -64,12 +68,21 @@ pub async fn force_recovery(
     let groups =
         try_join_all(GroupId::ALL.map(|group| survey(rpc, group, survivors, deadline, |_| false))).await?;
     sole_cluster(&groups)?;
+    let working = join_all(
+        GroupId::ALL.into_iter().zip(&groups).map(|(group, answers)| works(rpc, group, answers, deadline)),
+    )
+    .await;
+    if working.iter().all(|works| *works)
+        && !groups.iter().any(|answers| is_half_recovered(answers, survivors))
+    {
+        return Err(AdminError::Healthy);
+    }
     let mut orders = Vec::new();
-    for (group, answers) in GroupId::ALL.into_iter().zip(&groups) {
+    for ((group, answers), works) in GroupId::ALL.into_iter().zip(&groups).zip(working) {
         let copies =
             answers.iter().filter_map(|(node, held)| Some((held.lineage?, held.last.as_ref()?, node)));
         let (lineage, _, best) = copies.max().ok_or(AdminError::NoCopy(group))?;
-        if !answers.values().any(|held| held.leading) {
+        if !works {
             let term =
                 answers.values().filter_map(|held| Some(held.ballot.as_ref()?.term)).max().unwrap_or(0);
             let ballot = Ballot { term: term + 1, node_id: Name(best.clone()) };
@@ -86,6 +99,28 @@ pub async fn force_recovery(
     try_join_all(GroupId::ALL.map(|group| change_voters(rpc, group, survivors, survivors, deadline)))
         .await
         .map(drop)
+}
+
+/// Whether the group has a leader, or the voters to elect one. Members that the operator left out are asked too.
+async fn works(rpc: &Rpc, group: GroupId, answers: &Answers, deadline: Instant) -> bool {
+    let rosters = answers.values().flat_map(|held| &held.rosters);
+    let nodes = rosters.flat_map(|roster| &roster.members).chain(answers.keys()).cloned().collect();
+    let newest = answers.values().filter_map(|held| held.lineage).max();
+    let mut answers = ask_all(rpc, group, &nodes, deadline, |_| false).await;
+    answers.retain(|_, held| held.lineage == newest);
+    let votes = |voter: &Address| answers.get(voter).is_some_and(|held| held.ready);
+    let best = answers.values().max_by_key(|held| &held.last).and_then(|held| held.rosters.last());
+    answers.values().any(|held| held.leading) || best.is_some_and(|roster| roster.is_quorum(votes))
+}
+
+/// Whether an earlier call forced a recovery, and was cut short while one survivor was the only voter.
+fn is_half_recovered(answers: &Answers, survivors: &BTreeSet<Address>) -> bool {
+    let votes_alone = |(node, held): (&Address, &Holding)| {
+        let voters = held.rosters.last().and_then(|roster| roster.halves.first());
+        held.lineage.is_some_and(|lineage| lineage.era > 0)
+            && voters.is_some_and(|voters| voters.iter().eq([node]))
+    };
+    survivors.len() > 1 && answers.iter().any(votes_alone)
 }
 
 /// Finds the group's leader through `nodes`, and has it change the voters.

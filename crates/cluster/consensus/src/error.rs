@@ -59,6 +59,11 @@ pub enum AdminError {
     MixedClusters,
     #[error("none of these log nodes has a copy of the {0} group")]
     NoCopy(GroupId),
+    #[error(
+        "the cluster still has a majority of its voters, so no recovery was forced; a spare replaces a lost voter \
+         by itself, and `tidemark admin voters` changes their number"
+    )]
+    Healthy,
     /// Repeating the call goes on from where it stopped.
     #[error("the {group} group did not finish in time: {cause}")]
     Unfinished { group: GroupId, cause: String },

@@ -23,7 +23,7 @@ use crate::{
     storage::{Storage, reserve},
 };
 
-const OWN_GREETING_PAUSE: Duration = Duration::from_secs(2);
+const OWN_GREETING_PAUSE: Duration = Duration::from_secs(1);
 
 /// Every log node runs one, and hosts all four groups on it. A spare's replicas idle until it is made a voter.
 #[derive(Clone)]

@@ -12,6 +12,7 @@ use tidemark_api::{
 };
 use tidemark_core::{Commit, Commits, Index, PerIndex};
 use tidemark_map::AdminError;
+use tidemark_rpc::CallError;
 use tidemark_wire::{
     Address,
     log::{CopiesStatus, IsVoting, SequencerStatus},
@@ -82,14 +83,18 @@ impl Cluster {
     async fn look(&self) -> (Status, PerIndex<Option<SequencerStatus>>) {
         let deadline = Instant::now() + PATIENCE;
         let sequencers = for_each_index(|index| async move { self.log.status(index, deadline).await.ok() });
-        let (sequencers, drained, voting, ()) =
-            join4(sequencers, self.drained(deadline), self.voting(deadline), self.shards.refresh(deadline))
-                .await;
+        let (sequencers, drained, logs, ()) = join4(
+            sequencers,
+            self.drained(deadline),
+            self.log_states(deadline),
+            self.shards.refresh(deadline),
+        )
+        .await;
         let survey = &self.waves.join().await.wave.survey;
         let map = self.map.borrow().clone();
         let status = Status {
             indexes: PerIndex::from_fn(|index| self.index_status(index, survey, sequencers[index].as_ref())),
-            nodes: map.members.iter().map(|member| node_status(member, survey, &drained, &voting)).collect(),
+            nodes: map.members.iter().map(|member| node_status(member, survey, &drained, &logs)).collect(),
             zone_shortfalls: tidemark_map::zone_shortfalls(&map)
                 .into_iter()
                 .map(|it| ZoneShortfall { partition: it.partition, zones: it.zones, wanted: it.wanted })
@@ -104,16 +109,20 @@ impl Cluster {
         (status, sequencers)
     }
 
-    /// The voters that say themselves that they vote. The map can show one as ready for a second after it has
-    /// restarted, and an operator who then stopped the next would leave no majority.
-    async fn voting(&self, deadline: Instant) -> Vec<Address> {
+    /// What the log nodes say of themselves. The map can show one as ready for a second after it has restarted,
+    /// and an operator who then stopped the next would leave no majority. Without a majority, it stands still.
+    async fn log_states(&self, deadline: Instant) -> Vec<(Address, map::NodeState)> {
         let map = self.map.borrow().clone();
-        let voters = map.members.iter().filter(|node| node.voter && node.state != map::NodeState::Down);
-        let answers = join_all(voters.map(|node| async move {
-            let votes = self.rpc.call(&node.address, &IsVoting, deadline).await.unwrap_or(false);
-            votes.then(|| node.address.clone())
-        }));
-        answers.await.into_iter().flatten().collect()
+        let logs = map.with_role(Role::Log).filter(|node| node.state != map::NodeState::Down);
+        join_all(logs.map(|node| async move {
+            let state = match self.rpc.call(&node.address, &IsVoting, deadline).await {
+                Ok(true) => node.state,
+                Ok(false) | Err(CallError::Refused(_)) => map::NodeState::CatchingUp,
+                Err(_) => map::NodeState::Down,
+            };
+            (node.address.clone(), state)
+        }))
+        .await
     }
 
     /// The nodes whose drain has ended. A log node's batches may be last copies until they are trimmed.
@@ -238,16 +247,18 @@ fn node_role(role: Role) -> NodeRole {
     }
 }
 
-fn node_status(member: &Member, survey: &Survey, drained: &[Address], voting: &[Address]) -> NodeStatus {
+fn node_status(
+    member: &Member,
+    survey: &Survey,
+    drained: &[Address],
+    logs: &[(Address, map::NodeState)],
+) -> NodeStatus {
     let standing =
         survey.replicas().find(|(replica, _)| replica.address == member.address).map(|found| found.1);
     // The map learns of a failure a few seconds after this gateway does.
     let state = match (member.state, standing.and_then(|standing| standing.health)) {
         (map::NodeState::Ready, Some(seen)) => seen,
-        (map::NodeState::Ready, _) if member.voter && !voting.contains(&member.address) => {
-            map::NodeState::CatchingUp
-        }
-        (state, _) => state,
+        (state, _) => logs.iter().find(|(log, _)| *log == member.address).map_or(state, |(_, own)| *own),
     };
     NodeStatus {
         address: member.address.to_string(),

@@ -75,8 +75,8 @@ impl LogNode {
             tokio::try_join!(open(Index::Keyword), open(Index::Dense), open(Index::Token))?;
         voter.routes(router);
         // The map can show the state from before a restart for as long as its own group is slow.
-        let (asked, reporter) = (voter.clone(), map.clone());
-        router.route(move |_: IsVoting, _| std::future::ready(Ok(asked.is_ready() && reporter.is_ready())));
+        let reporter = map.clone();
+        router.route(move |_: IsVoting, _| std::future::ready(Ok(reporter.is_ready())));
 
         let node = Self { env: env.clone(), map, voter };
         env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }));

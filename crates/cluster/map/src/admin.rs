@@ -8,7 +8,7 @@ use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
-    map::{Administer, InitCluster, InitOutcome, NodeAction, Settings, WatchMap},
+    map::{Administer, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings, WatchMap},
 };
 use tokio::time::Instant;
 
@@ -101,6 +101,16 @@ pub async fn administer(
     deadline: Instant,
 ) -> Result<(), AdminError> {
     ask_leader(rpc, log_nodes, &Administer { address, action }, deadline).await
+}
+
+/// Has 1, 3 or 5 log nodes vote. It returns once the decision is saved; the map shows who votes.
+pub async fn set_voter_count(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    count: u8,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    ask_leader(rpc, log_nodes, &SetVoterCount(count), deadline).await
 }
 
 pub(crate) async fn ask_leader<C: Call>(

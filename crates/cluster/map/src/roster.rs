@@ -19,7 +19,7 @@ use crate::{checksum, ring::Ring};
 pub(crate) struct Roster {
     pub settings: Settings,
     pub nodes: BTreeMap<Address, Node>,
-    /// How many voters the cluster was made with.
+    /// How many voters the cluster was made with, or was last told to have.
     pub voter_count: usize,
     /// The chosen voters are not yet the voters of all four groups.
     pub voters_changing: bool,
@@ -102,6 +102,8 @@ pub(crate) struct Change {
     pub changed: Vec<Node>,
     pub forgotten: Vec<Address>,
     voters_changing: bool,
+    /// If it changes.
+    voter_count: Option<usize>,
 }
 
 impl Change {
@@ -121,6 +123,7 @@ impl Change {
                 .cloned()
                 .collect(),
             voters_changing: new.voters_changing,
+            voter_count: (new.voter_count != old.voter_count).then_some(new.voter_count),
         })
     }
 }
@@ -212,6 +215,7 @@ impl History {
             self.changes_from = self.version;
         }
         self.roster.voters_changing = change.voters_changing;
+        self.roster.voter_count = change.voter_count.unwrap_or(self.roster.voter_count);
         self.checksum = checksum(self.roster.members());
     }
 

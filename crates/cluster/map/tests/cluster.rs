@@ -351,6 +351,27 @@ async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_operator_changes_the_number_of_voters() {
+    let mut cluster = Cluster::running().await;
+    let (operator, seeds) = (Rpc::new(cluster.bed.env("operator:1")), cluster.seeds.clone());
+    let set = async |count| {
+        tidemark_map::set_voter_count(&operator, &seeds, count, Instant::now() + seconds(10)).await
+    };
+    assert!(set(4).await.unwrap_err().to_string().contains("1, 3 or 5"));
+    assert!(set(5).await.unwrap_err().to_string().contains("there are 3"));
+    cluster.start_all(&["log4:1", "log5:1"]).await;
+    sleep(seconds(3)).await;
+    for count in [5, 1, 5, 3, 5] {
+        set(count).await.unwrap();
+        sleep(seconds(10)).await;
+        cluster.until(0, |map| voters(map).len() == usize::from(count)).await;
+    }
+    // The map can only say so if three of the five vote.
+    ["log1:1", "log2:1"].into_iter().for_each(|name| cluster.bed.crash(name));
+    cluster.until(10, |map| states(map) == "ready down down ready ready ready ready ready").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_thousand_shards_join_in_few_versions_and_then_cost_almost_nothing() {
     let mut cluster = Cluster::new();
     cluster.bed.network.set_delay(Duration::from_millis(1));

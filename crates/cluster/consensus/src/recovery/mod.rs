@@ -84,10 +84,10 @@ pub(crate) async fn call_the_roll(replica: &Replica) -> Bounds {
                 match &wait {
                     Wait::Absent(members) => members.iter().for_each(|member| replica.note_contact(member)),
                     Wait::Superseded(lineage) => replica.note_lineage(*lineage),
-                    Wait::NotMember | Wait::HalfCreated | Wait::Lost => {}
+                    Wait::NotMember | Wait::NotListed(_) | Wait::HalfCreated | Wait::Lost => {}
                 }
                 replica.report_waiting(&wait);
-                let is_retired = wait == Wait::NotMember && replica.lineage().is_some();
+                let is_retired = matches!(wait, Wait::NotListed(_)) && replica.lineage().is_some();
                 sleep(if is_retired { RETIRED_PAUSE } else { RETRY_PAUSE }).await;
             }
         }

@@ -29,6 +29,8 @@ pub(crate) struct Holding {
     pub elected: bool,
     /// It leads, and hears a majority.
     pub leading: bool,
+    /// It has recovered, and votes.
+    pub ready: bool,
 }
 
 impl Holding {
@@ -54,6 +56,13 @@ pub(crate) struct Bounds {
 pub(crate) enum Wait {
     #[error("this node is not a voter; a new cluster needs `tidemark init`")]
     NotMember,
+    #[error(
+        "the cluster's voters are {}, and this node advertises none of those addresses; it is a spare, \
+         unless the voters have moved: then give each its old --advertise address, or if that is impossible run \
+         `tidemark admin force-recovery` with all the new ones",
+        listed(.0)
+    )]
+    NotListed(BTreeSet<Address>),
     #[error("most voters have no log yet; if `tidemark init` was cut short, run it again")]
     HalfCreated,
     #[error("waiting for a leader, or else for {} to start (an empty data folder will do)", listed(.0))]
@@ -84,7 +93,7 @@ pub(crate) fn judge(
     let members: BTreeSet<Address> =
         best.rosters.iter().flat_map(|roster| &roster.members).cloned().collect();
     if !members.contains(me) {
-        return Err(Wait::NotMember);
+        return Err(Wait::NotListed(members));
     }
 
     let is_present = |member: &Address| {

@@ -134,7 +134,7 @@ impl Replica {
     }
 
     pub fn holding(&self) -> Holding {
-        let leading = self.status.borrow().leading.is_some();
+        let Status { leading, ready, .. } = *self.status.borrow();
         let elected = self.running().is_some_and(|running| running.raft.is_leader());
         let state = self.state.lock();
         let log = self.storage.log.contents();
@@ -158,7 +158,8 @@ impl Replica {
             committed: committed.max(state.committed.as_ref()).cloned(),
             rosters,
             elected,
-            leading,
+            leading: leading.is_some(),
+            ready,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidemark_consensus::{StateMachine, Status, create, force_recovery};
+use tidemark_consensus::{AdminError, StateMachine, Status, create, force_recovery};
 use tidemark_env::Disk;
 
 use crate::harness::{CLUSTER, Cluster, Ledger, address, addresses, after, pause};
@@ -142,13 +142,44 @@ async fn a_voter_left_out_of_a_forced_recovery_gives_up_its_longer_history() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn forcing_a_healthy_group_loses_nothing() {
+async fn forcing_a_healthy_group_is_refused_whichever_nodes_are_named() {
     let cluster = Cluster::new(1, "abc").await;
     let leader = cluster.leader().unwrap();
     let term = cluster.status(leader).leading;
-    force_recovery(&cluster.operator, &addresses("abc"), after(10_000)).await.unwrap();
+    cluster.start("de").await;
+    for named in ["abc", "a", "b", "c", "abcde"] {
+        let outcome = force_recovery(&cluster.operator, &addresses(named), after(10_000)).await;
+        assert_eq!(outcome, Err(AdminError::Healthy), "{named}");
+    }
     assert_eq!(cluster.status(leader).leading, term);
     cluster.settle("abc").await;
+
+    // An election is under way.
+    let [leader, follower, _] = cluster.by_role("abc");
+    cluster.kill(&leader);
+    let outcome = force_recovery(&cluster.operator, &addresses(&follower), after(10_000)).await;
+    assert_eq!(outcome, Err(AdminError::Healthy));
+}
+
+#[tokio::test(start_paused = true)]
+async fn voters_at_new_addresses_name_the_remedy_which_loses_nothing() {
+    let cluster = Cluster::new(1, "abc").await;
+    cluster.write(5).await;
+    cluster.kill("abc");
+    for (old, new) in "abc".chars().zip("def".chars()) {
+        cluster.disk(new).restore(&cluster.disk(old).snapshot());
+    }
+    cluster.start("def").await;
+    pause(3_000).await;
+    let reason = cluster.status('d').waiting.unwrap();
+    assert!(
+        reason.contains("a:1, b:1, c:1") && reason.contains("force-recovery") && !reason.contains("init"),
+        "{reason}"
+    );
+
+    force_recovery(&cluster.operator, &addresses("def"), after(20_000)).await.unwrap();
+    cluster.barrier.set_seeds(Vec::from_iter(addresses("def")));
+    cluster.settle("def").await;
 }
 
 #[tokio::test(start_paused = true)]

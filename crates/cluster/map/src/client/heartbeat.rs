@@ -39,7 +39,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                 }
                 if quiet_since.elapsed() >= COMPLAINT_INTERVAL {
                     quiet_since = Instant::now();
-                    tracing::warn!(%asked, %cause, "waiting for the log nodes; a new cluster needs `tidemark init`");
+                    tracing::warn!(%asked, %cause, remedy = shared.remedy(), "waiting for the log nodes");
                 }
             }
         }

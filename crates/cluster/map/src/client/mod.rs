@@ -148,6 +148,11 @@ impl MapClient {
         self.0.trim_point.subscribe()
     }
 
+    /// What an operator should do if this node finds no leader.
+    pub fn remedy(&self) -> &'static str {
+        self.0.remedy()
+    }
+
     pub fn identity(&self) -> &Identity {
         &self.0.me
     }
@@ -180,6 +185,15 @@ impl MapClient {
 }
 
 impl Shared {
+    fn remedy(&self) -> &'static str {
+        if self.membership.lock().is_some() {
+            "no majority of the cluster's voters is working; start those that are down, at their old addresses, or \
+             if most are lost for good run `tidemark admin force-recovery`"
+        } else {
+            "check that the log nodes in --join are up; a new cluster needs `tidemark init`"
+        }
+    }
+
     fn has_joined(&self) -> bool {
         self.joined.borrow().is_some()
     }

@@ -10,7 +10,9 @@ use tidemark_env::Env;
 use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
     Refusal,
-    map::{Administer, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, WatchMap},
+    map::{
+        Administer, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, SetVoterCount, WatchMap,
+    },
     receipts::{CompleteRing, ReceiptKey},
 };
 use tokio::time::{Instant, timeout_at};
@@ -38,6 +40,7 @@ impl Keeper {
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
         keeper.route(router, Self::administer);
+        keeper.route(router, Self::set_voter_count);
         keeper.route(router, Self::complete_ring);
         env.spawn(keeper.lead());
         Ok(())
@@ -150,10 +153,27 @@ impl Keeper {
     }
 
     async fn administer(self: Arc<Self>, request: Administer, context: Context) -> Result<(), Refusal> {
+        self.obey(context, |roster| plan::administer(roster, &request.address, request.action)).await
+    }
+
+    async fn set_voter_count(
+        self: Arc<Self>,
+        request: SetVoterCount,
+        context: Context,
+    ) -> Result<(), Refusal> {
+        self.obey(context, |roster| plan::set_voter_count(roster, request.0.into())).await
+    }
+
+    /// Saves an operator's edit of the roster, unless the edit gives a reason against it.
+    async fn obey(
+        &self,
+        context: Context,
+        edit: impl Fn(&mut Roster) -> Result<(), String>,
+    ) -> Result<(), Refusal> {
         self.check_leading()?;
         let decide = |roster: &Roster| {
             let mut next = roster.clone();
-            plan::administer(&mut next, &request.address, request.action).map_err(Refusal::Invalid)?;
+            edit(&mut next).map_err(Refusal::Invalid)?;
             Ok(next)
         };
         while !self.change(context.deadline, decide).await? {}

@@ -16,6 +16,7 @@ use tidemark_wire::{
     map::{Claim, Heartbeat, NodeAction, NodeState, Role},
 };
 pub(crate) use trim::trim_point;
+pub(crate) use voters::set_voter_count;
 
 use crate::roster::{Node, Roster};
 

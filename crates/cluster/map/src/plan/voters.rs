@@ -63,6 +63,36 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     roster.voters_changing = true;
 }
 
+/// Carries out an operator's choice of the number of voters, or says why not. [`choose`] adds any that are lacking.
+pub(crate) fn set_voter_count(roster: &mut Roster, count: usize) -> Result<(), String> {
+    if ![1, 3, 5].contains(&count) {
+        return Err(format!("a cluster has 1, 3 or 5 voters, not {count}"));
+    }
+    if roster.voters_changing && roster.voter_count != count {
+        return Err(
+            "the voters are being changed; ask again once `tidemark status` shows that to have ended".into(),
+        );
+    }
+    let is_fit =
+        |member: &Member| member.role == Role::Log && member.state == NodeState::Ready && !member.draining;
+    let fit = roster.members().filter(|member| is_fit(member)).count();
+    if fit < count {
+        return Err(format!("{count} voters need {count} ready log nodes, and there are {fit}; start more"));
+    }
+    roster.voter_count = count;
+    while let chosen = roster.voters()
+        && chosen.len() > count
+    {
+        let voters = || roster.members().filter(|member| chosen.contains(&member.address));
+        let crowding = |member: &Member| voters().filter(|voter| voter.zone == member.zone).count();
+        let leaving = voters().max_by_key(|member| (!is_fit(member), crowding(member)));
+        let leaving = leaving.expect("there are more voters than wanted").address.clone();
+        roster.node_mut(&leaving).outgoing = true;
+        roster.voters_changing = true;
+    }
+    Ok(())
+}
+
 /// A voter, and a spare from a zone that has at least two voters fewer. All the voters must be ready, so that the
 /// change takes no vote that is needed.
 fn wider_spread<'a>(voters: &[&'a Member], spares: &[&'a Member]) -> Option<(&'a Member, &'a Member)> {

@@ -71,7 +71,13 @@ pub fn command(bytes: &[u8]) -> postcard::Result<super::Command> {
         }
         Command::Change { base, changed, forgotten, voters_changing } => {
             let changed = changed.into_iter().map(Into::into).collect();
-            super::Command::Change(super::Change { base, changed, forgotten, voters_changing })
+            super::Command::Change(super::Change {
+                base,
+                changed,
+                forgotten,
+                voters_changing,
+                voter_count: None,
+            })
         }
     })
 }

@@ -14,6 +14,13 @@ pub enum Command {
     Undrain(NodeArgs),
     /// Take a node that is down off the map
     Forget(NodeArgs),
+    /// Change how many log nodes vote. Start any new ones first
+    Voters {
+        /// 1, 3 or 5
+        count: u8,
+        #[command(flatten)]
+        caller: CallerArgs,
+    },
     /// Carry on with only the log nodes in --join, when the others are lost for good
     ForceRecovery {
         /// Confirms that writes which only the lost nodes had are gone, deletes among them
@@ -38,6 +45,11 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Drain(args) => act(args, NodeAction::Drain).await,
         Command::Undrain(args) => act(args, NodeAction::Undrain).await,
         Command::Forget(args) => act(args, NodeAction::Forget).await,
+        Command::Voters { count, caller } => {
+            let (_env, rpc, deadline) = caller.connect()?;
+            tidemark_map::set_voter_count(&rpc, &caller.link.join, count, deadline).await?;
+            print("Saved. `tidemark status` shows which log nodes vote.")
+        }
         Command::ForceRecovery { accept_data_loss, caller } => {
             ensure!(
                 accept_data_loss,
