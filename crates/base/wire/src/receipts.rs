@@ -3,15 +3,16 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tidemark_core::{PerIndex, Timestamp};
 
 use crate::Call;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ReceiptKey {
     pub secret: [u8; 32],
-    /// The key came through a restore that accepted missing seals. A filing in one of its receipts that the
-    /// cluster does not know may have been sealed.
-    pub seals_missing: bool,
+    /// If the key came through a restore that accepted missing seals: the times of that backup's commits. A revision
+    /// in one of its receipts that the cluster has never known may have been sealed.
+    pub seals_missing: Option<PerIndex<Timestamp>>,
 }
 
 impl fmt::Debug for ReceiptKey {

@@ -12,6 +12,7 @@ use tidemark_wire::{
     Address, Call, Refusal,
     log::{Rejection, SequencerStatus},
     map::{ClusterMap, NodeState, Role, Settings, WatchMap},
+    receipts::ReceiptKey,
     shard::{Addressed, GetProgress, Progress},
 };
 use tokio::{
@@ -134,6 +135,17 @@ impl Cluster {
         self.retry("read the seal rules", ask).await
     }
 
+    /// Adds `inherited` to the cluster's receipt keys, and returns them all.
+    pub(crate) async fn receipt_keys(&self, inherited: &[ReceiptKey]) -> Result<Vec<ReceiptKey>> {
+        let ask = async |deadline| {
+            let log_nodes = log_nodes(&self.map.borrow());
+            let keys =
+                tidemark_map::receipt_keys(&self.env, &self.rpc, &log_nodes, inherited.into(), deadline);
+            keys.await.map_err(Failure::passing)
+        };
+        self.retry("reach the keys for receipts", ask).await
+    }
+
     pub(crate) async fn sequencer(&self, index: Index) -> Result<SequencerStatus> {
         let ask = async |deadline| self.log.status(index, deadline).await.map_err(Failure::passing);
         self.retry("reach the log's leader", ask).await
@@ -219,11 +231,15 @@ async fn fetch_map(rpc: &Rpc, node: &Address) -> Result<ClusterMap, Failure> {
     update.map(|update| update.map).ok_or_else(|| Failure::passing("`tidemark init` has not been run"))
 }
 
+fn log_nodes(map: &ClusterMap) -> Vec<Address> {
+    map.with_role(Role::Log).map(|node| node.address.clone()).collect()
+}
+
 async fn keep_map_current(rpc: Rpc, barrier: Barrier, publisher: watch::Sender<Arc<ClusterMap>>) {
     while !publisher.is_closed() {
         sleep(MAP_INTERVAL).await;
         let known = publisher.borrow().clone();
-        let log_nodes: Vec<_> = known.with_role(Role::Log).map(|node| node.address.clone()).collect();
+        let log_nodes = log_nodes(&known);
         for node in &log_nodes {
             if let Ok(map) = fetch_map(&rpc, node).await
                 && map.version > known.version

@@ -11,7 +11,7 @@ use tidemark_core::{
     Commit, CommitStamp, Commits, Index, PerIndex, Timestamp,
     record::{Delete, Put},
 };
-use tidemark_wire::map::Settings;
+use tidemark_wire::{map::Settings, receipts::ReceiptKey};
 
 use crate::{
     Archive,
@@ -45,6 +45,8 @@ pub struct Seals {
     pub(crate) rules: Option<RulesFile>,
     /// What the cluster's clients saw added to its commit numbers, if it was itself restored.
     pub(crate) commit_offset: u64,
+    /// They open the cluster's receipts, also those made after the backup.
+    pub(crate) receipt_keys: Vec<ReceiptKey>,
 }
 
 #[derive(Deserialize)]
@@ -57,7 +59,7 @@ struct SealsOfFormat1 {
 
 impl From<SealsOfFormat1> for Seals {
     fn from(SealsOfFormat1 { through, deletes, recent, .. }: SealsOfFormat1) -> Self {
-        Self { through, deletes, recent, rules: None, commit_offset: 0 }
+        Self { through, deletes, recent, rules: None, commit_offset: 0, receipt_keys: Vec::new() }
     }
 }
 

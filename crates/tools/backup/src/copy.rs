@@ -38,10 +38,18 @@ pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar)
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
     let Copied { at, puts, deletes } = copier.run().await?;
     let commit_offset = cluster.commit_offset().await?;
+    let receipt_keys = cluster.receipt_keys(&[]).await?;
     let mut backup = Backup {
         archive,
         manifest: Manifest { id, cluster: cluster.id, settings: cluster.settings.clone(), at, puts },
-        seals: Seals { through: at, deletes, recent: PerIndex::default(), rules: None, commit_offset },
+        seals: Seals {
+            through: at,
+            deletes,
+            recent: PerIndex::default(),
+            rules: None,
+            commit_offset,
+            receipt_keys,
+        },
     };
     backup.copy_rules(cluster).await?;
     backup.save_writers(cluster).await?;

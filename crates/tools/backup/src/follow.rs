@@ -36,10 +36,12 @@ pub struct Follower<'a> {
 
 impl<'a> Follower<'a> {
     /// Returns once the backup has every delete and seal rule that was acknowledged before the call.
-    pub async fn start(cluster: &'a Cluster, backup: Backup) -> Result<Self> {
+    pub async fn start(cluster: &'a Cluster, mut backup: Backup) -> Result<Self> {
         if backup.manifest.cluster != cluster.id {
             return Err(Error::OtherCluster);
         }
+        // A backup of format 1 has none.
+        backup.seals.receipt_keys = cluster.receipt_keys(&[]).await?;
         let mut follower = Self { cluster, backup, own_series: PerIndex::default() };
         follower.catch_up().await?;
         Ok(follower)

@@ -35,7 +35,7 @@ const MAX_OFFSET_BY_CLOCK: u64 = 8_000_000_000_000_000;
 
 /// Adds a backup's deletes and rules to the cluster that it was restored into, after it has gained some.
 pub async fn restore_later_seals(cluster: &Cluster, backup: &Backup) -> Result<()> {
-    Restore { cluster, backup }.send_deletes(&ProgressBar::hidden()).await?;
+    Restore { cluster, backup, seals_missing: false }.send_deletes(&ProgressBar::hidden()).await?;
     backup.restore_rules(cluster, false).await
 }
 
@@ -43,18 +43,24 @@ pub async fn restore_later_seals(cluster: &Cluster, backup: &Backup) -> Result<(
 pub struct Restore<'a> {
     cluster: &'a Cluster,
     backup: &'a Backup,
+    seals_missing: bool,
 }
 
 impl<'a> Restore<'a> {
     /// Checks the cluster and every file, and changes nothing.
     pub async fn prepare(cluster: &'a Cluster, backup: &'a Backup, progress: &ProgressBar) -> Result<Self> {
         check_vectors(&backup.manifest.settings, &cluster.settings)?;
-        let restore = Self { cluster, backup };
+        let restore = Self { cluster, backup, seals_missing: false };
         restore.check_vacant().await?;
         backup.verify(progress).await?;
         // That may have taken hours.
         restore.check_vacant().await?;
         Ok(restore)
+    }
+
+    /// Says whether the old cluster may have had seals that the backup lacks.
+    pub fn with_seals_missing(self, seals_missing: bool) -> Self {
+        Self { seals_missing, ..self }
     }
 
     /// Returns once everything is readable.
@@ -70,6 +76,7 @@ impl<'a> Restore<'a> {
         self.backup.restore_rules(self.cluster, true).await?;
         let puts = self.backup.puts();
         puts.try_for_each_concurrent(FILES_AT_ONCE, |(index, puts)| self.put(index, puts, progress)).await?;
+        self.inherit_receipt_keys().await?;
 
         let log = &self.cluster.log;
         for index in Index::ALL {
@@ -78,6 +85,14 @@ impl<'a> Restore<'a> {
             self.cluster.retry("end the restore", remove).await?;
         }
         self.current_progress().await.map(drop)
+    }
+
+    /// From here on the old cluster's receipts open, so its seals must be in place.
+    async fn inherit_receipt_keys(&self) -> Result<()> {
+        let times = self.seals_missing.then(|| self.backup.manifest.at.map(|stamp| stamp.time));
+        let mut keys = self.backup.seals.receipt_keys.clone();
+        keys.iter_mut().for_each(|key| key.seals_missing = key.seals_missing.or(times));
+        self.cluster.receipt_keys(&keys).await.map(drop)
     }
 
     /// Moves the commit numbers that clients see above the old cluster's, so that none of those is taken for one here.

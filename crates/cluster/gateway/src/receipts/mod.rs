@@ -110,7 +110,7 @@ pub async fn open(cluster: &Cluster, request: ReceiptRequest) -> Result<OpenedRe
     let sort_out = move || {
         let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
         for (rank, (hit, standing)) in (1..).zip(hits.into_iter().zip(standings)) {
-            match is_withheld(&hit, &standing, &key) || rules.seals(hit.fields.json()) {
+            match is_withheld(&hit, &stages, &standing, &key) || rules.seals(hit.fields.json()) {
                 true => opened.withheld.push(rank),
                 false => opened.hits.push(hit),
             }
@@ -159,9 +159,16 @@ async fn read(
     })
 }
 
-fn is_withheld(hit: &Hit, standing: &Standing, key: &ReceiptKey) -> bool {
+/// Whether any of a hit's revisions is sealed, or might be under a seal that a restore lacked.
+fn is_withheld(hit: &Hit, stages: &Stages, standing: &Standing, key: &ReceiptKey) -> bool {
     hit.revisions.iter().any(|(index, &revision)| {
-        let is_unknown = standing.held[index].is_none_or(|held| held < revision);
-        revision <= standing.sealed || (key.seals_missing && is_unknown)
+        let held = standing.held[index];
+        let is_known = match key.seals_missing {
+            None => true,
+            Some(backup) if stages[index].commit_time <= backup[index] => held >= Some(revision),
+            // A later revision proves nothing here: it may be the redaction of one that the backup never had.
+            Some(_) => held == Some(revision),
+        };
+        revision <= standing.sealed || !is_known
     })
 }

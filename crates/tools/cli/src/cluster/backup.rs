@@ -130,7 +130,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         backup.seals.reach()
     );
     let (cluster, progress) = (connect(&args.caller).await?, progress());
-    Restore::prepare(&cluster, &backup, &progress).await?.run(&progress).await?;
+    let restore = Restore::prepare(&cluster, &backup, &progress).await?;
+    restore.with_seals_missing(args.accept_missing_seals).run(&progress).await?;
     drop(progress);
     if let Some(old_cluster) = &old_cluster {
         let (restored, reach) = (backup.seals.contents(), backup.seals.reach());

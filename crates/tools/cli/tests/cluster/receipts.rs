@@ -1,5 +1,7 @@
 //! Receipts, and the word that a list was cut.
 
+use std::path::Path;
+
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 use tokio::process::Command;
@@ -56,6 +58,78 @@ async fn a_receipt_reopens_on_any_gateway_without_the_hits_that_any_index_has_se
     }
     let other = Cluster::start().await;
     open(&other, &json!(receipt)).await.unwrap_err().assert(400, "invalid_request", "another cluster's");
+}
+
+/// Runs a command that talks to the nodes, on a backup's folder.
+async fn on_backup(cluster: &Cluster, words: &[&str], folder: &Path) {
+    let join = format!("--join={}", cluster.local.layout.seeds());
+    outcome(Command::new(PROGRAM).args(words).arg(folder).arg(join)).await.unwrap();
+}
+
+async fn restored(folder: &Path, partitions: u16, flag: &str) -> Cluster {
+    let cluster = Cluster::start_with(Settings { partitions, replicas: 1, ..SETTINGS }, |_| {}).await;
+    // The gateway learns the ring as it is before the restore.
+    cluster.search(json!({"receipt": true})).await;
+    on_backup(&cluster, &["restore", flag], folder).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_receipt_outlives_its_view_seals_of_one_percent_and_a_restore_into_other_partitions() {
+    let old = Cluster::start_with(Settings { retention_ms: 1000, ..SETTINGS }, |_| {}).await;
+    // The stages disagree, so a seal that frees a candidate's place changes a ranking that is made again.
+    let filing = |number: usize| Filing {
+        text: format!("immunity {}", "filler ".repeat(number * 37 % 101)),
+        vector: [(number as f32).cos(), (number as f32).sin(), 0.0, 0.0],
+        ..Filing::ranked(number)
+    };
+    let session = old.load(&Vec::from_iter((0..1000).map(filing))).await;
+    let folder = tempfile::tempdir().unwrap();
+    on_backup(&old, &["backup", "create"], folder.path()).await;
+    let search = json!({"receipt": true, "snippets": true, "limit": 50, "session": session});
+    let fused = json!({"text": "immunity", "vector": [1, 0, 0, 0], "timeout_ms": 30_000});
+    let answers =
+        [old.search(search.clone()).await, old.post("/v1/search", with(fused, search)).await.unwrap()];
+
+    let mut sealed = names((5..1000).step_by(125));
+    sealed.extend(answers.iter().map(|answer| ids(answer)[7].clone()));
+    let ops: Vec<_> = sealed.iter().map(|id| json!({"op": "delete", "id": id, "revision": 1})).collect();
+    old.write("dense", ops).await;
+    old.outlive(&commits(&answers[1])).await;
+    old.try_search(json!({"at": commits(&answers[1])})).await.unwrap_err().assert(410, "view_expired", "");
+
+    let new = restored(folder.path(), 3, &format!("--seals-from={}", old.local.layout.seeds())).await;
+    for answer in &answers {
+        let ranks = (1..).zip(ids(answer)).filter(|(_, id)| sealed.contains(id));
+        let withheld: Vec<_> = ranks.map(|(rank, _)| rank).collect();
+        assert_reopens(&old, answer, &withheld).await;
+        assert_reopens(&new, answer, &withheld).await;
+    }
+}
+
+#[tokio::test]
+async fn after_a_restore_that_lacks_seals_a_receipt_withholds_what_the_cluster_never_knew() {
+    let (old, folders) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let (first, second) = (folders.path().join("first"), folders.path().join("second"));
+    let edit = |rank, revision| Filing { revision, ..Filing::ranked(rank) };
+    let early = old.search(json!({"receipt": true, "session": old.load(&ranked(0..3)).await})).await;
+    old.load(&[edit(0, 2)]).await;
+    on_backup(&old, &["backup", "create"], &first).await;
+    let session = old.load(&[edit(1, 2), Filing::ranked(3), Filing::ranked(4)]).await;
+    let late = old.search(json!({"receipt": true, "session": session})).await;
+
+    let new = restored(&first, 1, "--accept-missing-seals").await;
+    assert_reopens(&new, &early, &[]).await;
+    assert_reopens(&new, &late, &[2, 4, 5]).await;
+    // The writers bring one filing back as it was, and of another only the revision that may have redacted it.
+    let session = new.load(&[Filing::ranked(3), edit(1, 3)]).await;
+    let own = new.search(json!({"receipt": true, "session": session})).await;
+    assert_reopens(&new, &late, &[2, 5]).await;
+
+    on_backup(&new, &["backup", "create"], &second).await;
+    let newer = restored(&second, 2, &format!("--seals-from={}", new.local.layout.seeds())).await;
+    assert_reopens(&newer, &late, &[2, 5]).await;
+    assert_reopens(&newer, &own, &[]).await;
 }
 
 #[tokio::test]
