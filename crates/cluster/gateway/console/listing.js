@@ -1,7 +1,7 @@
 // The list of hits on the page, with the receipt of each of its pages.
 //
-// The page can't know of a seal until it asks. So it opens its receipts before it shows a filing, cites one or
-// adds a page, and whenever the reader comes back to it. A hit that they withhold leaves the list, and the others
+// The page can't know of a seal until it asks. So it opens a hit's receipt before it shows or cites the filing, and
+// all its receipts whenever the reader comes back to it. A hit that they withhold leaves the list, and the others
 // keep their numbers.
 
 import { INDEXES, call } from "./api.js";
@@ -39,10 +39,9 @@ export class Listing {
   }
 
   /** Takes the hits that have been sealed off the page. */
-  async dropSealed() {
-    for (const page of this.pages) {
-      const gone = (await openReceipt(page.receipt)).withheld.filter((rank) => page.items.has(rank));
-      for (const rank of gone) {
+  async dropSealed(pages = this.pages) {
+    for (const page of pages) {
+      for (const rank of (await openReceipt(page.receipt)).withheld) {
         const item = page.items.get(rank);
         if (!item) continue;
         if (item.isConnected) {
@@ -58,7 +57,7 @@ export class Listing {
   #item(hit, rank, page) {
     const unlessSealed = (show) => async () => {
       try {
-        await this.dropSealed();
+        await this.dropSealed([page]);
         if (page.items.has(rank)) await show();
         else showDialog(notice("warning", "This filing has been sealed."));
       } catch (error) {
@@ -67,7 +66,7 @@ export class Listing {
     };
     const open = async () => {
       if (await showFiling(hit, page.stages.keyword.commit)) return;
-      await this.dropSealed();
+      await this.dropSealed([page]);
       showDialog(notice("warning", page.items.has(rank) ? "This cluster does not have the filing's text." : "This filing has been sealed."));
     };
     const cite = () => showCitation(hit, page.before + rank, this.pages.slice(0, this.pages.indexOf(page) + 1));

@@ -22,7 +22,6 @@ export async function showSearch(listing, params, leaving) {
   const addPage = async (pin) => {
     byId("hits").ariaBusy = "true";
     try {
-      await listing.dropSealed();
       page = await call("v1/search", { ...request, ...pin });
     } finally {
       byId("hits").ariaBusy = "false";

@@ -172,3 +172,21 @@ fn is_withheld(hit: &Hit, stages: &Stages, standing: &Standing, key: &ReceiptKey
         revision <= standing.sealed || !is_known
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Receipts like this one are in people's files, so it must open whatever becomes of the API's types.
+    const FIRST_FORMAT: &str = include_str!("first-format.receipt");
+
+    #[test]
+    fn a_receipt_of_the_first_format_opens() {
+        let key = ReceiptKey { secret: [1; 32], seals_missing: None };
+        let json = Envelope::parse(FIRST_FORMAT).unwrap().open(&key).unwrap();
+        let Contents::<Vec<Hit>> { request, hits, stages } = serde_json::from_slice(&json).unwrap();
+        assert_eq!((request.get(), stages.dense.commit.0), (r#"{"text":"immunity","receipt":true}"#, 812));
+        assert_eq!((&*hits[0].id, hits[0].score, hits[0].fields.json()), ("a", 6.91, r#"{"court":"ca1"}"#));
+        assert_eq!(hits[0].snippet.as_ref().unwrap().highlights, [(3, 11)]);
+    }
+}
