@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{
     ApiError, DocumentQuery, DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse,
     MissingQuery, MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SearchRequest,
@@ -82,10 +83,23 @@ impl Gateway {
         self.0.cluster.get().map_or(Ok(()), |cluster| cluster.check_search_room())
     }
 
-    pub async fn search(&self, mut request: SearchRequest) -> Result<SearchResponse, ApiError> {
+    pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
+        let sent = request.receipt.then(|| to_raw_value(&request).expect("a request is plain data"));
+        self.search_as_sent(request, sent).await
+    }
+
+    /// With `sent`, which is the JSON of `request`, the answer has a receipt that quotes it.
+    pub(crate) async fn search_as_sent(
+        &self,
+        mut request: SearchRequest,
+        sent: Option<Box<RawValue>>,
+    ) -> Result<SearchResponse, ApiError> {
         let cluster = self.cluster()?;
         let (models, encoder) = (cluster.settings.models.as_ref(), self.0.encoder.get());
-        let issuer = if request.receipt { Some(Issuer::new(cluster, &mut request).await?) } else { None };
+        let issuer = match sent {
+            Some(sent) => Some(Issuer::new(cluster, &mut request, sent).await?),
+            None => None,
+        };
         let request = encode::complete(request, &self.0.env, models, encoder).await?;
         let answer = cluster.numbered(request, |request| cluster.search(request)).await?;
         match issuer {

@@ -189,8 +189,10 @@ async fn metrics(State(service): Shared, request: Request) -> Answer {
 async fn search(State(service): Shared, request: Request) -> Answer {
     let (_, body) = service.body(request, Role::Search).await?;
     service.gateway.check_search_room()?;
-    let search = service.parse(body).await?;
-    service.answer(to_json(&service.gateway.search(search).await?))
+    let search: api::SearchRequest = service.parse(body.clone()).await?;
+    let for_receipt = search.receipt.then_some(body);
+    let sent = if let Some(body) = for_receipt { Some(service.parse(body).await?) } else { None };
+    service.answer(to_json(&service.gateway.search_as_sent(search, sent).await?))
 }
 
 /// Returns the answer that a receipt was made of, less the hits that have been sealed.

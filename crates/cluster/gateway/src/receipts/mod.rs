@@ -58,10 +58,13 @@ pub struct Issuer {
 
 impl Issuer {
     /// The time that this takes is deducted from the request's `timeout_ms`.
-    pub async fn new(cluster: &Cluster, request: &mut SearchRequest) -> Result<Self, ApiError> {
+    pub async fn new(
+        cluster: &Cluster,
+        request: &mut SearchRequest,
+        sent: Box<RawValue>,
+    ) -> Result<Self, ApiError> {
         let deadline = Instant::now() + crate::search::check_timeout(request)?;
         let key = cluster.ring.known(cluster, deadline).await?[0].clone();
-        let sent = serde_json::value::to_raw_value(request).expect("a request is plain data");
         request.timeout_ms = Some(((deadline - Instant::now()).as_millis() as u64).max(1));
         Ok(Self { request: sent, max_staleness_ms: request.max_staleness_ms, deadline, key })
     }

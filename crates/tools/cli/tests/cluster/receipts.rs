@@ -36,7 +36,7 @@ async fn a_receipt_reopens_on_any_gateway_without_the_hits_that_any_index_has_se
     assert_eq!(ids(&answer), names(0..10));
     assert_eq!(cluster.search(json!({})).await.get("receipt"), None);
     let request = open(&cluster, &answer["receipt"]).await.unwrap()["request"].take();
-    assert_eq!((&request["text"], &request["session"]), (&json!("immunity"), &session));
+    assert_eq!((&request["vector"], &request["session"]), (&json!([1, 0, 0, 0]), &session));
 
     // An edit withholds nothing, and the receipt goes on showing the fields that were cited.
     cluster.load(&[Filing { revision: 2, fields: json!({"court": "moved"}), ..Filing::ranked(0) }]).await;
