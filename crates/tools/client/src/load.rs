@@ -87,6 +87,19 @@ impl Loader {
         }
     }
 
+    /// Returns once the requests of a load that stopped before this call can't land. That assumes a link on which
+    /// its parts were saved in the commits that they were first given.
+    pub async fn outwait_earlier_loads(&self, index: Index) -> Result<(), Error> {
+        let newest = self.next_commit(index).await?.0[index];
+        self.reach(index, Commit(newest.0 + FIRST_LAND_WITHIN)).await
+    }
+
+    /// Empty writes make an idle index commit sooner.
+    async fn reach(&self, index: Index, commit: Commit) -> Result<(), Error> {
+        while self.next_commit(index).await?.0[index] < commit {}
+        Ok(())
+    }
+
     async fn next_commit(&self, index: Index) -> Result<Session, Error> {
         let session =
             self.client.deliver(index, &WriteRequest::default(), self.patience).await?.response.session;
@@ -121,9 +134,9 @@ impl Loader {
             let error = match outcome {
                 Ok(saved) => {
                     self.learned.lock().note_speed(bytes, started.elapsed());
-                    while in_doubt_through > saved.response.commit
-                        && in_doubt_through > self.next_commit(index).await?.0[index]
-                    {}
+                    if in_doubt_through > saved.response.commit {
+                        self.reach(index, in_doubt_through).await?;
+                    }
                     return Ok(saved.response);
                 }
                 Err(error) => error,

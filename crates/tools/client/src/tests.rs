@@ -173,3 +173,28 @@ async fn a_slow_request_to_a_live_gateway_is_not_sent_again() {
     });
     assert_eq!((answer.is_ok(), unknown), (true, 0));
 }
+
+#[tokio::test]
+async fn a_load_goes_on_in_smaller_batches_after_a_slow_upload() {
+    let saved = Arc::new(Mutex::new(Vec::new()));
+    let record = saved.clone();
+    let app = axum::Router::new().fallback(move |body: bytes::Bytes| async move {
+        if body.len() > 600_000 {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            return (StatusCode::REQUEST_TIMEOUT, String::new());
+        }
+        record.lock().push(serde_json::from_slice::<WriteRequest>(&body).unwrap().ops);
+        (StatusCode::OK, json!({"commit": 7, "commit_time": Timestamp(0), "session": "7.0.0"}).to_string())
+    });
+    let loader = crate::Loader::new(Client::for_url(&serve(app).await).unwrap(), Duration::from_secs(60));
+    let redact = |id: u32| {
+        [
+            Op::delete(id.to_string(), Revision(1)),
+            Op::put_text(id.to_string(), Revision(2), "x".repeat(100_000), None),
+        ]
+    };
+    let ops: Vec<_> = (0..7).flat_map(redact).collect();
+    loader.load(Index::Keyword, ops.clone().into()).await.unwrap();
+    assert!(saved.lock().iter().all(|batch| batch.len() % 2 == 0), "a delete stays with its put");
+    assert!(saved.lock().concat() == ops);
+}

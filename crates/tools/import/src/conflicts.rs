@@ -42,8 +42,7 @@ fn origin(file: &Path, text: &str) -> Origin {
 }
 
 impl Origins {
-    fn open(folder: Option<&Path>, cluster: &str) -> Self {
-        let file = folder.map(|folder| folder.join(blake3::hash(cluster.as_bytes()).to_hex().as_str()));
+    fn open(file: Option<PathBuf>) -> Self {
         let bytes = file.as_ref().and_then(|file| fs::read(file).ok()).unwrap_or_default();
         Self { file, known: bytes.as_chunks().0.iter().copied().collect(), added: Vec::new() }
     }
@@ -66,8 +65,8 @@ pub struct Conflicts<'a> {
 
 impl Conflicts<'_> {
     /// Returns how many text files replace, by a higher revision, a filing that is not known to come from them.
-    pub async fn check(&self, origins: Option<&Path>, cluster: &str) -> Result<u64, Error> {
-        let (mut origins, mut faults, mut strangers) = (Origins::open(origins, cluster), Vec::new(), 0);
+    pub async fn check(&self, origins: Option<PathBuf>) -> Result<u64, Error> {
+        let (mut origins, mut faults, mut strangers) = (Origins::open(origins), Vec::new(), 0);
         let mut groups = groups(self.input.clone());
         while let Some(group) = groups.recv().await {
             let group = group?;

@@ -23,6 +23,7 @@ use crate::{
     batch::{Batch, Batcher},
     bookmark::Bookmark,
     conflicts::Conflicts,
+    unfinished::Mark,
 };
 
 /// Each waits some tens of milliseconds for its commit to become readable. This also bounds the memory.
@@ -38,8 +39,8 @@ pub struct Import {
     pub made_by: Option<MadeBy>,
     /// Where bookmarks are kept.
     pub bookmarks: Option<PathBuf>,
-    /// Where the origins of text files are kept.
-    pub origins: Option<PathBuf>,
+    /// Where imports note, for each cluster, the origins of text files and whether they finished.
+    pub history: Option<PathBuf>,
     /// How long one batch is retried.
     pub patience: Duration,
     /// Counts the input's bytes.
@@ -73,12 +74,23 @@ impl Import {
     /// Returns once every filing is readable.
     pub async fn run(self) -> Result<Outcome, Error> {
         let loader = Arc::new(Loader::new(self.client.clone(), self.patience));
+        let history = self
+            .history
+            .as_ref()
+            .map(|all| all.join(blake3::hash(self.cluster.as_bytes()).to_hex().as_str()));
+        let marks = history.as_ref().map(|history| history.join("unfinished"));
+        let abandoned = marks.as_deref().map(Mark::abandoned).unwrap_or_default();
+        if !abandoned.is_empty() {
+            try_join_all(Index::ALL.map(|index| loader.outwait_earlier_loads(index))).await?;
+            abandoned.into_iter().for_each(Mark::remove);
+        }
         let mut strangers = 0;
         if self.input.redact || self.survey.whole_files > 0 {
             let session = loader.newest(Index::Keyword).await?;
             let conflicts = Conflicts { client: &self.client, session, input: &self.input };
-            strangers = conflicts.check(self.origins.as_deref(), &self.cluster).await?;
+            strangers = conflicts.check(history.map(|history| history.join("origins"))).await?;
         }
+        let mark = marks.as_deref().and_then(Mark::place);
         let bookmark = Bookmark::new(
             self.bookmarks.as_deref(),
             &self.cluster,
@@ -127,6 +139,7 @@ impl Import {
             }
         }
         bookmark.remove();
+        mark.into_iter().for_each(Mark::remove);
         reader.await.expect("the reader does not panic")?;
         Ok(outcome)
     }

@@ -13,6 +13,7 @@ mod filing;
 mod options;
 mod source;
 mod survey;
+mod unfinished;
 mod value;
 
 pub use batch::Encode;

@@ -106,7 +106,7 @@ pub async fn run(args: Args) -> Result<()> {
         made_by: (status.models)
             .map(|it| MadeBy { dense: Some(it.dense.fingerprint), token: Some(it.token.fingerprint) }),
         bookmarks: models::cache("imports"),
-        origins: models::cache("origins"),
+        history: models::cache("import-history"),
         patience: args.patience,
         progress,
     };

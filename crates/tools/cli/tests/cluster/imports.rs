@@ -108,6 +108,15 @@ async fn proxy(
 
 #[tokio::test]
 async fn a_request_that_a_frozen_gateway_kept_cannot_undo_a_correction() {
+    correct_after_a_kept_request("import a.jsonl", true).await;
+}
+
+#[tokio::test]
+async fn a_request_of_an_import_that_gave_up_cannot_undo_a_correction() {
+    correct_after_a_kept_request("import a.jsonl --patience 0s", false).await;
+}
+
+async fn correct_after_a_kept_request(first_import: &str, succeeds: bool) {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
     let kept = Arc::new(Mutex::new(None));
     let keeper = kept.clone();
@@ -117,9 +126,9 @@ async fn a_request_that_a_frozen_gateway_kept_cannot_undo_a_correction() {
         is_first_put.then(|| kept.replace(write)).and(Some(504))
     })
     .await;
-    for text in ["draft", "corrected"] {
+    for (text, line, succeeds) in [("draft", first_import, succeeds), ("corrected", "import a.jsonl", true)] {
         desk.write("a.jsonl", [json!({"id": "a", "text": text})]);
-        desk.run(&freezing, "import a.jsonl").await.unwrap();
+        assert_eq!(desk.run(&freezing, line).await.is_ok(), succeeds);
     }
     let draft = kept.lock().unwrap().take().unwrap();
     let late = cluster.try_write("keyword", draft).await;

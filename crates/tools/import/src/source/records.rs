@@ -3,7 +3,7 @@
 //! The usual readers take any bytes, so a stray quote silently joins rows or drops characters. This one refuses a
 //! quote that is out of place, and says of each record how it was quoted, so that a doubtful file can be refused.
 
-use std::io::{BufRead, Bytes, Read};
+use std::io::{BufRead, Read};
 
 use super::{MAX_ROW_BYTES, Reader, decode};
 use crate::{BadInput, Place, options::Quotes};
@@ -31,7 +31,7 @@ enum State {
 /// The records that are not blank. After an error there are no more.
 pub struct Records {
     file: Place,
-    bytes: Option<Bytes<Reader>>,
+    bytes: Option<Reader>,
     delimiter: u8,
     quotes: Option<Quotes>,
     line: u64,
@@ -45,14 +45,13 @@ impl Records {
         if reader.fill_buf().is_ok_and(|start| start.starts_with(mark)) {
             reader.consume(mark.len());
         }
-        Self { file, bytes: Some(reader.bytes()), delimiter, quotes, line: 1, after_return: false }
+        Self { file, bytes: Some(reader), delimiter, quotes, line: 1, after_return: false }
     }
 
     /// The next byte, with every kind of line end as a line feed.
-    #[inline]
     fn byte(&mut self) -> Result<Option<u8>, String> {
         loop {
-            let byte = self.bytes.as_mut().and_then(Iterator::next).transpose();
+            let byte = self.bytes.as_mut().and_then(|reader| reader.bytes().next()).transpose();
             let byte = byte.map_err(|error| format!("the file is damaged or cut short: {error}"))?;
             match (std::mem::replace(&mut self.after_return, byte == Some(b'\r')), byte) {
                 (true, Some(b'\n')) => {}
@@ -63,6 +62,16 @@ impl Records {
                 _ => return Ok(byte),
             }
         }
+    }
+
+    /// Moves the buffered bytes before the next one with a meaning into a cell, and counts them.
+    fn copy_plain(&mut self, cell: &mut Vec<u8>) -> u64 {
+        let Some(reader) = self.bytes.as_mut().filter(|_| !self.after_return) else { return 0 };
+        let is_plain = |byte: &&u8| !matches!(byte, b'"' | b'\\' | b'\n' | b'\r') && **byte != self.delimiter;
+        let length = reader.buffer().iter().take_while(is_plain).count();
+        cell.extend_from_slice(&reader.buffer()[..length]);
+        reader.consume(length);
+        length as u64
     }
 
     /// Fills in a record, and says whether the file goes on.
@@ -76,6 +85,9 @@ impl Records {
             false => format!("{cause}. Mend it, or give --quotes none if quotes in this file are plain text"),
         };
         loop {
+            if matches!(state, State::Bare | State::Quoted) && !after_backslash {
+                length += self.copy_plain(&mut cell);
+            }
             let byte = self.byte()?;
             length += 1;
             if length > MAX_ROW_BYTES {

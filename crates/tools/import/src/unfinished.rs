@@ -1,0 +1,35 @@
+//! Marks an import that has not finished, so that the next one knows that its requests may still land.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+/// A file in a cluster's own folder, which is locked for as long as its import runs. It stays unless it is removed.
+pub struct Mark {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Mark {
+    /// Nothing if the folder can't be written, which must not stop an import.
+    pub fn place(folder: &Path) -> Option<Self> {
+        fs::create_dir_all(folder).ok()?;
+        let (file, path) = tempfile::NamedTempFile::new_in(folder).ok()?.keep().ok()?;
+        file.lock().ok()?;
+        Some(Self { path, _lock: file })
+    }
+
+    /// The marks of imports that failed or were killed.
+    pub fn abandoned(folder: &Path) -> Vec<Self> {
+        let take = |path: PathBuf| {
+            let file = File::open(&path).ok()?;
+            file.try_lock_shared().ok().map(|()| Self { path, _lock: file })
+        };
+        fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|entry| take(entry.path())).collect()
+    }
+
+    pub fn remove(self) {
+        let _ = fs::remove_file(&self.path);
+    }
+}
