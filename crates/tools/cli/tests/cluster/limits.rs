@@ -115,8 +115,8 @@ async fn clients_that_stall_or_hang_up_delay_nobody_and_leave_nothing_open() {
     let session = cluster.write("keyword", deletes([0], 1)).await["session"].take();
     assert_eq!(ids(&cluster.search(json!({"session": session, "limit": 9})).await), names(1..10));
 
-    // The gateway ends a body that has stopped arriving.
-    assert_eq!(status(stalled.swap_remove(0)).await, 400);
+    // The gateway ends a body that has stopped arriving, with an error that clients retry.
+    assert_eq!(status(stalled.swap_remove(0)).await, 503);
     drop(stalled);
     // It may have opened another link to each node.
     let spare = 2 * cluster.local.nodes.len();
