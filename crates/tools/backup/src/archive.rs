@@ -183,3 +183,31 @@ impl fmt::Display for Archive {
         f.write_str(&self.location)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use object_store::{
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_file_gets_the_time_that_a_slow_link_needs_and_a_small_one_does_not_hang() {
+        // 4 MiB, on a twelfth of 500 kB/s.
+        let config =
+            ThrottleConfig { wait_put_per_call: Duration::from_secs(101), ..ThrottleConfig::default() };
+        let archive = Archive {
+            location: "slow".into(),
+            store: Box::new(ThrottledStore::new(InMemory::new(), config)),
+            patience: Duration::from_secs(60),
+            has_answered: true.into(),
+        };
+        let large = "x".repeat(4 << 20);
+        archive.write("large", &large).await.unwrap();
+        assert!(archive.read::<String>("large").await.unwrap() == large);
+        let stuck = archive.write("small", &"x").await.unwrap_err();
+        assert!(stuck.to_string().contains("no answer in 30s"), "{stuck}");
+    }
+}
