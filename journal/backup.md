@@ -55,3 +55,10 @@ The test restarts each node as soon as `status` shows the last one ready, as the
 runs of four lost their majority. The map had not yet heard that a log node had restarted, so `status` reported
 its earlier run, and the test stopped a second voter. `status` now asks the voters themselves. With the test
 unchanged, the next twelve runs passed.
+
+## Slow links
+
+The S3 client gives every request 30 s, and twelve files share the link. Against a local server paced to 500 kB/s, a backup of
+1,200 filings in six files of 4 MB failed after 90 s. The client does not report an upload's progress, so a stall cannot be told from
+slowness. Each transfer therefore gets 30 s plus the time that its size needs at 50 kB/s. The same backup then took 49 s to write
+and 48 s to verify, which is the link's speed. The price is that a large upload which hangs is noticed only after 17 minutes.
