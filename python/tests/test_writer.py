@@ -1,6 +1,7 @@
 """The writer against a gateway that follows a script."""
 
 import json
+import socket
 import threading
 import time
 from datetime import UTC, datetime
@@ -16,7 +17,10 @@ CODES = {400: "invalid_request", 429: "index_lagging", 503: "unavailable"}
 
 class Gateway(BaseHTTPRequestHandler):
     def do_POST(self):
-        batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        if len(body) > self.server.proxy_limit:
+            return self.send_error(413)
+        batch = json.loads(body)
         status = 200
         # An empty write only asks for the time.
         if batch != {"ops": []}:
@@ -38,6 +42,7 @@ def gateway():
         Client(f"http://127.0.0.1:{server.server_port}") as client,
     ):
         server.script, server.seen, server.client = [], [], client
+        server.proxy_limit = 64 << 20
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -80,6 +85,29 @@ def test_a_later_watermark_never_passes_ops_that_failed(gateway):
     assert gateway.seen[-1] == (400, ["a", "b"], True)
     writer.write(writer.discard()[:1], complete_through=NOON)
     assert gateway.seen[-1] == (200, ["a"], True)
+
+
+def test_batches_shrink_to_a_proxys_limit_and_an_op_that_cannot_fit_is_an_error(gateway):
+    gateway.proxy_limit = 1 << 20
+    writer = gateway.client.writer("keyword", "w")
+    ops = [put(str(number), "a" * 300_000) for number in range(20)]
+    writer.write(ops, complete_through=NOON)
+    assert [id for _, ids, _ in gateway.seen for id in ids] == [op.id for op in ops]
+    assert [marked for *_, marked in gateway.seen] == [False] * (len(gateway.seen) - 1) + [True]
+    with pytest.raises(ApiError, match="too large for a proxy"):
+        writer.write([put("small"), put("big", "a" * (1 << 20))])
+    assert [op.id for op in writer.discard()] == ["big"]
+
+
+def test_a_seal_does_not_wait_for_a_frozen_gateway(gateway, monkeypatch):
+    monkeypatch.setattr("random.shuffle", lambda _: None)
+    with socket.create_server(("127.0.0.1", 0)) as frozen:
+        ports = [frozen.getsockname()[1], gateway.server_port]
+        with Client([f"http://127.0.0.1:{port}" for port in ports]) as client:
+            started = time.monotonic()
+            client.writer("keyword").write([Delete("sealed", 1)])
+    assert gateway.seen == [(200, ["sealed"], False)]
+    assert time.monotonic() - started < 30
 
 
 def test_a_watermark_needs_a_zone_and_a_name(gateway):

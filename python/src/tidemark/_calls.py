@@ -29,6 +29,8 @@ CONNECT_SECONDS = 2.0
 # Longer than a gateway takes over anything but a search: 10 s to save, and 30 s until searchable.
 ANSWER_SECONDS = 45.0
 SEARCH_GRACE_SECONDS = 1.0
+# A healthy gateway saves a write in a fraction of this. After it, another gateway is the better chance.
+SAVE_SECONDS = 4.0
 
 
 def path_part(text: str) -> str:
@@ -66,12 +68,15 @@ class Calls:
         body: bytes = b"",
         *,
         seconds: float = ANSWER_SECONDS,
+        seconds_if_others: float | None = None,
         repeatable: bool = True,
     ) -> Call[Json]:
         """Tries each gateway once. One that fails goes to the back of the line."""
         errors: list[TidemarkError] = []
-        for url in self._urls:
-            timeout = httpx.Timeout(seconds, connect=CONNECT_SECONDS).as_dict()
+        urls = self._urls
+        for place, url in enumerate(urls, 1):
+            limit = seconds_if_others if seconds_if_others and place < len(urls) else seconds
+            timeout = httpx.Timeout(limit, connect=CONNECT_SECONDS).as_dict()
             outcome = yield httpx.Request(
                 method, url + path, content=body, headers=self._headers, extensions={"timeout": timeout}
             )
@@ -110,7 +115,9 @@ class Calls:
 
     def write_encoded(self, index: Index, ops: list[bytes], **options: Any) -> Call[Saved]:
         body = encode_write(ops, {"models": self._models, **options})
-        return Saved.from_json((yield from self.send("POST", f"/v1/indexes/{index}/write", body)))
+        patience = None if options.get("wait") == "searchable" else SAVE_SECONDS
+        answer = yield from self.send("POST", f"/v1/indexes/{index}/write", body, seconds_if_others=patience)
+        return Saved.from_json(answer)
 
     def read(self, index: Index, ids: Iterable[str], *, at: int | None = None) -> Call[list[Held]]:
         body = encode({"ids": list(ids), "at": at, "session": str(self.session) if at is None else None})
@@ -175,4 +182,7 @@ def _error(url: str, outcome: Outcome) -> TidemarkError:
         pause = outcome.headers.get("Retry-After")
         return kind(outcome.status_code, error, float(pause) if pause else None)
     except (ValueError, KeyError, TypeError):
+        if outcome.status_code == 413:
+            message = f"the request is too large for a proxy in front of {url}"
+            return ApiError(413, {"code": "too_large", "message": message})
         return Unreachable(f"{url} answered {outcome.status_code}, but not as a Tidemark gateway does")

@@ -4,7 +4,7 @@ import math
 import random
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from datetime import datetime
 from itertools import islice
 
@@ -28,6 +28,8 @@ class Delivery:
         self._index: Index = index
         self._name = name
         self._patience = patience
+        # Shrinks if a proxy on the way takes less.
+        self._batch_bytes = BATCH_BYTES
         # Ops leave only once saved. So after a failure, no later watermark can pass over them.
         self._pending: deque[Op] = deque()
         # The latest commit time, and when it was heard by the monotonic clock.
@@ -59,7 +61,7 @@ class Delivery:
                 pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
 
     def _send_next(self, complete_through: datetime | None) -> Call[bool]:
-        batch = _batch(iter(self._pending))
+        batch = _batch(self._pending, self._batch_bytes)
         last = len(batch) == len(self._pending)
         watermark: dict[str, object] = {}
         try:
@@ -72,12 +74,21 @@ class Delivery:
                 }
             yield from self._save(batch, **watermark)
         except ApiError as error:
+            if self._shrink(error, batch):
+                return False
             if error.status == 429:
                 yield from self._send_deletes()
             raise
         for _ in batch:
             self._pending.popleft()
         return last
+
+    def _shrink(self, error: ApiError, batch: list[bytes]) -> bool:
+        """Halves later batches if this one was too large and can be split, and says whether it did."""
+        if error.status != 413 or len(batch) < 2:
+            return False
+        self._batch_bytes = sum(map(len, batch)) // 2
+        return True
 
     def _save(self, batch: list[bytes], **watermark: object) -> Call[tuple[float, float]]:
         saved = yield from self._calls.write_encoded(self._index, batch, **watermark)
@@ -92,17 +103,26 @@ class Delivery:
 
     def _send_deletes(self) -> Call[None]:
         """Deletes alone are never throttled, and their order among the puts makes no difference."""
-        deletes = (op for op in self._pending if isinstance(op, Delete))
-        while batch := _batch(deletes):
-            yield from self._calls.write_encoded(self._index, batch)
+        deletes = deque(op for op in self._pending if isinstance(op, Delete))
+        while batch := _batch(deletes, self._batch_bytes):
+            try:
+                yield from self._calls.write_encoded(self._index, batch)
+            except ApiError as error:
+                if self._shrink(error, batch):
+                    continue
+                raise
+            for _ in batch:
+                deletes.popleft()
         self._pending = deque(op for op in self._pending if not isinstance(op, Delete))
 
 
-def _batch(ops: Iterator[Op]) -> list[bytes]:
-    batch, size = [], 0
-    for op in islice(ops, BATCH_OPS):
-        batch.append(encode_op(op))
-        size += len(batch[-1])
-        if size >= BATCH_BYTES:
+def _batch(ops: Iterable[Op], most_bytes: int) -> list[bytes]:
+    """The first ops that fit, or the first alone if it does not."""
+    batch: list[bytes] = []
+    size = 0
+    for encoded in map(encode_op, islice(ops, BATCH_OPS)):
+        size += len(encoded)
+        if batch and size > most_bytes:
             break
+        batch.append(encoded)
     return batch
