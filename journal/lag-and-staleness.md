@@ -112,3 +112,47 @@ The independent check found `clock_lead_ms` too small in 2 of 31,328 stages. Com
 measured its lead and before its batch landed. With all clocks set back 10 s and a batch 12 s late, staleness read 2.4 s.
 The sequencer now adds the time lost since the writer's last watermark arrived. Counting from that watermark's own time needs no
 new state, but after an unmeasured outage the writer would have stayed ten years stale for good.
+
+## Missing documents always count
+
+The first design let a watermark replace `missing_since`, and stopped counting a document after ten minutes. Both hid real lag.
+A token fleet 60 s behind read 160 ms if its clock was 60 s fast, and 900 lost filings read 591 s and then 150 ms. A jump of the
+clocks also fired the timer. Both rules existed so that one lost put would not stop all limited searches for ever. That is a
+decision for a person, so it became `tolerate_missing` and the waiver. The options below were reasoned, not timed.
+
+| Option for the waiver | Verdict |
+| --- | --- |
+| Ids, marked in each shard's table | Not built. It changes the records, their hashes and the shard files. |
+| Ids, kept by the sequencer and sent with each search | Not built. Its cost grows with the ids, and an import without vectors leaves millions. |
+| One time for each index, carried by the barrier | Wrong alone. A delete can make a document missing "since" a put from years before, and the time would cover it unseen. |
+| That time, and the commits at which it was granted | Chosen. Documents with deletes have gaps in a second log too, so a search visits only those among the waived. |
+
+The ten minutes had also bounded the search for closed gaps, which a hold keeps for days. Without it each new view would have
+passed over every second since the oldest hold, so the log remembers which seconds its latest gaps were closed in.
+
+The first round's gaps are read beside the barrier, so they can include a document that was sealed a moment ago. Refusing on them
+alone would have made "seal it" fail as a remedy while an index lags. A refusal therefore asks once more under the barrier's seals,
+which also fetches the id. Only searches with a limit ask in the first round, and for `tolerate_missing` + 1 times, not always 101.
+
+## Clocks that jump ahead
+
+Two of three clocks went 15 minutes ahead for 4 s. Commit times followed and then stood still, and staleness read 929 s until the
+clocks caught up.
+
+| Option | Verdict |
+| --- | --- |
+| Never advance faster than monotonic time | Not built. A slow clock that is set right would never be followed. |
+| Catch up at twice the rate | Not built. An hour's correction would refuse searches for an hour. |
+| Age watermarks by the clocks once they return | Not built. Clocks set back to right and set back to wrong look the same, and the second understates. |
+| Cap by monotonic time, and follow a jump that lasts: 20 s for all clocks, 5 minutes for most | Chosen. A wrong jump that outlasts the wait still freezes commit times, which overstates. |
+
+The leader applies the cap before it proposes, so old ticks replay unchanged. A first version let the ceiling drift by a twentieth,
+which would have let a five-minute jump move it by 15 s.
+
+Remembering the largest lead that a writer has proved was considered again, for writers that send no `clock_lead_ms`. It fails the
+same way as before, and also after the cluster's own clocks were slow.
+
+## A paused gateway
+
+A gateway bounded a commit's age by the last barrier that did not show it. After a 10 s pause that barrier was 10 s old for every
+commit made meanwhile. Such a commit is placed from the next one that the gateway sees arrive, and requests wait up to 400 ms for that.

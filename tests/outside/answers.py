@@ -12,8 +12,6 @@ from model import Model, State, deleted, held
 Verdict = tuple[str, bool, object]
 VECTOR_ERROR = 0.02
 EXACT_BM25_ERROR, FITTED_BM25_ERROR = 1e-4, 1e-3
-# Keeps clear of the ten minutes after which a missing document no longer counts.
-ORPHAN_SECONDS = 300
 CLOCK_SLACK_MS = 3
 
 
@@ -87,16 +85,10 @@ class View:
                 for other in INDEXES
                 if doc in self.states[other]
             ]
-            lacking = [time for time in lacking if self.record["end"] - time < ORPHAN_SECONDS]
             if lacking:
                 yield "staleness.missing_since", stage["missing_since"] is not None, index
                 age = (self.record["start"] - min(lacking)) * 1000
-                if stage["source_time"] is None:
-                    yield (
-                        "staleness.covers_missing",
-                        stage["staleness_ms"] >= age - CLOCK_SLACK_MS,
-                        (index, age),
-                    )
+                yield "staleness.covers_missing", stage["staleness_ms"] >= age - CLOCK_SLACK_MS, (index, age)
         yield from self.missing_beyond_the_pins()
 
     def missing_beyond_the_pins(self) -> Iterator[Verdict]:
@@ -106,7 +98,7 @@ class View:
         times = [
             time
             for (_, doc), time in self.model.first_put.items()
-            if self.record["end"] - ORPHAN_SECONDS < time < self.record["start"]
+            if time < self.record["start"]
             and any(doc not in state for state in unwatched)
             and not deleted(self.may_seal, doc)
         ]

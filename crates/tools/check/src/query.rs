@@ -27,6 +27,8 @@ pub struct Query {
     pub candidates: usize,
     pub same_revision: bool,
     pub exact: bool,
+    #[serde(default)]
+    pub tolerate_missing: usize,
 }
 
 impl Query {
@@ -34,7 +36,7 @@ impl Query {
         let (keyword, dense) = random.pick(&[(true, true), (true, true), (true, false), (false, true)]);
         let word_count = if keyword { 1 + random.below(4) } else { 0 };
         let first_year = random.below(YEARS);
-        Self {
+        let query = Self {
             words: (0..word_count).map(|_| corpus::word(random)).collect(),
             vector: dense.then(|| random.seed()),
             tokens: random.percent(60).then(|| random.seed()),
@@ -47,7 +49,9 @@ impl Query {
             same_revision: random.percent(15),
             // Beside others' documents it would be a heavy load.
             exact: dense && random.percent(if alone { 50 } else { 2 }),
-        }
+            tolerate_missing: 0,
+        };
+        Self { tolerate_missing: if query.limit == 5 { word_count } else { 0 }, ..query }
     }
 
     /// Finds the two gauges.
@@ -90,6 +94,7 @@ impl Query {
             candidates: Some(self.candidates as u64),
             same_revision: self.same_revision,
             exact: self.exact,
+            tolerate_missing: Some(self.tolerate_missing as u64),
             ..SearchRequest::default()
         }
     }

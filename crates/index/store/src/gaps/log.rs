@@ -141,6 +141,12 @@ impl Recent {
         }
     }
 
+    fn prune(&mut self, oldest: &View) {
+        while let Some(run) = self.runs.pop_front_if(|run| run.reach.is_in(oldest)) {
+            self.forgotten = run.reach;
+        }
+    }
+
     /// Includes every second with a gap that is not closed in `view`. `None` if the view is too old to tell, or if
     /// that would take more than `most` steps.
     fn unsettled(&self, view: &View, most: usize) -> Option<BTreeSet<i64>> {
@@ -196,6 +202,7 @@ impl GapLog {
             state.oldest = state.oldest.merge(oldest);
             let view = View { at: state.oldest, seals: state.oldest };
             state.closed.retain(|_, second| second.prune(&view));
+            state.recent.prune(&view);
         }
     }
 

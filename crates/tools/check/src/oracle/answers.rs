@@ -149,7 +149,7 @@ impl Oracle {
         let put = self.judge_shown(*doc, answer.revisions, &answer.fields, at, &window)?.keyword;
         let text = self.header.corpus.text(&put.content.words);
         require!(put.disputed || answer.text == text, OneCommit, "{doc} has the text of another put at {at}");
-        self.judge_stages(&answer.stages, &window)
+        self.judge_stages(&answer.stages, 0, &window)
     }
 
     pub(super) fn judge_missing(&self, index: Index, call: &Call<Vec<MissingDocument>>) -> Verdict {

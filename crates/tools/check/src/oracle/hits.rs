@@ -89,7 +89,7 @@ impl Oracle {
         page.judge_length()?;
         page.judge_absent(&shown)?;
         self.judge_left_out(page, now)?;
-        self.judge_stages(&page.answer.stages, now)
+        self.judge_stages(&page.answer.stages, page.query.tolerate_missing, now)
     }
 
     /// Others' documents might be counted too, so this needs a cluster of its own.

@@ -45,7 +45,13 @@ impl Oracle {
         let at = answer.at();
         let wanted = search.kind.at().unwrap_or(at);
         require!(at == wanted, OneCommit, "a search at {wanted} was answered at {at}");
-        self.stages_envelope(call, &answer.stages, search.session, answer.session)?;
+        self.stages_envelope(
+            call,
+            &answer.stages,
+            search.query.tolerate_missing,
+            search.session,
+            answer.session,
+        )?;
         let stalest = answer.stages.values().map(|stage| stage.staleness_ms).max();
         let oldest = answer.stages.values().map(|stage| stage.commit_time).min();
         require!(
@@ -95,7 +101,7 @@ impl Oracle {
     pub(super) fn document_envelope(&mut self, document: &Document) -> Envelope {
         match &document.call.outcome {
             Ok(answer) => {
-                self.stages_envelope(&document.call, &answer.stages, document.session, answer.session)?;
+                self.stages_envelope(&document.call, &answer.stages, 0, document.session, answer.session)?;
                 Ok(Some(answer.stages.map(|stage| stage.commit)))
             }
             Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(Some(document.session.0)),
@@ -107,6 +113,7 @@ impl Oracle {
         &mut self,
         call: &Call<T>,
         stages: &Stages,
+        tolerated: usize,
         sent: Session,
         returned: Session,
     ) -> Verdict {
@@ -120,7 +127,7 @@ impl Oracle {
             let age = self.least_age_ms(index, commit, call.sent);
             let trail = source_time
                 .into_iter()
-                .chain(missing_since)
+                .chain(missing_since.filter(|_| tolerated == 0))
                 .min()
                 .map_or(0, |time| commit_time.millis_since(time));
             require!(
@@ -153,7 +160,7 @@ impl Oracle {
     }
 
     /// Checks the times from which staleness is worked out.
-    pub(super) fn judge_stages(&self, stages: &Stages, window: &Window) -> Verdict {
+    pub(super) fn judge_stages(&self, stages: &Stages, tolerated: usize, window: &Window) -> Verdict {
         for (index, stage) in stages.iter() {
             let Stage { commit, source_time, missing_since, .. } = *stage;
             if self.header.alone {
@@ -164,6 +171,7 @@ impl Oracle {
                     "{index} commit {commit} has the source time {source_time:?}, but its writers said {expected:?}"
                 );
             }
+            let mut arrivals = Vec::new();
             for (doc, record) in self.model.current() {
                 let state = record.at(index, commit);
                 if state.held.is_some() || state.deleted.is_some() {
@@ -181,7 +189,17 @@ impl Oracle {
                     "{index} commit {commit} lacks {doc}, which another index got by {got}, but missing_since is {:?}",
                     missing_since.map(|since| since.to_string())
                 );
+                arrivals.push(got);
             }
+            arrivals.sort_unstable();
+            let trail = arrivals.get(tolerated).map_or(0, |&got| stage.commit_time.millis_since(got));
+            require!(
+                stage.staleness_ms >= trail,
+                Staleness,
+                "{index} commit {commit} is reported as {} ms stale, but {} documents had been missing for {trail} ms",
+                stage.staleness_ms,
+                tolerated + 1
+            );
         }
         Ok(())
     }
