@@ -11,7 +11,7 @@ use tidemark_core::{
     Commit, CommitStamp, Commits, Index, PerIndex, Timestamp,
     record::{Delete, Put},
 };
-use tidemark_wire::{map::Settings, receipts::ReceiptKey};
+use tidemark_wire::{log::Awaited, map::Settings, receipts::ReceiptKey};
 
 use crate::{
     Archive,
@@ -47,6 +47,8 @@ pub struct Seals {
     pub(crate) commit_offset: u64,
     /// They open the cluster's receipts, also those made after the backup.
     pub(crate) receipt_keys: Vec<ReceiptKey>,
+    /// The indexes' writers when the backup was made. Format 1 does not have them.
+    pub(crate) writers: Option<PerIndex<Awaited>>,
 }
 
 #[derive(Deserialize)]
@@ -59,7 +61,15 @@ struct SealsOfFormat1 {
 
 impl From<SealsOfFormat1> for Seals {
     fn from(SealsOfFormat1 { through, deletes, recent, .. }: SealsOfFormat1) -> Self {
-        Self { through, deletes, recent, rules: None, commit_offset: 0, receipt_keys: Vec::new() }
+        Self {
+            through,
+            deletes,
+            recent,
+            rules: None,
+            commit_offset: 0,
+            receipt_keys: Vec::new(),
+            writers: None,
+        }
     }
 }
 

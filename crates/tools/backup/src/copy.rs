@@ -49,10 +49,10 @@ pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar)
             rules: None,
             commit_offset,
             receipt_keys,
+            writers: Some(cluster.writers().await?),
         },
     };
     backup.copy_rules(cluster).await?;
-    backup.save_writers(cluster).await?;
     backup.save_seals().await?;
     // Another run may have finished here meanwhile, and be followed. Not every store has conditional writes.
     check_unused(&backup.archive).await?;

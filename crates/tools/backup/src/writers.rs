@@ -3,42 +3,33 @@
 use tidemark_core::{Index, PerIndex};
 use tidemark_wire::log::{Awaited, RESTORED_BACKUP};
 
-use crate::{
-    Backup, Cluster,
-    error::{Error, Result},
-};
+use crate::{Backup, Cluster, error::Result};
 
-impl Backup {
-    fn writers_name(&self) -> String {
-        format!("{}/writers", self.manifest.id)
-    }
-
-    pub(crate) async fn save_writers(&self, cluster: &Cluster) -> Result<()> {
+impl Cluster {
+    /// Whom a cluster that is restored from this one must hear from.
+    pub(crate) async fn writers(&self) -> Result<PerIndex<Awaited>> {
         let mut all = PerIndex::from_fn(|_| Awaited::Admin);
         for index in Index::ALL {
-            let status = cluster.sequencer(index).await?;
+            let status = self.sequencer(index).await?;
             let mut names = status.awaited;
             let awaits_nobody = names.is_empty();
             names.extend(status.writers.into_iter().map(|(name, _)| name));
-            // The cluster may itself be a restored one that still waits for an admin.
+            // This cluster may itself be a restored one that still waits for an admin.
             if !(names.remove(RESTORED_BACKUP) && awaits_nobody) {
                 all[index] = Awaited::Writers(names);
             }
         }
-        self.archive.write(&self.writers_name(), &all).await
+        Ok(all)
     }
+}
 
+impl Backup {
     /// Makes each index of `cluster` count as no fresher than this backup, until its writers are back.
     pub(crate) async fn mark_restored(&self, cluster: &Cluster) -> Result<()> {
         let at = self.manifest.at;
-        let all: PerIndex<Awaited> = match self.archive.read(&self.writers_name()).await {
-            // Older backups have no such file.
-            Err(Error::Missing(_)) => at.map(|stamp| match stamp.source_time {
-                Some(_) => Awaited::Admin,
-                None => Awaited::Writers(Default::default()),
-            }),
-            found => found?,
-        };
+        let all = self.seals.writers.clone().unwrap_or_else(|| {
+            at.map(|stamp| stamp.source_time.map_or(Awaited::Writers(Default::default()), |_| Awaited::Admin))
+        });
         for (index, stamp) in at.iter() {
             let through = stamp.source_time.map_or(stamp.time, |source| source.min(stamp.time));
             let mark = async |deadline| {

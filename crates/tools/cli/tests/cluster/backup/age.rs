@@ -9,7 +9,7 @@ use crate::{harness::*, staleness::staleness_command};
 
 async fn send_watermark(gateway: &Gateway, index: &str, writer: &str) {
     let now = gateway.write(index, json!([])).await["commit_time"].take();
-    gateway.try_write(index, json!({"writer": writer, "complete_through": now})).await.unwrap();
+    gateway.try_write(index, json!({"ops": [], "writer": writer, "complete_through": now})).await.unwrap();
 }
 
 #[tokio::test]

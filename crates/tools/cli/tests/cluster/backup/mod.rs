@@ -222,7 +222,10 @@ async fn back_up_under_load_destroy_and_restore(place: &Place, partitions: u16) 
         }
         let held = expected.values().filter(|(held, _)| held.is_some()).count();
         assert_eq!(status.indexes[index].documents, held as u64);
-        assert!(status.indexes[index].writers.is_empty());
+        assert_eq!(
+            Vec::from_iter(status.indexes[index].writers.iter().map(|it| &it.name)),
+            ["restored-backup"]
+        );
     }
 }
 
