@@ -40,6 +40,11 @@ pub(crate) trait Message: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
     const LINK: Link = Link::Control;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Whether it may be too large to cross a thin link by its deadline.
+    fn may_be_long(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +94,6 @@ macro_rules! messages {
 }
 
 messages! {
-    100: AppendEntriesRequest<Types> => Result<Option<LogId>, Rejection>,
     101: Canvass => VoteResponse<Types>,
     102: TransferLeaderRequest<Types> => TransferLeaderResponse<Types>,
     110: RollCall => Holding,
@@ -98,6 +102,15 @@ messages! {
     120: Found => Lineage,
     121: ChangeVoters => (),
     122: Force => (),
+}
+
+impl Message for AppendEntriesRequest<Types> {
+    const METHOD: u16 = 100;
+    type Reply = Result<Option<LogId>, Rejection>;
+
+    fn may_be_long(&self) -> bool {
+        !self.entries.is_empty()
+    }
 }
 
 /// openraft's [`AppendError`], which has no serde form of its own.
@@ -152,6 +165,10 @@ impl Message for SnapshotPart {
     const LINK: Link = Link::Bulk;
     /// Only the last part gets a response.
     type Reply = Option<SnapshotResponse<Types>>;
+
+    fn may_be_long(&self) -> bool {
+        true
+    }
 }
 
 /// Asks what a replica holds. It answers whether or not it has recovered.

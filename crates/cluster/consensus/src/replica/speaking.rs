@@ -51,7 +51,11 @@ impl Replica {
             lineage: self.lineage(),
             message,
         };
-        let response = self.rpc.call(to, &envelope, deadline).await?;
+        let response = if envelope.message.may_be_long() {
+            self.rpc.transfer(to, &envelope, deadline).await?
+        } else {
+            self.rpc.call(to, &envelope, deadline).await?
+        };
         self.claims.learn(response.claims);
         if response.found_rival {
             self.claims.note_rival();
