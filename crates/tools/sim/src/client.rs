@@ -51,7 +51,9 @@ impl tidemark_check::Gateway for Client {
     }
 
     async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, Failure> {
-        self.call(|gateway| async move { gateway.write(index, request).await }).await
+        let response = self.call(|gateway| async move { gateway.write(index, request).await }).await?;
+        self.cluster.note_acknowledged(index, response.commit);
+        Ok(response)
     }
 
     async fn search(&self, request: SearchRequest) -> Result<SearchResponse, Failure> {

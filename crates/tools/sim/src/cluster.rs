@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use tidemark_api::SearchRequest;
+use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::{Env, Testbed};
 use tidemark_gateway::Gateway;
 use tidemark_log::LogNode;
@@ -36,6 +37,8 @@ pub struct Cluster {
     pub operator: Rpc,
     seeds: Mutex<Vec<Address>>,
     machines: Mutex<BTreeMap<Address, Machine>>,
+    /// The newest commits that a client has been told of.
+    acknowledged: Mutex<Commits>,
 }
 
 struct Machine {
@@ -50,6 +53,8 @@ struct Machine {
 pub(crate) struct Process {
     pub env: Env,
     pub gateway: Arc<OnceLock<Gateway>>,
+    /// What had been acknowledged when it started.
+    pub owed: Commits,
     rpc: Rpc,
     log: Arc<OnceLock<LogNode>>,
     membership: Arc<OnceLock<MapClient>>,
@@ -68,6 +73,7 @@ impl Cluster {
             operator,
             seeds: Mutex::new(seeds.clone()),
             machines: Mutex::default(),
+            acknowledged: Mutex::default(),
         });
         let shape = &cluster.shape;
         for (role, count, spare) in [
@@ -113,35 +119,62 @@ impl Cluster {
         }
         let env = self.bed.env(address);
         self.restore_speed(address);
-        let process = Process {
-            rpc: Rpc::new(env.clone()),
-            env: env.clone(),
-            gateway: Arc::default(),
-            log: Arc::default(),
-            membership: Arc::default(),
-        };
+        let process = self.new_process(&env);
         (machine.process, machine.starts) = (Some(process.clone()), machine.starts + 1);
         let (cluster, identity, start) = (self.clone(), machine.identity.clone(), machine.starts);
         env.spawn(async move {
             let address = identity.address.clone();
-            if let Err(error) = cluster.run_node(process, identity).await {
+            if let Err(error) = cluster.run_node(process, identity, &address).await {
                 tracing::warn!(reason = %error, "a node exited");
                 tokio::spawn(cluster.restart_after_exit(address, start));
             }
         });
     }
 
+    /// Starts a second machine with a copy of this one's disk, which advertises this one's address. Returns the
+    /// name by which the testbed knows it.
+    pub fn boot_clone(self: &Arc<Self>, original: &Address) -> Address {
+        let name: Address = format!("clone-of-{original}").into();
+        self.bed.disk(&name).restore(&self.bed.disk(original).snapshot());
+        let (env, identity) = (self.bed.env(&name), self.machines.lock()[original].identity.clone());
+        let (cluster, process, listen) = (self.clone(), self.new_process(&env), name.clone());
+        env.spawn(async move {
+            if let Err(error) = cluster.run_node(process, identity, &listen).await {
+                tracing::warn!(reason = %error, "a clone exited");
+                cluster.bed.kill(&listen);
+            }
+        });
+        name
+    }
+
+    fn new_process(&self, env: &Env) -> Process {
+        Process {
+            rpc: Rpc::new(env.clone()),
+            env: env.clone(),
+            owed: *self.acknowledged.lock(),
+            gateway: Arc::default(),
+            log: Arc::default(),
+            membership: Arc::default(),
+        }
+    }
+
+    pub(crate) fn note_acknowledged(&self, index: Index, commit: Commit) {
+        let newest = &mut self.acknowledged.lock()[index];
+        *newest = commit.max(*newest);
+    }
+
     /// What `tidemark node` does, less the HTTP server.
     async fn run_node(
         &self,
-        Process { env, rpc, gateway, log, membership: joined }: Process,
+        Process { env, rpc, gateway, log, membership: joined, .. }: Process,
         identity: Identity,
+        listen: &Address,
     ) -> Result<()> {
-        let (router, address, role) = (Router::new(), identity.address.clone(), identity.role);
+        let (router, role) = (Router::new(), identity.role);
         let seeds = self.seeds.lock().clone();
         let membership = MapClient::join(env.clone(), rpc.clone(), seeds, identity).await?;
         let _ = joined.set(membership.clone());
-        rpc.listen(&address, router.clone()).await?;
+        rpc.listen(listen, router.clone()).await?;
         match role {
             Role::Log => {
                 let retention = self.shape.raft_retention;
@@ -154,8 +187,17 @@ impl Cluster {
             }
             Role::Gateway => drop(gateway.set(Gateway::start(env, rpc, membership.clone()))),
         }
-        membership.map().await?;
-        pending().await
+        let refused = async {
+            match log.get() {
+                Some(node) => Err(node.refused().await.into()),
+                None => pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            Err(error) = membership.map() => Err(error.into()),
+            refusal = refused => refusal,
+        }
     }
 
     async fn restart_after_exit(self: Arc<Self>, address: Address, start: u64) {

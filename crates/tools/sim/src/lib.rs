@@ -8,6 +8,7 @@ mod cluster;
 mod faults;
 pub mod filings;
 pub mod growth;
+mod holdings;
 mod run;
 mod shape;
 pub mod trace;

@@ -1,6 +1,6 @@
 //! One seed's run: a cluster, load, faults, and then the wait for service to return.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, pin::pin, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::{
     Cluster, DIMENSIONS, Shape,
     faults::Faults,
+    holdings,
     trace::{self, Counts},
     within,
 };
@@ -62,9 +63,19 @@ pub async fn simulate(seed: u64) -> Outcome {
             cluster.until_healthy(RECOVERY_PATIENCE).await?;
             within(RECOVERY_PATIENCE, async || faults.check_zones().await).await
         };
-        if let Err(error) = recovered.await {
+        let mut recovered = pin!(recovered);
+        let outcome = tokio::select! {
+            biased;
+            breach = holdings::watch(&cluster) => {
+                failures.borrow_mut().push(breach);
+                recovered.await
+            }
+            outcome = &mut recovered => outcome,
+        };
+        if let Err(error) = outcome {
             failures.borrow_mut().push(format!("service did not return: {error:#}"));
         }
+        failures.borrow_mut().extend(faults.outages.take());
     };
 
     let clients = cluster.clients();
@@ -89,8 +100,7 @@ pub async fn simulate(seed: u64) -> Outcome {
             .map(|it| format!("{} broken at {:.3} s of load: {}", it.promise, it.at_seconds, it.evidence)),
     );
     // The report's other shortfalls are about refusals, which overlapping faults may rightly cause throughout.
-    // One document whose content no client can know may leave every search with hits unjudged.
-    if report.judged == 0 || (report.hits_judged == 0 && report.unjudged == 0) {
+    if report.hits_judged == 0 {
         failures.push("no hit could be judged".into());
     }
     for (name, count) in [

@@ -8,6 +8,7 @@ mod members;
 mod network;
 mod placement;
 mod processes;
+mod voters;
 
 use std::{
     cell::{Cell, RefCell},
@@ -51,6 +52,10 @@ enum Kind {
     MovedMachine,
     ZoneOutage,
     ThinLink,
+    SlowRecovery,
+    ClonedVoter,
+    DeafLeader,
+    DisksFilledByAnother,
 }
 
 /// Longer than the log is kept, and than a dead node keeps its place.
@@ -69,6 +74,10 @@ pub(crate) struct Faults {
     added: Cell<usize>,
     has_thin_link: Cell<bool>,
     end: Cell<Instant>,
+    /// No two faults of this run overlap.
+    one_at_a_time: Cell<bool>,
+    /// Service that a fault took away though it struck alone, and should not have.
+    pub outages: RefCell<Vec<String>>,
     /// Some runs keep their gateways, whose long memory is a case of its own.
     restarts_gateways: bool,
 }
@@ -95,6 +104,8 @@ impl Faults {
             losses: disks::Losses::default(),
             draining: RefCell::default(),
             added: Cell::default(),
+            one_at_a_time: Cell::default(),
+            outages: RefCell::default(),
             has_thin_link: Cell::default(),
             end: Cell::new(Instant::now()),
         }
@@ -119,7 +130,9 @@ impl Faults {
                 self.long_absence(absence).await;
             }
         };
-        futures::join!(absent, join_all((0..self.draw(1..4)).map(|_| stream())));
+        let streams = self.draw(1..4);
+        self.one_at_a_time.set(streams == 1 && absence.is_none());
+        futures::join!(absent, join_all((0..streams).map(|_| stream())));
         self.finish_drains().await
     }
 
@@ -128,6 +141,10 @@ impl Faults {
             Kind::Blackout => return self.blackout().await,
             Kind::Partition => return self.partition(kind, false).await,
             Kind::OneWayPartition => return self.partition(kind, true).await,
+            Kind::SlowRecovery => return self.recover_slowly().await,
+            Kind::ClonedVoter => return self.clone_voter().await,
+            Kind::DeafLeader => return self.deafen_leader().await,
+            Kind::DisksFilledByAnother => return self.fill_log_disks().await,
             Kind::AddNode => return self.add_node(),
             Kind::SwappedDisks => return self.swap_disks(),
             Kind::MovedMachine => return self.move_machine(),

@@ -106,3 +106,30 @@ async fn a_filling_log_refuses_holds_then_puts_but_not_deletes_and_serves_again_
     cluster.kill(&replicas(&cluster, 0).await.remove(1));
     assert_eq!(count_held(&client, saved.start..saved.end + 1, session).await, saved.count());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_search_with_a_session_is_answered_while_another_program_fills_every_disk() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let search = async |session| {
+        let answer = client.search(SearchRequest { session: Some(session), ..filings::query(0) }).await;
+        assert!(!answer.unwrap().hits.is_empty());
+    };
+    let mut session = Session::default();
+    for number in FIRST_BIG..FIRST_BIG + 50 {
+        session = put_big(&client, number).await.unwrap();
+    }
+    for number in FIRST_BIG..FIRST_BIG + 30 {
+        cluster.all().iter().for_each(|node| cluster.bed.disk(node).fill());
+        search(session).await;
+        session = delete(&client, number).await.unwrap();
+        sleep(seconds(1)).await;
+    }
+
+    // With no reserve either, the log stands still just after a write.
+    session = delete(&client, FIRST_BIG + 30).await.unwrap();
+    cluster.with_role(Role::Log).iter().for_each(|log| cluster.bed.disk(log).set_capacity(0));
+    for _ in 0..30 {
+        search(session).await;
+        sleep(seconds(1)).await;
+    }
+}
