@@ -32,6 +32,7 @@ pub struct Gateway(Arc<Parts>);
 
 struct Parts {
     env: Env,
+    map: MapClient,
     metrics: Arc<Metrics>,
     cluster: OnceLock<Arc<Cluster>>,
     encoder: OnceLock<Arc<dyn QueryEncoder>>,
@@ -42,6 +43,7 @@ impl Gateway {
     pub fn start(env: Env, rpc: Rpc, map: MapClient) -> Self {
         let gateway = Self(Arc::new(Parts {
             env,
+            map: map.clone(),
             metrics: Arc::default(),
             cluster: OnceLock::new(),
             encoder: OnceLock::new(),
@@ -63,10 +65,7 @@ impl Gateway {
 
     pub(crate) fn cluster(&self) -> Result<&Arc<Cluster>, ApiError> {
         self.0.cluster.get().ok_or_else(|| {
-            unavailable(
-                "this gateway has not joined a cluster yet; check that the log nodes are up and that \
-                 `tidemark init` has been run",
-            )
+            unavailable(format!("this gateway has not joined a cluster yet; {}", self.0.map.remedy()))
         })
     }
 
