@@ -129,6 +129,8 @@ pub struct Write {
     pub batch: Option<BatchRef>,
     /// How many of the batch's holders had synced it.
     pub copies: u8,
+    /// The unpacked size of the batch's texts. It only limits how many writes share a commit.
+    pub text_bytes: u64,
     pub deletes: Vec<Delete>,
     pub watermarks: Vec<(String, Timestamp)>,
     /// The seal rules that its puts were tested against.

@@ -196,7 +196,10 @@ impl Sequencer {
 /// An order's size, in units of one delete: about 25 bytes.
 fn weight(order: &Order) -> usize {
     match &order.action {
-        Action::Write(write) => 8 + write.deletes.len() + 4 * write.watermarks.len(),
+        // A shard indexes a commit's texts all at once, in about ten times their size.
+        Action::Write(write) => {
+            8 + write.deletes.len() + 4 * write.watermarks.len() + (write.text_bytes >> 10) as usize
+        }
         Action::ChangeRules(RuleChange::Add { filter, .. }) => {
             64 + filter.0.iter().map(|(_, condition)| condition.values()).sum::<usize>()
         }

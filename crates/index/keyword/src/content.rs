@@ -62,10 +62,19 @@ pub(crate) fn rules_of(stored: &[u8]) -> (Rules, &[u8]) {
     }
 }
 
+/// The size of a put's text once unpacked, which is what indexing it costs. Zero if the content is malformed.
+pub fn text_bytes(content: &[u8]) -> usize {
+    split(content).and_then(|(_, stored)| unpacked_bytes(rules_of(stored).1)).unwrap_or(0)
+}
+
+fn unpacked_bytes(frame: &[u8]) -> Result<usize, Damaged> {
+    let size = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
+    size.filter(|&size| size <= MAX_TEXT_BYTES as u64).map(|size| size as usize).ok_or(MALFORMED)
+}
+
 pub(crate) fn decompress(stored: &[u8]) -> Result<String, Damaged> {
     let (_, frame) = rules_of(stored);
-    let size = zstd::zstd_safe::get_frame_content_size(frame).ok().flatten();
-    let size = size.filter(|&size| size <= MAX_TEXT_BYTES as u64).ok_or(MALFORMED)?;
-    let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, size as usize));
+    let size = unpacked_bytes(frame)?;
+    let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, size));
     text.ok().and_then(|text| String::from_utf8(text).ok()).ok_or(MALFORMED)
 }

@@ -14,7 +14,7 @@ mod tally;
 mod word_key;
 
 pub use binding::Binding;
-pub use content::{encode, encode_under, fields_of};
+pub use content::{encode, encode_under, fields_of, text_bytes};
 pub use search::{Instructions, Ranking, Source, search, search_with};
 pub use segment::KeywordSegment;
 pub use tally::{Change, Tally};

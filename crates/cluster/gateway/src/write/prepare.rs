@@ -129,8 +129,10 @@ impl Target {
     pub fn encode(&self, request: WriteRequest) -> Result<Submission, ApiError> {
         let (puts, deletes): (Vec<_>, Vec<_>) = request.ops.into_iter().partition(|op| op.op == OpKind::Put);
         let contents = self.contents(&puts).map_err(invalid_vector)?;
+        let text_bytes = puts.iter().filter_map(|op| op.text.as_ref()).map(String::len).sum();
         let puts = puts.into_iter().zip(contents);
         Ok(Submission {
+            text_bytes,
             puts: puts
                 .map(|(op, content)| Put {
                     key: DocKey::of(&op.id),

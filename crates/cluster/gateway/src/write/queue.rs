@@ -25,6 +25,8 @@ use crate::{
 const PACE: Duration = Duration::from_millis(10);
 /// Larger submissions save nothing more, and make shards fetch in larger steps.
 const FULL_BYTES: usize = 2 << 20;
+/// The same for their texts once unpacked, which is what a shard must hold. Some texts pack ten thousand to one.
+const FULL_TEXT_BYTES: usize = 16 << 20;
 /// Enough to cover the time until a commit at [`PACE`]. Past it, submissions just grow.
 const MAX_SUBMITTING: usize = 16;
 /// What one queue may hold, counting what is being submitted: two of the largest batches.
@@ -139,12 +141,15 @@ async fn coalesce(
         };
         let turn = submitting.clone().acquire_owned().await;
         let mut bytes = first.room.num_permits();
+        let mut text_bytes = first.submission.text_bytes;
         let mut entries = vec![first];
         while let Ok(entry) = receiver.try_recv() {
             bytes += entry.room.num_permits();
+            text_bytes += entry.submission.text_bytes;
             let (next, first) = (&entry.submission, &entries[0].submission);
             // A batch with a last commit goes alone, so that it fails no neighbour by being late.
             if bytes > FULL_BYTES
+                || text_bytes > FULL_TEXT_BYTES
                 || next.screened != first.screened
                 || next.last_commit.or(first.last_commit).is_some()
             {
@@ -168,6 +173,7 @@ fn join<'a>(
 ) -> Submission {
     entries.map(take).fold(Submission::default(), |mut all, part| {
         all.puts.extend(part.puts);
+        all.text_bytes += part.text_bytes;
         all.deletes.extend(part.deletes);
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);

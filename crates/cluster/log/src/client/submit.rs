@@ -30,6 +30,9 @@ use crate::placement;
 /// ties up; past it, that node fetches the batch itself.
 const LAST_COPY_GRACE: Duration = Duration::from_secs(1);
 
+/// A batch that took all its time to cross a thin link still gets this long to be ordered.
+const LEAST_TIME_TO_ORDER: Duration = Duration::from_secs(1);
+
 /// The nodes that may be working on one batch. When all disks are slow, asking more would only slow them further.
 const MAX_ASKED: usize = placement::COPIES + 2;
 
@@ -37,6 +40,8 @@ const MAX_ASKED: usize = placement::COPIES + 2;
 #[derive(Clone, Debug, Default)]
 pub struct Submission {
     pub puts: Vec<Put>,
+    /// The unpacked size of their texts.
+    pub text_bytes: usize,
     /// Instructions that every partition gets.
     pub directives: Vec<Bytes>,
     pub deletes: Vec<Delete>,
@@ -65,13 +70,15 @@ impl LogClient {
         &self,
         index: Index,
         submission: Submission,
-        deadline: Instant,
+        mut deadline: Instant,
         mut finished: impl FnMut(&'static str),
     ) -> Result<CommitStamp, LogError> {
-        let Submission { puts, directives, deletes, watermarks, leads, screened, last_commit } = submission;
+        let Submission { puts, text_bytes, directives, deletes, watermarks, leads, screened, last_commit } =
+            submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
         let expires = last_commit.map_or(expires, |last| last.min(expires));
-        let mut write = Write { deletes, watermarks, screened, ..Write::default() };
+        let mut write =
+            Write { text_bytes: text_bytes as u64, deletes, watermarks, screened, ..Write::default() };
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;
@@ -84,6 +91,7 @@ impl LogClient {
             let storing = self.store(StoreBatch { index, batch }, id, deadline);
             let (synced, pending) = warn_if_slow("store a batch", index, storing).await?;
             finished("store");
+            deadline = deadline.max(Instant::now() + LEAST_TIME_TO_ORDER);
             write.copies = synced.len() as u8;
             write.batch = Some(BatchRef { id, holders: synced.into_iter().chain(pending).collect(), bytes });
         }
@@ -113,10 +121,12 @@ impl LogClient {
             for node in queue.drain(..to_start.min(queue.len())) {
                 pending.insert(node.clone());
                 let (client, request) = (self.clone(), request.clone());
-                calls.push(async move { (client.call(&node, &request, deadline).await, node) });
+                calls.push(async move { (client.transfer(&node, &request, deadline).await, node) });
             }
             to_start = 0;
-            if full > can_spare || Instant::now() >= deadline {
+            // Past the deadline, only calls whose bytes are still moving go on.
+            let is_late = Instant::now() >= deadline;
+            if full > can_spare || (is_late && synced.len() + pending.len() < needed) {
                 return Err(if full > 0 { LogError::DiskFull } else { LogError::NotSaved(cause) });
             }
             tokio::select! {
@@ -141,7 +151,7 @@ impl LogClient {
                         due = due.min(Instant::now() + RETRY_PAUSE);
                     }
                 }
-                () = sleep_until(due.min(deadline)) => {
+                () = sleep_until(due.min(deadline)), if !is_late => {
                     queue.extend(failed.drain(..));
                     to_start = MAX_ASKED.saturating_sub(pending.len() + synced.len()).min(needed - synced.len());
                     due = Instant::now() + patience;

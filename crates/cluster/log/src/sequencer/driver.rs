@@ -37,7 +37,7 @@ const SHORTEST_GAP: Duration = Duration::from_millis(20);
 /// Half of the 250 ms that an idle index may go without a commit.
 const IDLE_GAP: Duration = Duration::from_millis(125);
 
-/// A tick stops taking orders at about a megabyte.
+/// A tick stops taking orders at about a megabyte, or once their batches hold 40 MB of text.
 const TICK_WEIGHT: usize = 40_000;
 
 /// A group that commits nothing for this long has lost its majority.

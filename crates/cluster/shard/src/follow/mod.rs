@@ -107,22 +107,24 @@ impl Follower<'_> {
     }
 
     async fn apply(&self, fetched: mpsc::Receiver<Step>) -> Ended {
-        let Self { replica, index, .. } = *self;
-        let mut steps = stream::unfold(fetched, move |mut fetched| async move {
-            let step = fetched.recv().await?;
-            while replica.store.unsaved_bytes(index) > upkeep::MAX_UNSAVED_BYTES {
-                sleep(Duration::from_millis(20)).await;
-            }
-            Some((step, fetched))
-        })
-        .boxed();
+        let index = self.index;
+        let mut steps =
+            stream::unfold(fetched, |mut fetched| async move { Some((fetched.recv().await?, fetched)) })
+                .boxed();
         if index == Index::Keyword {
             return self.apply_keyword(steps).await.expect_err("the steps end together").into();
         }
         loop {
             let step = steps.next().await.expect("the steps end together");
+            self.until_there_is_room().await;
             self.run(Lane::Apply(index), move |store| store.apply(index, &step)).await;
             self.note_applied();
+        }
+    }
+
+    async fn until_there_is_room(&self) {
+        while self.replica.store.unsaved_bytes(self.index) > upkeep::MAX_UNSAVED_BYTES {
+            sleep(Duration::from_millis(20)).await;
         }
     }
 

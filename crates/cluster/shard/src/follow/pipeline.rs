@@ -3,12 +3,18 @@
 //! Steps are decided and published in order, and built side by side. One build at a time runs on the index's own
 //! lane, at its guaranteed share of the CPU. Others start only when the replica is well behind and no search is
 //! waiting for a thread. They run at a low priority, so they take just the cores that nothing else wants.
+//!
+//! A build takes about ten times the size of its texts in memory. Their packed size, by which steps are fetched,
+//! says little about that, so steps are cut and admitted here by their unpacked size.
 
-use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use tidemark_core::Index;
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tidemark_core::{Index, record::Changes};
 use tidemark_env::Lane;
 use tidemark_store::{Built, Decided, Store, StoreError};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, Semaphore, mpsc};
 
 use super::{Follower, Step};
 use crate::usage::Work;
@@ -17,22 +23,59 @@ const OWN_LANE: Lane = Lane::Apply(Index::Keyword);
 /// On a busy machine a build at a low priority takes several times as long, and holds up all after it. So a step
 /// that trails the log by less than this, as after a hiccup, waits for its turn.
 const BEHIND_MS: u64 = 250;
+/// The most text in a step of more than one commit. It is more than a fetch of ordinary prose holds.
+const STEP_TEXT_BYTES: usize = 16 << 20;
+/// The most text in all the steps that are in hand. A larger commit goes alone.
+const TEXT_BYTES_IN_HAND: usize = 96 << 20;
+
+fn text_bytes(changes: &Changes) -> usize {
+    changes.puts.iter().map(|put| tidemark_keyword::text_bytes(&put.content)).sum()
+}
+
+/// Cuts a step between its commits, and gives each part's size.
+fn cut(step: Step) -> Vec<(Step, usize)> {
+    let mut parts: Vec<(Step, usize)> = Vec::new();
+    for commit in step {
+        let bytes = text_bytes(&commit.1);
+        match parts.last_mut() {
+            Some((part, total)) if bytes == 0 || *total + bytes <= STEP_TEXT_BYTES => {
+                part.push(commit);
+                *total += bytes;
+            }
+            _ => parts.push((vec![commit], bytes)),
+        }
+    }
+    parts
+}
 
 impl Follower<'_> {
     /// Returns only if the store is damaged.
     pub(super) async fn apply_keyword(&self, steps: BoxStream<'_, Step>) -> Result<(), StoreError> {
+        let room = Semaphore::new(TEXT_BYTES_IN_HAND);
         let (turn, (finished, mut to_publish)) = (Mutex::new(()), mpsc::channel(1));
         let build = async {
-            let decided = steps.then(|step| self.run(OWN_LANE, |store| store.decide_keyword(step))).boxed();
+            let (room, turn) = (&room, &turn);
+            let decide = move |(step, bytes): (Step, usize)| async move {
+                let place = room
+                    .acquire_many(bytes.min(TEXT_BYTES_IN_HAND) as u32)
+                    .await
+                    .expect("it is never closed");
+                self.until_there_is_room().await;
+                Ok((self.run(OWN_LANE, |store| store.decide_keyword(step)).await?, place))
+            };
+            let decided = steps.flat_map(|step| stream::iter(cut(step))).then(decide).boxed();
             let in_hand = 1 + self.shard.env.load(Lane::CatchUp).threads;
-            let mut built = decided.map_ok(|step| self.build(step, &turn)).try_buffered(in_hand).boxed();
+            let build = move |(step, place)| async move {
+                Ok::<_, StoreError>((self.build(step, turn).await?, place))
+            };
+            let mut built = decided.map_ok(build).try_buffered(in_hand).boxed();
             while let Some(step) = built.try_next().await? {
                 let _ = finished.send(step).await;
             }
             Ok(())
         };
         let publish = async {
-            while let Some(step) = to_publish.recv().await {
+            while let Some((step, _place)) = to_publish.recv().await {
                 self.run(OWN_LANE, |store| store.publish_keyword(step)).await?;
                 self.note_applied();
             }

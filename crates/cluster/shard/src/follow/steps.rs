@@ -16,7 +16,7 @@ use tokio::{
 const BEAT_MS: u64 = 80;
 /// Commits smaller than this are a trickle, which is applied at once.
 const STREAM_BYTES: u64 = 16 << 10;
-/// The most of a partition's bytes in a step of more than one commit.
+/// The most of a partition's packed bytes in a step of more than one commit.
 const STEP_BYTES: u64 = 4 << 20;
 const STEP_COMMITS: usize = 2048;
 

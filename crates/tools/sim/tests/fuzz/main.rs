@@ -7,4 +7,5 @@ mod files;
 mod guard;
 mod messages;
 mod mutate;
+mod packed_texts;
 mod requests;

@@ -31,6 +31,15 @@ fn large_batch() -> Vec<Op> {
     (1000..1004).map(put).collect()
 }
 
+async fn delete_thirty_thousand(client: &Client) -> Session {
+    let mut session = Session::default();
+    for first in [10_000, 20_000, 30_000] {
+        let deletes = (first..first + 10_000).map(|number| Op::delete(filings::id(number), Revision(1)));
+        session = client.write(Index::Keyword, Vec::from_iter(deletes).into()).await.unwrap().session;
+    }
+    session
+}
+
 /// Waits until a search covers the session, and requires that in under one and a half times the link's own time.
 async fn assert_readable_in(client: &Client, session: Session, began: Instant, link_time: Duration) {
     let search = async || {
@@ -52,11 +61,7 @@ async fn a_large_batch_reaches_a_shard() {
 async fn a_restarted_shard_gets_the_deletes_that_it_missed() {
     let (cluster, client, shard) = one_partition(1).await;
     cluster.kill(&shard);
-    let mut session = Session::default();
-    for first in [10_000, 20_000, 30_000] {
-        let deletes = (first..first + 10_000).map(|number| Op::delete(filings::id(number), Revision(1)));
-        session = client.write(Index::Keyword, Vec::from_iter(deletes).into()).await.unwrap().session;
-    }
+    let session = delete_thirty_thousand(&client).await;
     cluster.bed.network.set_bandwidth(&shard, Some(MBIT));
     cluster.boot(&shard);
     // A delete takes about 20 bytes.
@@ -88,4 +93,26 @@ async fn a_shard_that_missed_only_idle_commits_catches_up() {
     cluster.bed.network.set_bandwidth(&shard, Some(MBIT / 2));
     cluster.boot(&shard);
     cluster.until_healthy(seconds(10)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_batch_leaves_a_gateway() {
+    let (cluster, client, _) = one_partition(1).await;
+    cluster.bed.network.set_bandwidth(&client.address, Some(4 * MBIT));
+    let began = Instant::now();
+    client.write(Index::Keyword, large_batch().into()).await.unwrap();
+    // It sends three copies.
+    let link_time = seconds(3 * 8 * BATCH_BYTES / (4 * MBIT));
+    assert!(began.elapsed() > link_time / 2 && began.elapsed() < link_time * 3 / 2, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_voter_gets_the_deletes_that_it_missed() {
+    let (cluster, client, _) = one_partition(1).await;
+    let voter = cluster.with_role(Role::Log).remove(0);
+    cluster.kill(&voter);
+    delete_thirty_thousand(&client).await;
+    cluster.bed.network.set_bandwidth(&voter, Some(MBIT));
+    cluster.boot(&voter);
+    cluster.until_healthy(seconds(25)).await.unwrap();
 }

@@ -182,7 +182,7 @@ impl From<Action> for log::Action {
     fn from(action: Action) -> Self {
         match action {
             Action::Write { batch, copies, deletes, watermarks } => {
-                Self::Write(log::Write { screened: None, batch, copies, deletes, watermarks })
+                Self::Write(log::Write { screened: None, text_bytes: 0, batch, copies, deletes, watermarks })
             }
             Action::RemoveWriter(name) => Self::RemoveWriter(name),
             Action::PlaceHold { id, label, at, ttl_ms } => {
