@@ -12,7 +12,8 @@ use tidemark_wire::map::Role;
 use crate::guard::Guard;
 
 const WORDS: usize = 2 << 20;
-/// Indexing keeps 8 bytes for each word in one allocation.
+/// Indexing keeps 8 bytes for each word in one allocation. The limits below leave room for the simulated disk, whose
+/// files are allocations too.
 const BYTES_FOR_A_TEXT: usize = 8 * WORDS;
 
 /// Writes rounds of texts of 4 MiB, each round's all at once, while the only shard is away.
@@ -42,7 +43,7 @@ async fn catch_up(rounds: u64, at_once: u64, most_texts_indexed_together: usize)
 
 #[tokio::test(start_paused = true)]
 async fn a_shard_indexes_a_backlog_of_them_a_few_at_a_time() {
-    catch_up(8, 1, 6).await;
+    catch_up(10, 1, 8).await;
 }
 
 #[tokio::test(start_paused = true)]
