@@ -147,7 +147,10 @@ impl<'a> Restore<'a> {
             puts.iter().map(|put| put.key.partition(self.cluster.settings.partitions)).collect();
         partitions.dedup();
         let rows = puts.len() as u64;
-        let commit = self.submit(index, Submission { puts, ..Submission::default() }).await?;
+        let mut commit = Commit::ZERO;
+        for submission in submissions(index, puts) {
+            commit = self.submit(index, submission).await?;
+        }
         let obstacle = |progress: &Progress| match progress.room {
             Room::DeletesOnly => Some("its disk is nearly full"),
             _ => (progress.applied[index].commit < commit).then_some("it is behind the log"),
@@ -188,6 +191,23 @@ fn check_vectors(backup: &Settings, cluster: &Settings) -> Result<()> {
         return Ok(());
     }
     Err(Error::OtherVectors { backup: describe(backup), cluster: describe(cluster) })
+}
+
+/// Cuts a file's puts by the unpacked size of their texts, since a shard indexes each submission all at once.
+fn submissions(index: Index, puts: Vec<Put>) -> Vec<Submission> {
+    const FULL_TEXT_BYTES: usize = 32 << 20;
+    let mut submissions = vec![Submission::default()];
+    for put in puts {
+        if submissions.last().is_some_and(|last| last.text_bytes >= FULL_TEXT_BYTES) {
+            submissions.push(Submission::default());
+        }
+        let last = submissions.last_mut().expect("there is one from the start");
+        if index == Index::Keyword {
+            last.text_bytes += tidemark_keyword::text_bytes(&put.content);
+        }
+        last.puts.push(put);
+    }
+    submissions
 }
 
 #[cfg(test)]
