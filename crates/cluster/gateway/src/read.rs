@@ -240,7 +240,11 @@ pub fn session_after(session: Commits, index: Index, commit: Commit) -> Session 
 /// About the size of the content as JSON.
 fn content_bytes(content: &Content) -> usize {
     match content {
-        Content::Keyword { text, fields } => text.len() + fields.len(),
+        Content::Keyword { text, fields } => {
+            // JSON writes these in six bytes each.
+            let is_control = |byte: &u8| *byte < b' ' && !b"\x08\t\n\x0c\r".contains(byte);
+            text.len() + 5 * text.bytes().filter(is_control).count() + fields.len()
+        }
         Content::Vectors(vectors) => vectors.len() * vectors.dims() * 12,
     }
 }

@@ -2,6 +2,10 @@
 
 use crate::{Mark, Places, Slot, TermId, spans::Span};
 
+/// The most positions from the end of a word to the next. A rejoined word, a footnote's number and two editions'
+/// page marks may all stand between.
+const MAX_STEP: u32 = 5;
+
 /// The positions in a document that are not simply the next word of its text.
 pub(crate) struct Interruptions {
     asides: Vec<u32>,
@@ -37,23 +41,22 @@ impl Interruptions {
         (earlier + 1..later).all(is_passed)
     }
 
-    /// The most positions from the end of a word to the next word.
-    fn longest_step(&self) -> u32 {
-        /// A rejoined word, a footnote's number and two editions' page marks may all stand between.
-        const MAX_STEP: u32 = 5;
-        if self.asides.is_empty() && self.rejoined.is_empty() { 1 } else { MAX_STEP }
-    }
-
     /// Lengthens each span by a word at one of `positions`, and drops those that no such word follows.
     ///
     /// It passes each list once. The spans are in the order of their last words, and stay so.
     fn extend(&self, spans: &mut Vec<Span>, mut positions: &[u32]) {
-        let longest_step = self.longest_step();
+        if self.asides.is_empty() && self.rejoined.is_empty() {
+            return spans.retain_mut(|span| {
+                span.last += 1;
+                skip_before(&mut positions, span.last);
+                positions.first() == Some(&span.last)
+            });
+        }
         let mut further = Vec::new();
         spans.retain_mut(|span| {
             let last = span.last;
-            positions = &positions[positions.iter().take_while(|&&position| position <= last).count()..];
-            let near = positions.iter().take_while(|&&position| position - last <= longest_step);
+            skip_before(&mut positions, last + 1);
+            let near = positions.iter().take_while(|&&position| position - last <= MAX_STEP);
             let mut next = near
                 .map(|&position| self.cover(position))
                 .filter(|word| word.first > last && self.are_neighbours(last, word.first));
@@ -62,10 +65,8 @@ impl Interruptions {
             further.extend(next.map(|word| Span { last: word.last, ..*span }));
             true
         });
-        if longest_step > 1 {
-            spans.append(&mut further);
-            order_by_ends(spans);
-        }
+        spans.append(&mut further);
+        order_by_ends(spans);
     }
 
     /// Where a run of terms is found: anywhere, or as the continuation of `before`.
@@ -89,6 +90,10 @@ impl Interruptions {
         }
         spans
     }
+}
+
+fn skip_before(positions: &mut &[u32], least: u32) {
+    *positions = &positions[positions.iter().take_while(|&&position| position < least).count()..];
 }
 
 /// Keeps the shortest of the spans that end at one word, so that there are never more spans than words.

@@ -125,6 +125,9 @@ fn a_citation_or_docket_number_alone_is_required_of_every_hit() {
         "CV-08-1234",
         "2:19-bk-12345",
         "No. 5",
+        "No.3:25-cv-00025",
+        "3:25-cv-00025 abc",
+        "Title 42 U.S.C. 1983",
         "#3:25-cv-00025",
     ] {
         let parsed = parse(query);
@@ -145,4 +148,5 @@ fn every_listed_spelling_has_its_verdict() {
 #[test]
 fn what_is_sought_leaves_out_exclusions_and_other_spellings() {
     assert_eq!(parse("\"Harlow & Venn\" 合同 -patent").sought(), "harlow venn 合同");
+    assert_eq!(parse("\"18 U.S.C. § 924(c)\"").sought(), "18 usc 924 c");
 }

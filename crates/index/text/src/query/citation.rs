@@ -26,7 +26,7 @@ const CASE_TYPES: &[&str] =
 /// Words that introduce a citation or a docket number.
 const LEADS: &[&str] = &[
     "action", "case", "civ", "civil", "crim", "criminal", "dkt", "docket", "no", "nos", "number", "rule",
-    "sec", "section", "see",
+    "sec", "section", "see", "title",
 ];
 pub(super) const SECTION_WORDS: &[&str] = &["sec", "secs", "section", "sections"];
 /// The longest names, such as `U.S. Code Cong. & Admin. News`, have about this many words.
@@ -54,7 +54,9 @@ pub(super) fn find(words: &[Written<'_>]) -> Option<Citation> {
 /// Whether a word may go with a citation. `cited` is the kind of the last one before it.
 pub(super) fn goes_with(cited: Option<Kind>, word: &Written<'_>) -> bool {
     let is_initials = word.text.len() <= 4
-        && (word.is_attached() || word.raw.bytes().all(|byte| byte.is_ascii_uppercase()));
+        && (word.text.len() <= 3
+            || word.is_attached()
+            || word.raw.bytes().all(|byte| byte.is_ascii_uppercase()));
     let is_detail =
         word.starts_with_digit() || is_abbreviation(word.raw) || word.is_one_of(&["at", "cir", "et", "seq"]);
     word.is_one_of(LEADS)
@@ -74,6 +76,36 @@ pub(super) fn split_docket(word: &str) -> Option<[&str; 3]> {
     let (kind, number) = rest.split_at(rest.find(is_digit)?);
     (!year.is_empty() && CASE_TYPES.contains(&kind) && number.chars().all(is_digit))
         .then_some([year, kind, number])
+}
+
+/// Makes a word of the initials that are written against a docket's number, as in `25-cv-00025ABC`.
+pub(super) fn part_initials(words: &mut Vec<Written<'_>>) {
+    for at in (2..words.len()).rev() {
+        let word = &words[at];
+        let digits = word.raw.bytes().take_while(u8::is_ascii_digit).count();
+        let (number, initials) = word.raw.split_at(digits);
+        let are_initials =
+            (2..=4).contains(&initials.len()) && initials.bytes().all(|byte| byte.is_ascii_alphabetic());
+        if digits > 0
+            && are_initials
+            && !word.root
+            && words[at - 2].is_number()
+            && words[at - 1].is_one_of(CASE_TYPES)
+        {
+            let (start, end) = (word.place.start, word.place.end);
+            let parts = [
+                Written { text: number.to_owned(), raw: number, place: start..start + digits, ..*word },
+                Written {
+                    text: initials.to_ascii_lowercase(),
+                    raw: initials,
+                    gap: "-",
+                    place: start + digits..end,
+                    ..*word
+                },
+            ];
+            words.splice(at..=at, parts);
+        }
+    }
 }
 
 /// The end of the number that begins at `start`, with all that is attached to it, as in `2000e-2(a)`.

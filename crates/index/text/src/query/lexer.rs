@@ -149,7 +149,8 @@ impl<'a> Lexer<'a> {
 
     /// Makes tokens of the unquoted words before `end`: one for each citation, and one wherever a space parts the rest.
     fn flush(&mut self, end: usize) -> Result<(), QueryError> {
-        let words = self.words(self.pending..end)?;
+        let mut words = self.words(self.pending..end)?;
+        citation::part_initials(&mut words);
         let mut rest = &words[..];
         while let Some(first) = rest.first() {
             let (length, role) = match citation::find(rest) {
@@ -158,7 +159,10 @@ impl<'a> Lexer<'a> {
                     (found.length, Role::Citation)
                 }
                 None => {
-                    let length = 1 + rest[1..].iter().take_while(|word| word.is_attached()).count();
+                    let attached = rest[1..].iter().take_while(|word| word.is_attached()).count();
+                    // `No.08-1234` is read as if it had its space.
+                    let is_lead = first.is_one_of(&["no", "nos"]) && citation::find(&rest[1..]).is_some();
+                    let length = if is_lead { 1 } else { 1 + attached };
                     let is_incidental =
                         rest[..length].iter().all(|word| citation::goes_with(self.cited, word));
                     (length, if is_incidental { Role::Incidental } else { Role::Words })
@@ -166,7 +170,13 @@ impl<'a> Lexer<'a> {
             };
             let (unit, after) = rest.split_at(length);
             let is_group = role == Role::Citation || unit.iter().any(Written::is_unspaced);
-            let phrase = spelling::phrase(self.text, unit, is_group, &mut self.terms);
+            let mut phrase = spelling::phrase(self.text, unit, is_group, &mut self.terms);
+            if let Some(initials) = after
+                .first()
+                .filter(|next| role == Role::Citation && next.place.start == unit[length - 1].place.end)
+            {
+                phrase.allow_ending(&format!("{}{}", unit[length - 1].text, initials.text), &mut self.terms);
+            }
             self.tokens.push((first.place.start, Token::Bare(phrase, role)));
             rest = after;
         }

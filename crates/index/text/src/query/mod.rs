@@ -112,7 +112,7 @@ impl Query {
         }
     }
 
-    /// The terms, in the order of their first use. They are distinct, except that each group has its own.
+    /// The terms, in the order of their first use. Groups and other spellings have terms of their own.
     pub fn terms(&self) -> &[Term] {
         &self.terms
     }

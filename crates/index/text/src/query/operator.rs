@@ -144,7 +144,7 @@ fn prefix(context: Context<'_>) -> Result<Option<(Token, usize)>, Problem> {
         rest.starts_with(|first: char| first.is_ascii_digit() || first == '§') && !rest.ends_with('-');
     let follows_operator = || rest.is_empty() && matches!(context.previous(), "AND" | "OR" | "&" | "&&");
     let token = match sign {
-        '-' | '−' | '!' if is_operand => Token::Not,
+        '-' | '−' | '‐' | '‑' | '!' if is_operand => Token::Not,
         '%' if is_operand => Token::ButNot,
         '&' if is_operand || is_number => Token::And,
         '+' if context.after.starts_with('(') && rest.is_empty() => return Err(Problem::Plus),
@@ -191,7 +191,7 @@ fn foreign(context: Context<'_>) -> Option<Problem> {
     if is_connector {
         return Some(Problem::UnknownConnector);
     }
-    if matches!(chunk, "XOR" | "ANDNOT" | "BUTNOT" | "AND_NOT" | "BUT_NOT")
+    if matches!(chunk, "XOR" | "&!" | "&&!" | "ANDNOT" | "BUTNOT" | "AND_NOT" | "BUT_NOT")
         || (has_word && (chunk.contains('|') || chunk.contains("&&") || chunk.ends_with('&')))
         || (!name.is_empty()
             && rest.starts_with('%')

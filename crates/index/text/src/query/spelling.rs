@@ -59,6 +59,19 @@ pub(super) struct Phrase {
     pub scoring: Vec<TermId>,
 }
 
+impl Phrase {
+    /// Lets the last word of a docket number, which is the newest group, also be `word`.
+    pub fn allow_ending(&mut self, word: &str, terms: &mut Terms) {
+        let Pattern::Spelled(slots) = &mut self.pattern else { return };
+        let (Some(slot), Some(group)) = (slots.last_mut(), terms.groups.len().checked_sub(1)) else { return };
+        let mut spelling = slot.spellings[0].clone();
+        spelling.pop();
+        spelling.push(terms.variant_id(word, Some(group)));
+        slot.spellings.push(spelling);
+        terms.groups[group] = self.pattern.clone();
+    }
+}
+
 /// Other ways to write the first `length` words, each with spaces between its own words.
 #[derive(Default)]
 struct Variants {
@@ -184,10 +197,13 @@ impl Builder<'_> {
 
     fn push(&mut self, words: &[Written<'_>], variants: &Variants) {
         let mut spellings = vec![self.written(words)];
+        let written = Vec::from_iter(words.iter().map(|word| word.text.as_str()).zip(spellings[0].clone()));
+        let mut id_of = |word: &str| match written.iter().find(|(text, _)| *text == word) {
+            Some(&(_, id)) => id,
+            None => self.terms.variant_id(word, self.group),
+        };
         for spelling in &variants.spellings {
-            let ids = Vec::from_iter(
-                spelling.split_whitespace().map(|word| self.terms.id(word, false, self.group)),
-            );
+            let ids = Vec::from_iter(spelling.split_whitespace().map(&mut id_of));
             if !spellings.contains(&ids) {
                 spellings.push(ids);
             }

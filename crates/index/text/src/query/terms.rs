@@ -52,6 +52,7 @@ pub(super) struct Terms {
     pub list: Vec<Term>,
     pub groups: Vec<Pattern>,
     ids: HashMap<(String, bool, Option<usize>), TermId>,
+    variant_ids: HashMap<(String, Option<usize>), TermId>,
     roots: HashSet<String>,
     written: usize,
 }
@@ -86,6 +87,14 @@ impl Terms {
         }
         self.roots.insert(text.to_owned());
         if self.roots.len() > MAX_ROOTS { Err(Problem::TooManyRoots) } else { Ok(()) }
+    }
+
+    /// A word of another spelling. It is kept apart from the written terms, whose order decides a score's last bit.
+    pub fn variant_id(&mut self, text: &str, group: Option<usize>) -> TermId {
+        *self.variant_ids.entry((text.to_owned(), group)).or_insert_with(|| {
+            self.list.push(Term { text: text.to_owned(), root: false, repeats: 0, group });
+            self.list.len() - 1
+        })
     }
 
     pub fn id(&mut self, text: &str, root: bool, group: Option<usize>) -> TermId {

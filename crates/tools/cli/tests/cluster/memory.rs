@@ -50,3 +50,16 @@ async fn a_rush_for_long_pages_of_large_fields_does_not_fill_the_shards() {
     let peak = cluster.peak_bytes("shard-1");
     assert!(peak < SEARCHERS * HITS * FIELD_BYTES / 2, "{peak}");
 }
+
+#[tokio::test]
+async fn control_characters_count_toward_a_reads_limit_as_json_writes_them() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&[Filing { text: "\u{1}".repeat(2 << 20), ..Filing::ranked(0) }]).await;
+    let read = async |copies| {
+        cluster
+            .post("/v1/indexes/keyword/read", json!({"ids": vec![name(0); copies], "session": session}))
+            .await
+    };
+    assert_eq!(read(1).await.unwrap()["documents"][0]["text"].as_str().unwrap().len(), 2 << 20);
+    read(12).await.map(|_| ()).unwrap_err().assert(413, "too_large", "read fewer at a time");
+}
