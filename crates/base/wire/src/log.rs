@@ -274,11 +274,11 @@ pub struct CopiesStatus {
     pub under_replicated: u64,
 }
 
-/// Asks a log node whether it takes part in all its Raft groups at this moment.
+/// Asks a log node whether, at this moment, it has its batches and takes part in all its Raft groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct IsVoting;
+pub struct IsReady;
 
-impl Call for IsVoting {
+impl Call for IsReady {
     const METHOD: u16 = 307;
     type Reply = bool;
 }

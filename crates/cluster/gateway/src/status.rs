@@ -15,7 +15,7 @@ use tidemark_map::AdminError;
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Address,
-    log::{CopiesStatus, IsVoting, SequencerStatus},
+    log::{CopiesStatus, IsReady, SequencerStatus},
     map::{self, Member, NodeAction, Role},
     shard::GetUsage,
 };
@@ -115,7 +115,7 @@ impl Cluster {
         let map = self.map.borrow().clone();
         let logs = map.with_role(Role::Log).filter(|node| node.state != map::NodeState::Down);
         join_all(logs.map(|node| async move {
-            let state = match self.rpc.call(&node.address, &IsVoting, deadline).await {
+            let state = match self.rpc.call(&node.address, &IsReady, deadline).await {
                 Ok(true) => node.state,
                 Ok(false) | Err(CallError::Refused(_)) => map::NodeState::CatchingUp,
                 Err(_) => map::NodeState::Down,

@@ -9,7 +9,7 @@ use tidemark_map::{Keeper, MapClient};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Call, Refusal,
-    log::{FetchBatches, GetCopies, GetHolds, GetRecords, GetSequencer, IsVoting, StoreBatch, Submit},
+    log::{FetchBatches, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit},
     map::{ClusterMap, Report},
     seals::GetRules,
 };
@@ -76,7 +76,7 @@ impl LogNode {
         voter.routes(router);
         // The map can show the state from before a restart for as long as its own group is slow.
         let reporter = map.clone();
-        router.route(move |_: IsVoting, _| std::future::ready(Ok(reporter.is_ready())));
+        router.route(move |_: IsReady, _| std::future::ready(Ok(reporter.is_ready())));
 
         let node = Self { env: env.clone(), map, voter };
         env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }));
