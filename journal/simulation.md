@@ -46,8 +46,8 @@ with rival puts.
 
 - `tidemark check` fails a cluster that answers under one request in 20. Overlapping faults can rightly stop service for a whole
   run, so a seed must instead show every node ready and every gateway answering afterwards, and pass the final audit.
-- A seed once had to have a judged *hit*. One document whose content no client can know made most of a run's searches
-  impossible to judge (1 seed in 5,750), so any judged answer now counts in a run with unjudged ones. The sweep prints the totals.
+- For a time a seed passed with no judged *hit* if any answer was unjudged, because one document whose content no client could know
+  had spoiled a run's searches (1 seed in 5,750). That let a run pass having checked nothing, so such a seed fails again.
 - A gateway that starts after an outage can learn its length only from wall clocks. If most voters' clocks are wrong as well,
   no design can tell, so a run has one or the other. This limit is real, and the gateway's page states it.
 
