@@ -73,7 +73,9 @@ impl Lane {
         match self {
             Self::Search => cores,
             Self::Heavy | Self::Apply(_) | Self::CatchUp => cores.div_ceil(2),
-            Self::Compact(_) | Self::Background => cores.div_ceil(4),
+            Self::Compact(_) => cores.div_ceil(4),
+            // Training a codebook must not hold up the settling of strays.
+            Self::Background => cores.div_ceil(4).max(2),
             // These mostly wait for the disk. Raft has four groups, and a thread to spare for each.
             Self::Io(_) | Self::Raft => 8,
         }

@@ -70,7 +70,6 @@ calls! {
     420 Control: GetProgress => Progress;
     421 Bulk: GetCodebook => Option<Bytes>;
     422 Control: GetUsage => Usage;
-    427 Control: GetCodebookVersion => u32;
 }
 
 /// Answers at once or, given `beyond`, as soon as any index is applied past it or the deadline nears.
@@ -86,10 +85,6 @@ pub struct GetCodebook {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetUsage;
-
-/// The newest version of codebook that the shard can follow. One that lacks this call follows only the first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetCodebookVersion;
 
 /// A shard's running totals since it started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

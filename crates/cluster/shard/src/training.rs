@@ -4,14 +4,13 @@
 //! decides goes through the log as a directive. Shards ignore directives that don't fit their state, so it
 //! does no harm if two replicas both think that the job is theirs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use futures::future::join_all;
 use tidemark_core::Index;
 use tidemark_env::Lane;
 use tidemark_log::Submission;
-use tidemark_vector::{CodebookVersion, Corpus, Trainer};
-use tidemark_wire::{Address, map::Role, shard::GetCodebookVersion};
+use tidemark_store::Store;
+use tidemark_vector::{Directive, Settler, Trainer};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -24,27 +23,35 @@ use crate::{
 const PAUSE: Duration = Duration::from_secs(1);
 const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 
+/// Strays are settled beside the trainer, as they would pile up during a long training.
 pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
-    let started = Instant::now();
     let dims = usize::from(shard.map().settings.dense_dims);
-    let mut trainer = Trainer::new(dims, shard.env.random());
-    let mut upgraded = BTreeSet::new();
+    let (mut trainer, mut settler) =
+        (Trainer::new(dims, shard.env.random()), Settler::new(dims, shard.env.random()));
+    tokio::select! {
+        biased;
+        ended = direct(shard, replica, move |store, now, stop| trainer.step(store, now, stop)) => ended,
+        ended = direct(shard, replica, move |store, _, stop| settler.step(store, stop)) => ended,
+    }
+}
+
+/// Steps a policy while this replica has the job, and commits its directives.
+async fn direct(
+    shard: &Shard,
+    replica: &Replica,
+    mut policy: impl FnMut(&Store, Duration, &dyn Fn() -> bool) -> Option<Directive> + Send + 'static,
+) -> Ended {
+    let started = Instant::now();
     loop {
         if replica.partition != 0 || shard.ready_replicas(0).first() != Some(&shard.address) {
             sleep(PAUSE).await;
             continue;
         }
-        let (assignment, codebooks) = replica.store.assignment();
-        if assignment.moved().is_none() {
-            let in_use = codebooks.get(&assignment.newest()).map(|codebook| codebook.version());
-            let is_safe = in_use == Some(CodebookVersion::NEWEST) || all_upgraded(shard, &mut upgraded).await;
-            trainer.set_version(if is_safe { CodebookVersion::NEWEST } else { CodebookVersion::WholeCells });
-        }
         let guard = StopOnDrop::default();
         let (store, stop, now) = (replica.store.clone(), guard.flag(), started.elapsed());
-        let step = move || (trainer.step(&*store, now, &|| stop.is_set()), trainer);
+        let step = move || (policy(&store, now, &|| stop.is_set()), policy);
         let directive;
-        (directive, trainer) = shard.meter.run(Lane::Background, Work::Train, step).await;
+        (directive, policy) = shard.meter.run(Lane::Background, Work::Train, step).await;
         if let Err(error) = replica.store.ensure_sound() {
             return error.into();
         }
@@ -67,18 +74,4 @@ pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
             }
         }
     }
-}
-
-/// Whether every shard in the map, even one that is down, has said that it can follow the newest codebooks.
-/// The first release ignores a codebook that it cannot read, and would then answer unlike its peers.
-async fn all_upgraded(shard: &Shard, upgraded: &mut BTreeSet<Address>) -> bool {
-    let (map, deadline) = (shard.map(), Instant::now() + PAUSE);
-    let shards = || map.with_role(Role::Shard).map(|member| &member.address);
-    let asked = shards().filter(|&address| !upgraded.contains(address)).map(async |address| {
-        let version = shard.rpc.call(address, &GetCodebookVersion, deadline).await;
-        version.is_ok_and(|version| version >= CodebookVersion::NEWEST as u32).then(|| address.clone())
-    });
-    let answers = join_all(asked.collect::<Vec<_>>()).await;
-    upgraded.extend(answers.into_iter().flatten());
-    shards().all(|address| upgraded.contains(address))
 }

@@ -31,7 +31,7 @@ impl Assignments {
         let mut assignment = self.at(commit);
         let mut moves = Vec::new();
         for directive in directives {
-            match assignment.apply(directive, dims) {
+            match assignment.apply(directive, &self.codebooks, dims) {
                 Effect::Ignored | Effect::Tuned => {}
                 Effect::Installed(codebook) => drop(self.codebooks.insert(codebook.generation(), codebook)),
                 Effect::Moved(moved) => moves.push(moved),

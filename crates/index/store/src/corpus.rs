@@ -5,9 +5,12 @@
 use std::cmp::Reverse;
 
 use tidemark_core::SlotRange;
-use tidemark_vector::{Assignment, Codebooks, Corpus, Sample};
+use tidemark_vector::{Assignment, Codebooks, Corpus, DenseSegment, Sample};
 
 use crate::Store;
+
+/// Rows shown to an audit at a time: about a millisecond of its work.
+const VISITED_ROWS: usize = 4096;
 
 impl Corpus for Store {
     fn assignment(&self) -> (Assignment, Codebooks) {
@@ -29,6 +32,30 @@ impl Corpus for Store {
 
     fn newest(&self, rows: usize, into: &mut Sample) {
         tidemark_segment::checked(|| self.sample_newest(rows, into));
+    }
+
+    fn strays(&self, rows: usize, into: &mut Sample) -> usize {
+        let snapshot = self.dense.snapshot();
+        let strays = snapshot.segments.iter().flat_map(|segment| {
+            let live = segment.visible_among(segment.format.strays(), snapshot.applied.commit);
+            live.map(move |row| (&segment.format, row))
+        });
+        let count = strays.clone().count();
+        if rows > 0 {
+            let sampled = strays.step_by(count.div_ceil(rows).max(1));
+            tidemark_segment::checked(|| sampled.for_each(|(segment, row)| into.push(segment, row)));
+        }
+        count
+    }
+
+    fn visit(&self, visit: &mut dyn FnMut(&DenseSegment, &[u32]) -> bool) {
+        let snapshot = self.dense.snapshot();
+        tidemark_segment::checked(|| {
+            snapshot.segments.iter().all(|segment| {
+                let live: Vec<u32> = segment.visible_rows(snapshot.applied.commit).collect();
+                live.chunks(VISITED_ROWS).all(|rows| visit(&segment.format, rows))
+            })
+        });
     }
 }
 

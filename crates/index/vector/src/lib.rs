@@ -19,7 +19,7 @@ pub use cells::{
 pub use dense::{DenseCollector, DenseSearch, DenseSegment, Matching, Subset, encode_dense};
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};
-pub use train::{Corpus, Sample, Trainer, train};
+pub use train::{Corpus, Sample, Settler, Trainer, train};
 
 /// Reads bytes in place as a slice of little-endian entries.
 fn entries<T: zerocopy::FromBytes + zerocopy::Immutable + zerocopy::Unaligned>(bytes: &[u8]) -> &[T] {

@@ -9,11 +9,10 @@ pub(crate) use scheduling::{Scheduler, StopOnDrop};
 use tidemark_core::SlotRange;
 use tidemark_env::Lane;
 use tidemark_rpc::Router;
-use tidemark_vector::CodebookVersion;
 use tidemark_wire::{
     Call, Refusal,
     replica::{LendFiles, ReadLentFile, RelayChanges, RelayRecords, ReturnFiles},
-    shard::{GetCodebook, GetCodebookVersion, GetProgress, GetUsage, Progress},
+    shard::{GetCodebook, GetProgress, GetUsage, Progress},
 };
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -26,7 +25,6 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     reads::add_routes(router, shard);
     route(router, shard, progress);
     route(router, shard, async |shard, _: GetUsage, _| Ok(shard.meter.usage()));
-    route(router, shard, async |_, _: GetCodebookVersion, _| Ok(CodebookVersion::NEWEST as u32));
     route(router, shard, async |shard, request: GetCodebook, _| {
         Ok(shard.open_replica()?.store.codebook(request.generation))
     });

@@ -9,6 +9,7 @@ mod write;
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
@@ -222,6 +223,11 @@ impl<F> Segment<F> {
                 .for_each(|row| visible.remove(row as usize));
         }
         visible
+    }
+
+    /// Those of a few rows that the index holds at `commit`.
+    pub fn visible_among(&self, rows: Range<u32>, commit: Commit) -> impl Iterator<Item = u32> + Clone {
+        rows.filter(move |&row| self.is_visible(row, commit))
     }
 
     pub fn visible_rows(&self, commit: Commit) -> impl Iterator<Item = u32> + use<F> {

@@ -53,7 +53,11 @@ impl Store {
         if !directives.is_empty() {
             let moves =
                 Arc::make_mut(&mut assignments).follow(first, directives, self.config.shape.dense_dims);
-            moved = rows_to_move(&snapshot, &self.documents.table, &moves);
+            for step in &moves {
+                let mut puts = rows_to_move(&snapshot, &self.documents.table, step);
+                file(&assignments, first, Some(step), &mut puts);
+                moved.extend(puts.into_iter().filter(|put| step.changes(&put.content)));
+            }
         }
         drop(snapshot);
 
@@ -61,8 +65,9 @@ impl Store {
             .iter()
             .map(|(_, changes)| {
                 let mut puts = std::mem::take(&mut moved);
+                let first_new = puts.len();
                 puts.extend_from_slice(&changes.puts);
-                file(&assignments, first, &mut puts);
+                file(&assignments, first, None, &mut puts[first_new..]);
                 puts
             })
             .collect();
@@ -76,11 +81,11 @@ fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
 }
 
 /// A row moves by being put again. That comes before its commit's own puts and loses to its deletes.
-fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moves: &[Moved]) -> Vec<Put> {
+fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moved: &Moved) -> Vec<Put> {
     let mut puts = Vec::new();
-    for segment in snapshot.segments.iter().filter(|_| !moves.is_empty()) {
-        let rows = segment.visible_rows(snapshot.applied.commit);
-        let moving = rows.filter(|&row| moves.iter().any(|moved| moved.contains(segment.catalog.key(row))));
+    for segment in snapshot.segments.iter() {
+        let rows = moved.rows(&segment.format).filter(|&row| moved.contains(segment.catalog.key(row)));
+        let moving = rows.filter(|&row| segment.is_visible(row, snapshot.applied.commit));
         puts.extend(moving.map(|row| {
             segment.put(row, table, snapshot.applied.commit).expect("the newest commit is readable")
         }));
@@ -89,9 +94,9 @@ fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moves: &[Moved
 }
 
 /// Gives each put the cell that it has under the commit's codebooks.
-fn file(assignments: &Assignments, commit: Commit, puts: &mut [Put]) {
+fn file(assignments: &Assignments, commit: Commit, moved: Option<&Moved>, puts: &mut [Put]) {
     let mut contents: Vec<_> =
         puts.iter_mut().map(|put| (put.key, std::mem::take(&mut put.content))).collect();
-    assignments.at(commit).file(&assignments.codebooks, &mut contents);
+    assignments.at(commit).file(&assignments.codebooks, moved, &mut contents);
     puts.iter_mut().zip(contents).for_each(|(put, (_, content))| put.content = content);
 }

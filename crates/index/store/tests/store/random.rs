@@ -142,11 +142,19 @@ impl World {
                 generation: assignment.newest(),
                 below: moved + self.random.random_range(0..200),
             })
+        } else if assignment.newest() != Generation(0) && self.random.random_bool(0.4) {
+            let generation = assignment.newest();
+            let centroids =
+                (0..16 * DENSE_DIMS.next_multiple_of(16)).map(|_| self.random.random_range(0..100));
+            let add =
+                Directive::AddCells { generation, centroids: centroids.collect(), lengths: vec![1.0; 16] };
+            self.history.directives.push(add.encode());
+            Some(Directive::Settle { generation, shares: 0..200, least_fit: self.random.random() })
         } else {
             let mut sample = Sample::new(DENSE_DIMS);
             self.reference.sample(100, &mut sample);
             tidemark_vector::train(
-                Generation(assignment.newest().0 + 1),
+                assignment.newest().retrained(),
                 &sample,
                 16,
                 self.random.random(),

@@ -20,8 +20,13 @@ fn later_seals_displace_no_dense_candidate() {
     let mut sample = Sample::new(DENSE_DIMS);
     store.sample(3000, &mut sample);
     let install = tidemark_vector::train(Generation(1), &sample, 256, 1, &|| false).unwrap();
-    history.directives =
-        vec![install.encode(), Directive::Move { generation: Generation(1), below: 256 }.encode()];
+    let generation = Generation(1);
+    let directives = [
+        install,
+        Directive::Tolerate { generation, tolerance: 0.17 },
+        Directive::Move { generation, below: 256 },
+    ];
+    history.directives = directives.iter().map(Directive::encode).collect();
     history.commit_to_all([]);
     history.feed(&store);
 

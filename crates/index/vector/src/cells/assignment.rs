@@ -1,53 +1,21 @@
-//! Which codebook each document is filed under, and the directives that change that.
+//! Which codebook each document is filed under, and how directives change that.
 //!
-//! Directives travel in the dense index's commits, so every replica of every partition takes the same steps
-//! at the same commits. One that does not fit the state is ignored: they may be lost, repeated or raced.
-//! One from a newer program is refused instead, since the replicas that can read it will follow it.
+//! Under a version 3 codebook, a row that fits its cell badly is a **stray**. It has no cell, and every search scans
+//! it. So vectors unlike those that the codebook saw are found from their first commit on, however few they are.
+//! Once strays are many, they get cells of their own, or settle in the nearest.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_core::DocKey;
 use tidemark_segment::Damaged;
 
-use super::{Codebook, Codebooks, Generation, Reach};
-use crate::dense::{Place, Row, Sketcher};
-
-/// An instruction to every partition.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Directive {
-    /// Starts the next generation, unless documents are still moving to the last.
-    Install { codebook: Bytes, reach: Reach },
-    /// Moves to the newest generation the documents whose last key byte is below `below`.
-    Move { generation: Generation, below: u16 },
-    /// Changes how far searches probe the newest generation.
-    Tune { generation: Generation, reach: Reach },
-}
-
-/// Leads every directive with its format's version.
-#[derive(Serialize, Deserialize)]
-enum Versioned {
-    First(Directive),
-}
-
-impl Directive {
-    pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(&Versioned::First(self.clone())).expect("a directive is plain data").into()
-    }
-}
-
-impl fmt::Display for Directive {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Install { codebook, .. } => write!(f, "install a codebook of {} bytes", codebook.len()),
-            Self::Move { generation, below } => {
-                write!(f, "move {below}/256 of the rows to codebook {}", generation.0)
-            }
-            Self::Tune { generation, .. } => write!(f, "change how far codebook {} is probed", generation.0),
-        }
-    }
-}
+use super::{Codebook, Codebooks, Directive, Generation, Reach};
+use crate::{
+    DenseSegment,
+    dense::{Place, Row, Sketcher},
+};
 
 /// What a directive did, and so what the store must do in the same commit.
 #[derive(Clone, Debug)]
@@ -62,13 +30,28 @@ pub enum Effect {
     Unreadable(u32),
 }
 
-/// The documents of one step of a move.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Moved(Range<u16>);
+/// The documents of one step of a move, or of settling strays.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Moved {
+    shares: Range<u16>,
+    /// If only strays move: how well they must fit a cell.
+    settling_fit: Option<f32>,
+}
 
 impl Moved {
+    /// The rows that may move.
+    pub fn rows(&self, segment: &DenseSegment) -> Range<u32> {
+        if self.settling_fit.is_some() { segment.strays() } else { 0..segment.rows() }
+    }
+
+    /// Whether such a row moves.
     pub fn contains(&self, key: DocKey) -> bool {
-        self.0.contains(&share(key))
+        self.shares.contains(&share(key))
+    }
+
+    /// Whether a row that has been filed again is to be put again. A stray that remains one need not be.
+    pub fn changes(&self, content: &[u8]) -> bool {
+        self.settling_fit.is_none() || Row::read(content).is_some_and(|row| row.place() != Place::STRAY)
     }
 }
 
@@ -77,19 +60,36 @@ fn share(key: DocKey) -> u16 {
     key.0[15].into()
 }
 
-/// The generations in use at one commit.
+/// The generations in use at one commit. Manifests keep it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     newest: Generation,
     reach: Reach,
-    moving: Option<Moving>,
+    moving: Moving,
 }
 
-/// Documents whose share is `below` or more are still in the generation before the newest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Moving {
-    below: u16,
-    old_reach: Reach,
+/// Documents whose share is `below` or more are still in the generation that was trained before the newest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Moving {
+    #[default]
+    No,
+    FromTrained {
+        below: u16,
+        old_reach: Reach,
+    },
+    FromAmended {
+        below: u16,
+        old: Generation,
+    },
+}
+
+/// A generation in use.
+#[derive(Clone, Copy)]
+pub(crate) struct InUse {
+    pub generation: Generation,
+    pub reach: Reach,
+    /// The part of the documents that it has, from 0 to 1.
+    pub part: f32,
 }
 
 impl Assignment {
@@ -98,7 +98,7 @@ impl Assignment {
 
     /// Oldest first.
     pub fn generations(&self) -> Vec<Generation> {
-        self.reaches().map(|(generation, _)| generation).collect()
+        self.in_use().map(|used| used.generation).collect()
     }
 
     pub fn newest(&self) -> Generation {
@@ -107,61 +107,113 @@ impl Assignment {
 
     /// How many shares have moved, if a move is under way.
     pub fn moved(&self) -> Option<u16> {
-        self.moving.map(|moving| moving.below)
+        match self.moving {
+            Moving::No => None,
+            Moving::FromTrained { below, .. } | Moving::FromAmended { below, .. } => Some(below),
+        }
     }
 
-    pub fn apply(&mut self, directive: &Bytes, dims: usize) -> Effect {
-        if let Ok(variant @ 1..) = postcard::from_bytes::<u32>(directive) {
-            return Effect::Unreadable(variant.saturating_add(1));
-        }
-        let Ok(Versioned::First(directive)) = postcard::from_bytes(directive) else { return Effect::Ignored };
-        match (directive, self.moving) {
-            (Directive::Install { codebook, reach }, None) => match Codebook::open(codebook) {
-                Ok(codebook) if codebook.generation().0 == self.newest.0 + 1 && codebook.dims() == dims => {
-                    let moving = Some(Moving { below: 0, old_reach: self.reach });
-                    *self = Self { newest: codebook.generation(), reach, moving };
-                    Effect::Installed(Arc::new(codebook))
-                }
-                Err(Damaged::Newer(version)) => Effect::Unreadable(version),
-                _ => Effect::Ignored,
-            },
-            (Directive::Move { generation, below }, Some(moving))
-                if generation == self.newest && below > moving.below =>
-            {
-                self.moving = (below < Self::SHARES).then_some(Moving { below, ..moving });
-                Effect::Moved(Moved(moving.below..below))
+    /// `codebooks` must have the generations in use.
+    pub fn apply(&mut self, directive: &Bytes, codebooks: &Codebooks, dims: usize) -> Effect {
+        let directive = match Directive::decode(directive) {
+            Ok(Some(directive)) => directive,
+            Ok(None) => return Effect::Ignored,
+            Err(version) => return Effect::Unreadable(version),
+        };
+        let is_newest = |generation: Generation| generation.trained() == self.newest.trained();
+        let amendable = codebooks.get(&self.newest).filter(|codebook| codebook.rules().is_some());
+        match (directive, amendable) {
+            (Directive::Install { codebook, reach }, _) if self.moving == Moving::No => {
+                self.install(codebook, reach, dims)
             }
-            (Directive::Tune { generation, reach }, _) if generation == self.newest => {
+            (Directive::Move { generation, below }, _) if is_newest(generation) => self.move_up_to(below),
+            (Directive::Tune { generation, reach }, None) if is_newest(generation) => {
                 self.reach = reach;
                 Effect::Tuned
+            }
+            (Directive::Tolerate { generation, tolerance }, Some(newest)) if is_newest(generation) => {
+                self.amend(newest.tolerating(tolerance))
+            }
+            (Directive::AddCells { generation, centroids, lengths }, Some(newest))
+                if generation == self.newest =>
+            {
+                self.amend(newest.with_cells(&centroids, &lengths))
+            }
+            (Directive::Settle { generation, shares, least_fit }, Some(_)) if is_newest(generation) => {
+                Effect::Moved(Moved { shares, settling_fit: Some(least_fit) })
             }
             _ => Effect::Ignored,
         }
     }
 
+    fn install(&mut self, codebook: Bytes, reach: Reach, dims: usize) -> Effect {
+        match Codebook::open(codebook) {
+            Ok(codebook) if codebook.generation() == self.newest.retrained() && codebook.dims() == dims => {
+                let moving = match self.newest.amendments() {
+                    0 => Moving::FromTrained { below: 0, old_reach: self.reach },
+                    _ => Moving::FromAmended { below: 0, old: self.newest },
+                };
+                *self = Self { newest: codebook.generation(), reach, moving };
+                Effect::Installed(Arc::new(codebook))
+            }
+            Err(Damaged::Newer(version)) => Effect::Unreadable(version),
+            _ => Effect::Ignored,
+        }
+    }
+
+    fn move_up_to(&mut self, end: u16) -> Effect {
+        let (Moving::FromTrained { below, .. } | Moving::FromAmended { below, .. }) = &mut self.moving else {
+            return Effect::Ignored;
+        };
+        if end <= *below {
+            return Effect::Ignored;
+        }
+        let shares = std::mem::replace(below, end)..end;
+        if end >= Self::SHARES {
+            self.moving = Moving::No;
+        }
+        Effect::Moved(Moved { shares, settling_fit: None })
+    }
+
+    fn amend(&mut self, amended: Option<Codebook>) -> Effect {
+        let Some(codebook) = amended else { return Effect::Ignored };
+        self.newest = codebook.generation();
+        Effect::Installed(Arc::new(codebook))
+    }
+
     /// Files each dense content where it belongs at this commit, using the gateway's hint if that fits, and adds
-    /// its sketch.
-    pub fn file(&self, codebooks: &Codebooks, puts: &mut [(DocKey, Bytes)]) {
+    /// its sketch. `moved` is the step that puts them again, if they are not new.
+    pub fn file(&self, codebooks: &Codebooks, moved: Option<&Moved>, puts: &mut [(DocKey, Bytes)]) {
         let mut sketcher = Sketcher::default();
         for generation in self.generations() {
             let codebook = (generation != Generation(0)).then(|| &*codebooks[&generation]);
+            let settling_fit = moved.and_then(|moved| moved.settling_fit);
+            let least_fit = codebook.and_then(Codebook::rules).map(|it| settling_fit.unwrap_or(it.least_fit));
+            let hinted = |row: &Row<'_>| {
+                let has_cell =
+                    |place: &Place| codebook.is_none_or(|it| usize::from(place.cell()) < it.cells());
+                row.place_in(generation.trained()).filter(has_cell)
+            };
             // Building the segment reports malformed contents.
             let own = puts.iter().enumerate().filter(|(_, (key, _))| self.generation_of(*key) == generation);
             let rows: Vec<_> =
                 own.filter_map(|(put, (_, content))| Some((put, Row::read(content)?))).collect();
-            let unplaced = rows.iter().filter(|(_, row)| row.place_in(generation).is_none());
+            let unplaced = rows.iter().filter(|(_, row)| hinted(row).is_none());
             let unplaced: Vec<&[u8]> = unplaced.map(|(_, row)| row.coarse).collect();
             let mut nearest =
                 codebook.into_iter().flat_map(|codebook| codebook.centroids().nearest(&unplaced));
 
             let (mut contents, mut spans) = (Vec::new(), Vec::with_capacity(rows.len()));
             for (put, row) in &rows {
-                let place =
-                    row.place_in(generation).or_else(|| Some(Place::new(generation, nearest.next()?)));
+                let place = hinted(row).or_else(|| Some(Place::new(generation, nearest.next()?)));
                 let (place, start) = (place.expect("every row has a cell"), contents.len());
-                row.refile(place, &mut contents);
+                let is_stray = codebook.zip(least_fit).is_some_and(|(codebook, least_fit)| {
+                    codebook.centroids().cosine(row.coarse, place.cell()) < least_fit
+                });
+                row.refile(if is_stray { Place::STRAY } else { place }, &mut contents);
                 if let Some(codebook) = codebook.filter(|codebook| codebook.has_sketches()) {
-                    sketcher.sketch(row, codebook, place.cell(), &mut contents);
+                    let (centroid, scale) = codebook.centre(place.cell());
+                    sketcher.sketch(row, centroid, if is_stray { 0.0 } else { scale }, &mut contents);
                 }
                 spans.push((*put, start..contents.len()));
             }
@@ -170,16 +222,25 @@ impl Assignment {
         }
     }
 
-    pub(crate) fn reach(&self) -> Reach {
-        self.reach
+    /// Oldest first.
+    pub(crate) fn in_use(&self) -> impl Iterator<Item = InUse> {
+        let part = f32::from(self.moved().unwrap_or(Self::SHARES)) / f32::from(Self::SHARES);
+        let old = self.old().map(|(generation, reach)| InUse { generation, reach, part: 1.0 - part });
+        old.into_iter().chain([InUse { generation: self.newest, reach: self.reach, part }])
     }
 
-    pub(crate) fn reaches(&self) -> impl Iterator<Item = (Generation, Reach)> {
-        let old = self.moving.map(|moving| (Generation(self.newest.0 - 1), moving.old_reach));
-        old.into_iter().chain([(self.newest, self.reach)])
+    fn old(&self) -> Option<(Generation, Reach)> {
+        match self.moving {
+            Moving::No => None,
+            Moving::FromTrained { old_reach, .. } => {
+                Some((Generation(self.newest.trained().0 - 1), old_reach))
+            }
+            Moving::FromAmended { old, .. } => Some((old, Reach::EVERYTHING)),
+        }
     }
 
     fn generation_of(&self, key: DocKey) -> Generation {
-        Generation(self.newest.0 - u32::from(self.moving.is_some_and(|moving| share(key) >= moving.below)))
+        let has_moved = self.moved().is_none_or(|below| share(key) < below);
+        self.old().filter(|_| !has_moved).map_or(self.newest, |(old, _)| old)
     }
 }

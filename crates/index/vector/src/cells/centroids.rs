@@ -46,6 +46,10 @@ impl Centroids {
         &self.rows[usize::from(cell) * self.width..][..self.width]
     }
 
+    pub fn rows(&self) -> &[u8] {
+        &self.rows
+    }
+
     pub fn unit_scales(&self) -> &[f32] {
         &self.unit_scales
     }
@@ -55,6 +59,25 @@ impl Centroids {
         let mut scores = vec![0.0; self.cells()];
         Kernel::best().cell_scores(&RowBatch::new([row.as_bytes()]), &self.quads, scales, &mut scores);
         scores
+    }
+
+    /// Passes on each row's place, and its dot product with each centroid's direction. `take` is compiled for the
+    /// processor if it is marked `#[inline(always)]`.
+    #[inline(always)]
+    pub fn for_each_scores(&self, rows: &[&[u8]], mut take: impl FnMut(usize, &[f32])) {
+        let (kernel, mut scores) = (Kernel::best(), vec![0.0; BATCH_ROWS * self.cells()]);
+        for (first, rows) in (0..).step_by(BATCH_ROWS).zip(rows.chunks(BATCH_ROWS)) {
+            let batch: [_; BATCH_ROWS] = std::array::from_fn(|place| rows[place % rows.len()]);
+            kernel.cell_scores(&RowBatch::new(batch), &self.quads, &self.unit_scales, &mut scores);
+            kernel.run(
+                #[inline(always)]
+                || {
+                    for (place, scores) in scores.chunks(self.cells()).take(rows.len()).enumerate() {
+                        take(first + place, scores);
+                    }
+                },
+            );
+        }
     }
 
     /// The cosine between a row and one centroid.

@@ -3,7 +3,6 @@
 use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidemark_core::limits::MAX_DIMS;
 use tidemark_segment::{Damaged, SectionWriter, Sections};
 use zerocopy::{
@@ -11,7 +10,7 @@ use zerocopy::{
     little_endian::{F32, U32},
 };
 
-use super::{Centroids, Probes, Ruler};
+use super::{Centroids, Generation, Probes, Ruler};
 use crate::{
     Vectors,
     dense::row_width,
@@ -24,12 +23,12 @@ const HEADER: &str = "c.header";
 const CENTROIDS: &str = "c.cells";
 /// For each cell, how far its rows typically reach along its centroid.
 const LENGTHS: &str = "c.length";
+/// From version 3 on.
+const RULES: &str = "c.rules";
+/// A cell has a 16-bit number.
+pub(crate) const MOST_CELLS: usize = u16::MAX as usize / BLOCK_CELLS * BLOCK_CELLS;
 /// A gateway sends at most this many cells with a query. A shard that needs more ranks them itself.
 const HINT_CELLS: usize = 256;
-
-/// Numbers an index's codebooks. Generation 0 has no codebook: its one cell holds every row.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Generation(pub u32);
 
 /// The rules by which a generation's rows are filed and searched. They never change, so old commits answer as before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,10 +37,12 @@ pub enum CodebookVersion {
     WholeCells = 1,
     /// Rows have sketches, and a search skips those whose sketches score badly.
     Sketches = 2,
+    /// A search also stops once its cells no longer yield, rows that fit badly are strays, and cells can be added.
+    Yield = 3,
 }
 
 impl CodebookVersion {
-    pub const NEWEST: Self = Self::Sketches;
+    pub const NEWEST: Self = Self::Yield;
 }
 
 pub type Codebooks = BTreeMap<Generation, Arc<Codebook>>;
@@ -55,10 +56,42 @@ struct Header {
     fit: F32,
 }
 
+/// The numbers of a version 3 codebook.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Rules {
+    /// See [`super::stopping`].
+    pub tolerance: f32,
+    /// A row that is put or moved is a stray if its cosine with the nearest centroid is below this.
+    pub least_fit: f32,
+    /// The rest were added.
+    pub trained_cells: usize,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct StoredRules {
+    tolerance: F32,
+    least_fit: F32,
+    trained_cells: U32,
+}
+
+impl Rules {
+    fn read(bytes: &[u8]) -> Result<Self, Damaged> {
+        let stored = StoredRules::read_from_bytes(bytes).map_err(|_| Damaged::Malformed(RULES))?;
+        Ok(Self {
+            tolerance: stored.tolerance.get(),
+            least_fit: stored.least_fit.get(),
+            trained_cells: stored.trained_cells.get() as usize,
+        })
+    }
+}
+
 /// The centroids of one generation's cells. It never changes.
 pub struct Codebook {
     header: Header,
+    rules: Option<Rules>,
     centroids: Centroids,
+    lengths: Vec<f32>,
     /// Turns a dot product with a centroid into the score of a typical row of its cell, in units of `longest`.
     probe_scales: Vec<f32>,
     longest: f32,
@@ -66,29 +99,53 @@ pub struct Codebook {
 }
 
 impl Codebook {
+    /// A codebook of the newest version. Nothing, unless it has whole blocks of well-formed cells.
     pub(crate) fn new(
-        version: CodebookVersion,
         generation: Generation,
         dims: usize,
-        centroids: &[u8],
-        lengths: &[f32],
+        (centroids, lengths): (&[u8], &[f32]),
         fit: f32,
-    ) -> Self {
+        rules: Rules,
+    ) -> Option<Self> {
         let header = Header {
-            version: (version as u32).into(),
+            version: (CodebookVersion::NEWEST as u32).into(),
             generation: generation.0.into(),
             dims: (dims as u32).into(),
             fit: fit.into(),
         };
+        let rules = StoredRules {
+            tolerance: rules.tolerance.into(),
+            least_fit: rules.least_fit.into(),
+            trained_cells: (rules.trained_cells as u32).into(),
+        };
         let lengths: Vec<F32> = lengths.iter().map(|&length| length.into()).collect();
         let mut bytes = Vec::new();
         let mut out = SectionWriter::new(&mut bytes);
-        [(HEADER, header.as_bytes()), (CENTROIDS, centroids), (LENGTHS, lengths.as_bytes())]
-            .into_iter()
-            .try_for_each(|(name, section)| out.section(name, section))
-            .and_then(|()| out.finish())
-            .expect("writing to memory cannot fail");
-        Self::open(bytes.into()).expect("training makes whole blocks of cells")
+        [
+            (HEADER, header.as_bytes()),
+            (RULES, rules.as_bytes()),
+            (CENTROIDS, centroids),
+            (LENGTHS, lengths.as_bytes()),
+        ]
+        .into_iter()
+        .try_for_each(|(name, section)| out.section(name, section))
+        .and_then(|()| out.finish())
+        .expect("writing to memory cannot fail");
+        Self::open(bytes.into()).ok()
+    }
+
+    /// The next amendment, if this tolerance would change anything.
+    pub(crate) fn tolerating(&self, tolerance: f32) -> Option<Self> {
+        let rules = self.rules.filter(|rules| rules.tolerance != tolerance)?;
+        let cells = (self.centroids.rows(), &self.lengths[..]);
+        Self::new(self.generation().amended()?, self.dims(), cells, self.fit(), Rules { tolerance, ..rules })
+    }
+
+    /// The next amendment, if it can have these cells too.
+    pub(crate) fn with_cells(&self, centroids: &[u8], lengths: &[f32]) -> Option<Self> {
+        let (centroids, lengths) =
+            ([self.centroids.rows(), centroids].concat(), [&self.lengths, lengths].concat());
+        Self::new(self.generation().amended()?, self.dims(), (&centroids, &lengths), self.fit(), self.rules?)
     }
 
     pub fn open(bytes: Bytes) -> Result<Self, Damaged> {
@@ -102,7 +159,7 @@ impl Codebook {
         let lengths: Vec<f32> =
             entries::<F32>(&sections.get(LENGTHS)?).iter().map(|length| length.get()).collect();
         let well_formed = (1..=MAX_DIMS).contains(&dims)
-            && (1..=u16::MAX.into()).contains(&lengths.len())
+            && (1..=MOST_CELLS).contains(&lengths.len())
             && lengths.len().is_multiple_of(BLOCK_CELLS)
             && lengths.iter().all(|length| length.is_finite())
             && rows.len() == lengths.len() * row_width(dims)
@@ -110,6 +167,8 @@ impl Codebook {
         if !well_formed {
             return Err(Damaged::Malformed(CENTROIDS));
         }
+        let has_rules = header.version.get() >= CodebookVersion::Yield as u32;
+        let rules = has_rules.then(|| Rules::read(&sections.get(RULES)?)).transpose()?;
         let centroids = Centroids::new(&rows, row_width(dims));
         let longest = lengths.iter().fold(f32::MIN_POSITIVE, |longest, length| longest.max(length.abs()));
         let probe_scales = lengths
@@ -117,7 +176,7 @@ impl Codebook {
             .zip(centroids.unit_scales())
             .map(|(length, unit)| length / longest * unit)
             .collect();
-        Ok(Self { header, centroids, probe_scales, longest, bytes })
+        Ok(Self { header, rules, centroids, lengths, probe_scales, longest, bytes })
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -129,7 +188,11 @@ impl Codebook {
     }
 
     pub fn version(&self) -> CodebookVersion {
-        if self.has_sketches() { CodebookVersion::Sketches } else { CodebookVersion::WholeCells }
+        match self.rules {
+            Some(_) => CodebookVersion::Yield,
+            None if self.has_sketches() => CodebookVersion::Sketches,
+            None => CodebookVersion::WholeCells,
+        }
     }
 
     pub fn dims(&self) -> usize {
@@ -149,6 +212,10 @@ impl Codebook {
     /// The mean cosine between a row and its centroid, among rows that training had not seen.
     pub(crate) fn fit(&self) -> f32 {
         self.header.fit.get()
+    }
+
+    pub(crate) fn rules(&self) -> Option<Rules> {
+        self.rules
     }
 
     pub(crate) fn centroids(&self) -> &Centroids {
@@ -193,6 +260,6 @@ impl Codebook {
 
 impl fmt::Debug for Codebook {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "codebook {} of {} cells", self.generation().0, self.cells())
+        write!(f, "codebook {} of {} cells", self.generation(), self.cells())
     }
 }

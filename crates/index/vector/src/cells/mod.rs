@@ -3,10 +3,17 @@
 mod assignment;
 mod centroids;
 mod codebook;
+mod directive;
+mod generation;
 mod probes;
+pub(crate) mod stopping;
 
-pub use assignment::{Assignment, Directive, Effect, Moved};
+pub(crate) use assignment::InUse;
+pub use assignment::{Assignment, Effect, Moved};
 pub(crate) use centroids::Centroids;
-pub use codebook::{Codebook, CodebookVersion, Codebooks, Generation};
-pub(crate) use probes::{LEVELS, Ruler};
+pub use codebook::{Codebook, CodebookVersion, Codebooks};
+pub(crate) use codebook::{MOST_CELLS, Rules};
+pub use directive::Directive;
+pub use generation::Generation;
+pub(crate) use probes::{LEVELS, Ruler, count_levels};
 pub use probes::{Probes, Reach};

@@ -2,9 +2,8 @@
 //!
 //! A query's scores for all centroids have a mean and a spread, which make a **ruler** of 256 **levels**.
 //! Cells and rows are both measured on it, so nothing depends on the lengths or the number of vectors. A
-//! search scans cells from the highest level down. The worse its k-th best row so far, the further off a
-//! better one may be filed, and [`Reach`] says how far. A filter, sealed neighbours, more candidates and a
-//! query unlike the documents all lower the k-th score, so this one rule widens the search for each.
+//! search scans cells from the highest level down. Under version 3 of codebook, [`super::stopping`] says how far.
+//! Under the earlier ones, [`Reach`] does: the worse the k-th best row so far, the further off a better one may be filed.
 
 use serde::{Deserialize, Serialize};
 
@@ -99,6 +98,13 @@ impl Probes {
     }
 }
 
+/// How often each level occurs.
+pub(crate) fn count_levels(levels: impl Iterator<Item = u8>) -> [u32; LEVELS] {
+    let mut counts = [0; LEVELS];
+    levels.for_each(|level| counts[usize::from(level)] += 1);
+    counts
+}
+
 /// The lowest level such that the counts from there up come to no more than `most`.
 fn lowest_fitting(counts: &[usize; LEVELS], most: usize) -> u16 {
     let totals = counts.iter().rev().scan(0, |total, count| {
@@ -110,20 +116,13 @@ fn lowest_fitting(counts: &[usize; LEVELS], most: usize) -> u16 {
 
 /// For each level of the best rows found so far, the lowest level of cell that a search must scan.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reach(pub(crate) [u8; Self::BANDS]);
+pub struct Reach([u8; Self::BANDS]);
 
 impl Reach {
     /// Scans every cell.
     pub const EVERYTHING: Self = Self([0; Self::BANDS]);
-    pub(crate) const BANDS: usize = 32;
-    pub(crate) const BAND_LEVELS: usize = LEVELS / Self::BANDS;
-
-    /// Lowers one band's floor. The bands below keep no higher, as a worse score must never ask for less.
-    pub(crate) fn widened(mut self, band: usize, levels: u8) -> Self {
-        let floor = self.0[band].saturating_sub(levels);
-        self.0[..=band].iter_mut().for_each(|lower| *lower = floor.min(*lower));
-        self
-    }
+    const BANDS: usize = 32;
+    const BAND_LEVELS: usize = LEVELS / Self::BANDS;
 
     /// The table has an entry for the middle of each band of levels, and straight lines join them.
     pub(crate) fn floor(&self, row_level: u8) -> u8 {

@@ -45,6 +45,9 @@ impl RankedSet {
 /// Some cells of one codebook: the words of their bitmap that are not zero, each with its place.
 pub(super) type CellSet = [(usize, u64)];
 
+/// [`Place::STRAY`], in its generation.
+pub(super) const STRAYS: &CellSet = &[(0, 1 << 1)];
+
 struct Shelf {
     generation: Generation,
     runs: Range<usize>,

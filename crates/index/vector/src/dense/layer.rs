@@ -1,28 +1,44 @@
-//! One generation's part in a search: its cells by level.
+//! One generation's part in a search: its cells by level, and how far down to go.
 
 use std::ops::Range;
 
-use super::DenseSearch;
-use crate::{Codebook, Generation, Probes, Reach};
+use super::{DenseSearch, leaders::Leaders};
+use crate::{
+    Codebook, Generation, Probes, Reach,
+    cells::{InUse, LEVELS, count_levels, stopping},
+};
 
-/// A round goes down this many levels at most, so the k-th score is looked at again before it goes far.
+/// Under a reach, a round goes down this many levels at most, so the k-th score is looked at again before it goes far.
 const ROUND_LEVELS: u16 = 8;
 
+#[derive(Clone, Copy)]
+enum Rule {
+    /// Versions 1 and 2, and generation 0.
+    Reach(Reach),
+    /// Version 3, with the part of the documents that are in this generation.
+    Yield { tolerance: f32, part: f32 },
+}
+
 pub(super) struct Layer<'a> {
+    /// As trained.
     pub generation: Generation,
-    reach: Reach,
+    rule: Rule,
     codebook: Option<&'a Codebook>,
     search: &'a DenseSearch<'a>,
     probes: Probes,
     /// Every cell's level, worked out only if the search goes past `probes`.
     levels: Option<Vec<u8>>,
+    /// How many cells have each level, from the given one up.
+    counts: Option<(u16, [u32; LEVELS])>,
     level_error: Option<f64>,
     /// The cells at this level and above have been scanned.
     scanned: u16,
+    /// How many those are, and were before the last round. Only the yield rule counts them.
+    scanned_cells: Range<usize>,
 }
 
 impl<'a> Layer<'a> {
-    pub fn new(search: &'a DenseSearch<'a>, generation: Generation, reach: Reach) -> Self {
+    pub fn new(search: &'a DenseSearch<'a>, InUse { generation, reach, part }: InUse) -> Self {
         let codebook = (generation != Generation(0)).then(|| &*search.codebooks[&generation]);
         let hint = search.probes.iter().find(|probes| probes.generation == generation);
         let (probes, levels) = match (codebook, hint) {
@@ -33,19 +49,67 @@ impl<'a> Layer<'a> {
                 (Probes::none(generation, ruler, &levels), Some(levels))
             }
         };
-        let scanned = u16::from(probes.top) + 1;
-        Self { generation, reach, codebook, search, scanned, probes, levels, level_error: None }
+        let rules = codebook.and_then(Codebook::rules);
+        Self {
+            generation: generation.trained(),
+            rule: rules.map_or(Rule::Reach(reach), |rules| Rule::Yield { tolerance: rules.tolerance, part }),
+            codebook,
+            search,
+            scanned: u16::from(probes.top) + 1,
+            scanned_cells: 0..0,
+            probes,
+            levels,
+            counts: None,
+            level_error: None,
+        }
     }
 
-    /// The levels to scan next, if the middle and last of the best scores so far call for more.
-    pub fn next_round(&mut self, scores: Option<(f32, f32)>) -> Option<Range<u16>> {
-        let floor =
-            scores.map_or(0, |(middle, last)| self.reach.floor(self.probes.ruler.list_level(middle, last)));
-        let round = self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())..self.scanned;
-        (!round.is_empty()).then(|| {
-            self.scanned = round.start;
-            round
-        })
+    /// The levels to scan next, if the best rows so far call for more, or if `must`.
+    pub fn next_round(&mut self, leaders: &Leaders, must: bool) -> Option<Range<u16>> {
+        let start = match self.rule {
+            Rule::Reach(reach) => {
+                let level = |(middle, last)| self.probes.ruler.list_level(middle, last);
+                let scores = leaders.middle_and_last().filter(|_| !must);
+                let floor = scores.map_or(0, |scores| reach.floor(level(scores)));
+                self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())
+            }
+            Rule::Yield { tolerance, part } => {
+                let (scanned, lacks_rows) = (self.scanned_cells.end, leaders.lacking() > 0);
+                let late_yield = || leaders.late_yield(self.generation, part, scanned);
+                if part == 0.0 || !lacks_rows && scanned > 0 && late_yield() <= tolerance {
+                    return None;
+                }
+                self.descend_to(stopping::next_goal(scanned, lacks_rows))
+            }
+        };
+        (start < self.scanned).then(|| start..std::mem::replace(&mut self.scanned, start))
+    }
+
+    /// The highest level with this many cells at it and above.
+    fn descend_to(&mut self, goal: usize) -> u16 {
+        let (mut level, mut cells) = (self.scanned, self.scanned_cells.end);
+        while level > 0 && cells < goal {
+            level -= 1;
+            cells += self.count_at(level);
+        }
+        self.scanned_cells = self.scanned_cells.end..cells;
+        level
+    }
+
+    fn count_at(&mut self, level: u16) -> usize {
+        if self.counts.as_ref().is_none_or(|&(lowest, _)| level < lowest) {
+            self.counts = Some(if self.levels.is_none() && level >= self.probes.lowest {
+                (self.probes.lowest, count_levels(self.probes.cells.iter().map(|&(_, level)| level)))
+            } else {
+                (0, count_levels(self.levels().iter().copied()))
+            });
+        }
+        self.counts.as_ref().map_or(0, |(_, counts)| counts[usize::from(level)] as usize)
+    }
+
+    /// About how many cells come before those of the last round.
+    pub fn found_after(&self) -> f32 {
+        stopping::found_after(self.scanned_cells.start, self.scanned_cells.end)
     }
 
     /// If the rows have sketches: the most that the centre of a cell at these levels scores.

@@ -2,16 +2,27 @@
 
 use tidemark_core::{SLOTS, SlotRange};
 
+use crate::{Generation, cells::stopping};
+
 /// Recall is promised for this many candidates.
-pub(crate) const PROMISED_CANDIDATES: usize = 100;
+pub(super) const PROMISED_CANDIDATES: usize = 100;
 /// The k-th score of fewer rows than this is too noisy a guide.
 const LEAST_K: usize = 8;
 /// A partition seldom has more of the cluster's best than its share and this many standard deviations.
 const SHARE_MARGIN: f64 = 2.0;
 
-pub(super) struct Leaders {
-    /// Descending, and at most `tracked`.
-    scores: Vec<f32>,
+/// Where a search has got to: a generation, and about how many of its cells came before.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Found {
+    pub generation: Generation,
+    pub after_cells: f32,
+}
+
+pub(crate) struct Leaders {
+    /// Descending, and at most `tracked`. Of equal scores, that of an earlier round comes first.
+    scores: Vec<(f32, Found)>,
+    /// Where the rows now being added are found.
+    pub(super) found: Found,
     /// This partition's share of the candidates.
     k: usize,
     /// The most of them that it is likely to have.
@@ -26,7 +37,7 @@ fn part_of_all(slots: SlotRange) -> f64 {
 }
 
 /// How many scores a partition follows for the cluster's `best`.
-pub(crate) fn share_of(best: usize, slots: SlotRange) -> usize {
+fn share_of(best: usize, slots: SlotRange) -> usize {
     ((best as f64 * part_of_all(slots)).ceil() as usize).max(LEAST_K)
 }
 
@@ -43,7 +54,27 @@ impl Leaders {
         let (part, k) = (part_of_all(slots), share_of(best, slots));
         let share = best as f64 * part;
         let kept = ((share + SHARE_MARGIN * (share * (1.0 - part)).sqrt()).ceil() as usize).max(k);
-        Self { scores: Vec::with_capacity(kept + 1), k, kept, tracked: kept, lacking: candidates }
+        Self {
+            scores: Vec::with_capacity(kept + 1),
+            found: Found::default(),
+            k,
+            kept,
+            tracked: kept,
+            lacking: candidates,
+        }
+    }
+
+    /// The same for the yield rule, which follows more rows in a small partition, and counts all that it follows.
+    pub fn for_yield(best: usize, candidates: usize, slots: SlotRange) -> Self {
+        let leaders = Self::new(best, candidates, slots);
+        let kept = leaders.kept.max(stopping::LEAST_FOLLOWED);
+        Self { kept, tracked: kept, lacking: candidates.max(kept), ..leaders }
+    }
+
+    /// This partition's share of the promised candidates, and how many rows the yield rule follows for them.
+    pub fn promised(slots: SlotRange) -> (usize, usize) {
+        let leaders = Self::for_yield(PROMISED_CANDIDATES, 0, slots);
+        (leaders.k, leaders.kept)
     }
 
     /// Also follows the best `count` scores, for [`Self::lowest`].
@@ -53,12 +84,18 @@ impl Leaders {
 
     /// Follows nothing, for a scan that has no decision to make.
     pub fn none() -> Self {
-        Self { scores: Vec::new(), k: 0, kept: 0, tracked: 0, lacking: 0 }
+        Self { scores: Vec::new(), found: Found::default(), k: 0, kept: 0, tracked: 0, lacking: 0 }
     }
 
     /// The middle and last of the k best scores, once there are k.
     pub fn middle_and_last(&self) -> Option<(f32, f32)> {
-        Some((*self.scores.get(self.k / 2)?, *self.scores.get(self.k - 1)?))
+        Some((self.scores.get(self.k / 2)?.0, self.scores.get(self.k - 1)?.0))
+    }
+
+    /// That of a generation with this part of the documents, after this many of its cells.
+    pub fn late_yield(&self, generation: Generation, part: f32, scanned: usize) -> f32 {
+        let own = self.scores.iter().take(self.kept).filter(|(_, found)| found.generation == generation);
+        stopping::late_yield(own.map(|(_, found)| found.after_cells), part * self.kept as f32, scanned)
     }
 
     /// A row that scores no more than this is unlikely to be among the cluster's best.
@@ -77,7 +114,7 @@ impl Leaders {
     }
 
     fn score_at(&self, rank: usize) -> f32 {
-        let score = |place| self.scores.get(place).copied().unwrap_or(f32::NEG_INFINITY);
+        let score = |place| self.scores.get(place).map_or(f32::NEG_INFINITY, |&(score, _)| score);
         rank.checked_sub(1).map_or(f32::INFINITY, score)
     }
 
@@ -92,7 +129,7 @@ impl Leaders {
     /// Takes an eligible row's score, or any number below [`Self::gate`] if it is below that.
     pub fn add(&mut self, score: f32) {
         self.lacking = self.lacking.saturating_sub(1);
-        self.scores.insert(self.scores.partition_point(|&other| other >= score), score);
+        self.scores.insert(self.scores.partition_point(|&(other, _)| other >= score), (score, self.found));
         self.scores.truncate(self.tracked);
     }
 }

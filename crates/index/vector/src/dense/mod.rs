@@ -10,7 +10,7 @@ mod search;
 mod segment;
 mod sketch;
 
-pub(crate) use leaders::{PROMISED_CANDIDATES, share_of};
+pub(crate) use leaders::Leaders;
 pub use matching::{Matching, Subset};
 pub use row::encode_dense;
 pub(crate) use row::{Place, Row, row_width};

@@ -50,8 +50,11 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    /// Where strays are kept, whatever their generation.
+    pub const STRAY: Self = Self { generation: U32::ZERO, cell: U16::new(1) };
+
     pub fn new(generation: Generation, cell: u16) -> Self {
-        Self { generation: generation.0.into(), cell: cell.into() }
+        Self { generation: generation.trained().0.into(), cell: cell.into() }
     }
 
     pub fn generation(self) -> Generation {

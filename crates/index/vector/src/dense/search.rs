@@ -20,10 +20,10 @@ use tidemark_core::{SLOTS, SlotRange};
 use tidemark_segment::{Collector, Stopped};
 
 use super::{
-    DenseSegment, Matching, PROMISED_CANDIDATES,
-    directory::CellSet,
+    DenseSegment, Matching, Place,
+    directory::{CellSet, STRAYS},
     layer::Layer,
-    leaders::{Leaders, trusted_rows},
+    leaders::{Found, Leaders, PROMISED_CANDIDATES, trusted_rows},
     matching::Lists,
     scan::{ALL_SCORES, Scan},
 };
@@ -102,6 +102,7 @@ impl DenseSearch<'_> {
             rows_before_listing: listing_cost.filter(|_| !self.exact),
             matching: segments.iter().map(|_| Matching::default()).collect(),
             lists: Lists::default(),
+            strays_are_due: false,
         };
         if lists_at_once {
             rounds.list_matches();
@@ -121,7 +122,7 @@ impl DenseSearch<'_> {
         };
 
         // Nearly always, one pass shows that all that is wanted lies in the first band.
-        self.pass(rounds, Leaders::new(best, candidates, self.slots), ALL_SCORES)?;
+        self.pass(rounds, self.leaders(best, candidates), ALL_SCORES)?;
         let sealed = rounds.scan.collector.sealed_since();
         let has_enough = rounds.is_full() || sealed == 0 && depth <= candidates;
         if rounds.scan.leaders.lacking() > 0 || has_enough && depth + sealed <= trusted {
@@ -135,7 +136,7 @@ impl DenseSearch<'_> {
                 rounds.scan_all(f32::NEG_INFINITY..above)?;
                 break;
             }
-            let leaders = || Leaders::new(best, least_rows, self.slots);
+            let leaders = || self.leaders(best, least_rows);
             self.pass(rounds, leaders().tracking(trusted), f32::INFINITY..f32::INFINITY)?;
             let found = &rounds.scan.leaders;
             let lowest =
@@ -153,6 +154,16 @@ impl DenseSearch<'_> {
         Ok(())
     }
 
+    fn stops_by_yield(&self) -> bool {
+        let has_rules = |generation| self.codebooks.get(&generation).is_some_and(|it| it.rules().is_some());
+        self.assignment.in_use().any(|used| has_rules(used.generation))
+    }
+
+    fn leaders(&self, best: usize, least_rows: usize) -> Leaders {
+        let new = if self.stops_by_yield() { Leaders::for_yield } else { Leaders::new };
+        new(best, least_rows, self.slots)
+    }
+
     /// Probes as these leaders call for, and offers the rows whose scores are in the band.
     fn pass(
         &self,
@@ -161,8 +172,8 @@ impl DenseSearch<'_> {
         band: Range<f32>,
     ) -> Result<(), Stopped> {
         rounds.scan.begin(leaders, band);
-        let layer = |(generation, reach)| Layer::new(self, generation, reach);
-        rounds.probe(&mut self.assignment.reaches().map(layer).collect::<Vec<_>>())
+        rounds.strays_are_due = self.stops_by_yield();
+        rounds.probe(&mut self.assignment.in_use().map(|used| Layer::new(self, used)).collect::<Vec<_>>())
     }
 }
 
@@ -174,6 +185,7 @@ struct Rounds<'a, C> {
     /// By segment: every row, until those that may pass the filter have been listed.
     matching: Vec<Matching<'a>>,
     lists: Lists,
+    strays_are_due: bool,
 }
 
 impl<C: DenseCollector> Rounds<'_, C> {
@@ -185,22 +197,22 @@ impl<C: DenseCollector> Rounds<'_, C> {
     /// other partition has any.
     fn probe(&mut self, layers: &mut [Layer<'_>]) -> Result<(), Stopped> {
         loop {
-            while self.advance(layers, Leaders::middle_and_last)? {}
-            if self.scan.leaders.lacking() == 0 || !self.advance(layers, |_| None)? {
-                return Ok(());
+            while self.advance(layers, false)? {}
+            if self.scan.leaders.lacking() == 0 || !self.advance(layers, true)? {
+                return self.scan_strays();
             }
         }
     }
 
-    /// Scans a round of each layer that these scores call for. Says whether any did.
-    fn advance(
-        &mut self,
-        layers: &mut [Layer<'_>],
-        scores: impl Fn(&Leaders) -> Option<(f32, f32)>,
-    ) -> Result<bool, Stopped> {
+    /// Scans a round of each layer that the best rows call for, or of all if `must`. Says whether any did.
+    fn advance(&mut self, layers: &mut [Layer<'_>], must: bool) -> Result<bool, Stopped> {
+        // Strays may be the best rows, and end the search early. They wait only for a bar to screen them by.
+        if self.scan.leaders.lacking() == 0 {
+            self.scan_strays()?;
+        }
         let mut advanced = false;
         for layer in layers {
-            if let Some(levels) = layer.next_round(scores(&self.scan.leaders)) {
+            if let Some(levels) = layer.next_round(&self.scan.leaders, must) {
                 self.scan_levels(layer, &levels)?;
                 advanced = true;
             }
@@ -208,7 +220,19 @@ impl<C: DenseCollector> Rounds<'_, C> {
         Ok(advanced)
     }
 
+    fn scan_strays(&mut self) -> Result<(), Stopped> {
+        if !std::mem::take(&mut self.strays_are_due) {
+            return Ok(());
+        }
+        let leaders = &mut self.scan.leaders;
+        leaders.found = Found::default();
+        let gap = (leaders.lacking() == 0).then(|| leaders.least().into());
+        self.scan.screen_for(gap);
+        self.scan(Some((Place::STRAY.generation(), STRAYS)))
+    }
+
     fn scan_levels(&mut self, layer: &mut Layer<'_>, levels: &Range<u16>) -> Result<(), Stopped> {
+        self.scan.leaders.found = Found { generation: layer.generation, after_cells: layer.found_after() };
         let (cells, leaders) = (layer.cells(levels), &self.scan.leaders);
         if cells.is_empty() {
             return Ok(());

@@ -1,6 +1,9 @@
 //! Dense segments: rows sorted by generation and cell, with each plane in a section of its own.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections};
@@ -11,7 +14,7 @@ use zerocopy::{
 
 use super::{
     Place, Row,
-    directory::{Directory, Run},
+    directory::{Directory, Run, STRAYS},
     row::Header,
     row_width, sketch_bytes,
 };
@@ -59,6 +62,25 @@ impl DenseSegment {
     /// How many cells have rows here.
     pub fn cells(&self) -> usize {
         self.directory.runs()
+    }
+
+    /// The rows that have no cell.
+    pub fn strays(&self) -> Range<u32> {
+        let mut found = Vec::new();
+        self.directory.find(Place::STRAY.generation(), STRAYS, &mut found);
+        found.pop().unwrap_or_default()
+    }
+
+    pub(crate) fn place(&self, row: u32) -> Place {
+        self.directory.place_of(row)
+    }
+
+    pub(crate) fn coarse_row(&self, row: u32) -> &[u8] {
+        self.plane_row(&self.coarse, row)
+    }
+
+    pub(crate) fn scale(&self, row: u32) -> f32 {
+        self.scales()[row as usize].get()
     }
 
     pub(super) fn width(&self) -> usize {

@@ -11,7 +11,6 @@ use zerocopy::transmute;
 
 use super::Row;
 use crate::{
-    Codebook,
     kernel::{Kernel, SKETCH_DIMS, SketchQuery},
     quantize::narrowed,
 };
@@ -39,9 +38,8 @@ pub(crate) struct Sketcher {
 }
 
 impl Sketcher {
-    /// Appends the sketch of a row in this cell.
-    pub fn sketch(&mut self, row: &Row<'_>, codebook: &Codebook, cell: u16, out: &mut Vec<u8>) {
-        let (centroid, centre_scale) = codebook.centre(cell);
+    /// Appends the sketch of a row whose centre is this int8 centroid, at this scale.
+    pub fn sketch(&mut self, row: &Row<'_>, centroid: &[u8], centre_scale: f32, out: &mut Vec<u8>) {
         let (row_scale, centre_scale) = (f64::from(row.header.scale.get()), f64::from(centre_scale));
         // In this unit no square overflows, and none that matters is lost.
         let unit = (256.0 * row_scale).max(centre_scale.abs()).max(f64::MIN_POSITIVE);
@@ -51,7 +49,7 @@ impl Sketcher {
         let factor = Kernel::best().run(
             #[inline(always)]
             || {
-                self.rotate(difference, codebook.dims());
+                self.rotate(difference, row.header.dims.get().into());
                 self.round(out)
             },
         );

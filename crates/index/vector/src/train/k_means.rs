@@ -5,8 +5,11 @@ use rand::{Rng, rngs::StdRng};
 use super::{Sample, Stop};
 use crate::{cells::Centroids, kernel::BLOCK_CELLS, quantize::narrowed};
 
-/// All but the last take half of the rows. Ten rounds on all of them gave no better cells.
-const ROUNDS: usize = 3;
+/// For each round, whether it takes only half of the rows.
+pub(super) type Rounds = &'static [bool];
+/// For a large sample. Ten rounds on all of it gave no better cells.
+pub(super) const QUICK: Rounds = &[true, true, false];
+pub(super) const THOROUGH: Rounds = &[false; 4];
 const SEEDING_STAGES: usize = 16;
 /// Each seed is the worst served of this many random rows.
 const SEED_CHOICES: usize = 8;
@@ -20,6 +23,7 @@ const RESTART_CHOICES: usize = 8;
 pub(super) fn centroids(
     sample: &mut Sample,
     cells: usize,
+    rounds: Rounds,
     random: &mut StdRng,
     stop: Stop<'_>,
 ) -> Option<Vec<u8>> {
@@ -27,8 +31,8 @@ pub(super) fn centroids(
     let mut rows = seeds(sample, cells, random, stop)?;
     let mut half = Sample::new(sample.dims);
     half.extend(sample, (0..sample.len()).step_by(2));
-    for rounds_left in (0..ROUNDS).rev() {
-        let sample = if rounds_left > 0 { &mut half } else { &mut *sample };
+    for (rounds_left, &is_halved) in (0..rounds.len()).rev().zip(rounds) {
+        let sample = if is_halved { &mut half } else { &mut *sample };
         let centroids = Centroids::new(&rows, width);
         sample.assign(&centroids, stop)?;
         let (mut sums, mut counts) = (vec![0.0; cells * width], vec![0; cells]);

@@ -1,15 +1,33 @@
-//! Training codebooks, measuring their recall, and deciding when to do either.
+//! Training codebooks, measuring their recall, adding cells for strays, and deciding when to do each.
 
 mod k_means;
 mod sample;
+mod settler;
 mod trainer;
 mod trial;
 
 pub use sample::{Corpus, Sample};
+pub use settler::Settler;
 pub use trainer::{Trainer, train};
 
 /// Asked between short steps of long work, which gives up and returns nothing once it says yes.
 type Stop<'a> = &'a dyn Fn() -> bool;
 
-/// The newest rows are watched closely once they lie this much further from their centroids than trained ones.
-const SLIGHT_DRIFT: f32 = 1.03;
+/// Rows have drifted when they lie this much further from their centroids than the trained ones did.
+const DRIFT: f32 = 1.15;
+/// In a large index, this share of ordinary rows are strays until they settle.
+const DOUBTED_SHARE: f64 = 0.04;
+/// A step of a move files about this many bytes of rows again, which takes about a seventh of a second.
+const MOVE_BYTES: usize = 1 << 20;
+
+/// Zero if there are no values.
+fn mean(values: impl Iterator<Item = f32>) -> f32 {
+    let (sum, count) = values.fold((0.0, 0_u32), |(sum, count), value| (sum + f64::from(value), count + 1));
+    (sum / f64::from(count.max(1))) as f32
+}
+
+/// The value that has this share of the others below it, or the greatest. Zero if there are none.
+fn quantile(values: &mut [f32], share: f64) -> f32 {
+    let Some(last) = values.len().checked_sub(1) else { return 0.0 };
+    *values.select_nth_unstable_by(((share * values.len() as f64) as usize).min(last), f32::total_cmp).1
+}

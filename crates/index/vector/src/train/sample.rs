@@ -2,7 +2,7 @@
 
 use tidemark_core::SlotRange;
 
-use super::{Stop, trial::mean};
+use super::{Stop, mean};
 use crate::{
     Assignment, Codebook, Codebooks, DenseSegment,
     cells::Centroids,
@@ -25,6 +25,19 @@ pub trait Corpus {
 
     /// Adds about this many of the live rows that were born last.
     fn newest(&self, rows: usize, into: &mut Sample);
+
+    /// Adds up to about this many live strays, evenly spread. Returns how many there are in all.
+    fn strays(&self, rows: usize, into: &mut Sample) -> usize;
+
+    /// Shows every live row, a few thousand at a time, for as long as `visit` returns true.
+    fn visit(&self, visit: &mut dyn FnMut(&DenseSegment, &[u32]) -> bool);
+}
+
+/// Whether a row is in the half that may train a codebook. Other partitions' rows are unseen by training, and fit less
+/// well than seen ones. A row's half follows from its contents, so later audits can keep the two apart as well.
+pub(super) fn may_train(coarse: &[u8]) -> bool {
+    let mix = |hash: u64, &bytes| (hash ^ u64::from_le_bytes(bytes)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    coarse.as_chunks().0.iter().fold(0, |hash, bytes| mix(hash ^ hash >> 32, bytes)) >> 63 == 0
 }
 
 /// Rows in their coarse plane alone, which is all that choosing a cell looks at.
@@ -65,14 +78,18 @@ impl Sample {
         &self.plane[row * self.width()..][..self.width()]
     }
 
-    pub(super) fn same(&self, a: usize, b: usize) -> bool {
-        self.scales[a] == self.scales[b] && self.row(a) == self.row(b)
-    }
-
     /// A row at unit length, or zeros.
     pub(super) fn direction(&self, row: usize) -> impl Iterator<Item = f32> {
         let inverse = 1.0 / Centroids::length(self.row(row)).max(1.0);
         self.row(row).iter().map(move |&value| f32::from(value as i8) * inverse)
+    }
+
+    pub(super) fn sum_of_directions(&self, rows: &[usize]) -> Vec<f32> {
+        let mut sum = vec![0.0; self.width()];
+        for &row in rows {
+            sum.iter_mut().zip(self.direction(row)).for_each(|(sum, value)| *sum += value);
+        }
+        sum
     }
 
     pub(super) fn extend(&mut self, other: &Self, rows: impl IntoIterator<Item = usize>) {
@@ -83,13 +100,11 @@ impl Sample {
         }
     }
 
-    /// The rows that may train a codebook, and the rows that may measure one. Other partitions' rows are
-    /// unseen by training, and fit less well than seen ones. A row's half follows from its contents, so later
-    /// audits keep the two apart as well. If all fall in one half, as copies of one row do, both get them all.
+    /// The rows that may train a codebook, and the rest. If all fall in one half, as copies of one row do, both get
+    /// them all.
     pub(super) fn halves(self) -> (Self, Self) {
-        let mix = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let (training, unseen): (Vec<usize>, Vec<usize>) =
-            (0..self.len()).partition(|&row| self.row(row).iter().fold(0, mix) >> 63 == 0);
+            (0..self.len()).partition(|&row| may_train(self.row(row)));
         if training.is_empty() || unseen.is_empty() {
             return (self.clone(), self);
         }

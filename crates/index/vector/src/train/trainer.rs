@@ -6,20 +6,17 @@ use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng};
 
-use super::{
-    Corpus, SLIGHT_DRIFT, Sample, Stop, k_means,
-    trial::{Trial, mean},
-};
+use super::{Corpus, DOUBTED_SHARE, DRIFT, MOVE_BYTES, Sample, Stop, k_means, mean, quantile, trial::Trial};
 use crate::{
-    Assignment, Codebook, CodebookVersion, Directive, Generation, Reach,
-    cells::Centroids,
-    dense::{PROMISED_CANDIDATES, row_width, share_of},
+    Assignment, Codebook, Directive, Generation, Reach,
+    cells::{Centroids, Rules},
+    dense::row_width,
     kernel::BLOCK_CELLS,
 };
 
 /// A partition with fewer rows is scanned whole in about the time that probing would take.
 const LEAST_ROWS: usize = 16_384;
-/// Half of a cell's rows train it, and the other half measure recall. Having enough cells matters far more
+/// Half of a cell's rows train it, and the other half measure it. Having enough cells matters far more
 /// than training each well, and the sooner a growing index has them, the fewer rows must move.
 const ROWS_A_CELL: usize = 32;
 /// A larger partition lends each cell up to this many.
@@ -28,48 +25,51 @@ const SAMPLED_ROWS_A_CELL: usize = 64;
 const MOST_CELLS: usize = 16_384;
 /// Bounds the memory of the rows that a codebook is trained and measured on.
 const TRAINING_BYTES: usize = 320 << 20;
-/// These bound an audit to some seconds. Fewer rows would hold few near neighbours, and fit too wide a reach.
-const AUDIT_ROWS: usize = 768 << 10;
-const AUDIT_BYTES: usize = 192 << 20;
+/// An audit's queries are made from about this many bytes of rows.
+const SOURCE_BYTES: usize = 4 << 20;
+/// An audit leaves out the rows that may have trained the codebook, unless there are this many times as many rows.
+const SEEN_MATTERS: usize = 4;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
-/// A step of a move files about this many bytes of rows again, which takes about a seventh of a second.
-const MOVE_BYTES: usize = 1 << 20;
 /// The largest step, in multiples of that.
 const LONGEST_STEP: usize = 6;
 /// If a first load will bring enough rows for the largest codebook within this time, a smaller one would only
 /// hold that up.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
-/// A reach is fitted for an index this much larger, and measured again by the time it has grown half that way.
-const GROWTH_ALLOWED: f64 = 1.4;
-/// An audit widens the reach when any kind of query falls this far below its target.
-const ALARM_SHORTFALL: f32 = 0.008;
-/// An audit narrows the reach when that would save this share of the scanning.
-const WORTHWHILE_SAVING: f32 = 0.25;
-/// Rows have drifted when they lie this much further from their centroids than the trained ones did.
-const DRIFT: f32 = 1.15;
-/// Measuring recall takes seconds, so it waits this long unless the newest rows show a slight drift.
-const CALM_PAUSE: Duration = Duration::from_secs(120);
-/// The pause after an audit: from the first for a small sample to the sum for the largest.
-const AUDIT_PAUSE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
+/// A first codebook's tolerance, until its first audit.
+const FIRST_TOLERANCE: f32 = 0.04;
+/// Rows that fit worse than this share of the trained ones are strays. In a small index the share is larger,
+/// up to this many rows' worth, since there few rows fit well and a new subject does not stand out.
+const DOUBTED: (f64, f64) = (DOUBTED_SHARE, 32_768.0);
+/// A codebook is trained again once this many times its own cells have been added, or after this many amendments.
+const MOST_ADDED: (usize, u32) = (2, 2048);
+/// An audit lowers the tolerance when any kind of query falls this far below its target.
+const ALARM_SHORTFALL: f32 = 0.004;
+/// It raises the tolerance when that can be this many times as high.
+const WORTHWHILE_RISE: f32 = 1.1;
+/// The newest rows are watched closely once they lie this much further from their centroids than trained ones.
+const SLIGHT_DRIFT: f32 = 1.03;
+/// Recall is measured again at once when the index has grown or shrunk by this factor.
+const REMEASURED_GROWTH: f64 = 1.4;
+/// The trainer looks at the newest rows this often.
+const LOOK_PAUSE: Duration = Duration::from_secs(2);
+/// An audit reads every row. The next waits a second for this many bytes of them, so audits take 5% of a core at most,
+const AUDITED_BYTES_A_SECOND: f64 = 16e6;
+/// and it waits this many times as long, and this long at least, unless the newest rows show a slight drift.
+const CALM_PAUSE: (u32, Duration) = (8, Duration::from_secs(120));
 /// Training for drift waits this long after the last, doubling while the drift goes on.
 const RETRAINING_PAUSE: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(3600));
 
 pub struct Trainer {
     dims: usize,
-    version: CodebookVersion,
     random: StdRng,
     /// The documents at the last step, and its time.
     last_step: Option<(usize, Duration)>,
-    /// The documents that would come within [`LOAD_PATIENCE`] at the pace of the last step.
-    coming: usize,
-    next_audit: Duration,
-    /// The number of documents and the newest rows at the last audit.
-    audited: Option<(usize, Sample)>,
-    /// The filing under which recall was last measured, when, and on how many documents.
-    measured: Option<(Assignment, Duration, usize)>,
-    /// What [`wanted_share`] was when this trainer last fitted a reach.
-    fitted_share: Option<f64>,
+    next_look: Duration,
+    /// The number of documents and the newest rows at the last look.
+    seen: Option<(usize, Sample)>,
+    /// The trained generation under which recall was last measured, when, and on how many documents.
+    measured: Option<(Generation, Duration, usize)>,
     /// Rows have changed since recall was measured.
     unmeasured: bool,
     drifted: bool,
@@ -81,24 +81,16 @@ impl Trainer {
     pub fn new(dims: usize, seed: u64) -> Self {
         Self {
             dims,
-            version: CodebookVersion::NEWEST,
             random: StdRng::seed_from_u64(seed),
             last_step: None,
-            coming: 0,
-            next_audit: Duration::ZERO,
-            audited: None,
+            next_look: Duration::ZERO,
+            seen: None,
             measured: None,
-            fitted_share: None,
             unmeasured: true,
             drifted: false,
             trained_at: None,
             retraining_pause: RETRAINING_PAUSE.0,
         }
-    }
-
-    /// Sets the version of new codebooks, which every shard must be able to read. An older one in use is replaced.
-    pub fn set_version(&mut self, version: CodebookVersion) {
-        self.version = version;
     }
 
     /// Does the work that is due at `now`, by any monotonic clock; training can take 15 seconds. Commit
@@ -116,39 +108,42 @@ impl Trainer {
             let below = (usize::from(moved) + shares.max(1)).min(Assignment::SHARES.into()) as u16;
             return Some(Directive::Move { generation, below });
         }
+        let codebook = codebooks.get(&generation);
+        let rules = codebook.and_then(|codebook| codebook.rules());
         if documents < LEAST_ROWS {
-            let reach = Reach::EVERYTHING;
-            return (assignment.reach() != reach).then_some(Directive::Tune { generation, reach });
+            self.measured = None;
+            return scan_everything(&assignment, rules);
         }
         let (cells, most_cells) = (self.cells_for(documents), self.cells_for(usize::MAX));
         let since = now.saturating_sub(then).max(Duration::from_secs(1));
-        self.coming = (added as f64 * LOAD_PATIENCE.div_duration_f64(since)) as usize;
+        let coming = (added as f64 * LOAD_PATIENCE.div_duration_f64(since)) as usize;
         // A load that began since the last step is faster than it seems.
-        let expected = if 2 * added > documents { usize::MAX } else { documents + self.coming };
+        let expected = if 2 * added > documents { usize::MAX } else { documents + coming };
         if generation == Generation(0) && (documents..expected).contains(&self.sampled_rows(most_cells)) {
             return None;
         }
-        let Some(codebook) = codebooks.get(&generation) else {
-            return self.retrain(corpus, generation, cells, now, stop);
+        let Some((codebook, rules)) = codebook.zip(rules) else {
+            return self.retrain(corpus, generation, FIRST_TOLERANCE, now, stop);
         };
-        let outgrown = cells >= 4 * codebook.cells() || cells * 8 <= codebook.cells();
         let rested = self.trained_at.is_none_or(|then| now >= then + self.retraining_pause);
-        if self.drifted && rested {
+        let is_patched = codebook.cells() > (1 + MOST_ADDED.0) * rules.trained_cells.max(cells)
+            || generation.amendments() > MOST_ADDED.1;
+        if (self.drifted || is_patched) && rested {
             self.retraining_pause = (2 * self.retraining_pause).min(RETRAINING_PAUSE.1);
-            return self.retrain(corpus, generation, cells, now, stop);
+            return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
-        if outgrown || codebook.version() < self.version {
-            return self.retrain(corpus, generation, cells, now, stop);
+        if cells >= 4 * rules.trained_cells || cells * 8 <= rules.trained_cells {
+            return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
-        if now < self.next_audit {
+        if now < self.next_look {
             return None;
         }
         // During a load, a codebook for the present size would be outgrown as soon as it was in place.
-        let growing = self.audited.as_ref().is_none_or(|(before, _)| documents > before + before / 50);
-        if 2 * cells >= 3 * codebook.cells() && (!growing || cells == most_cells) {
-            return self.retrain(corpus, generation, cells, now, stop);
+        let growing = self.seen.as_ref().is_none_or(|(before, _)| documents > before + before / 50);
+        if 2 * cells >= 3 * rules.trained_cells && (!growing || cells == most_cells) {
+            return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
-        self.audit(corpus, &assignment, codebook, now, stop)
+        self.audit(corpus, codebook, rules, now, stop)
     }
 
     /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells. But only
@@ -167,19 +162,18 @@ impl Trainer {
         &mut self,
         corpus: &dyn Corpus,
         last: Generation,
-        cells: usize,
+        tolerance: f32,
         now: Duration,
         stop: Stop<'_>,
     ) -> Option<Directive> {
-        let rows = self.sampled_rows(cells);
-        let (mut spread, mut fresh) = (Sample::new(self.dims), Sample::new(self.dims));
-        corpus.sample(rows, &mut spread);
-        corpus.newest(rows / FRESH_SHARE, &mut fresh);
-        // No audit runs until the rows have moved, so the reach must suit what a load will have added by then.
-        let (generation, wanted) = (Generation(last.0 + 1), wanted_share(corpus, self.version, self.coming));
+        let documents = corpus.documents() as usize;
+        let cells = self.cells_for(documents);
+        let (mut sample, rows) = (Sample::new(self.dims), self.sampled_rows(cells));
+        corpus.sample(rows, &mut sample);
+        corpus.newest(rows / FRESH_SHARE, &mut sample);
         let directive =
-            install(self.version, generation, (spread, fresh), cells, wanted, &mut self.random, stop)?;
-        (self.drifted, self.trained_at, self.fitted_share) = (false, Some(now), Some(wanted));
+            install(last.retrained(), sample, cells, (documents, tolerance), &mut self.random, stop)?;
+        (self.drifted, self.trained_at, self.next_look) = (false, Some(now), now);
         Some(directive)
     }
 
@@ -187,67 +181,75 @@ impl Trainer {
     fn audit(
         &mut self,
         corpus: &dyn Corpus,
-        assignment: &Assignment,
         codebook: &Codebook,
+        rules: Rules,
         now: Duration,
         stop: Stop<'_>,
     ) -> Option<Directive> {
-        let (documents, most_rows) =
-            (corpus.documents() as usize, AUDIT_ROWS.min(AUDIT_BYTES / row_width(self.dims)));
-        let rows = documents.min(most_rows);
+        let (documents, width) = (corpus.documents() as usize, row_width(self.dims));
+        let (generation, rows) = (codebook.generation().trained(), documents.min(SOURCE_BYTES / width));
         let mut fresh = Sample::new(self.dims);
         corpus.newest(rows / FRESH_SHARE, &mut fresh);
-        let state = (documents, fresh.clone());
-        self.unmeasured |= self.audited.as_ref() != Some(&state);
-        (self.audited, self.next_audit) = (Some(state), now + AUDIT_PAUSE.0);
+        let state = Some((documents, fresh.clone()));
+        self.unmeasured |= self.seen != state;
+        (self.seen, self.next_look) = (state, now + LOOK_PAUSE);
 
-        let fresh = fresh.halves().1;
+        let pause = Duration::from_secs_f64((documents * width) as f64 / AUDITED_BYTES_A_SECOND);
+        let mut fresh = fresh.halves().1;
         if let Some((measured, then, size)) = self.measured
-            && measured == *assignment
-            && (documents as f64) < size as f64 * GROWTH_ALLOWED.sqrt()
-            && !(self.unmeasured && (now >= then + CALM_PAUSE || fresh.has_drifted(codebook, SLIGHT_DRIFT)))
+            && measured == generation
+            && (documents.max(size) as f64) < documents.min(size) as f64 * REMEASURED_GROWTH
         {
-            return None;
+            if !self.unmeasured || now < then + pause {
+                return None;
+            }
+            fresh.assign(codebook.centroids(), stop)?;
+            if now < then + CALM_PAUSE.1.max(pause * CALM_PAUSE.0)
+                && !fresh.has_drifted(codebook, SLIGHT_DRIFT)
+            {
+                return None;
+            }
         }
-        self.next_audit += AUDIT_PAUSE.1.mul_f64(rows as f64 / most_rows as f64);
-        let mut sample = Sample::new(self.dims);
-        corpus.sample(rows, &mut sample);
-        // Another trainer may have begun a move, and then the sampled cells are not all this codebook's.
-        if corpus.assignment().0 != *assignment {
-            return None;
-        }
-        let mut sample = sample.halves().1;
-        self.drifted = fresh.has_drifted(codebook, DRIFT) || sample.has_drifted(codebook, DRIFT);
+        let mut sources = Sample::new(self.dims);
+        corpus.sample(rows, &mut sources);
+        let mut sources = sources.halves().1;
+        sources.assign(codebook.centroids(), stop)?;
+        self.drifted = sources.has_drifted(codebook, DRIFT);
         if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
             self.retraining_pause = RETRAINING_PAUSE.0;
         }
-        let wanted_share = wanted_share(corpus, codebook.version(), 0);
-        sample.extend(&fresh, 0..fresh.len());
-        let trial = Trial::run(codebook, &sample, &fresh, wanted_share, &mut self.random, stop)?;
-        let (current, reach) = (assignment.reach(), trial.fit());
-        let too_narrow = trial.worst_shortfall(&current) > ALARM_SHORTFALL;
-        // A reach for growth that never came costs only unfiltered searches more, which hardly shows in the mean.
-        let oversized = self.fitted_share.is_some_and(|fitted| fitted * GROWTH_ALLOWED < wanted_share);
-        let too_wide = oversized || trial.cost(&reach) < (1.0 - WORTHWHILE_SAVING) * trial.cost(&current);
-        (self.measured, self.unmeasured) = (Some((*assignment, now, documents)), false);
-        (too_narrow || too_wide).then(|| {
-            self.fitted_share = Some(wanted_share);
-            Directive::Tune { generation: assignment.newest(), reach }
-        })
+        sources.extend(&fresh, 0..fresh.len());
+        if sources.is_empty() {
+            return None;
+        }
+        let unseen_only = documents < SEEN_MATTERS * self.sampled_rows(rules.trained_cells);
+        let trial =
+            Trial::run(corpus, codebook, (&sources, fresh.len()), unseen_only, &mut self.random, stop)?;
+        // Another trainer may have begun a move, and then the rows' cells were not all this codebook's.
+        if corpus.assignment().0.newest().trained() != generation {
+            return None;
+        }
+        (self.measured, self.unmeasured) = (Some((generation, now, documents)), false);
+        let tolerance = trial.fit();
+        let is_off = trial.worst_shortfall(rules.tolerance) > ALARM_SHORTFALL
+            || tolerance > WORTHWHILE_RISE * rules.tolerance;
+        is_off.then_some(Directive::Tolerate { generation, tolerance })
     }
 }
 
-/// The least share of a partition's rows that any search follows, once it has grown a little.
-fn wanted_share(corpus: &dyn Corpus, version: CodebookVersion, coming: usize) -> f64 {
-    let documents = (corpus.documents() as usize + 2 * coming) as f64 * GROWTH_ALLOWED;
-    match version {
-        // Its searches follow as few rows as they are asked for.
-        CodebookVersion::WholeCells => 0.0,
-        CodebookVersion::Sketches => share_of(PROMISED_CANDIDATES, corpus.slots()) as f64 / documents,
+/// The directive that has a small index scanned whole, unless it is already.
+fn scan_everything(assignment: &Assignment, rules: Option<Rules>) -> Option<Directive> {
+    let (generation, reach) = (assignment.newest(), Reach::EVERYTHING);
+    match rules {
+        Some(rules) => (rules.tolerance > 0.0).then_some(Directive::Tolerate { generation, tolerance: 0.0 }),
+        None => assignment
+            .in_use()
+            .any(|used| used.reach != reach)
+            .then_some(Directive::Tune { generation, reach }),
     }
 }
 
-/// Trains a codebook of about `cells` cells on a sample, and returns the directive that installs it.
+/// Trains a codebook of about `cells` cells on a sample of an index, and returns the directive that installs it.
 /// Returns nothing if it is stopped or the sample is empty.
 pub fn train(
     generation: Generation,
@@ -257,42 +259,40 @@ pub fn train(
     stop: &dyn Fn() -> bool,
 ) -> Option<Directive> {
     let cells = cells.clamp(1, MOST_CELLS).next_multiple_of(BLOCK_CELLS);
-    install(
-        CodebookVersion::NEWEST,
-        generation,
-        (sample.clone(), Sample::new(sample.dims)),
-        cells,
-        0.0,
-        &mut StdRng::seed_from_u64(seed),
-        stop,
-    )
+    let random = &mut StdRng::seed_from_u64(seed);
+    install(generation, sample.clone(), cells, (usize::MAX, FIRST_TOLERANCE), random, stop)
 }
 
-/// Trains on half of each sample and measures on the other half.
+/// Trains on half of a sample of so many documents, and measures on the other half.
 fn install(
-    version: CodebookVersion,
     generation: Generation,
-    (spread, fresh): (Sample, Sample),
+    sample: Sample,
     cells: usize,
-    wanted_share: f64,
+    (documents, tolerance): (usize, f32),
     random: &mut StdRng,
     stop: Stop<'_>,
 ) -> Option<Directive> {
-    let ((mut training, mut unseen), (fresh_training, mut fresh_unseen)) = (spread.halves(), fresh.halves());
-    training.extend(&fresh_training, 0..fresh_training.len());
+    /// Enough for a mean and a quantile.
+    const MEASURED_ROWS: usize = 1 << 15;
+    let (mut training, unseen) = sample.halves();
     if training.is_empty() {
         return None;
     }
-    let rows = k_means::centroids(&mut training, cells, random, stop)?;
-    let centroids = Centroids::new(&rows, training.width());
-    unseen.assign(&centroids, stop)?;
-    fresh_unseen.assign(&centroids, stop)?;
-    let fit = mean(unseen.fits(&centroids).into_iter());
-    unseen.extend(&fresh_unseen, 0..fresh_unseen.len());
+    let rows = k_means::centroids(&mut training, cells, k_means::QUICK, random, stop)?;
+    let (centroids, mut measured) = (Centroids::new(&rows, training.width()), Sample::new(training.dims));
+    measured.extend(&unseen, (0..unseen.len()).step_by(unseen.len().div_ceil(MEASURED_ROWS)));
+    measured.assign(&centroids, stop)?;
+    let mut fits = measured.fits(&centroids);
+    let fit = mean(fits.iter().copied());
+    let rules = Rules {
+        tolerance,
+        least_fit: quantile(&mut fits, DOUBTED.0.max(DOUBTED.1 / documents as f64)),
+        trained_cells: cells,
+    };
     // A row's own direction is only partly its centroid's.
     let lengths: Vec<f32> =
         k_means::lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)).collect();
-    let codebook = Codebook::new(version, generation, training.dims, &rows, &lengths, fit);
-    let reach = Trial::run(&codebook, &unseen, &fresh_unseen, wanted_share, random, stop)?.fit();
-    Some(Directive::Install { codebook: codebook.bytes().clone(), reach })
+    let codebook = Codebook::new(generation, training.dims, (&rows, &lengths), fit, rules);
+    let codebook = codebook.expect("training makes whole blocks of cells").bytes().clone();
+    Some(Directive::Install { codebook, reach: Reach::EVERYTHING })
 }

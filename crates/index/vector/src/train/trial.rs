@@ -1,42 +1,35 @@
-//! Measuring recall by brute force on a sample, and fitting a [`Reach`] to the measurements.
+//! Measuring recall by brute force, and fitting a codebook's tolerance to the measurements.
 //!
-//! The trainer never sees real queries, so it makes up several kinds, and follows each to several depths: a
-//! deep list in the sample stands for a filtered search, or for many candidates. Each kind must reach the
-//! target at each depth on its own, so that easy queries cannot hide hard ones.
-//!
-//! Rows from a region that the codebook never saw are filed far from the queries that want them, yet are too
-//! few to move any kind's mean. So while the newest rows fit worse, their own recall must reach a target too.
-//!
-//! No list is shallower than the whole index makes possible. In a larger index a query like no document would
-//! score as well as an easy one does in this, and allowing for it would make the easy one scan far too much.
+//! The trainer never sees real queries, so it makes up several kinds. It finds the best rows of each among all the
+//! partition's rows, and among fewer, which stands for a filter. Where those rows are filed then says what a search
+//! would find at any tolerance. Each kind must reach its target on its own, so that easy queries cannot hide hard ones.
 
 use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
+use zerocopy::IntoBytes;
 
-use super::{SLIGHT_DRIFT, Sample, Stop};
-use crate::{Codebook, Reach, Vectors, cells::LEVELS, kernel::Kernel};
+use super::{Corpus, Sample, Stop, mean, sample::may_train};
+use crate::{
+    Codebook, DenseSegment, Vectors,
+    cells::{Centroids, LEVELS, count_levels, stopping},
+    dense::{Leaders, Place},
+    quantize::narrowed,
+};
 
-/// The least recall in any one band of levels, over all kinds of query.
-const BAND_RECALL: f32 = 0.95;
-/// A band is widened beyond that while each further 1% of the cells would add this many points of recall.
-/// Easy queries then make up for hard ones at almost no cost.
-const BARGAIN: f32 = 5.0;
-/// Each list is about this much deeper than the last, within these bounds.
-const DEPTH_STEP: f64 = 3.8;
-const DEPTHS: (f64, usize) = (4.0, 3200);
-/// A list of the least depth also stands for an index too large for the sample to show, so it needs more recall.
-const BEYOND_MARGIN: f32 = 0.005;
-/// The recall wanted among the newest rows alone, while they have drifted.
-const DRIFTED_RECALL: f32 = 0.97;
-const QUERIES_OF_A_KIND: usize = 400;
-/// A band of levels is fitted only if it has this many outcomes.
-const LEAST_OUTCOMES: usize = 50;
+const QUERIES_OF_A_KIND: usize = 192;
+/// Each query is followed among one row in each of these many.
+const FILTERS: [usize; 3] = [1, 8, 64];
+/// A query's list is this many times as long as the rows that a search follows.
+const LIST_DEPTH: usize = 3;
+/// Recall is measured on at least this many of a list's best rows.
+const LEAST_MEASURED: usize = 16;
+/// The tolerances tried. The greatest keeps some care for queries and rows unlike any in the trial.
+const TOLERANCES: std::ops::RangeInclusive<u32> = 0..=50;
+const TOLERANCE_STEP: f32 = 0.002;
 /// A cell is crowded if it has this many times the mean number of rows.
 const CROWDED: f64 = 3.0;
-/// Rows scored against every query before moving on, so that they are read from memory once.
-const BLOCK_BYTES: usize = 128 << 10;
 
-/// How a query is made from rows of the sample.
-#[derive(Clone, Copy)]
+/// How a query is made from rows of the index.
+#[derive(Clone, Copy, Debug)]
 enum Kind {
     Document,
     /// A document with as much noise again.
@@ -54,12 +47,12 @@ enum Kind {
 impl Kind {
     /// The promise is 0.95. The margin covers sampling error, rows that sketches hide, and queries unlike the
     /// made-up ones. Those least like a document are the dearest and already the worst case, so they need least.
-    /// Each half point more costs about a fifth more rows.
+    /// Each half point more costs about a sixth more rows.
     fn target_recall(self) -> f32 {
         match self {
             Self::Document | Self::Fresh => 0.97,
-            Self::Noisy | Self::Blend => 0.965,
-            Self::Difference | Self::Random => 0.96,
+            Self::Noisy | Self::Blend => 0.967,
+            Self::Difference | Self::Random => 0.962,
         }
     }
 }
@@ -67,231 +60,123 @@ impl Kind {
 const KINDS: [Kind; 6] =
     [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Difference, Kind::Random, Kind::Fresh];
 
-/// Where the true best rows of some queries, to one depth, were filed. Each figure is a sum over the queries.
-struct Outcome {
-    /// The level of each query's rows as a list.
-    row_level: u8,
-    queries: usize,
-    /// For each level, the share of the rows in cells below it: what stopping there would miss.
-    missed: [f32; LEVELS],
-    /// For each level, the share of all cells at or above it.
-    scanned: [f32; LEVELS],
-}
-
-impl Outcome {
-    fn add(&mut self, missed: &[f32; LEVELS], scanned: &[f32; LEVELS]) {
-        self.queries += 1;
-        for (sums, shares) in [(&mut self.missed, missed), (&mut self.scanned, scanned)] {
-            sums.iter_mut().zip(shares).for_each(|(sum, share)| *sum += share);
-        }
-    }
-
-    fn band(&self) -> usize {
-        usize::from(self.row_level) / Reach::BAND_LEVELS
-    }
-
-    fn floor(&self, floors: &Floors) -> usize {
-        floors[usize::from(self.row_level)].into()
-    }
-}
-
-/// One kind of query at one depth.
-struct Class {
-    target_recall: f32,
-    depth: usize,
-    /// Only the sample's rows from this one on count.
-    first_row: usize,
-    /// One for each level of list that occurred.
-    outcomes: Vec<Outcome>,
-}
-
-impl Class {
-    fn at(&mut self, row_level: u8) -> &mut Outcome {
-        let place =
-            self.outcomes.iter().position(|outcome| outcome.row_level == row_level).unwrap_or_else(|| {
-                self.outcomes.push(Outcome {
-                    row_level,
-                    queries: 0,
-                    missed: [0.0; LEVELS],
-                    scanned: [0.0; LEVELS],
-                });
-                self.outcomes.len() - 1
-            });
-        &mut self.outcomes[place]
-    }
-
-    fn mean(&self, figure: impl Fn(&Outcome) -> f32) -> f32 {
-        mean_by_query(self.outcomes.iter(), figure)
-    }
-
-    /// How far its recall is below the target, or above it if negative.
-    fn shortfall(&self, floors: &Floors) -> f32 {
-        self.target_recall - 1.0 + self.mean(|outcome| outcome.missed[outcome.floor(floors)])
-    }
-}
-
-fn mean_by_query<'a>(outcomes: impl Iterator<Item = &'a Outcome>, figure: impl Fn(&Outcome) -> f32) -> f32 {
-    let (sum, queries) = outcomes.fold((0.0, 0), |(sum, queries), o| (sum + figure(o), queries + o.queries));
-    sum / queries as f32
-}
-
-/// A reach, worked out for every level.
-type Floors = [u8; LEVELS];
-
-fn floors(reach: &Reach) -> Floors {
-    std::array::from_fn(|level| reach.floor(level as u8))
-}
+/// A search after each of its rounds: its late yield, and its recall.
+type Course = Vec<(f32, f32)>;
 
 pub(super) struct Trial {
-    classes: Vec<Class>,
+    /// Each kind of query under each filter.
+    classes: Vec<(Kind, Vec<Course>)>,
 }
 
 impl Trial {
-    /// Searches a sample that is filed under `codebook`, and whose last rows are `fresh`, the newest.
-    /// A search with no filter wants the best `wanted_share` of all rows.
+    /// Makes queries from `sources`, whose last `fresh` rows are the newest, and searches a corpus that is filed
+    /// under `codebook`. With `unseen_only` it leaves out the rows that may have trained the codebook.
     pub fn run(
+        corpus: &dyn Corpus,
         codebook: &Codebook,
-        sample: &Sample,
-        fresh: &Sample,
-        wanted_share: f64,
+        (sources, fresh): (&Sample, usize),
+        unseen_only: bool,
         random: &mut StdRng,
         stop: Stop<'_>,
     ) -> Option<Self> {
-        let least = (wanted_share * sample.len() as f64).max(DEPTHS.0);
-        let depths = std::iter::successors(Some(least), |depth| Some(depth * DEPTH_STEP));
-        let most = DEPTHS.1.min(sample.len() / 4);
-        let shallower = depths.map(|depth| depth as usize).take_while(|&depth| 3 * depth <= 2 * most);
-        let depths: Vec<usize> =
-            shallower.chain(Some(most).filter(|&most| most >= DEPTHS.0 as usize)).collect();
-        let Some(&deepest) = depths.last() else { return Some(Self { classes: Vec::new() }) };
-
-        let sources = sources(sample, codebook.cells());
-        let drifted = fresh.has_drifted(codebook, SLIGHT_DRIFT);
-        let mut classes = Vec::new();
-        for kind in KINDS {
-            let query = |_| Query::new(kind, sample, fresh.len(), &sources, random);
-            let queries: Vec<Query> = (0..QUERIES_OF_A_KIND).map(query).collect();
-            let mut own = Vec::new();
-            for &depth in &depths {
-                let margin = if depth == DEPTHS.0 as usize { BEYOND_MARGIN } else { 0.0 };
-                let class = |target_recall, first_row| Class {
-                    target_recall,
-                    depth,
-                    first_row,
-                    outcomes: Vec::new(),
-                };
-                own.push(class(kind.target_recall() + margin, 0));
-                if drifted && matches!(kind, Kind::Document | Kind::Fresh) {
-                    own.push(class(DRIFTED_RECALL, sample.len() - fresh.len()));
-                }
-            }
-            for (query, best) in queries.iter().zip(best_rows(&queries, sample, deepest, stop)?) {
-                let (ruler, levels) = codebook.levels(&query.vector);
-                let scanned = shares_below(levels.iter().copied()).map(|below| 1.0 - below);
-                for class in &mut own {
-                    let depth = class.depth;
-                    let Some(best) = best.get(..depth) else { break };
-                    let counted =
-                        best.iter().map(|&(_, row)| row as usize).filter(|&row| row >= class.first_row);
-                    let filed: Vec<u8> = counted.map(|row| levels[usize::from(sample.cells[row])]).collect();
-                    if filed.is_empty() {
-                        continue;
-                    }
-                    let row_level = ruler.list_level(best[depth / 2].0, best[depth - 1].0);
-                    class.at(row_level).add(&shares_below(filed.into_iter()), &scanned);
-                }
-            }
-            classes.extend(own.into_iter().filter(|class| !class.outcomes.is_empty()));
+        let weights = source_weights(sources, codebook.cells());
+        let kinds = KINDS.into_iter().flat_map(|kind| [kind; QUERIES_OF_A_KIND]);
+        let queries: Vec<Query> =
+            kinds.map(|kind| Query::new(kind, sources, fresh, &weights, random)).collect();
+        let (measured, followed) = Leaders::promised(corpus.slots());
+        let mut lists = Lists::new(&queries, sources, LIST_DEPTH * followed);
+        let mut is_stopped = false;
+        corpus.visit(&mut |segment, rows| {
+            let mut rows = rows.to_vec();
+            rows.retain(|&row| !unseen_only || !may_train(segment.coarse_row(row)));
+            lists.add(segment, &rows);
+            is_stopped = stop();
+            !is_stopped
+        });
+        if is_stopped {
+            return None;
         }
+
+        let mut classes: Vec<_> =
+            KINDS.into_iter().flat_map(|kind| FILTERS.map(|_| (kind, Vec::new()))).collect();
+        for (number, query) in queries.iter().enumerate() {
+            let levels = codebook.levels(&query.vector).1;
+            let counts = count_levels(levels.iter().copied());
+            for (filter, lists) in lists.best.iter_mut().enumerate() {
+                let best = &mut lists[number];
+                best.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+                best.truncate(LIST_DEPTH * followed);
+                // Another trainer may have added cells, or begun a move.
+                let level = |place: Place| {
+                    let is_own = place.generation() == codebook.generation().trained();
+                    levels.get(usize::from(place.cell())).copied().filter(|_| is_own)
+                };
+                let filed: Vec<_> = best.iter().map(|&(_, place)| level(place)).collect();
+                if filed.len() >= followed {
+                    let course = course(&filed, &counts, measured.max(LEAST_MEASURED), followed);
+                    classes[number / QUERIES_OF_A_KIND * FILTERS.len() + filter].1.push(course);
+                }
+            }
+        }
+        classes.retain(|(_, courses)| !courses.is_empty());
         Some(Self { classes })
     }
 
-    /// How far the kind and depth that fares worst falls below its target.
-    pub fn worst_shortfall(&self, reach: &Reach) -> f32 {
-        let floors = floors(reach);
-        self.classes.iter().map(|class| class.shortfall(&floors)).fold(0.0, f32::max)
+    /// How far the class that fares worst falls below its target.
+    pub fn worst_shortfall(&self, tolerance: f32) -> f32 {
+        let recall = |course: &Course| {
+            course.iter().find(|&&(late_yield, _)| late_yield <= tolerance).map_or(1.0, |&(_, recall)| recall)
+        };
+        let shortfalls = self
+            .classes
+            .iter()
+            .map(|(kind, courses)| kind.target_recall() - mean(courses.iter().map(recall)));
+        shortfalls.fold(0.0, f32::max)
     }
 
-    /// The geometric mean over the classes of the share of cells scanned, so that cheap ones count as much as dear.
-    pub fn cost(&self, reach: &Reach) -> f32 {
-        let floors = floors(reach);
-        let scanned = |class: &Class| class.mean(|outcome| outcome.scanned[outcome.floor(&floors)]);
-        mean(self.classes.iter().map(|class| (scanned(class) + 1e-4).ln())).exp()
-    }
-
-    /// A narrow reach under which every class meets its target.
-    pub fn fit(&self) -> Reach {
-        let mut reach = self.fit_pooled();
-        // Take the widening that mends the most for its cost, until nothing is left to mend.
-        while self.shortfall(&reach) > 0.0 {
-            let (shortfall, cost) = (self.shortfall(&reach), self.cost(&reach));
-            let worth =
-                |wider: &Reach| (shortfall - self.shortfall(wider)) / (self.cost(wider) / cost - 0.999);
-            let choices = (0..Reach::BANDS).flat_map(|band| [1, 3].map(|levels| reach.widened(band, levels)));
-            let best = choices.map(|wider| (worth(&wider), wider)).max_by(|a, b| a.0.total_cmp(&b.0));
-            let everywhere = Reach(reach.0.map(|floor| floor.saturating_sub(1)));
-            reach = best.filter(|&(worth, _)| worth > 0.0).map_or(everywhere, |(_, wider)| wider);
-        }
-        reach
-    }
-
-    fn shortfall(&self, reach: &Reach) -> f32 {
-        let floors = floors(reach);
-        self.classes.iter().map(|class| class.shortfall(&floors).max(0.0)).sum()
-    }
-
-    /// Keeps up recall in each band over all classes together, so that easy regions cannot hide hard ones.
-    fn fit_pooled(&self) -> Reach {
-        let mut reach = Reach::EVERYTHING;
-        for band in 0..Reach::BANDS {
-            let all = self.classes.iter().flat_map(|class| &class.outcomes);
-            let outcomes = all.filter(|outcome| outcome.band() == band);
-            let queries: usize = outcomes.clone().map(|outcome| outcome.queries).sum();
-            if queries < LEAST_OUTCOMES {
-                reach.0[band] = reach.0[band.saturating_sub(1)];
-                continue;
-            }
-            let missed = |level: u8| mean_by_query(outcomes.clone(), |o| o.missed[usize::from(level)]);
-            let scanned = |level: u8| mean_by_query(outcomes.clone(), |o| o.scanned[usize::from(level)]);
-            // Allow for half a query's worth of misses that so few outcomes did not happen to show.
-            let allowed = 1.0 - BAND_RECALL - 0.5 / queries as f32;
-            let enough = (0..=u8::MAX).take_while(|&level| missed(level) <= allowed);
-            let price = |level: &u8| missed(*level) + BARGAIN * scanned(*level);
-            reach.0[band] = enough.min_by(|a, b| price(a).total_cmp(&price(b))).unwrap_or(0);
-        }
-        (0..Reach::BANDS).fold(reach, |reach, band| reach.widened(band, 0))
+    /// The greatest tolerance at which every class meets its target.
+    pub fn fit(&self) -> f32 {
+        let mut tolerances = TOLERANCES.rev().map(|steps| steps as f32 * TOLERANCE_STEP);
+        tolerances.find(|&tolerance| self.worst_shortfall(tolerance) == 0.0).unwrap_or(0.0)
     }
 }
 
-/// Zero if there are no values.
-pub(super) fn mean(values: impl Iterator<Item = f32>) -> f32 {
-    let (sum, count) = values.fold((0.0, 0_u32), |(sum, count), value| (sum + f64::from(value), count + 1));
-    (sum / f64::from(count.max(1))) as f32
-}
-
-/// For each level, the share of these levels that are below it.
-fn shares_below(levels: impl ExactSizeIterator<Item = u8>) -> [f32; LEVELS] {
-    let (total, mut counts, mut below) = (levels.len() as f32, [0_u32; LEVELS], 0);
-    levels.for_each(|level| counts[usize::from(level)] += 1);
-    counts.map(|count| {
-        below += count;
-        (below - count) as f32 / total
-    })
+/// Follows a search whose best rows are in cells at these levels, or are strays. `counts` has the cells at each level.
+fn course(filed: &[Option<u8>], counts: &[u32; LEVELS], measured: usize, followed: usize) -> Course {
+    let (mut course, mut found_after) = (Vec::new(), [0.0; LEVELS]);
+    let (mut lowest, mut cells) = (LEVELS, 0);
+    while lowest > 0 {
+        let (end, before, goal) = (lowest, cells, stopping::next_goal(cells, false));
+        while lowest > 0 && cells < goal {
+            lowest -= 1;
+            cells += counts[lowest] as usize;
+        }
+        found_after[lowest..end].fill(stopping::found_after(before, cells));
+        let is_found = |level: &&Option<u8>| level.is_none_or(|level| usize::from(level) >= lowest);
+        let found = filed.iter().filter(is_found).take(followed);
+        if found.clone().count() == followed {
+            let found = found.flatten().map(|&level| found_after[usize::from(level)]);
+            let recall = filed[..measured].iter().filter(is_found).count() as f32 / measured as f32;
+            course.push((stopping::late_yield(found, followed as f32, cells), recall));
+        }
+    }
+    course
 }
 
 /// Draws rows evenly, but from a crowded cell no more often than from a merely large one. Near-duplicates
 /// are easy to find, and as most of the queries they would hide the misses of the rest.
-fn sources(sample: &Sample, cells: usize) -> WeightedIndex<f64> {
-    let mut sizes = vec![0.0; cells];
+fn source_weights(sample: &Sample, cells: usize) -> WeightedIndex<f64> {
+    let mut sizes = vec![0.0; usize::from(u16::MAX) + 1];
     sample.cells.iter().for_each(|&cell| sizes[usize::from(cell)] += 1.0);
-    let large = CROWDED * sample.len() as f64 / cells as f64;
+    let large = CROWDED * (sample.len() as f64 / cells as f64).max(1.0);
     let weights = sample.cells.iter().map(|&cell| (large / sizes[usize::from(cell)]).min(1.0));
     WeightedIndex::new(weights).expect("the sample has rows")
 }
 
 struct Query {
     vector: Vectors,
-    /// The rows that it was made from, which would be too easy to find. One may be sampled twice.
+    narrow: Vec<i8>,
+    /// The rows that it was made from, which would be too easy to find.
     sources: [usize; 2],
 }
 
@@ -300,15 +185,15 @@ impl Query {
         kind: Kind,
         sample: &Sample,
         fresh: usize,
-        sources: &WeightedIndex<f64>,
+        weights: &WeightedIndex<f64>,
         random: &mut StdRng,
     ) -> Self {
         let first = match kind {
             Kind::Fresh if fresh > 0 => random.random_range(sample.len() - fresh..sample.len()),
             Kind::Document => random.random_range(0..sample.len()),
-            _ => random.sample(sources),
+            _ => random.sample(weights),
         };
-        let second = random.sample(sources);
+        let second = random.sample(weights);
         let (second_weight, noise) = match kind {
             Kind::Document => (0.0, 0.0),
             Kind::Noisy => (0.0, 1.0),
@@ -322,44 +207,72 @@ impl Query {
         let values: Vec<f32> = (sample.direction(first).zip(sample.direction(second)).take(sample.dims))
             .map(|(a, b)| a + second_weight * b + noise * random.random_range(-1.0..1.0_f32))
             .collect();
-        Self {
-            vector: Vectors::quantize(&values, sample.dims).expect("it is short and finite"),
-            sources: [first, second],
-        }
+        let mut narrow: Vec<i8> = narrowed(&values).0.collect();
+        narrow.resize(sample.width(), 0);
+        let vector = Vectors::quantize(&values, sample.dims).expect("it is short and finite");
+        Self { vector, narrow, sources: [first, second] }
     }
 }
 
-/// Each query's best `depth` rows with their scores, best first.
-fn best_rows(
-    queries: &[Query],
-    sample: &Sample,
+/// Each query's best rows so far, under each filter.
+struct Lists<'a> {
+    queries: &'a [Query],
+    sources: &'a Sample,
+    /// The queries in the place of centroids, so that a row is scored against all of them at once.
+    scorer: Centroids,
     depth: usize,
-    stop: Stop<'_>,
-) -> Option<Vec<Vec<(f32, u32)>>> {
-    let descending = |a: &(f32, u32), b: &(f32, u32)| b.0.total_cmp(&a.0);
-    let prepared: Vec<(Vec<i16>, f32)> =
-        queries.iter().map(|query| query.vector.first(sample.width())).collect();
-    let mut lists = vec![(f32::NEG_INFINITY, Vec::new()); queries.len()];
-    let all: Vec<u32> = (0..sample.len() as u32).collect();
-    for rows in all.chunks(BLOCK_BYTES / sample.width()) {
-        if stop() {
-            return None;
-        }
-        let mut dots = vec![0; rows.len()];
-        for ((query, (values, scale)), (bar, best)) in queries.iter().zip(&prepared).zip(&mut lists) {
-            Kernel::best().row_dots(values, &sample.plane, rows, &mut dots);
-            for ((&row, &dot), row_scale) in rows.iter().zip(&dots).zip(&sample.scales[rows[0] as usize..]) {
-                let score = dot as f32 * row_scale * scale;
-                if score > *bar && !query.sources.iter().any(|&source| sample.same(source, row as usize)) {
-                    best.push((score, row));
-                }
-            }
-            if best.len() >= 2 * depth {
-                *bar = best.select_nth_unstable_by(depth - 1, descending).1.0;
-                best.truncate(depth);
-            }
+    rows_seen: usize,
+    bars: [Vec<f32>; FILTERS.len()],
+    best: [Vec<Vec<(f32, Place)>>; FILTERS.len()],
+}
+
+impl<'a> Lists<'a> {
+    fn new(queries: &'a [Query], sources: &'a Sample, depth: usize) -> Self {
+        let narrow: Vec<i8> = queries.iter().flat_map(|query| query.narrow.iter().copied()).collect();
+        Self {
+            queries,
+            sources,
+            scorer: Centroids::new(narrow.as_bytes(), sources.width()),
+            depth,
+            rows_seen: 0,
+            bars: FILTERS.map(|_| vec![f32::NEG_INFINITY; queries.len()]),
+            best: FILTERS.map(|_| vec![Vec::new(); queries.len()]),
         }
     }
-    lists.iter_mut().for_each(|(_, best)| best.sort_unstable_by(descending));
-    Some(lists.into_iter().map(|(_, best)| best).collect())
+
+    fn add(&mut self, segment: &DenseSegment, rows: &[u32]) {
+        let planes: Vec<&[u8]> = rows.iter().map(|&row| segment.coarse_row(row)).collect();
+        self.scorer.for_each_scores(
+            &planes,
+            #[inline(always)]
+            |number, scores| {
+                let (row, scale) = (rows[number], segment.scale(rows[number]));
+                self.rows_seen += 1;
+                let passed = FILTERS.iter().take_while(|&&every| self.rows_seen.is_multiple_of(every));
+                for (bars, lists) in self.bars.iter_mut().zip(&mut self.best).take(passed.count()) {
+                    let groups = scores.as_chunks::<64>().0.iter().zip(bars.as_chunks_mut::<64>().0);
+                    for (first, (scores, bars)) in (0..).step_by(64).zip(groups) {
+                        let mut better = (0..64).fold(0_u64, |bits, place| {
+                            bits | u64::from(scores[place] * scale > bars[place]) << place
+                        });
+                        while better != 0 {
+                            let place = better.trailing_zeros() as usize;
+                            better &= better - 1;
+                            let is_source = |&source: &usize| self.sources.row(source) == planes[number];
+                            if self.queries[first + place].sources.iter().any(is_source) {
+                                continue;
+                            }
+                            let best = &mut lists[first + place];
+                            best.push((scores[place] * scale, segment.place(row)));
+                            if best.len() >= 2 * self.depth {
+                                let descending = |a: &(f32, Place), b: &(f32, Place)| b.0.total_cmp(&a.0);
+                                bars[place] = best.select_nth_unstable_by(self.depth - 1, descending).1.0;
+                                best.truncate(self.depth);
+                            }
+                        }
+                    }
+                }
+            },
+        );
+    }
 }

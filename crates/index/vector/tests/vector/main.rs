@@ -4,6 +4,7 @@ mod partition;
 mod released;
 mod scores;
 mod search;
+mod strays;
 mod training;
 
 use rand::{Rng, rngs::StdRng};

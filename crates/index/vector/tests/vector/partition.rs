@@ -1,6 +1,6 @@
 //! A plain model of one partition's dense index, for the tests and the recall benchmark.
 
-use std::io;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use fixedbitset::FixedBitSet;
@@ -8,7 +8,7 @@ use tidemark_core::{DocKey, SlotRange};
 use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_vector::{
     Assignment, Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment, Directive, Effect, Matching,
-    Probes, Sample, Subset, Trainer, Vectors, encode_dense,
+    Moved, Probes, Sample, Settler, Subset, Trainer, Vectors, encode_dense,
 };
 
 pub fn written<F: Format, T>(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<T>) -> (F, T) {
@@ -94,14 +94,16 @@ impl Partition {
         let documents: Vec<u32> = (self.keys.len() as u32..).take(contents.len()).collect();
         self.keys.extend(documents.iter().map(|document| DocKey::of(&document.to_string())));
         self.homes.resize(self.keys.len(), (0, 0));
-        self.insert(&documents, contents);
+        self.insert(&documents, contents, None);
     }
 
-    fn insert(&mut self, documents: &[u32], contents: Vec<Bytes>) {
+    fn insert(&mut self, documents: &[u32], contents: Vec<Bytes>, moved: Option<&Moved>) {
         let mut puts: Vec<_> =
             documents.iter().map(|&document| self.keys[document as usize]).zip(contents).collect();
-        self.assignment.file(&self.codebooks, &mut puts);
-        let contents: Vec<Bytes> = puts.into_iter().map(|(_, content)| content).collect();
+        self.assignment.file(&self.codebooks, moved, &mut puts);
+        let filed = documents.iter().zip(puts).map(|(&document, (_, content))| (document, content));
+        let (documents, contents): (Vec<u32>, Vec<Bytes>) =
+            filed.filter(|(_, content)| moved.is_none_or(|moved| moved.changes(content))).unzip();
         let (segment, order) = written(|out| DenseSegment::build(&contents, out));
         self.push(segment, order.iter().map(|&given| documents[given as usize]).collect());
     }
@@ -116,6 +118,16 @@ impl Partition {
     fn live_document(&self, segment: usize, row: u32) -> Option<u32> {
         Some(self.segments[segment].1[row as usize])
             .filter(|&d| self.homes[d as usize] == (segment as u32, row))
+    }
+
+    /// The live ones among some rows of each segment, with their documents.
+    fn live_rows(
+        &self,
+        rows: impl Fn(&DenseSegment) -> Range<u32>,
+    ) -> impl Iterator<Item = (&DenseSegment, u32, u32)> {
+        self.segments.iter().enumerate().flat_map(move |(place, (segment, _))| {
+            rows(segment).filter_map(move |row| Some((segment, row, self.live_document(place, row)?)))
+        })
     }
 
     /// Merges the live rows into segments that hold these shares of the documents.
@@ -140,19 +152,17 @@ impl Partition {
     }
 
     pub fn apply(&mut self, directive: &Directive) -> Effect {
-        let effect = self.assignment.apply(&directive.encode(), self.dims);
+        let effect = self.assignment.apply(&directive.encode(), &self.codebooks, self.dims);
         match &effect {
             Effect::Installed(codebook) => {
                 drop(self.codebooks.insert(codebook.generation(), codebook.clone()))
             }
             Effect::Moved(moved) => {
-                let documents: Vec<u32> =
-                    (0..).zip(&self.keys).filter(|(_, key)| moved.contains(**key)).map(|(d, _)| d).collect();
-                let homes = documents.iter().map(|&document| self.homes[document as usize]);
-                self.insert(
-                    &documents,
-                    homes.map(|(segment, row)| self.segments[segment as usize].0.content(row)).collect(),
-                );
+                let rows = self.live_rows(|segment| moved.rows(segment));
+                let moving = rows.filter(|&(.., document)| moved.contains(self.keys[document as usize]));
+                let (documents, contents): (Vec<u32>, _) =
+                    moving.map(|(segment, row, document)| (document, segment.content(row))).unzip();
+                self.insert(&documents, contents, Some(moved));
             }
             Effect::Ignored | Effect::Tuned => {}
             Effect::Unreadable(version) => panic!("version {version}"),
@@ -160,13 +170,26 @@ impl Partition {
         effect
     }
 
-    /// Steps the trainer at one moment until it has nothing to do. Returns its directives, moves apart.
+    /// Steps a settler and the trainer at one moment until they have nothing to do.
     pub fn settle(&mut self, trainer: &mut Trainer, second: u64) -> Vec<Directive> {
+        let (mut settler, now) = (Settler::new(self.dims, second), std::time::Duration::from_secs(second));
+        self.follow(|own| settler.step(own, &|| false).or_else(|| trainer.step(own, now, &|| false)))
+    }
+
+    pub fn settle_strays(&mut self) -> Vec<Directive> {
+        let mut settler = Settler::new(self.dims, 0);
+        self.follow(|own| settler.step(own, &|| false))
+    }
+
+    /// Returns the directives, but for those that only move rows.
+    fn follow(&mut self, mut next: impl FnMut(&Self) -> Option<Directive>) -> Vec<Directive> {
         let mut directives = Vec::new();
-        while let Some(directive) = trainer.step(self, std::time::Duration::from_secs(second), &|| false) {
-            assert!(!matches!(self.apply(&directive), Effect::Ignored), "{directive}");
-            directives
-                .extend(Some(directive).filter(|directive| !matches!(directive, Directive::Move { .. })));
+        while let Some(directive) = next(self) {
+            match self.apply(&directive) {
+                Effect::Ignored => panic!("{directive} was ignored"),
+                Effect::Moved(_) => {}
+                _ => directives.push(directive),
+            }
         }
         directives
     }
@@ -224,6 +247,21 @@ impl Corpus for Partition {
 
     fn newest(&self, rows: usize, into: &mut Sample) {
         self.take(self.homes.iter().rev().take(rows).copied(), into);
+    }
+
+    fn strays(&self, rows: usize, into: &mut Sample) -> usize {
+        let strays: Vec<_> = self.live_rows(DenseSegment::strays).collect();
+        let sampled = strays.iter().step_by(strays.len().div_ceil(rows.max(1)).max(1)).take(rows);
+        sampled.for_each(|&(segment, row, _)| into.push(segment, row));
+        strays.len()
+    }
+
+    fn visit(&self, visit: &mut dyn FnMut(&DenseSegment, &[u32]) -> bool) {
+        self.segments.iter().enumerate().all(|(place, (segment, _))| {
+            let live: Vec<u32> =
+                (0..segment.rows()).filter(|&row| self.live_document(place, row).is_some()).collect();
+            live.chunks(4096).all(|rows| visit(segment, rows))
+        });
     }
 }
 

@@ -24,7 +24,7 @@ fn near_a_centroid(number: usize) -> Vec<f32> {
     values(number % CELLS).zip(values(CELLS + number)).map(|(a, b)| f32::from(a) + f32::from(b)).collect()
 }
 
-fn install(version: u32, generation: u32) -> Directive {
+pub fn install(version: u32, generation: u32) -> Directive {
     let mut codebook = Vec::new();
     let mut out = SectionWriter::new(&mut codebook);
     let header = [version, generation, DIMS as u32, 0.7_f32.to_bits()];

@@ -3,7 +3,9 @@
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_segment::SectionWriter;
-use tidemark_vector::{Assignment, Corpus, Directive, Effect, Generation, Reach, Sample, Vectors, train};
+use tidemark_vector::{
+    Assignment, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Vectors, train,
+};
 
 use crate::{
     Topics, noise,
@@ -21,6 +23,10 @@ fn install(partition: &Partition, generation: u32, cells: usize) -> Directive {
 
 fn move_to(generation: u32, below: u16) -> Directive {
     Directive::Move { generation: Generation(generation), below }
+}
+
+fn tolerate(generation: u32, tolerance: f32) -> Directive {
+    Directive::Tolerate { generation: Generation(generation), tolerance }
 }
 
 #[test]
@@ -49,6 +55,8 @@ fn layout_hints_depth_and_strategy_change_nothing() {
         };
         for replica in [&mut scattered, &mut merged] {
             assert!(!matches!(replica.apply(&directive), Effect::Ignored));
+            // These few cells would otherwise all be scanned.
+            replica.apply(&tolerate(1 + step / 3, 0.3));
         }
         merged.merge(&[1.0]);
 
@@ -105,11 +113,18 @@ fn directives_that_do_not_fit_are_ignored() {
     let mut partition = Partition::new(DIMS);
     partition.add(&noise(random, 200 * DIMS, 1.0), true);
     let (first, second) = (install(&partition, 1, 16), install(&partition, 2, 16));
+    let settle = |generation| Directive::Settle { generation, shares: 0..256, least_fit: 0.0 };
+    let add = |generation, cells| Directive::AddCells {
+        generation,
+        centroids: vec![1; 32 * cells].into(),
+        lengths: vec![1.0; cells],
+    };
+    let [once, twice] = [1 << 20 | 1, 2 << 20 | 1];
     let tune = |generation| Directive::Tune { generation: Generation(generation), reach: Reach::EVERYTHING };
 
-    let mut assignment = Assignment::default();
-    assert!(matches!(assignment.apply(&first.encode(), DIMS + 1), Effect::Ignored));
-    assert!(matches!(assignment.apply(&first.encode().slice(..99), DIMS), Effect::Ignored));
+    let (mut assignment, mut codebooks) = (Assignment::default(), Codebooks::new());
+    assert!(matches!(assignment.apply(&first.encode(), &codebooks, DIMS + 1), Effect::Ignored));
+    assert!(matches!(assignment.apply(&first.encode().slice(..99), &codebooks, DIMS), Effect::Ignored));
     for (directive, fits, generations) in [
         (&move_to(0, 256), false, &[0][..]),
         (&second, false, &[0]),
@@ -122,14 +137,25 @@ fn directives_that_do_not_fit_are_ignored() {
         (&tune(0), false, &[0, 1]),
         (&move_to(1, 256), true, &[1]),
         (&move_to(1, 256), false, &[1]),
-        (&tune(1), true, &[1]),
-        (&second, true, &[1, 2]),
+        (&tune(1), false, &[1]),
+        (&settle(Generation(2)), false, &[1]),
+        (&tolerate(1, 0.01), true, &[once]),
+        (&tolerate(1, 0.01), false, &[once]),
+        (&add(Generation(1), 16), false, &[once]),
+        (&add(Generation(once), 15), false, &[once]),
+        (&add(Generation(once), 16), true, &[twice]),
+        (&add(Generation(once), 16), false, &[twice]),
+        (&settle(Generation(1)), true, &[twice]),
+        (&second, true, &[twice, 2]),
+        (&add(Generation(twice), 16), false, &[twice, 2]),
+        (&add(Generation(2), 16), true, &[twice, 1 << 20 | 2]),
+        (&move_to(2, 256), true, &[1 << 20 | 2]),
     ] {
-        assert_eq!(
-            !matches!(assignment.apply(&directive.encode(), DIMS), Effect::Ignored),
-            fits,
-            "{directive}"
-        );
+        let effect = assignment.apply(&directive.encode(), &codebooks, DIMS);
+        assert_eq!(!matches!(effect, Effect::Ignored), fits, "{directive}");
+        if let Effect::Installed(codebook) = effect {
+            codebooks.insert(codebook.generation(), codebook);
+        }
         assert_eq!(
             assignment.generations().iter().map(|generation| generation.0).collect::<Vec<_>>(),
             generations
@@ -139,6 +165,7 @@ fn directives_that_do_not_fit_are_ignored() {
 
 #[test]
 fn a_newer_programs_directives_are_refused_and_not_ignored() {
+    let codebooks = Codebooks::new();
     let mut newer_directive = move_to(1, 256).encode().to_vec();
     newer_directive[0] += 1;
 
@@ -148,8 +175,14 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
     out.finish().unwrap();
     let install = Directive::Install { codebook: newer_codebook.into(), reach: Reach::EVERYTHING };
 
-    assert!(matches!(Assignment::default().apply(&newer_directive.into(), DIMS), Effect::Unreadable(2)));
-    assert!(matches!(Assignment::default().apply(&install.encode(), DIMS), Effect::Unreadable(9)));
+    assert!(matches!(
+        Assignment::default().apply(&newer_directive.into(), &codebooks, DIMS),
+        Effect::Unreadable(2)
+    ));
+    assert!(matches!(
+        Assignment::default().apply(&install.encode(), &codebooks, DIMS),
+        Effect::Unreadable(9)
+    ));
 }
 
 #[test]
@@ -159,6 +192,7 @@ fn later_seals_only_remove_hits_and_the_list_stays_full_and_good() {
     let mut partition = Partition::new(DIMS);
     partition.add(&topics.vectors(random, DOCUMENTS, 0.8), true);
     partition.apply(&install(&partition, 1, 256));
+    partition.apply(&tolerate(1, 0.17));
     partition.apply(&move_to(1, 256));
 
     let (mut inexact, mut recalls) = (0, Vec::new());
@@ -204,6 +238,7 @@ fn recall_holds_however_many_of_the_best_are_sealed_later() {
     let mut partition = Partition::new(DIMS);
     partition.add(&topics.vectors(random, DOCUMENTS, 0.8), true);
     partition.apply(&install(&partition, 1, 256));
+    partition.apply(&tolerate(1, 0.17));
     partition.apply(&move_to(1, 256));
 
     let queries = topics.queries(random, 60);

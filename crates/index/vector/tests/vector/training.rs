@@ -4,9 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_vector::{
-    CodebookVersion, Corpus, Directive, Generation, Reach, Sample, Trainer, Vectors, train,
-};
+use tidemark_vector::{CodebookVersion, Corpus, Directive, Generation, Sample, Trainer, Vectors, train};
 
 use crate::{
     Topics, noise,
@@ -23,9 +21,13 @@ fn trained(vectors: &[f32]) -> (Partition, Trainer) {
     let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
     partition.add(vectors, true);
     partition.settle(&mut trainer, 0);
-    assert_eq!(partition.assignment().0.generations(), [Generation(1)]);
+    assert_eq!(trainings(&partition), 1);
     partition.merge(&[1.0]);
     (partition, trainer)
+}
+
+fn trainings(partition: &Partition) -> u32 {
+    partition.assignment().0.newest().trained().0
 }
 
 fn recall_of(
@@ -88,22 +90,17 @@ fn recall_holds_when_a_querys_best_thousand_are_sealed() {
 }
 
 #[test]
-fn after_a_drift_probing_widens_and_then_a_new_codebook_is_trained() {
+fn after_a_drift_recall_never_falls_and_once_most_rows_fit_badly_a_new_codebook_is_trained() {
     let random = &mut StdRng::seed_from_u64(3);
     let (old, new) = (Topics::new(random, DIMS, 60), Topics::new(random, DIMS, 30));
     let (mut partition, mut trainer) = trained(&old.vectors(random, 20_000, 0.6));
     partition.add(&new.vectors(random, 4000, 0.6), true);
     let queries = new.queries(random, 100);
-    assert!(recall_of(&partition, &queries, 1, None) < 0.95, "the drift does no harm");
-
-    assert!(matches!(partition.settle(&mut trainer, 10)[..], [Directive::Tune { .. }]));
-    assert!(recall_of(&partition, &queries, 1, None) >= 0.95);
-    assert!(matches!(partition.settle(&mut trainer, 30)[..], [Directive::Install { .. }, ..]));
-    assert!(recall_of(&partition, &queries, 1, None) >= 0.95);
-    for second in [100, 1000, 100_000] {
+    for second in [10, 30, 100, 1000, 100_000] {
+        assert!(recall_of(&partition, &queries, 1, None) >= 0.95, "at {second} s");
         partition.settle(&mut trainer, second);
     }
-    assert_eq!(partition.assignment().0.generations(), [Generation(2)]);
+    assert_eq!(trainings(&partition), 2);
 }
 
 #[test]
@@ -125,7 +122,7 @@ fn drifted_rows_are_found_even_where_they_are_few_of_a_querys_neighbours() {
         }
         f64::from(found) / f64::from(wanted)
     };
-    assert!(recall_of_drifted(&partition) < 0.95, "the drift does no harm");
+    assert!(recall_of_drifted(&partition) >= 0.95);
     for second in [10, 30] {
         partition.settle(&mut trainer, second);
         let recall = recall_of_drifted(&partition);
@@ -142,7 +139,7 @@ fn a_load_is_not_trained_at_every_size_and_is_caught_up_with_at_its_end() {
     for step in 0..8 {
         partition.add(&topics.vectors(random, if step < 6 { 6000 } else { 0 }, 0.7), true);
         partition.settle(&mut trainer, step * 5);
-        generations.push(partition.assignment().0.newest().0);
+        generations.push(trainings(&partition));
     }
     assert_eq!(generations, [0, 0, 1, 1, 1, 1, 2, 2]);
 }
@@ -154,7 +151,7 @@ fn a_fast_load_gets_no_codebook_until_it_ends_or_needs_the_largest() {
     let generations = [(0, 0), (1, 30_000), (2, 30_000), (3, 0)].map(|(second, added)| {
         partition.add(&noise(random, added * DIMS, 1.0), true);
         partition.settle(&mut trainer, second);
-        partition.assignment().0.newest().0
+        trainings(&partition)
     });
     assert_eq!(generations, [0, 0, 0, 1]);
 }
@@ -184,7 +181,7 @@ fn training_replays_from_its_seed_and_stops_when_asked() {
         (directive, checks.get())
     };
     let (directive, checks) = step(u32::MAX);
-    assert!(directive.is_some() && checks > 40);
+    assert!(directive.is_some() && checks > 20);
     assert!(step(u32::MAX).0 == directive);
     assert!(step(3) == (None, 4) && step(checks - 1) == (None, checks));
 }
@@ -199,17 +196,15 @@ fn identical_and_zero_vectors_can_be_trained_on() {
 }
 
 #[test]
-fn a_first_version_codebook_is_replaced_only_once_that_is_allowed() {
-    let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
-    partition.add(&noise(&mut StdRng::seed_from_u64(8), 17_000 * DIMS, 1.0), true);
-    let (first, newest) = (CodebookVersion::WholeCells, CodebookVersion::NEWEST);
-    for (second, allowed, generation) in [(0, first, 1), (500, first, 1), (501, newest, 2), (999, newest, 2)]
-    {
-        trainer.set_version(allowed);
-        partition.settle(&mut trainer, second);
+fn a_codebook_of_an_earlier_version_is_replaced() {
+    for version in [1, 2] {
+        let mut partition = Partition::new(DIMS);
+        partition.add(&noise(&mut StdRng::seed_from_u64(8), 17_000 * DIMS, 1.0), true);
+        partition.apply(&crate::released::install(version, 1));
+        partition.settle(&mut trainer(), 0);
         let (assignment, codebooks) = partition.assignment();
-        assert_eq!(assignment.generations(), [Generation(generation)]);
-        assert_eq!(codebooks[&assignment.newest()].version(), allowed);
+        assert_eq!((trainings(&partition), assignment.moved()), (2, None));
+        assert_eq!(codebooks[&assignment.newest()].version(), CodebookVersion::NEWEST);
     }
 }
 
@@ -236,12 +231,9 @@ fn sketches_hide_hardly_any_neighbour_on_awkward_shapes() {
         partition.add(documents, true);
         let mut sample = Sample::new(WIDE);
         partition.sample(4000, &mut sample);
-        let Some(Directive::Install { codebook, .. }) = train(Generation(1), &sample, 64, 1, &|| false)
-        else {
-            panic!("training gives a codebook");
-        };
+        partition.apply(&train(Generation(1), &sample, 64, 1, &|| false).unwrap());
         // Every cell is probed, so whatever is missed, a sketch hid.
-        partition.apply(&Directive::Install { codebook, reach: Reach::EVERYTHING });
+        partition.apply(&Directive::Tolerate { generation: Generation(1), tolerance: 0.0 });
         partition.apply(&Directive::Move { generation: Generation(1), below: 256 });
         for partitions in [1, 12] {
             let recall = recall_of(&partition, &queries, partitions, None);
@@ -251,7 +243,7 @@ fn sketches_hide_hardly_any_neighbour_on_awkward_shapes() {
 }
 
 #[test]
-fn a_reach_fitted_to_the_indexs_size_holds_for_few_candidates_and_as_it_grows() {
+fn a_tolerance_fitted_to_the_indexs_size_holds_for_few_candidates_and_as_it_grows() {
     let random = &mut StdRng::seed_from_u64(11);
     let topics = Topics::new(random, DIMS, 100);
     let queries = [topics.queries(random, 200), Topics::new(random, DIMS, 200).queries(random, 200)];
@@ -270,7 +262,7 @@ fn a_reach_fitted_to_the_indexs_size_holds_for_few_candidates_and_as_it_grows() 
 }
 
 #[test]
-fn a_reach_fitted_during_a_load_is_fitted_again_when_the_load_ends() {
+fn an_index_that_is_left_alone_gets_no_directives() {
     let random = &mut StdRng::seed_from_u64(12);
     let topics = Topics::new(random, DIMS, 100);
     let (mut partition, mut trainer) = (Partition::new(DIMS), trainer());
@@ -278,10 +270,7 @@ fn a_reach_fitted_during_a_load_is_fitted_again_when_the_load_ends() {
     partition.add(&topics.vectors(random, 16_000, 0.7), true);
     assert!(partition.settle(&mut trainer, 0).is_empty());
     partition.add(&topics.vectors(random, 4000, 0.7), true);
-    assert!(matches!(
-        partition.settle(&mut trainer, 1)[..],
-        [Directive::Install { .. }, Directive::Tune { .. }]
-    ));
+    assert!(matches!(partition.settle(&mut trainer, 1)[..], [Directive::Install { .. }, ..]));
     assert!(partition.settle(&mut trainer, 500).is_empty());
     assert!(recall_of(&partition, &topics.queries(random, 100), 1, None) >= 0.95);
 }

@@ -1,0 +1,38 @@
+//! When a search under a version 3 codebook stops: once the cells no longer yield.
+//!
+//! A search scans cells from the highest level down, in rounds, and notes for each of its best rows how many cells
+//! came before that row's own. While many of the best were found late, more are likely to come. A filter, sealed
+//! neighbours, more candidates, a query unlike the documents and documents unlike the centroids all make them
+//! come later, so this one rule widens the search for each. The trainer fits its one number, the *tolerance*.
+//!
+//! The search and the trainer's trials both follow this module.
+
+/// A search follows at least this many of its best rows. Fewer would often stop it by chance.
+pub(crate) const LEAST_FOLLOWED: usize = 32;
+/// Stands for the rows that a few cells cannot show. With a tolerance of 0.05, no search stops before 80 cells.
+const DOUBT_CELLS: f32 = 4.0;
+const FIRST_ROUND_CELLS: usize = 2;
+/// No search stops this early, so until then each round doubles the cells.
+const DOUBLED_CELLS: usize = 32;
+
+/// How many cells should have been scanned after the next round. A round takes whole levels.
+pub(crate) fn next_goal(scanned: usize, lacks_rows: bool) -> usize {
+    if lacks_rows || scanned < DOUBLED_CELLS {
+        (2 * scanned).max(FIRST_ROUND_CELLS)
+    } else {
+        scanned + scanned / 4
+    }
+}
+
+/// About how many cells came before that of a row, if it was found between these counts.
+pub(crate) fn found_after(before: usize, after: usize) -> f32 {
+    (before + after) as f32 / 2.0
+}
+
+/// The search stops once this is within the tolerance. `found` has [`found_after`] for each of the best rows,
+/// of which `expected` are expected in these cells.
+pub(crate) fn late_yield(found: impl Iterator<Item = f32>, expected: f32, scanned: usize) -> f32 {
+    let inverse = 1.0 / scanned as f32;
+    let late: f32 = found.map(|cells| cells * inverse).map(|lateness| lateness * lateness.sqrt()).sum();
+    late / expected + DOUBT_CELLS * inverse
+}

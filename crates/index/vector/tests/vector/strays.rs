@@ -1,0 +1,77 @@
+//! Vectors unlike those that the codebook saw are found from their first commit on, however few they are.
+
+use rand::{SeedableRng, rngs::StdRng};
+use tidemark_vector::{Corpus, Directive, Sample, Trainer, Vectors};
+
+use crate::{
+    Topics,
+    partition::{Partition, Search, recall},
+};
+
+const DIMS: usize = 64;
+
+fn settled(topics: &Topics, rows: usize, partitions: u16, random: &mut StdRng) -> (Partition, Trainer) {
+    let (mut partition, mut trainer) = (Partition::new(DIMS), Trainer::new(DIMS, 1));
+    partition.partitions = partitions;
+    partition.add(&topics.vectors(random, rows, 1.0), true);
+    partition.settle(&mut trainer, 0);
+    partition.merge(&[1.0]);
+    (partition, trainer)
+}
+
+#[track_caller]
+fn assert_recall(partition: &Partition, queries: &[Vectors], when: &str) {
+    let search = |query| Search { partitions: partition.partitions, ..Search::new(query) };
+    let recall = recall(partition, &queries.iter().map(search).collect::<Vec<_>>());
+    assert!(recall >= 0.95, "{when}, {} partitions: {recall}", partition.partitions);
+}
+
+fn strays(partition: &Partition) -> usize {
+    partition.strays(0, &mut Sample::new(DIMS))
+}
+
+#[test]
+fn a_new_subject_of_120_documents_is_found_before_and_after_it_settles() {
+    for (partitions, rows) in [(1, 60_000), (2, 30_000), (10, 20_000)] {
+        let random = &mut StdRng::seed_from_u64(1);
+        let old = Topics::new(random, DIMS, 200);
+        let (mut partition, mut trainer) = settled(&old, rows, partitions, random);
+        // Several subjects, so that the mean is steady.
+        let mut queries = Vec::new();
+        for _ in 0..10 {
+            let subject = Topics::new(random, DIMS, 1);
+            partition.add(&subject.vectors(random, 120 / usize::from(partitions), 1.0), true);
+            queries.extend(subject.queries(random, 10));
+        }
+        assert_recall(&partition, &queries, "at once");
+
+        partition.add(&old.vectors(random, 9000, 1.0), true);
+        let before = strays(&partition);
+        partition.settle(&mut trainer, 330);
+        assert!(strays(&partition) < before, "{before} strays did not settle");
+        assert_recall(&partition, &queries, "once settled");
+    }
+}
+
+#[test]
+fn a_drift_that_goes_on_is_found_at_every_step_and_gets_cells_with_no_move() {
+    let random = &mut StdRng::seed_from_u64(2);
+    let old = Topics::new(random, DIMS, 100);
+    let (mut partition, mut trainer) = settled(&old, 70_000, 2, random);
+    let (mut queries, mut directives) = (old.queries(random, 30), Vec::new());
+    for step in 1..=8 {
+        let new = Topics::new(random, DIMS, 100);
+        partition.add(&new.vectors(random, 10_000, 1.0), true);
+        let aimed = new.queries(random, 40);
+        assert_recall(&partition, &aimed, &format!("before step {step}"));
+        // Only the settler has time to act.
+        directives.extend(partition.settle_strays());
+        assert_recall(&partition, &aimed, &format!("after step {step}"));
+        queries.extend(aimed.into_iter().take(10));
+    }
+    assert!(matches!(directives[..], [Directive::AddCells { .. }]), "{}", directives.len());
+    assert!(strays(&partition) < 40_000);
+    assert_recall(&partition, &queries, "at the end");
+    partition.settle(&mut trainer, 600);
+    assert_recall(&partition, &queries, "once the trainer has acted");
+}
