@@ -147,10 +147,13 @@ async fn a_replica_that_lags_shows_no_expired_revision_from_a_sealed_docket() {
     let hold = cluster.post("/v1/holds", json!({"ttl_seconds": 600, "at": at})).await.unwrap();
     let session = cluster.load(&[in_docket(0, 2, "new")]).await;
     cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
+    // The slow replica applies the hold meanwhile, and will go on keeping it for 6 s after it has ended.
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
     cluster.delete(&format!("/v1/holds/{}", hold["id"].as_str().unwrap())).await.unwrap();
 
     assert_eq!(desk.json(&cluster, "seal --where docket=old --forever").await["documents"], json!([]));
-    let replay = cluster.try_search(json!({"at": at, "vector": null, "tokens": null})).await;
+    let replay =
+        cluster.post("/v1/indexes/keyword/read", json!({"ids": [name(0)], "at": at["keyword"]})).await;
     assert_eq!(replay.unwrap_err().status, 410);
     assert_eq!(shown(&cluster).await, names([0]));
 }
