@@ -28,7 +28,9 @@ The sweep needs no cursor, since what it has sealed is not listed again. That al
 ## Revisions that only a lagging replica can show
 
 The listing covers revisions that a kept or held commit can show. The wrong guess was that replicas agree on which those are.
-A replica learns that a commit has expired when it applies the record, so one that lags still serves it.
+A replica learns that a commit has expired when it applies the record, so one that lags still serves it. With one of two replicas
+6 s behind and a hold just ended, a keyword read at the hold's commit returned the sealed docket's text after the seal had exited
+with 0. The first test of this used a search and passed without any fix, because the dense commit had expired on both replicas.
 
 | Option | Verdict |
 | --- | --- |
