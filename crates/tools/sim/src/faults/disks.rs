@@ -93,6 +93,10 @@ impl Faults {
         }
     }
 
+    pub(super) fn has_lost_a_disk(&self) -> bool {
+        *self.losses.last.borrow() != Loss::None
+    }
+
     /// Whether the copies cover losing this disk now. If so, they cover no other until it is made good.
     pub(super) async fn begin_loss(&self, address: &Address) -> bool {
         let shape = &self.cluster.shape;

@@ -146,8 +146,8 @@ impl Faults {
             Kind::DeafLeader => return self.deafen_leader().await,
             Kind::DisksFilledByAnother => return self.fill_log_disks().await,
             Kind::AddNode => return self.add_node(),
-            Kind::SwappedDisks => return self.swap_disks(),
-            Kind::MovedMachine => return self.move_machine(),
+            Kind::SwappedDisks => return self.swap_disks().await,
+            Kind::MovedMachine => return self.move_machine().await,
             Kind::ZoneOutage => return self.cut_off_zone().await,
             Kind::ThinLink => return self.thin_link().await,
             _ => {}

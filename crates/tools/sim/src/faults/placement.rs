@@ -2,23 +2,27 @@
 //!
 //! None of them loses a copy, so they need no leave from [`super::disks`].
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tidemark_api::Op;
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
+use tidemark_store::Shelf;
 use tidemark_wire::{
     Address,
     map::{Member, Role},
 };
+use tokio::time::sleep;
 
 use super::{Faults, Kind, Victim, announce};
 
 /// Enough for a shard's usual traffic. A reply with [`DELETES`] takes over a second.
 const THIN_BITS_PER_SECOND: u64 = 1_500_000;
 const DELETES: usize = 10_000;
+/// Less than a shard keeps a copy that it has been moved away from.
+const WATCH_TIME: Duration = Duration::from_secs(2);
 
 impl Faults {
     /// A drained node is switched off without another look at its disk.
@@ -26,20 +30,39 @@ impl Faults {
         self.victim(Role::Shard).filter(|victim| !self.draining.borrow().contains(&victim.address))
     }
 
-    pub(super) fn swap_disks(&self) {
+    pub(super) async fn swap_disks(&self) {
         if let Some((one, other)) = self.staying_shard().zip(self.staying_shard()) {
             announce(Kind::SwappedDisks, &format!("{} {}", one.address, other.address), Default::default());
             self.cluster.swap_disks(&one.address, &other.address);
+            self.assert_keeps_its_copy(&one.address).await;
         }
     }
 
     /// Starts a shard's disk at a new address, in any zone.
-    pub(super) fn move_machine(&self) {
+    pub(super) async fn move_machine(&self) {
         if let Some(victim) = self.staying_shard() {
             announce(Kind::MovedMachine, &victim.address, Default::default());
             let zones = self.cluster.shape.zones as u64;
-            self.cluster
+            let moved = self
+                .cluster
                 .move_shard(&victim.address, (zones > 0).then(|| format!("zone{}", self.draw(0..zones))));
+            let _moved = self.claim(moved.clone());
+            self.assert_keeps_its_copy(&moved).await;
+        }
+    }
+
+    /// A shard that has just started with this disk must not become ready by discarding what the disk holds.
+    async fn assert_keeps_its_copy(&self, shard: &Address) {
+        let shelf = || Shelf::read(&self.cluster.bed.disk(shard)).ok();
+        let Some(slots) = shelf().and_then(|shelf| shelf.in_use) else { return };
+        sleep(WATCH_TIME).await;
+        if let Some(Shelf { in_use, kept }) =
+            shelf().filter(|_| self.cluster.is_ready(shard) && !self.has_lost_a_disk())
+        {
+            assert!(
+                in_use == Some(slots) || kept.contains(&slots),
+                "{shard} discarded its copy of {slots:?}"
+            );
         }
     }
 
