@@ -1,74 +1,129 @@
-"""The documents of a run. Content is a pure function of id and revision, so a retry changes nothing."""
+"""The documents of a run. Content follows from a document's number and revision, so a retry changes nothing.
+
+A revision's content is one of a fixed pool. Documents sometimes share their content, which makes exact ties.
+"""
 
 import base64
-import math
-import random
-import struct
-from dataclasses import dataclass
-from functools import cache
-from typing import Any
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 Json = Any
+Numbers = NDArray[np.integer[Any]]
+Flags = NDArray[np.bool_]
+Scores = NDArray[np.floating[Any]]
+
 INDEXES = ("keyword", "dense", "token")
-WORDS = 6
-COLOURS = ("red", "green", "blue")
+VOCABULARY, TOPICS, COURTS, YEARS = 20_000, 400, 50, 50
+DENSE_DIMS, TOKEN_DIMS, TOKEN_ROWS = 64, 32, 3
+PREFIX = "outside-"
+# Documents with a number that this divides are busy: they are few, and change often.
+BUSY_EVERY = 16
+# Citations, such as `3 U.S. 7`, have volumes and pages from 1 to this.
+VOLUMES = 4
+REPORTER = VOCABULARY
 
 
-def unit_vector(rng: random.Random, dims: int) -> list[float]:
-    values = [rng.gauss(0, 1) for _ in range(dims)]
-    length = math.hypot(*values)
-    return [value / length for value in values]
+class Change(NamedTuple):
+    """The revisions that one index is to put and delete for a document, or 0."""
+
+    doc: int
+    put: int
+    delete: int
 
 
-def pack(values: list[float]) -> str:
-    return base64.b64encode(struct.pack(f"<{len(values)}f", *values)).decode()
+def name(doc: int) -> str:
+    return f"{PREFIX}{doc}"
 
 
-def unpack(text: str) -> list[float]:
-    data = base64.b64decode(text)
-    return list(struct.unpack(f"<{len(data) // 4}f", data))
+def number(id_: str) -> int:
+    return int(id_.removeprefix(PREFIX))
 
 
-@dataclass(frozen=True)
-class Content:
-    text: str
-    fields: dict[str, Json]
-    vector: list[float]
-    tokens: list[list[float]]
+def units(rng: np.random.Generator, *shape: int) -> Scores:
+    return normalised(rng.standard_normal(shape, dtype=np.float32))
 
 
-@dataclass(frozen=True)
-class Corpus:
-    """`run` is one lower-case word that starts every id and every word, and is the filter's value."""
+def normalised(vectors: Scores) -> Scores:
+    return np.asarray(vectors / np.linalg.norm(vectors, axis=-1, keepdims=True))
 
-    run: str
-    dense_dims: int
-    token_dims: int
 
-    def word(self, number: int) -> str:
-        return f"{self.run}w{number}"
+def zipf(rng: np.random.Generator, values: int, count: int) -> Numbers:
+    return np.asarray(np.exp(rng.random(count) * np.log(values + 1)) - 1, np.int64)
 
-    def content(self, doc: str, revision: int) -> Content:
-        return _content(self, doc, revision)
 
-    def put(self, index: str, doc: str, revision: int) -> Json:
-        content = self.content(doc, revision)
-        op: Json = {"op": "put", "id": doc, "revision": revision}
-        if index == "keyword":
-            return op | {"text": content.text, "fields": content.fields}
+def packed(vectors: Scores) -> str:
+    return base64.b64encode(vectors.astype("<f4").tobytes()).decode()
+
+
+def unpacked(text: str, dims: int) -> Scores:
+    return np.frombuffer(base64.b64decode(text), "<f4").reshape(-1, dims)
+
+
+class Pool:
+    def __init__(self, seed: int, size: int) -> None:
+        rng, self.size = np.random.default_rng(seed), size
+        self.lengths = np.clip(rng.lognormal(3.4, 0.7, size), 5, 400).astype(np.int64)
+        self.starts = np.concatenate([[0], np.cumsum(self.lengths)])
+        self.owners = np.repeat(np.arange(size), self.lengths)
+        topics, count = rng.integers(TOPICS, size=size), len(self.owners)
+        topical = (topics[self.owners] * 47 + zipf(rng, 60, count)) % VOCABULARY
+        self.words = np.where(rng.random(count) < 0.3, topical, zipf(rng, VOCABULARY, count))
+        self.names = [*(f"w{n}" for n in range(VOCABULARY)), "U.S.", *map(str, range(1, VOLUMES + 1))]
+        self.add_citations(rng)
+        self.courts, self.years = zipf(rng, COURTS, size), 1975 + rng.integers(YEARS, size=size)
+        centres = units(rng, TOPICS, DENSE_DIMS)
+        mixed = centres[topics] + 0.6 * centres[rng.integers(TOPICS, size=size)]
+        self.vectors = normalised(mixed + 0.9 * units(rng, size, DENSE_DIMS))
+        self.tokens = units(rng, size, TOKEN_ROWS, TOKEN_DIMS)
+
+    def add_citations(self, rng: np.random.Generator) -> None:
+        """A quarter of the texts start with a citation, and as many with its parts scattered."""
+        firsts = self.starts[:-1][rng.random(self.size) < 0.5]
+        steps = rng.integers(1, 3, size=len(firsts))
+        self.words[firsts + steps] = REPORTER
+        for places in (firsts, firsts + 2 * steps):
+            self.words[places] = REPORTER + rng.integers(1, VOLUMES + 1, size=len(firsts))
+
+    def place(self, doc: Json, revision: Json) -> Json:
+        """Where the content of a revision is in the pool. It also takes arrays."""
+        return (doc * np.int64(2654435761) + revision * np.int64(40503001)) % 4294967291 % self.size
+
+    def text(self, place: int) -> list[str]:
+        return [self.names[word] for word in self.words[self.starts[place] : self.starts[place + 1]].tolist()]
+
+    def content(self, index: str, doc: int, revision: int) -> Json:
+        place = self.place(doc, revision)
         if index == "dense":
-            return op | {"vector": pack(content.vector)}
-        return op | {"tokens": [pack(row) for row in content.tokens]}
+            return {"vector": packed(self.vectors[place])}
+        if index == "token":
+            return {"tokens": packed(self.tokens[place])}
+        text = " ".join(self.text(place))
+        fields = {"court": f"c{self.courts[place]}", "year": int(self.years[place])}
+        return {
+            "text": text.replace("U.S.", "U. S.") if place % 2 else text,
+            "fields": fields | {"docket": f"26-{doc}", "busy": doc % BUSY_EVERY == 0},
+        }
 
+    def ops(self, index: str, changes: list[Change]) -> list[Json]:
+        ops = []
+        for doc, put, delete in changes:
+            if delete:
+                ops.append({"op": "delete", "id": name(doc), "revision": delete})
+            if put:
+                ops.append({"op": "put", "id": name(doc), "revision": put} | self.content(index, doc, put))
+        return ops
 
-@cache
-def _content(corpus: Corpus, doc: str, revision: int) -> Content:
-    rng = random.Random(f"{doc}@{revision}")
-    numbers = rng.choices(range(WORDS), weights=range(WORDS, 0, -1), k=rng.randint(2, 14))
-    padding = [f"{corpus.run}pad"] * rng.randint(0, 20)
-    return Content(
-        text=" ".join([f"{corpus.run}r{revision}", *map(corpus.word, numbers), *padding]),
-        fields={"outside_run": corpus.run, "outside_colour": rng.choice(COLOURS), "outside_rev": revision},
-        vector=unit_vector(rng, corpus.dense_dims),
-        tokens=[unit_vector(rng, corpus.token_dims) for _ in range(rng.randint(1, 3))],
-    )
+    def is_content(self, index: str, doc: int, entry: Json) -> bool | None:
+        """Whether an entry of a read has the content of its revision, or None if it has no content."""
+        if not entry.keys() & {"text", "fields", "vector", "tokens"}:
+            return None
+        revision = entry["revision"] or 0
+        if index == "keyword":
+            return bool(
+                {key: entry.get(key) for key in ("text", "fields")} == self.content(index, doc, revision)
+            )
+        got = np.array(entry["vector" if index == "dense" else "tokens"])
+        sent = (self.vectors if index == "dense" else self.tokens)[self.place(doc, revision)]
+        return got.shape == sent.shape and bool(np.linalg.norm(got - sent, axis=-1).max() <= 0.02)

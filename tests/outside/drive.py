@@ -1,300 +1,201 @@
-"""Writes and searches through the public API, and records a history for judge.py. It causes no faults."""
+"""Writes and searches an empty cluster through the public API, and records a history for judge.py."""
 
 import argparse
-import heapq
 import itertools
 import random
 import signal
-import string
-import threading
 import time
-from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from corpus import COLOURS, INDEXES, WORDS, Corpus, Json, pack, unit_vector
+from corpus import INDEXES, PREFIX, Json, Pool
 from history import Client
+from run import Run, commits, merge, pinned
+from writers import BATCH_CHANGES, WRITERS_PER_INDEX, Writer, make_rules
 
-LIVE_DOCUMENTS = 60
-WRITERS_PER_INDEX = 2
-BATCH_CHANGES = 25
-HOLD_SECONDS = 200
-# Only rejected batches name this revision, so it must never be seen.
-POISON = 2**40
-
-
-def merge(*sessions: str) -> str:
-    columns = zip(*(session.split(".") for session in sessions), strict=True)
-    return ".".join(str(max(map(int, column))) for column in columns)
+BUSY_CHANGES_A_SECOND = 15
+HOLD_SECONDS, HOLD_EVERY_SECONDS, CITED_SEARCHES = 3600, 20, 8
+LAST_RECEIPTS = 200
 
 
-def commits(answer: Json) -> dict[str, int]:
-    return {index: answer["stages"][index]["commit"] for index in INDEXES}
+class Analysts:
+    def __init__(self, run: Run, think: float) -> None:
+        self.run, self.think = run, think
+        self.cited: list[tuple[Json, Json]] = []
 
-
-def delete(doc: str, revision: int) -> Json:
-    return {"op": "delete", "id": doc, "revision": revision}
-
-
-class Run:
-    def __init__(self, client: Client, corpus: Corpus, options: argparse.Namespace) -> None:
-        self.client, self.corpus, self.options = client, corpus, options
-        self.stop = threading.Event()
-        self.give_up = float("inf")
-        self.lock = threading.Lock()
-        self.serial = itertools.count()
-        self.revisions: dict[str, int] = {}
-        self.live: deque[str] = deque()
-        self.pending: dict[str, list[tuple[float, int, list[Json]]]] = {index: [] for index in INDEXES}
-        self.acknowledged = "0.0.0"
-        self.searches: deque[Json] = deque(maxlen=1500)
-        self.held: deque[tuple[Json, Json]] = deque(maxlen=6)
-
-    def source(self) -> None:
-        """Makes changes, and hands each to the three indexes late, out of order and sometimes twice."""
-        while not self.stop.wait(random.expovariate(self.options.changes)):
-            draw = random.random()
-            if len(self.live) < LIVE_DOCUMENTS or draw < 0.03:
-                self.live.append(f"{self.corpus.run}-{len(self.revisions)}")
-                self.edit(self.live[-1])
-                if len(self.live) > LIVE_DOCUMENTS:
-                    self.seal(self.live.popleft(), INDEXES)
-            elif draw < 0.06:
-                self.seal(random.choice(self.live), random.sample(INDEXES, random.randint(1, 3)))
-            else:
-                self.edit(random.choice(self.live), redact_in=random.choice(INDEXES) if draw < 0.09 else None)
-
-    def edit(self, doc: str, redact_in: str | None = None) -> None:
-        revision = self.revisions[doc] = self.revisions.get(doc, 0) + 1
-        for index in INDEXES:
-            redaction = [delete(doc, revision - 1)] if index == redact_in else []
-            self.deliver(index, [*redaction, self.corpus.put(index, doc, revision)])
-
-    def seal(self, doc: str, indexes: list[str] | tuple[str, ...]) -> None:
-        for index in indexes:
-            self.deliver(index, [delete(doc, self.revisions[doc])])
-
-    def deliver(self, index: str, ops: list[Json]) -> None:
-        with self.lock:
-            for _ in range(2 if random.random() < 0.05 else 1):
-                due = time.monotonic() + random.uniform(0, self.options.lag)
-                heapq.heappush(self.pending[index], (due, next(self.serial), ops))
-
-    def writer(self, index: str) -> None:
-        while not self.stop.wait(random.uniform(0.05, 0.4)):
-            ops: list[Json] = []
-            with self.lock:
-                queue = self.pending[index]
-                while queue and queue[0][0] < time.monotonic() and len(ops) < BATCH_CHANGES:
-                    ops += heapq.heappop(queue)[2]
-            if ops and self.save(index, ops):
-                self.after_write(index, ops)
-
-    def save(self, index: str, ops: list[Json]) -> bool:
-        batch = next(self.serial)
-        while time.monotonic() < self.give_up:
-            body = {"ops": ops} | ({"wait": "searchable"} if random.random() < 0.1 else {})
-            record = self.client.call(
-                "write", "POST", f"/v1/indexes/{index}/write", body, index=index, batch=batch
-            )
-            if record["status"] == 200:
-                with self.lock:
-                    self.acknowledged = merge(self.acknowledged, record["answer"]["session"])
-                return True
-            time.sleep(0.2)
-        return False
-
-    def after_write(self, index: str, ops: list[Json]) -> None:
-        """Looks for sealed revisions, and for the write, at the moment when a fault is likeliest to show."""
-        sealed = [op["id"] for op in ops if op["op"] == "delete"]
-        if sealed:
-            showing = [old for old in list(self.searches)[-200:] if sealed[0] in hit_ids(old)]
-            probes: list[Callable[[], object]] = [
-                lambda: self.repeat(random.choice(showing)) if showing else None,
-                lambda: self.read(random.choice(INDEXES), {"ids": sealed}),
-                lambda: self.client.call("get", "GET", f"/v1/documents/{sealed[0]}", doc=sealed[0]),
-            ]
-            for probe in random.sample(probes, len(probes)):
-                probe()
-        if random.random() < 0.3:
-            commit = int(self.acknowledged.split(".")[INDEXES.index(index)])
-            self.read(index, {"ids": [op["id"] for op in ops], "at": commit - random.choice((0, 0, 1))})
-        if random.random() < 0.03:
-            bad = [self.corpus.put(index, ops[0]["id"], POISON), delete(ops[0]["id"], 0)]
-            self.client.call("bad_write", "POST", f"/v1/indexes/{index}/write", {"ops": bad}, index=index)
-
-    def read(self, index: str, body: Json, **notes: Json) -> Json:
-        return self.client.call("read", "POST", f"/v1/indexes/{index}/read", body, index=index, **notes)
-
-    def search(self, body: Json, **notes: Json) -> Json:
-        return self.client.call("search", "POST", "/v1/search", body, **notes)
-
-    def query(self) -> Json:
-        rng, corpus = random.Random(), self.corpus
-        body: Json = {"filter": {"outside_run": corpus.run}, "candidates": rng.choice((3, 6, 10))}
-        body["limit"] = body["candidates"]
-        stages = rng.choice(("k", "k", "d", "kd", "kt", "kdt", "kdt"))
-        if "k" in stages:
-            count = rng.randint(1, 3) if self.options.alone else 1
-            body["text"] = " ".join(corpus.word(rng.randrange(WORDS)) for _ in range(count))
-        if "d" in stages:
-            body |= {"vector": pack(unit_vector(rng, corpus.dense_dims)), "exact": rng.random() < 0.5}
-        if "t" in stages:
-            body["tokens"] = [pack(unit_vector(rng, corpus.token_dims)) for _ in range(2)]
-        if "k" in stages and "d" in stages:
-            body["limit"] *= 2
-        if rng.random() < 0.4:
-            body["filter"]["outside_colour"] = rng.sample(COLOURS, rng.randint(1, 2))
-        return body | {flag: True for flag in ("same_revision", "snippets") if rng.random() < 0.15}
-
-    def analyst(self) -> None:
-        session = "0.0.0"
-        while not self.stop.wait(random.expovariate(1 / self.options.think)):
+    def work(self) -> None:
+        run, session = self.run, "0.0.0"
+        while not run.stop.wait(random.expovariate(1 / self.think)):
             if random.random() < 0.3:
-                session = merge(session, self.acknowledged)
-            if not self.live:
-                continue
+                session = merge(session, run.saved)
             record = self.act(session)
-            if record and record["status"] == 200 and "session" in record["answer"]:
+            if record["status"] == 200 and "session" in record["answer"]:
                 session = merge(session, record["answer"]["session"])
 
     def act(self, session: str) -> Json:
-        draw = random.random()
-        limit = {"max_staleness_ms": random.choice((150, 400, 1000, 5000))} if random.random() < 0.3 else {}
-        docs = list(self.live)
-        if draw < 0.5 or not self.searches:
-            return self.fresh_search(self.query() | limit | ({"session": session} if draw > 0.1 else {}))
-        if draw < 0.65:
-            return self.repeat(self.earlier(), limit)
-        if draw < 0.7:
+        run, draw = self.run, random.random()
+        limit = {"max_staleness_ms": random.choice((150, 500, 1000, 5000))} if random.random() < 0.3 else {}
+        docs = [*list(run.source.busy), *random.choices(run.source.bulk, k=30)]
+        if draw < 0.45 or not run.searches:
+            record = run.search(run.query() | limit | ({"session": session} if draw > 0.1 else {}))
+            if record["status"] == 200 and record["request"]["limit"] <= 30 and random.random() < 0.1:
+                self.page(record)
+            return record
+        if draw < 0.62:
+            return run.repeat(self.earlier(), limit)
+        if draw < 0.66:
             mixed = {index: commits(self.earlier()["answer"])[index] for index in INDEXES}
-            return self.search(self.query() | {"at": mixed})
-        if draw < 0.74 and self.held:
-            hold, cited = random.choice(self.held)
-            return self.repeat(cited, hold=hold["n"])
-        if draw < 0.88:
-            body = {"ids": random.sample(docs, min(5, len(docs))), "session": session} | limit
-            return self.read(random.choice(INDEXES), body)
-        doc = random.choice(docs)
-        return self.client.call(
-            "get", "GET", f"/v1/documents/{doc}?session={session}", doc=doc, session=session
-        )
+            return run.search(run.query() | {"at": mixed})
+        if draw < 0.74 and self.cited:
+            hold, old = random.choice(self.cited)
+            return run.repeat(old, hold=hold["n"])
+        if draw < 0.8 and run.receipts:
+            return run.reopen(random.choice(run.receipts)) if draw < 0.795 else self.open_altered()
+        if draw < 0.9:
+            key = random.choice([None, None, *run.analyst_keys])
+            return run.read(
+                random.choice(INDEXES), random.sample(docs, 10), {"session": session} | limit, key=key
+            )
+        return run.get(random.choice(docs), session)
 
     def earlier(self) -> Json:
-        searches = list(self.searches)
+        searches = list(self.run.searches)
         return random.choice(searches[-random.choice((5, 50, len(searches))) :])
 
-    def fresh_search(self, body: Json) -> Json:
-        record = self.search(body)
-        if record["status"] != 200:
-            return record
-        self.searches.append(record)
-        if random.random() < 0.1:
-            self.page(record)
-        if not self.held or record["end"] - self.held[-1][0]["end"] > HOLD_SECONDS / 6:
-            terms = {"ttl_seconds": HOLD_SECONDS, "label": self.corpus.run, "at": commits(record["answer"])}
-            hold = self.client.call("hold", "POST", "/v1/holds", terms)
-            if hold["status"] in (200, 201):
-                self.held.append((hold, record))
-        return record
-
-    def repeat(self, old: Json, extra: Json = None, **notes: Json) -> Json:
-        return self.search(pinned(old) | (extra or {}), repeats=old["n"], **notes)
-
     def page(self, whole: Json) -> None:
-        body = pinned(whole) | {"limit": random.randint(2, 5)}
-        previous = None
+        body, previous = pinned(whole) | {"limit": random.randint(2, 5)}, None
         for _ in range(30):
-            record = self.client.call("page", "POST", "/v1/search", body, whole=whole["n"], previous=previous)
+            notes = {"whole": whole["n"], "previous": previous}
+            record = self.run.client.call("page", "POST", "/v1/search", body, **notes)
             if record["status"] != 200 or not record["answer"]["cursor"]:
                 return
             body = {key: value for key, value in body.items() if key != "at"}
             body["cursor"], previous = record["answer"]["cursor"], record["n"]
             time.sleep(random.uniform(0, 0.1))
 
-    def read_back(self) -> None:
-        """Reads every document from every index through every gateway."""
-        docs = list(self.revisions)
-        for url, index, first in itertools.product(self.client.urls, INDEXES, range(0, len(docs), 200)):
-            body = {"ids": docs[first : first + 200], "session": self.acknowledged}
-            while self.read(index, body, url=url, final=url)["status"] != 200:
-                if time.monotonic() > self.give_up:
-                    break
+    def open_altered(self) -> Json:
+        receipt = random.choice(self.run.receipts)["answer"]["receipt"]
+        place = random.randrange(len(receipt) - 2)
+        changed = receipt[:place] + ("B" if receipt[place] == "A" else "A") + receipt[place + 1 :]
+        body = {"receipt": random.choice((changed, receipt[:place]))}
+        return self.run.client.call("bad_receipt", "POST", "/v1/receipts/open", body, request={})
+
+    def cite(self) -> None:
+        """Places holds, which another analyst then tries to see and to end."""
+        run, call = self.run, self.run.client.call
+        while not run.stop.wait(HOLD_EVERY_SECONDS if self.cited else 1):
+            owner, other = random.sample(run.analyst_keys, 2) if run.analyst_keys else (None, None)
+            terms: Json = {"ttl_seconds": HOLD_SECONDS, "label": PREFIX}
+            terms |= {"at": commits(run.searches[-1]["answer"])} if random.random() < 0.5 else {}
+            hold = call("hold", "POST", "/v1/holds", terms, key=owner)
+            if hold["status"] != 200:
+                continue
+            if other:
+                call("bad_release", "DELETE", f"/v1/holds/{hold['answer']['id']}", key=other)
+            for key in {None, owner, other}:
+                call("holds", "GET", "/v1/holds", key=key)
+            for _ in range(CITED_SEARCHES):
+                record = run.search(run.query() | {"at": hold["answer"]["at"]}, hold=hold["n"])
+                if record["status"] == 200:
+                    self.cited.append((hold, record))
+
+    def list_missing(self) -> None:
+        while not self.run.stop.wait(1):
+            index = random.choice(INDEXES)
+            self.run.client.call("missing", "GET", f"/v1/indexes/{index}/missing", index=index)
+
+
+def load(run: Run, writers: list[Writer], documents: int) -> None:
+    for first in range(0, documents, BATCH_CHANGES):
+        changes = run.source.add_bulk(min(BATCH_CHANGES, documents - first))
+        for writer in writers[: len(INDEXES)]:
+            writer.save(changes)
+    while run.search(run.query() | {"session": run.saved})["status"] != 200:
+        time.sleep(0.5)
+    print("loaded", flush=True)
+
+
+def change(run: Run, once: Callable[[], None], rate: float) -> None:
+    due = time.monotonic()
+    while not run.stop.wait(0.02):
+        while due < time.monotonic():
+            once()
+            due += random.expovariate(rate)
+
+
+def read_back(run: Run) -> None:
+    """Lifts the rules, which must unseal nothing. Then asks every gateway for every document and gap."""
+    listing = run.insist("admin", "GET", "/v1/seal-rules", None)
+    for rule in listing["answer"]["rules"] if listing["status"] == 200 else []:
+        run.client.call("admin", "DELETE", f"/v1/seal-rules/{rule['id']}")
+    docs = list(run.source.revisions)
+    for url, index in itertools.product(run.client.urls, INDEXES):
+        for first in range(0, len(docs), 1000):
+            read = partial(run.read, index, docs[first : first + 1000], {"session": run.saved})
+            while read(url=url, final=url)["status"] != 200 and time.monotonic() < run.give_up:
                 time.sleep(0.5)
-
-    def clean_up(self) -> None:
-        for index in INDEXES:
-            self.save(index, [delete(doc, revision) for doc, revision in self.revisions.items()])
-        for hold, _ in self.held:
-            self.client.call("release", "DELETE", f"/v1/holds/{hold['answer']['id']}")
+        run.insist("search", "POST", "/v1/search", run.query() | {"session": run.saved}, url=url)
+        run.insist("missing", "GET", f"/v1/indexes/{index}/missing", None, index=index, url=url, settled=True)
+    for old in random.sample(run.receipts, min(len(run.receipts), LAST_RECEIPTS)):
+        run.reopen(old)
 
 
-def hit_ids(record: Json) -> list[str]:
-    return [hit["id"] for hit in record["answer"]["hits"]]
-
-
-def pinned(old: Json) -> Json:
-    body = {key: value for key, value in old["request"].items() if key not in ("session", "max_staleness_ms")}
-    return body | {"at": commits(old["answer"])}
-
-
-def shared_arguments(description: str | None) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(description=description)
-    parser.add_argument("history", type=Path, help="the .jsonl.gz file to write")
-    parser.add_argument("--url", required=True, help="every gateway, joined by commas")
-    parser.add_argument("--key-file", type=Path, help="a file that holds an admin key's secret")
-    parser.add_argument("--ca", help="the PEM certificate to trust")
-    parser.add_argument("--seconds", type=float, default=60, help="SIGINT or SIGTERM ends the load early")
-    parser.add_argument("--patience", type=float, default=180, help="seconds allowed for the last reads")
-    parser.add_argument("--analysts", type=int, default=6)
-    parser.add_argument("--think", type=float, default=0.1, help="an analyst's mean pause in seconds")
-    return parser
-
-
-def arguments() -> argparse.Namespace:
-    parser = shared_arguments(__doc__)
-    parser.add_argument("--alone", action="store_true", help="the keyword index holds nothing of others'")
-    parser.add_argument("--changes", type=float, default=15, help="changes a second")
-    parser.add_argument("--lag", type=float, default=0.4, help="the longest delay of a delivery in seconds")
-    parser.add_argument("--dense-dims", type=int, default=64)
-    parser.add_argument("--token-dims", type=int, default=32)
-    return parser.parse_args()
-
-
-def connect(options: argparse.Namespace, header: Json) -> Client:
-    key = options.key_file.read_text().strip() if options.key_file else None
-    header = header | {"began": time.time() - time.monotonic()}
-    return Client(options.url.split(","), key, options.ca, options.history, header)
-
-
-def supervise(run: Json, jobs: list[Callable[[], None]]) -> None:
+def supervise(run: Run, jobs: list[Callable[[], None]], seconds: float, patience: float) -> None:
     """Runs each job on a thread until the time is up, a signal comes or one of them fails."""
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: run.stop.set())
     with ThreadPoolExecutor(len(jobs)) as pool:
         tasks = [pool.submit(job) for job in jobs]
-        end = time.monotonic() + run.options.seconds
+        end = time.monotonic() + seconds
         while time.monotonic() < end and not run.stop.is_set() and not any(task.done() for task in tasks):
-            time.sleep(1)
+            time.sleep(0.5)
             run.client.flush()
-        run.give_up = time.monotonic() + run.options.patience
+        run.give_up = time.monotonic() + patience
         run.stop.set()
     for task in tasks:
         task.result()
 
 
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history", type=Path, help="the .jsonl.gz file to write")
+    parser.add_argument("--url", required=True, help="every gateway, joined by commas")
+    parser.add_argument("--key-file", type=Path, help="a file that holds an admin key's secret")
+    parser.add_argument(
+        "--analyst-key-files", type=Path, nargs=2, default=[], help="search keys, in files named as they are"
+    )
+    parser.add_argument("--ca", help="the PEM certificate to trust")
+    parser.add_argument("--seconds", type=float, default=60, help="SIGINT or SIGTERM ends the load early")
+    parser.add_argument("--patience", type=float, default=180, help="seconds allowed for the last reads")
+    parser.add_argument("--analysts", type=int, default=6)
+    parser.add_argument("--think", type=float, default=0.1, help="an analyst's mean pause in seconds")
+    parser.add_argument("--documents", type=int, default=60_000, help="loaded before the run")
+    parser.add_argument("--changes", type=float, default=1000, help="changes a second; a fifth are appends")
+    parser.add_argument("--wrong-clocks", action="store_true", help="some node's clock may differ from this")
+    return parser.parse_args()
+
+
 def main() -> None:
     options = arguments()
-    name = "out" + "".join(random.choices(string.ascii_lowercase, k=6))
-    corpus = Corpus(name, options.dense_dims, options.token_dims)
-    run = Run(connect(options, {"corpus": vars(corpus), "alone": options.alone}), corpus, options)
-    writers = [partial(run.writer, index) for index in INDEXES * WRITERS_PER_INDEX]
-    supervise(run, [run.source, *writers, *[run.analyst] * options.analysts])
-    run.read_back()
-    run.give_up = time.monotonic() + options.patience
-    run.clean_up()
+    shape = {"seed": random.randrange(2**32), "size": 3 * options.documents + 2000}
+    keys = {path.name: path for path in options.analyst_key_files} | {None: options.key_file}
+    secrets = {key: path.read_text().strip() for key, path in keys.items() if path}
+    header = {"pool": shape, "wrong_clocks": options.wrong_clocks}
+    run = Run(Client(options.url.split(","), secrets, options.ca, options.history, header), Pool(**shape))
+    writers = [Writer(run, index, number) for number in range(WRITERS_PER_INDEX) for index in INDEXES]
+    load(run, writers, options.documents)
+    analysts = Analysts(run, options.think)
+    jobs: list[Callable[[], None]] = [
+        partial(change, run, run.source.change_busy, BUSY_CHANGES_A_SECOND),
+        partial(change, run, run.source.change_bulk, options.changes),
+        partial(make_rules, run),
+        *(writer.follow for writer in writers),
+        *(analysts.cite, analysts.list_missing, *[analysts.work] * options.analysts),
+    ]
+    supervise(run, jobs, options.seconds, options.patience)
+    read_back(run)
     run.client.close()
 
 

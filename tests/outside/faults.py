@@ -1,4 +1,4 @@
-"""Runs the drivers against local nodes while they are killed, paused, cut off and lose disks."""
+"""Runs drive.py against local nodes while they are killed, paused, cut off and lose disks, then judges it."""
 
 import argparse
 import itertools
@@ -9,16 +9,18 @@ import signal
 import subprocess
 import sys
 import time
+from dataclasses import replace
 from pathlib import Path
 
 from corpus import INDEXES
-from nodes import RECOVERY_SECONDS, STATUS_SECONDS, Cluster, Layout, Node
+from judge import judge
+from nodes import STATUS_SECONDS, Cluster, Layout, Node, free_addresses
 
 # Enough that a search soon reads one, and few enough that most reads before it are sound.
 ROTTEN_BITS = 40
 DISK_FAULTS = ("empty", "old", "flip", "flip_live", "truncate")
 PROCESS_FAULTS = ("kill", "pause", "kill_leader", "pause_leader", "kill_many", "pause_many", "kill_all")
-NETWORK_FAULTS = ("cut", "cut_leader", "cut_many", "deaf", "mute_leader", "slow", "slow_many")
+NETWORK_FAULTS = ("cut", "cut_leader", "cut_many", "deaf", "deaf_leader", "mute_leader", "slow", "slow_many")
 # In seconds. Most are small, because after a large one staleness is overstated too far to be tested.
 CLOCK_LEADS = (0, 0, 0, 0, 1, -1, 3, -3)
 FAULTS = (
@@ -29,6 +31,9 @@ FAULTS = (
     "betray_old",
     "betray_empty",
     "betray_truncate",
+    "clone",
+    "swap",
+    "renew_logs",
 )
 
 
@@ -42,9 +47,20 @@ class Ordeal(Cluster):
             leaders = {index["leader"] for index in self.status()["indexes"].values()}
             return [node for node in self.nodes if node.address in leaders][:1]
         role = "shard" if fault == "rot" else self.rng.choice(("log", "shard") * 3 + ("gateway",))
-        return [self.rng.choice([node for node in self.nodes if node.role == role])]
+        return [self.rng.choice(self.having(role))]
+
+    def having(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
+
+    def partitions(self) -> dict[str, int | None]:
+        return {entry["address"]: entry["partition"] for entry in self.status()["nodes"]}
 
     def inflict(self, fault: str) -> None:
+        if fault in ("clone", "swap", "renew_logs"):
+            self.note(fault, "")
+            getattr(self, fault)()
+            self.recover()
+            return
         victims = self.victims(fault)
         kind = f"{fault} {victims[0].role}" if len(victims) == 1 else fault
         self.note(kind, " ".join(node.folder.name for node in victims))
@@ -89,8 +105,8 @@ class Ordeal(Cluster):
 
     def betray(self, node: Node, fault: str) -> None:
         """The node takes writes that a peer misses, then returns without them while only that peer is up."""
-        partitions = {entry["address"]: entry["partition"] for entry in self.status()["nodes"]}
-        peers = [other for other in self.nodes if other is not node and other.role == node.role]
+        partitions = self.partitions()
+        peers = [other for other in self.having(node.role) if other is not node]
         peers = [peer for peer in peers if partitions.get(peer.address) == partitions.get(node.address)]
         self.rng.shuffle(peers)
         peers[0].kill()
@@ -101,6 +117,53 @@ class Ordeal(Cluster):
         node.start()
         peers[0].start()
         time.sleep(6)
+
+    def clone(self) -> None:
+        """A copy of a log node's machine starts with the others, and advertises the original's address."""
+        logs = self.having("log")
+        original = self.rng.choice(logs)
+        for node in self.rng.choice((logs, [original])):
+            node.kill()
+        folder, listen = self.folder / "clone", free_addresses(original.address.split(":")[0], 1)[0]
+        shutil.copytree(original.folder, folder)
+        kept = [word for word in original.command if not word.startswith(("--data=", "--listen="))]
+        clone = replace(original, folder=folder, command=[*kept, f"--data={folder}", f"--listen={listen}"])
+        clone.set_clock(0)
+        try:
+            clone.start()
+            time.sleep(self.rng.choice((0, 0, 3)))
+            self.start_stopped()
+            time.sleep(10)
+        finally:
+            clone.kill()
+            shutil.rmtree(folder)
+
+    def swap(self) -> None:
+        """Two shards of different partitions get each other's disks, and perhaps their own back."""
+        partitions, one = self.partitions(), self.rng.choice(self.having("shard"))
+        others = [
+            n for n in self.having("shard") if partitions.get(n.address, -1) != partitions.get(one.address)
+        ]
+        two = self.rng.choice([node for node in others if node is not one])
+        for _ in range(self.rng.choice((1, 2))):
+            one.kill()
+            two.kill()
+            aside = one.folder.rename(self.folder / "aside")
+            two.folder.rename(one.folder)
+            aside.rename(two.folder)
+            self.start_stopped()
+            time.sleep(STATUS_SECONDS)
+
+    def renew_logs(self) -> None:
+        """Each log node gets an empty disk in turn, while the shards are down and can take no batches."""
+        for node in self.having("shard"):
+            node.kill()
+        time.sleep(2)
+        for node in self.having("log"):
+            node.kill()
+            self.damage(node, "empty")
+            time.sleep(self.rng.choice((0, 7)))
+            self.recover(self.having("log"))
 
     def rot(self, node: Node) -> None:
         """Damages an index's largest segment, and leaves the shard running to find out."""
@@ -140,13 +203,22 @@ class Ordeal(Cluster):
         node.signal(signal.SIGCONT)
 
 
-def drive(script: str, history: Path, access: list[str], seconds: str, *rest: str) -> subprocess.Popen[bytes]:
-    program = [sys.executable, Path(__file__).with_name(script), history]
-    return subprocess.Popen([*program, *access, "--seconds", seconds, *rest], stdout=subprocess.PIPE)
+def torment(cluster: Ordeal, options: argparse.Namespace) -> None:
+    end = time.monotonic() + options.seconds
+    faults = cluster.rng.sample(options.faults, len(options.faults))
+    while faults if options.once else time.monotonic() < end:
+        faults = faults or cluster.rng.sample(options.faults, len(options.faults))
+        if options.faketime and cluster.rng.random() < 0.5:
+            is_late = end - time.monotonic() < options.seconds / 5
+            cluster.skew_clocks((*CLOCK_LEADS, 60, -60) if is_late else CLOCK_LEADS)
+        cluster.inflict(faults.pop())
+    cluster.inflict("kill_all")
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to drive.py.")
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog="Other options go to drive.py.", allow_abbrev=False
+    )
     parser.add_argument("binary", help="the tidemark program")
     parser.add_argument("folder", type=Path, help="a new folder for data, logs and history.jsonl.gz")
     parser.add_argument("--host", default=Layout.host, help="a loopback address")
@@ -156,40 +228,30 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=FAULTS)
     parser.add_argument("--shards", type=int, default=Layout.shards, help="over 6 makes relay trees")
-    parser.add_argument("--large", action="store_true", help="also run drive_large.py, into large.jsonl.gz")
+    parser.add_argument("--once", action="store_true", help="each fault once, however long that takes")
     options, rest = parser.parse_known_args()
     options.folder.mkdir(parents=True)
     layout = Layout(options.logs, options.shards, options.host, options.faketime)
     cluster = Ordeal(os.path.abspath(options.binary), options.folder, layout, options.seed)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    drivers = []
+    history, driver = options.folder / "history.jsonl.gz", None
     try:
         cluster.start()
-        access = cluster.client_options()
-        print(*access, flush=True)
-        if options.large:
-            longest = str(options.seconds + 2 * RECOVERY_SECONDS)
-            drivers.append(drive("drive_large.py", options.folder / "large.jsonl.gz", access, longest))
-            drivers[0].stdout.readline()
-        drivers.append(drive("drive.py", options.folder / "history.jsonl.gz", access, "inf", *rest))
-        end = time.monotonic() + options.seconds
-        faults: list[str] = []
-        while time.monotonic() < end:
-            faults = faults or cluster.rng.sample(options.faults, len(options.faults))
-            if options.faketime and cluster.rng.random() < 0.5:
-                is_late = end - time.monotonic() < options.seconds / 5
-                cluster.skew_clocks((*CLOCK_LEADS, 60, -60) if is_late else CLOCK_LEADS)
-            cluster.inflict(faults.pop())
-        cluster.inflict("kill_all")
-        for driver in drivers:
-            driver.terminate()
-            driver.wait()
+        program = [sys.executable, Path(__file__).with_name("drive.py"), history, "--seconds=inf"]
+        rest += ["--wrong-clocks"] if options.faketime else []
+        driver = subprocess.Popen([*program, *cluster.client_options(), *rest], stdout=subprocess.PIPE)
+        assert driver.stdout
+        driver.stdout.readline()
+        torment(cluster, options)
+        driver.terminate()
+        driver.wait()
     finally:
-        for driver in drivers:
+        if driver:
             driver.kill()
         for node in cluster.nodes:
             node.kill()
         print(json.dumps(cluster.counts, sort_keys=True))
+    raise SystemExit(not judge(history) or driver.returncode)
 
 
 if __name__ == "__main__":

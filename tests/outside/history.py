@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 from corpus import Json
 
-FORMAT = 1
+FORMAT = 2
 # Statuses that stand for no answer: the request may have arrived, or it never left.
 LOST, UNSENT = 0, -1
 SOCKET_SECONDS = 6
@@ -22,16 +22,20 @@ SHUN_SECONDS = 1.5
 
 
 class Client:
-    def __init__(self, urls: list[str], key: str | None, ca: str | None, path: Path, header: Json) -> None:
-        self.urls = urls
-        self.headers = {"Authorization": f"Bearer {key}"} if key else {}
+    """`keys` has each analyst's secret under the key's name, and the admin's under None."""
+
+    def __init__(
+        self, urls: list[str], keys: dict[str | None, str], ca: str | None, path: Path, header: Json
+    ) -> None:
+        self.urls, self.keys = urls, keys
+        self.wall_clock = time.time() - time.monotonic()
         self.tls = ssl.create_default_context(cafile=ca)
         self.local = threading.local()
         self.numbers = itertools.count()
         self.shunned_until = dict.fromkeys(urls, 0.0)
         self.lock = threading.Lock()
         self.file = gzip.open(path, "wt", compresslevel=5)  # noqa: SIM115
-        self.file.write(json.dumps(header | {"format": FORMAT}) + "\n")
+        self.file.write(json.dumps(header | {"format": FORMAT, "wall_clock": self.wall_clock}) + "\n")
 
     def call(
         self,
@@ -39,15 +43,23 @@ class Client:
         method: str,
         path: str,
         body: Json = None,
+        *,
         keep: Callable[[Json], Json] | None = None,
         **notes: Json,
     ) -> Json:
         """Sends one request, never twice, and returns its record. `keep` shortens a good answer."""
         awake = [url for url in self.urls if self.shunned_until[url] < time.monotonic()]
         url = notes.pop("url", None) or random.choice(awake or self.urls)
-        record = {"n": next(self.numbers), "kind": kind, "url": url, "path": path, "request": body, **notes}
+        record: Json = {
+            "n": next(self.numbers),
+            "kind": kind,
+            "url": url,
+            "path": path,
+            "request": body or {},
+            **notes,
+        }
         record["start"] = time.monotonic()
-        record |= self.exchange(url, method, path, body)
+        record |= self.exchange(url, method, path, body, self.keys.get(notes.get("key")))
         record["end"] = time.monotonic()
         if keep and record["status"] == 200:
             record["answer"] = keep(record["answer"])
@@ -58,14 +70,15 @@ class Client:
             self.file.write(line)
         return record
 
-    def exchange(self, url: str, method: str, path: str, body: Json) -> Json:
+    def exchange(self, url: str, method: str, path: str, body: Json, secret: str | None) -> Json:
+        headers = {"Authorization": f"Bearer {secret}"} if secret else {}
         pool = self.local.__dict__
         status = UNSENT
         try:
             if url not in pool:
                 pool[url] = self.connect(url)
             status = LOST
-            pool[url].request(method, path, None if body is None else json.dumps(body).encode(), self.headers)
+            pool[url].request(method, path, None if body is None else json.dumps(body).encode(), headers)
             response = pool[url].getresponse()
             text = response.read().decode(errors="replace")
         except (OSError, http.client.HTTPException) as error:
@@ -76,10 +89,12 @@ class Client:
             answer = json.loads(text)
         except ValueError:
             answer = text
-        return {"status": response.status, "answer": answer, "retry_after": response.getheader("Retry-After")}
+        status = 200 if response.status == 201 else response.status
+        return {"status": status, "answer": answer, "retry_after": response.getheader("Retry-After")}
 
     def connect(self, url: str) -> http.client.HTTPConnection:
         parts = urlsplit(url)
+        connection: http.client.HTTPConnection
         if parts.scheme == "https":
             connection = http.client.HTTPSConnection(parts.netloc, timeout=SOCKET_SECONDS, context=self.tls)
         else:

@@ -4,108 +4,133 @@ import argparse
 import itertools
 import json
 import math
+import multiprocessing
+import os
+import statistics
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
-from answers import CLOCK_SLACK_MS, Verdict, View
-from corpus import INDEXES, Corpus, Json
+import repeats
+from answers import View, read
+from corpus import INDEXES, Json, Pool
 from history import load
-from model import Model, deleted, held, reported
+from language import Texts
+from model import Model, Seals, Verdict, reported
+from run import numbers
+from staleness import Staleness
 
 RETENTION_SECONDS = 60
+LEAST_RECALL = 0.95
 # What a valid request may be refused with.
 REFUSALS = {
     410: {"view_expired"},
     429: {"index_lagging", "overloaded", "hold_budget"},
     503: {"too_stale", "unavailable"},
 }
+MUST_FAIL = {"bad_write": "saved.rejects", "bad_receipt": "citable.altered", "bad_release": "holds.release"}
+# A run that never got to make one of these checks shows too little to pass.
+NEEDED = (
+    *("saved.read_back", "intersection.held", "commit.keyword", "commit.dense", "commit.token"),
+    *("session.forward", "staleness.limit", "sealed.read", "full.keyword_best", "repeatable.identical"),
+    *("citable.hits", "sealed.receipt"),
+)
 SHOWN_VIOLATIONS = 3
-
-
-def numbers(session: str) -> dict[str, int]:
-    return dict(zip(INDEXES, map(int, session.split(".")), strict=True))
-
-
-def sent_session(record: Json) -> str | None:
-    return record.get("session") or (record["request"] or {}).get("session")
 
 
 class Judge:
     def __init__(self, header: Json, records: list[Json]) -> None:
-        self.corpus, self.alone = Corpus(**header["corpus"]), header["alone"]
-        self.model = Model(records)
-        self.begin(records)
-
-    def begin(self, records: list[Json]) -> None:
         self.records, self.numbered = records, {record["n"]: record for record in records}
-        self.times: dict[str, dict[int, str]] = {index: {} for index in INDEXES}
+        self.model, self.texts = Model(records), Texts(Pool(**header["pool"]))
+        self.staleness = Staleness(self.model, None if header["wrong_clocks"] else header["wall_clock"])
         self.made_after: dict[tuple[str, int], float] = defaultdict(lambda: -math.inf)
-        self.checks: Counter[str] = Counter()
-        self.violations: dict[str, list[tuple[int, object]]] = defaultdict(list)
+        for record in records:
+            for index, stage in reported(record).items():
+                time, key = (
+                    record["start"] - stage.get("staleness_ms", math.inf) / 1000,
+                    (index, stage["commit"]),
+                )
+                self.made_after[key] = max(self.made_after[key], time)
 
-    def run(self) -> "Judge":
+    def overall(self) -> Iterator[Verdict]:
+        """The checks that take the whole history."""
+        times: dict[str, dict[int, str]] = {index: {} for index in INDEXES}
+        orders: set[tuple[str, str]] = set()
         for record in self.records:
-            self.count(record["n"], self.verdicts(record))
-        for times in self.times.values():
-            pairs = itertools.pairwise(sorted(times.items()))
-            self.count(-1, (("commit.time_order", one[1] <= two[1], (one, two)) for one, two in pairs))
-        last_reads = {
-            (r["final"], r["index"], r["request"]["ids"][0]): r for r in self.records if r.get("final")
-        }
-        answered = bool(last_reads) and all(record["status"] == 200 for record in last_reads.values())
-        self.count(-1, iter([("saved.recovers", answered, "the last reads did not all get an answer")]))
-        return self
-
-    def count(self, number: int, verdicts: Iterator[Verdict]) -> None:
-        for name, passed, evidence in verdicts:
-            self.checks[name] += 1
-            if not passed:
-                self.violations[name].append((number, evidence))
+            for index, stage in reported(record).items():
+                commit, time = stage["commit"], stage["commit_time"]
+                yield "commit.one_time", times[index].setdefault(commit, time) == time, (index, commit)
+            hits = record["answer"]["hits"] if record["kind"] == "search" and record["status"] == 200 else []
+            for one, two in itertools.pairwise(hits):
+                if one["score"] == two["score"]:
+                    orders.add((one["id"], two["id"]))
+                    yield "full.tie_order", (two["id"], one["id"]) not in orders, record["n"]
+        for stamps in times.values():
+            for earlier, later in itertools.pairwise(sorted(stamps.items())):
+                yield "commit.time_order", earlier[1] <= later[1], (earlier, later)
+        last = {(r["final"], r["index"], r["request"]["ids"][0]): r for r in self.records if r.get("final")}
+        answered = bool(last) and all(record["status"] == 200 for record in last.values())
+        yield "saved.recovers", answered, "the last reads did not all get an answer"
 
     def verdicts(self, record: Json) -> Iterator[Verdict]:
         kind, status = record["kind"], record["status"]
-        if status <= 0 or kind == "release":
+        if status <= 0 or kind == "admin":
             return
-        if kind == "bad_write":
-            yield "saved.rejects", status >= 400, status
+        if kind in MUST_FAIL:
+            yield MUST_FAIL[kind], status >= 400, status
         elif status >= 400:
             yield from self.refusal(record)
-        elif kind != "hold":
+        elif kind == "missing":
+            yield from self.staleness.listing(record)
+        elif kind == "holds":
+            yield from self.holds(record)
+        elif kind == "receipt":
+            yield from repeats.receipt(self.numbered[record["cites"]], record, Seals(self.model, record))
+        elif reported(record):
             yield from self.commits(record)
-            yield from self.staleness(record)
+            yield from self.staleness.of_commits(record)
             if kind != "write":
-                yield from self.content(record)
-            if "repeats" in record:
-                yield from self.repeat(record)
-            if kind == "page":
-                yield from self.paging(record)
-            if "hold" in record:
-                yield "repeatable.hold", True, None
-            elif "at" in (record["request"] or {}):
-                yield "repeatable.retention", True, None
+                yield from self.answer(record, Seals(self.model, record))
 
-    def content(self, record: Json) -> list[Verdict]:
+    def answer(self, record: Json, seals: Seals) -> Iterator[Verdict]:
+        yield from self.content(record, seals)
+        if "repeats" in record:
+            yield from repeats.repeat(self.numbered[record["repeats"]], record, seals)
+        if record["kind"] == "page" and not record["answer"]["cursor"]:
+            pages = [record]
+            while pages[0]["previous"] is not None:
+                pages.insert(0, self.numbered[pages[0]["previous"]])
+            yield from repeats.paging(
+                self.numbered[record["whole"]], pages, Seals(self.model, pages[0]), seals
+            )
+        if "at" in record["request"]:
+            yield "repeatable.hold" if "hold" in record else "repeatable.retention", True, None
+
+    def content(self, record: Json, seals: Seals) -> list[Verdict]:
         """The verdicts under the first state that explains the answer, or else under the nearest."""
-        stages = reported(record)
-        choices = [self.model.states(index, stage["commit"]) for index, stage in stages.items()]
-        tried = []
-        for states in itertools.product(*choices):
-            view = View(self.model, self.corpus, self.alone, record, dict(zip(stages, states, strict=True)))
-            tried.append(list(getattr(view, record["kind"])()))
+        stages, tried = reported(record), []
+        for chosen in itertools.product(
+            *(self.model.states(i, stage["commit"]) for i, stage in stages.items())
+        ):
+            if record["kind"] == "read":
+                tried.append(list(read(record, chosen[0], seals)))
+            else:
+                states = dict(zip(stages, chosen, strict=True))
+                verdicts = getattr(View(self.texts, record, states, seals), record["kind"])()
+                tried.append([*verdicts, *self.staleness.of_missing(record, states, seals)])
             if all(passed for _, passed, _ in tried[-1]):
-                return tried[-1]
+                break
         return min(tried, key=lambda verdicts: sum(not passed for _, passed, _ in verdicts))
 
     def commits(self, record: Json) -> Iterator[Verdict]:
-        returned, sent = numbers(record["answer"]["session"]), sent_session(record)
-        at = (record["request"] or {}).get("at")
+        returned, at = numbers(record["answer"]["session"]), record["request"].get("at")
+        sent = numbers(record["request"].get("session", "0.0.0"))
+        yield "session.returned", all(returned[index] >= sent[index] for index in INDEXES), (sent, returned)
         for index, stage in reported(record).items():
-            commit, time = stage["commit"], stage["commit_time"]
-            yield "commit.one_time", self.times[index].setdefault(commit, time) == time, (index, commit)
+            commit = stage["commit"]
             yield "session.returned", returned[index] >= commit, (index, returned)
-            if sent:
-                yield "session.forward", commit >= numbers(sent)[index], (index, commit, sent)
+            if "session" in record["request"]:
+                yield "session.forward", commit >= sent[index], (index, commit, sent)
             if at is not None:
                 yield "commit.at", commit == (at if isinstance(at, int) else at[index]), (index, commit)
             if record["kind"] == "write":
@@ -114,95 +139,85 @@ class Judge:
             if "deletes_through" in stage:
                 least = max(commit, self.model.delete_commits[index].highest_by(record["start"]))
                 yield "sealed.deletes_through", stage["deletes_through"] >= least, (index, least)
-        if sent:
-            yield (
-                "session.returned",
-                all(returned[i] >= n for i, n in numbers(sent).items()),
-                (sent, returned),
-            )
 
-    def staleness(self, record: Json) -> Iterator[Verdict]:
-        answer, limit = record["answer"], (record["request"] or {}).get("max_staleness_ms")
-        for index, stage in reported(record).items():
-            age = (
-                record["start"] - self.model.seen[index].first_seen(stage["commit"])
-            ) * 1000 - CLOCK_SLACK_MS
-            if limit is not None:
-                yield "staleness.limit", max(age, answer.get("staleness_ms", 0)) <= limit, (index, age, limit)
-            if "staleness_ms" in stage:
-                yield "staleness.not_understated", stage["staleness_ms"] >= age, (index, stage, age)
-                key = index, stage["commit"]
-                self.made_after[key] = max(
-                    self.made_after[key], record["start"] - stage["staleness_ms"] / 1000
-                )
-        if "staleness_ms" in answer:
-            stages = answer["stages"].values()
-            oldest = min(stage["commit_time"] for stage in stages), max(s["staleness_ms"] for s in stages)
-            yield (
-                "staleness.summary",
-                (answer["oldest_commit_time"], answer["staleness_ms"]) == oldest,
-                oldest,
-            )
+    def holds(self, record: Json) -> Iterator[Verdict]:
+        key, listed = record["key"], {hold["id"]: hold for hold in record["answer"]["holds"]}
+        if key:
+            yield "holds.private", all(hold["owner"] == key for hold in listed.values()), key
+        for old in self.records:
+            if old["kind"] == "hold" and old["status"] == 200 and key in (None, old["key"]):
+                hold, expires = old["answer"], old["start"] + old["request"]["ttl_seconds"]
+                if old["end"] < record["start"] and record["end"] < expires:
+                    is_listed = hold.items() <= listed.get(hold["id"], {}).items()
+                    yield "holds.listed", is_listed and old["key"] in (None, hold["owner"]), hold
 
     def refusal(self, record: Json) -> Iterator[Verdict]:
-        status, request = record["status"], record["request"] or {}
+        status, request = record["status"], record["request"]
         error = record["answer"]["error"] if isinstance(record["answer"], dict) else {}
         if status == 404 and record["kind"] == "get":
-            yield "full.found", not self.surely_eligible(record), record["doc"]
+            doc, session = record["doc"], numbers(request["session"])
+            lowest = min(self.model.saved[index].through(session[index]).held[doc] for index in INDEXES)
+            yield "full.found", lowest <= Seals(self.model, record).may[doc], doc
             return
         proper = error.get("code") in REFUSALS.get(status, ()) and (status != 429 or record["retry_after"])
-        yield "errors.code", bool(proper) and (error["code"] != "too_stale" or "stages" in error), error
-        if status == 410 and "hold" in record:
+        yield "errors.code", proper and (error["code"] != "too_stale" or "stages" in error), error
+        if status == 410 and record["kind"] == "receipt":
+            yield "citable.hits", False, error
+        elif status == 410 and "hold" in record:
             hold = self.numbered[record["hold"]]
             yield "repeatable.hold", record["end"] > hold["start"] + hold["request"]["ttl_seconds"], error
         elif status == 410 and isinstance(request.get("at"), dict):
             oldest = min(self.made_after[pair] for pair in request["at"].items())
             yield "repeatable.retention", record["end"] > oldest + RETENTION_SECONDS, error
 
-    def surely_eligible(self, record: Json) -> bool:
-        doc, session = record["doc"], numbers(sent_session(record) or "0.0.0")
-        lowest = min(held(self.model.saved[index].through(session[index]), doc) or 0 for index in INDEXES)
-        return lowest > deleted(self.model.seals_sent.through(record["end"]), doc)
 
-    def sealed_between(self, first: Json, second: Json) -> bool:
-        sure = self.model.seals_acknowledged.through(first["start"])
-        possible = self.model.seals_sent.through(second["end"])
-        views = [self.model.saved[index].through(stage["commit"]) for index, stage in reported(first).items()]
-        return any(
-            deleted(sure, doc) != deleted(possible, doc)
-            and (any(self.model.doubts.values()) or all(held(view, doc) for view in views))
-            for doc in possible
-        )
+class Tally:
+    def __init__(self) -> None:
+        self.checks: Counter[str] = Counter()
+        self.violations: dict[str, list[str]] = defaultdict(list)
+        self.recalls: dict[str, list[Json]] = defaultdict(list)
 
-    def repeat(self, record: Json) -> Iterator[Verdict]:
-        first = self.numbered[record["repeats"]]
-        if not self.sealed_between(first, record):
-            yield "repeatable.identical", first["answer"]["hits"] == record["answer"]["hits"], first["n"]
-        before = {hit["id"]: hit for hit in first["answer"]["hits"]}
-        may_seal = self.model.seals_sent.through(record["end"])
-        now = {hit["id"]: hit["scores"] for hit in record["answer"]["hits"]}
-        for doc, hit in before.items():
-            if doc in now or min(hit["revisions"].values()) > deleted(may_seal, doc):
-                kept = doc in now and all(s in (None, now[doc][i]) for i, s in hit["scores"].items())
-                yield "repeatable.less_sealed", kept, (doc, first["n"])
+    def count(self, where: str, verdicts: Iterable[Verdict]) -> "Tally":
+        for name, passed, evidence in verdicts:
+            if name.startswith("recall."):
+                self.recalls[name].append(evidence)
+                continue
+            self.checks[name] += 1
+            if not passed:
+                self.violations[name].append(f"{where}: {evidence!s:.500}")
+        return self
 
-    def paging(self, record: Json) -> Iterator[Verdict]:
-        """On the last page: the pages together are the whole ranking, less what has been sealed."""
-        if record["answer"]["cursor"]:
-            return
-        pages, whole = [record], self.numbered[record["whole"]]
-        while pages[0]["previous"] is not None:
-            pages.insert(0, self.numbered[pages[0]["previous"]])
-        if self.sealed_between(whole, pages[0]):
-            return
-        hits = [hit for page in pages for hit in page["answer"]["hits"]]
-        may_seal = self.model.seals_sent.through(record["end"])
-        expected = [
-            hit
-            for hit in whole["answer"]["hits"]
-            if hit in hits or min(hit["revisions"].values()) > deleted(may_seal, hit["id"])
-        ]
-        yield "repeatable.pages", hits == expected, whole["n"]
+    def add(self, other: "Tally") -> None:
+        self.checks.update(other.checks)
+        for name, violations in other.violations.items():
+            self.violations[name] += violations
+        for name, recalls in other.recalls.items():
+            self.recalls[name] += recalls
+
+
+# The worker processes inherit it.
+FORKED: Judge
+
+
+def examine(number: int) -> Tally:
+    return Tally().count(f"request {number}", FORKED.verdicts(FORKED.numbered[number]))
+
+
+def assess(header: Json, records: list[Json], processes: int, until: str | None = None) -> Tally:
+    """Makes every check, or stops at the first violation of the one that `until` names."""
+    global FORKED
+    FORKED = Judge(header, records)
+    tally = Tally().count("the run", FORKED.overall())
+    with multiprocessing.get_context("fork").Pool(processes) as pool:
+        for part in pool.imap_unordered(examine, FORKED.numbered, 20):
+            tally.add(part)
+            if until in tally.violations:
+                return tally
+    means = {name: statistics.mean(recalls) for name, recalls in tally.recalls.items()}
+    tally.count(
+        "the run", [("full.recall", mean >= LEAST_RECALL, (name, mean)) for name, mean in means.items()]
+    )
+    return tally.count("the run", [("run.made_checks", tally.checks[name], name) for name in NEEDED])
 
 
 def outcome(record: Json) -> str:
@@ -212,30 +227,36 @@ def outcome(record: Json) -> str:
     return f"{record['status']} {error['code']}" if error else str(record["status"])
 
 
-def report(judge: Judge) -> None:
-    records = judge.records
+def report(records: list[Json], tally: Tally) -> None:
     print(f"{len(records)} requests in {records[-1]['end'] - records[0]['start']:.0f} s")
     for kind in sorted({record["kind"] for record in records}):
         own = [record for record in records if record["kind"] == kind]
         ends = sorted(record["end"] for record in own if record["status"] == 200)
         gap = max((later - earlier for earlier, later in itertools.pairwise(ends)), default=0)
-        print(f"  {kind:10} longest gap {gap:5.1f} s  {json.dumps(Counter(map(outcome, own)))}")
-    broken = sum(map(len, judge.violations.values()))
-    print(f"{judge.checks.total()} checks, {broken} violations")
-    for name, count in sorted(judge.checks.items()):
-        violations = judge.violations.get(name, [])
-        print(f"  {name:28} {count:9} {len(violations) or 'ok':>6}")
-        for number, evidence in violations[:SHOWN_VIOLATIONS]:
-            print(f"      request {number}: {evidence!s:.400}")
+        print(f"  {kind:12} longest gap {gap:5.1f} s  {json.dumps(Counter(map(outcome, own)))}")
+    for name, count in sorted(tally.checks.items()):
+        violations = tally.violations.get(name, [])
+        print(f"  {name:34} {count:9} {len(violations) or 'ok':>6}")
+        for violation in violations[:SHOWN_VIOLATIONS]:
+            print(f"      {violation}")
+    for name, recalls in sorted(tally.recalls.items()):
+        print(f"  {name}: mean {statistics.mean(recalls):.4f} of {len(recalls)}, least {min(recalls):.2f}")
+    print(f"{tally.checks.total()} checks, {sum(map(len, tally.violations.values()))} violations")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("history", type=Path)
-    judge = Judge(*load(parser.parse_args().history)).run()
-    report(judge)
-    raise SystemExit(bool(judge.violations))
+def default_processes() -> int:
+    return min(8, len(os.sched_getaffinity(0)))
+
+
+def judge(history: Path) -> bool:
+    """Prints the report, and says whether the history passes."""
+    header, records = load(history)
+    tally = assess(header, records, default_processes())
+    report(records, tally)
+    return not tally.violations
 
 
 if __name__ == "__main__":
-    main()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history", type=Path)
+    raise SystemExit(not judge(parser.parse_args().history))

@@ -1,8 +1,8 @@
 """What each index must hold at each commit, worked out from the recorded writes alone.
 
-Content depends on id and revision only, so an index's state is two numbers a document: its highest put and
-its highest delete. A batch is in every commit from the acknowledged one on. If an earlier attempt got a 5xx
-or no answer, the batch may also be, whole, in any commit not yet seen when that attempt began.
+Content depends on document and revision only, so an index's state is two numbers a document: its highest put
+and its highest delete. A batch is in every commit from the acknowledged one on. If an earlier attempt got a
+5xx or no answer, the batch may also be, whole, in any commit not yet seen when that attempt began.
 """
 
 import itertools
@@ -11,54 +11,77 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from functools import lru_cache
+from datetime import datetime
+from functools import cached_property
 
-from corpus import INDEXES, Json
+import numpy as np
+from corpus import INDEXES, Json, Numbers, Scores
 from history import LOST
 
-State = dict[str, tuple[int, int]]
-NOTHING = (0, 0)
-CHECKPOINT = 64
+# The check's name, whether it passed, and the evidence.
+Verdict = tuple[str, Json, object]
+# Stands for the revision that a seal rule deletes, which is the highest there is.
+FOREVER = 2**31 - 1
+CHECKPOINT_CHANGES = 20_000
 
 
-def applied(state: State, batches: Iterable[list[Json]]) -> State:
-    state = dict(state)
-    for op in itertools.chain.from_iterable(batches):
-        put, deleted = state.get(op["id"], NOTHING)
-        if op["op"] == "put":
-            state[op["id"]] = (max(put, op["revision"]), deleted)
-        else:
-            state[op["id"]] = (put, max(deleted, op["revision"]))
-    return state
+def seconds(timestamp: str) -> float:
+    return datetime.fromisoformat(timestamp).timestamp()
 
 
-def held(state: State, doc: str) -> int | None:
-    put, deleted = state.get(doc, NOTHING)
-    return put if put > deleted else None
+@dataclass(frozen=True)
+class State:
+    puts: Numbers
+    deletes: Numbers
+
+    @cached_property
+    def held(self) -> Numbers:
+        return np.where(self.puts > self.deletes, self.puts, 0)
+
+    def plus(self, changes: Numbers) -> "State":
+        state = State(self.puts.copy(), self.deletes.copy())
+        np.maximum.at(state.puts, changes[:, 0], changes[:, 1])
+        np.maximum.at(state.deletes, changes[:, 0], changes[:, 2])
+        return state
 
 
-def deleted(state: State, doc: str) -> int:
-    return state.get(doc, NOTHING)[1]
+@dataclass
+class Batch:
+    index: str
+    request: Json
+    sent: float
+    in_doubt: bool = False
+    acknowledged: float = math.inf
+    commit: float = math.inf
+    commit_time: float = math.inf
+    # The highest commit that had been seen when it was first sent.
+    after: int = 0
+
+    @cached_property
+    def changes(self) -> Numbers:
+        return np.array(self.request["changes"], np.int32).reshape(-1, 3)
 
 
-class Timeline:
-    """Batches in the order of a key, which is a commit or a time."""
+def joined(batches: Iterable[Batch]) -> Numbers:
+    return np.concatenate([np.zeros((0, 3), np.int32), *(batch.changes for batch in batches)])
 
-    def __init__(self, batches: Iterable[tuple[float, list[Json]]]) -> None:
-        ordered = sorted(batches, key=lambda batch: batch[0])
-        self.keys = [key for key, _ in ordered]
-        self.batches = [ops for _, ops in ordered]
-        self.checkpoints: list[State] = [{}]
-        for first in range(0, len(ordered), CHECKPOINT):
-            self.checkpoints.append(applied(self.checkpoints[-1], self.batches[first : first + CHECKPOINT]))
-        self.after = lru_cache(256)(self._after)
 
-    def _after(self, count: int) -> State:
-        base = count // CHECKPOINT
-        return applied(self.checkpoints[base], self.batches[base * CHECKPOINT : count])
+class Ledger:
+    """Batches in the order of a key, which is a commit or a time, and what they add up to."""
+
+    def __init__(self, documents: int, batches: Iterable[Batch], key: str) -> None:
+        ordered = sorted(batches, key=lambda batch: getattr(batch, key))
+        self.keys, self.changes = [getattr(batch, key) for batch in ordered], joined(ordered)
+        self.ends = [0, *itertools.accumulate(len(batch.changes) for batch in ordered)]
+        nothing = np.zeros(documents, np.int32)
+        self.checkpoints = [State(nothing, nothing)]
+        for first in range(0, len(self.changes), CHECKPOINT_CHANGES):
+            self.checkpoints.append(self.checkpoints[-1].plus(self.changes[first:][:CHECKPOINT_CHANGES]))
 
     def through(self, key: float) -> State:
-        return self.after(bisect_right(self.keys, key))
+        end = self.ends[bisect_right(self.keys, key)]
+        base = end // CHECKPOINT_CHANGES
+        return self.checkpoints[base].plus(self.changes[base * CHECKPOINT_CHANGES : end])
 
 
 class Sightings:
@@ -85,74 +108,111 @@ def reported(record: Json) -> dict[str, Json]:
         return {}
     if record["kind"] in ("read", "write"):
         return {record["index"]: record["answer"]}
-    return record["answer"].get("stages", {})
+    return dict(record["answer"]["stages"]) if record["kind"] in ("search", "page", "get") else {}
 
 
-@dataclass
-class Batch:
-    index: str
-    request: Json
-    sent: float
-    in_doubt: bool = False
-    acknowledged: float = math.inf
-    commit: float = math.inf
-
-    @property
-    def ops(self) -> list[Json]:
-        return self.request["ops"]
-
-
-def gather(records: list[Json]) -> tuple[dict[str, Sightings], list[Batch]]:
-    """When each index's commits were seen, and every batch that may have been saved."""
-    sightings = defaultdict(list)
+def gather(records: list[Json]) -> list[Batch]:
+    """Every batch that may have been saved."""
     batches: dict[int, Batch] = {}
     for record in records:
-        for index, stage in reported(record).items():
-            sightings[index].append((record["end"], max(stage["commit"], stage.get("deletes_through", 0))))
         status = record["status"]
         if record["kind"] == "write" and (status in (200, LOST) or status >= 500):
             fresh = Batch(record["index"], record["request"], record["start"])
             batch = batches.setdefault(record["batch"], fresh)
             if status == 200:
                 batch.acknowledged, batch.commit = record["end"], record["answer"]["commit"]
+                batch.commit_time = seconds(record["answer"]["commit_time"])
             else:
                 batch.in_doubt = True
-    return {index: Sightings(sightings[index]) for index in INDEXES}, list(batches.values())
-
-
-def subsets(items: list[Json]) -> Iterator[tuple[Json, ...]]:
-    for count in range(1, len(items) + 1):
-        yield from itertools.combinations(items, count)
+    return list(batches.values())
 
 
 class Model:
     def __init__(self, records: list[Json]) -> None:
-        self.seen, batches = gather(records)
-        self.saved, self.doubts, self.delete_commits = {}, {}, {}
-        self.first_put: dict[tuple[str, str], float] = defaultdict(lambda: math.inf)
-        deletes = [(batch, [op for op in batch.ops if op["op"] == "delete"]) for batch in batches]
-        deletes = [(batch, ops) for batch, ops in deletes if ops]
-        self.seals_acknowledged = Timeline((batch.acknowledged, ops) for batch, ops in deletes)
-        self.seals_sent = Timeline((batch.sent, ops) for batch, ops in deletes)
-        for index in INDEXES:
-            own = [batch for batch in batches if batch.index == index]
-            self.saved[index] = Timeline((batch.commit, batch.ops) for batch in own)
-            self.doubts[index] = [(self.seen[index].highest_by(b.sent), b) for b in own if b.in_doubt]
-            self.delete_commits[index] = Sightings(
-                (batch.acknowledged, int(batch.commit))
-                for batch, _ in deletes
-                if batch.index == index and batch.commit < math.inf and not batch.in_doubt
-            )
+        sightings = defaultdict(list)
+        for record in records:
+            for index, stage in reported(record).items():
+                sightings[index].append(
+                    (record["end"], max(stage["commit"], stage.get("deletes_through", 0)))
+                )
+        self.seen = {index: Sightings(sightings[index]) for index in INDEXES}
+        batches = gather(records)
+        named = [doc for record in records for doc in record.get("docs", [record.get("doc", 0)])]
+        # Analysts may ask for a document that no writer has sent yet, but never for one far ahead.
+        self.documents = 2 * max(int(joined(batches)[:, 0].max()), *named) + 10_000
+        self.batches = {index: [batch for batch in batches if batch.index == index] for index in INDEXES}
+        self.first = {
+            key: {index: self.first_puts(index, key) for index in INDEXES}
+            for key in ("sent", "acknowledged", "commit", "commit_time")
+        }
+        self.ruled_at = np.full(self.documents, math.inf)
+        for batch in self.deletes_by_rules(records):
+            batches.append(batch)
+            self.batches["keyword"].append(batch)
         for batch in batches:
-            for op in batch.ops:
-                if op["op"] == "put":
-                    key = batch.index, op["id"]
-                    self.first_put[key] = min(self.first_put[key], batch.acknowledged)
+            batch.after = self.seen[batch.index].highest_by(batch.sent)
+        self.acknowledged = Ledger(self.documents, batches, "acknowledged")
+        self.sent = Ledger(self.documents, batches, "sent")
+        self.saved, self.received, self.doubts, self.delete_commits = {}, {}, {}, {}
+        for index, own in self.batches.items():
+            self.saved[index] = Ledger(self.documents, own, "commit")
+            self.received[index] = Ledger(self.documents, own, "sent")
+            self.doubts[index] = [batch for batch in own if batch.in_doubt]
+            deleting = (b for b in own if not b.in_doubt and b.changes[:, 2].any())
+            self.delete_commits[index] = Sightings((b.acknowledged, int(b.commit)) for b in deleting)
 
-    def states(self, index: str, commit: int) -> Iterator[State]:
+    def first_puts(self, index: str, key: str) -> Scores:
+        """For each document, the least value of `key` among the batches that put it."""
+        least = np.full(self.documents, math.inf)
+        for batch in self.batches[index]:
+            np.minimum.at(least, batch.changes[batch.changes[:, 1] > 0, 0], getattr(batch, key))
+        return least
+
+    def deletes_by_rules(self, records: list[Json]) -> Iterator[Batch]:
+        """A rule deletes a filing once both exist, at a commit that nobody is told."""
+        attempts = defaultdict(list)
+        for record in records:
+            if record["kind"] == "rule":
+                attempts[record["batch"]].append(record)
+        first = {key: times["keyword"] for key, times in self.first.items()}
+        for tries in attempts.values():
+            made = tries[-1]["end"] if tries[-1]["status"] == 200 else math.inf
+            later = (reported(record).get("keyword", {}) for record in records if record["start"] > made)
+            swept_by = next(
+                (stage["deletes_through"] for stage in later if "deletes_through" in stage), math.inf
+            )
+            for doc in tries[0]["docs"]:
+                self.ruled_at[doc] = made
+                yield Batch(
+                    "keyword",
+                    {"changes": [[doc, 0, FOREVER]]},
+                    sent=max(tries[0]["start"], first["sent"][doc]),
+                    in_doubt=True,
+                    acknowledged=max(made, first["acknowledged"][doc]),
+                    commit=max(swept_by, first["commit"][doc]),
+                )
+
+    def states(self, index: str, commit: int) -> list[State]:
         """Every state that the index may have at the commit."""
         certain = self.saved[index].through(commit)
-        yield certain
-        unsure = [batch.ops for before, batch in self.doubts[index] if before < commit < batch.commit]
-        for landed in subsets(unsure):
-            yield applied(certain, landed)
+        unsure = [batch for batch in self.doubts[index] if batch.after < commit < batch.commit]
+        subsets = (
+            landed for count in range(len(unsure)) for landed in itertools.combinations(unsure, count + 1)
+        )
+        return [certain, *(certain.plus(joined(landed)) for landed in subsets)]
+
+
+class Seals:
+    """Each document's highest revision that a request must treat as sealed, and the highest that it may."""
+
+    def __init__(self, model: Model, record: Json) -> None:
+        self.must = model.acknowledged.through(record["start"]).deletes
+        self.may = model.sent.through(record["end"]).deletes
+        self.ruled = model.ruled_at < record["start"]
+
+    def shown(self, doc: int, revisions: Json) -> Iterator[Verdict]:
+        yield "sealed.shown", min(revisions.values()) > self.must[doc], (doc, revisions)
+        yield "sealed.rule", not self.ruled[doc], doc
+
+    def may_cover(self, doc: int, revisions: Json) -> bool:
+        return bool(min(revisions.values()) <= self.may[doc])

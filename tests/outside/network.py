@@ -15,6 +15,11 @@ MEAN_DELAY_SECONDS = 0.15
 End = str | int
 
 
+def host_and_port(address: str) -> tuple[str, int]:
+    host, port = address.split(":")
+    return host, int(port)
+
+
 def callers(processes: dict[str, int]) -> dict[End, str]:
     """The node behind each local port, since all of them call from one loopback address."""
     owners = {}
@@ -32,12 +37,12 @@ class Network:
 
     def __init__(self, routes: dict[str, str], processes: Callable[[], dict[str, int]]) -> None:
         self.routes, self.processes = routes, processes
-        self.cut: set[tuple[End, End]] = set()
-        self.slow: set[End] = set()
+        self.cut: set[tuple[str, str]] = set()
+        self.slow: set[str] = set()
         self.owners: dict[End, str] = {}
         threading.Thread(target=asyncio.run, args=(self.serve(),), daemon=True).start()
 
-    def disturb(self, cut: set[tuple[End, End]], slow: set[End], seconds: float) -> None:
+    def disturb(self, cut: set[tuple[str, str]], slow: set[str], seconds: float) -> None:
         """`cut` has pairs of sender and receiver. Their bytes wait, as TCP's do while packets are dropped."""
         end = time.monotonic() + seconds
         while time.monotonic() < end:
@@ -47,13 +52,13 @@ class Network:
         self.cut, self.slow = set(), set()
 
     async def serve(self) -> None:
-        servers = [await asyncio.start_server(self.relay, *address.split(":")) for address in self.routes]
+        servers = [await asyncio.start_server(self.relay, *host_and_port(address)) for address in self.routes]
         await asyncio.gather(*(server.serve_forever() for server in servers))
 
     async def relay(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         target = "{}:{}".format(*writer.get_extra_info("sockname"))
         with suppress(OSError):
-            back, onward = await asyncio.open_connection(*self.routes[target].split(":"))
+            back, onward = await asyncio.open_connection(*host_and_port(self.routes[target]))
             port = writer.get_extra_info("peername")[1]
             await asyncio.gather(
                 self.pump(reader, onward, port, target), self.pump(back, writer, target, port)

@@ -21,6 +21,7 @@ PARTITIONS, REPLICAS, GATEWAYS = 2, 3, 2
 RECOVERY_SECONDS = 120
 # Long enough that the status no longer shows what a node was before its fault.
 STATUS_SECONDS = 4
+KEYS = {"admin": "admin", "ann": "search", "bob": "search"}
 
 
 def free_addresses(host: str, count: int) -> list[str]:
@@ -56,7 +57,7 @@ class Node:
 
     def start(self) -> None:
         faked = {
-            "LD_PRELOAD": self.faketime,
+            "LD_PRELOAD": self.faketime or "",
             "FAKETIME_TIMESTAMP_FILE": str(self.folder.with_suffix(".clock")),
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
@@ -87,13 +88,9 @@ class Node:
 
 class Cluster:
     def __init__(self, binary: str, folder: Path, layout: Layout, seed: int) -> None:
-        self.binary, self.folder, self.rng, self.nodes, self.urls = (
-            binary,
-            folder,
-            random.Random(seed),
-            [],
-            [],
-        )
+        self.binary, self.folder, self.rng = binary, folder, random.Random(seed)
+        self.nodes: list[Node] = []
+        self.urls: list[str] = []
         self.counts: Counter[str] = Counter()
         self.make_keys(layout.host)
         roles = ["log"] * layout.logs + ["shard"] * layout.shards + ["gateway"] * GATEWAYS
@@ -103,7 +100,7 @@ class Cluster:
         for number, (role, address) in enumerate(zip(roles, routes, strict=True)):
             data = folder / f"{role}-{number}"
             options = {"role": role, "data": data, "listen": routes[address], "advertise": address}
-            options |= {"join": self.join, "cluster-key": folder / "cluster.pem"}
+            options |= {"join": self.join, "cluster-key": folder / "cluster.pem", "zone": "abc"[number % 3]}
             if role == "gateway":
                 options |= {"http": spare.pop(), "api-keys": folder / "keys.json"}
                 options |= {"tls-cert": folder / "cert.pem", "tls-key": folder / "key.pem"}
@@ -120,16 +117,18 @@ class Cluster:
             ).stdout
 
         run(self.binary, "key cluster cluster.pem")
-        (self.folder / "secret").write_bytes(
-            run(self.binary, "key api keys.json --name outside --role admin")
-        )
+        for name, role in KEYS.items():
+            (self.folder / name).write_bytes(
+                run(self.binary, f"key api keys.json --name {name} --role {role}")
+            )
         names = f"-subj /CN=outside -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{host}"
         run("openssl", f"req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out cert.pem {names}")
 
     def client_options(self) -> list[str]:
         return [
             f"--url={','.join(self.urls)}",
-            f"--key-file={self.folder}/secret",
+            f"--key-file={self.folder}/admin",
+            *("--analyst-key-files", f"{self.folder}/ann", f"{self.folder}/bob"),
             f"--ca={self.folder}/cert.pem",
         ]
 
@@ -144,8 +143,8 @@ class Cluster:
         for node in self.nodes:
             node.back_up()
 
-    def start_stopped(self) -> None:
-        for node in self.nodes:
+    def start_stopped(self, nodes: list[Node] | None = None) -> None:
+        for node in nodes or self.nodes:
             if node.process and node.process.poll() is not None:
                 self.note(
                     f"exit {node.role}", f"{node.folder.name} ended itself with {node.process.returncode}"
@@ -155,7 +154,7 @@ class Cluster:
                 node.start()
 
     def status(self) -> Json:
-        headers = {"Authorization": f"Bearer {(self.folder / 'secret').read_text().strip()}"}
+        headers = {"Authorization": f"Bearer {(self.folder / 'admin').read_text().strip()}"}
         request = urllib.request.Request(f"{self.rng.choice(self.urls)}/v1/status", headers=headers)
         tls = ssl.create_default_context(cafile=self.folder / "cert.pem")
         try:
@@ -164,14 +163,17 @@ class Cluster:
         except OSError:
             return {"nodes": [], "indexes": {}}
 
-    def recover(self) -> None:
-        """Waits until every node is ready, since the promises allow one lost disk at a time."""
+    def recover(self, nodes: list[Node] | None = None) -> None:
+        """Waits until these nodes, or all, are ready, since the promises allow one lost disk at a time."""
         deadline = time.monotonic() + RECOVERY_SECONDS
+        self.start_stopped(nodes)
+        time.sleep(STATUS_SECONDS)
         while time.monotonic() < deadline:
-            self.start_stopped()
-            time.sleep(STATUS_SECONDS)
-            if [node["state"] for node in self.status()["nodes"]] == ["ready"] * len(self.nodes):
+            ready = {entry["address"] for entry in self.status()["nodes"] if entry["state"] == "ready"}
+            if ready >= {node.address for node in nodes or self.nodes}:
                 return
+            self.start_stopped(nodes)
+            time.sleep(0.5)
         raise SystemExit(f"the cluster did not recover: {self.status()}")
 
     def note(self, kind: str, detail: str) -> None:

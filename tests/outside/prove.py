@@ -7,13 +7,13 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from corpus import INDEXES, Json
+from corpus import INDEXES, Json, name
 from history import load
-from judge import Judge
-from judge_large import LargeJudge
+from judge import assess, default_processes
 
 # Changes one record in place. Records that lack what it changes are left as they were.
 Lie = Callable[[Json], object]
+OLD = "2000-01-01T00:00:00.000Z"
 
 
 def in_answer(kind: str, **changes: Json) -> Lie:
@@ -34,48 +34,62 @@ def in_hits(change: Callable[[list[Json]], object], marked: str = "kind") -> Lie
     return lambda record: marked in record and change(record["answer"]["hits"])
 
 
+def in_rows(column: int, value: Json) -> Lie:
+    return lambda record: [row.__setitem__(column, value) for row in record["answer"]["documents"]]
+
+
+def in_text(old: str, new: str) -> Lie:
+    return lambda record: record["request"].update(text=record["request"]["text"].replace(old, new))
+
+
 def refused(marked: str, status: int, code: str) -> Lie:
     return lambda record: marked in record and record.update(status=status, answer={"error": {"code": code}})
 
 
-def scaled(stage: str, factor: float) -> Lie:
-    return in_hits(lambda hits: hits[1]["scores"].update({stage: hits[1]["scores"][stage] * factor}))
+def accepted(kind: str) -> Lie:
+    return lambda record: record["kind"] == kind and record.update(status=200)
 
 
-def roll_back(record: Json) -> None:
-    next(entry for entry in record["answer"]["documents"] if entry["revision"])["revision"] -= 1
-
-
-def seal_everything(record: Json) -> None:
-    """As if every acknowledged batch had also deleted what it put, and the cluster had ignored that."""
-    record["request"]["ops"] += [op | {"op": "delete"} for op in record["request"]["ops"]]
+def scaled(stage: str, factor: float, marked: str = "kind") -> Lie:
+    return in_hits(lambda hits: hits[1]["scores"].update({stage: hits[1]["scores"][stage] * factor}), marked)
 
 
 def drop_best(stage: str) -> Lie:
-    def change(hits: list[Json]) -> None:
-        max(hits, key=lambda hit: hit["scores"][stage] or -1)["scores"][stage] = None
-
-    return in_hits(change)
-
-
-def outside_filter(record: Json) -> None:
-    record["request"]["filter"]["outside_colour"] = ["no colour"]
+    return in_hits(
+        lambda hits: max(hits, key=lambda hit: hit["scores"][stage] or -1)["scores"].update({stage: None})
+    )
 
 
-OLD = "2000-01-01T00:00:00.000Z"
+def seal_everything(record: Json) -> None:
+    """As if every batch had also deleted what it put, and the cluster had ignored that."""
+    record["request"]["changes"] = [
+        [doc, put, max(put, old)] for doc, put, old in record["request"]["changes"]
+    ]
+
+
+def rule_more(record: Json) -> None:
+    record["docs"] += [random.randrange(1, 900)] * (record["kind"] == "rule")
+
+
+def lower_dense_staleness(record: Json) -> None:
+    record["answer"]["stages"]["dense"]["staleness_ms"] -= 200
+
+
+ALL_MISSING = in_answer("missing", documents=[{"id": name(doc), "since": OLD} for doc in range(900)])
+NUDGED = in_hits(lambda hits: hits[0].update(score=hits[0]["score"] + 1e-7), "repeats")
 LIES: dict[str, Lie] = {
-    "saved.read": roll_back,
-    "saved.read_back": roll_back,
+    "saved.read": in_rows(1, 0),
+    "saved.read_back": in_rows(1, 0),
     "saved.content": in_answer("get", text="another text"),
     "saved.new_commit": in_answer("write", commit=1),
-    "saved.rejects": lambda record: record["kind"] == "bad_write" and record.update(status=200),
+    "saved.rejects": accepted("bad_write"),
     "saved.recovers": refused("final", 503, "unavailable"),
     "intersection.held": in_hits(
         lambda hits: hits[0]["revisions"].update(token=hits[0]["revisions"]["token"] + 1)
     ),
     "intersection.not_deleted": seal_everything,
-    "commit.keyword": scaled("keyword", 1.003),
-    "commit.dense": scaled("dense", 1.2),
+    "commit.keyword": scaled("keyword", 1.0003),
+    "commit.dense": scaled("dense", 1.02),
     "commit.token": scaled("token", 1.2),
     "commit.at": in_request("at", 1),
     "commit.one_time": in_answer("read", commit_time=OLD),
@@ -84,84 +98,74 @@ LIES: dict[str, Lie] = {
     "session.returned": in_answer("search", session="0.0.0"),
     "staleness.limit": in_request("max_staleness_ms", 1),
     "staleness.not_understated": in_stages(staleness_ms=0),
-    "staleness.covers_missing": in_stages(staleness_ms=0, source_time=None),
-    "staleness.covers_unpinned": in_stages(staleness_ms=0, source_time=None),
+    "staleness.not_overstated": in_stages(staleness_ms=10**6),
+    "staleness.covers_missing": in_stages(staleness_ms=0),
+    "staleness.covers_untolerated": in_stages(staleness_ms=0),
+    "staleness.covers_unpinned": in_stages(staleness_ms=0),
     "staleness.missing_since": in_stages(missing_since=None),
     "staleness.left_out": in_stages(left_out=0),
     "staleness.summary": in_answer("search", oldest_commit_time=OLD),
+    "staleness.source_time": in_stages(source_time=OLD),
+    "staleness.covers_source": lower_dense_staleness,
+    "missing.only_missing": ALL_MISSING,
+    "missing.complete": in_answer("missing", documents=[]),
+    "missing.order": lambda record: record["kind"] == "missing" and record["answer"]["documents"].reverse(),
     "sealed.shown": seal_everything,
-    "sealed.read": seal_everything,
+    "sealed.receipt": seal_everything,
+    "sealed.rule": rule_more,
+    "sealed.read": in_rows(3, True),
+    "sealed.looks_unknown": in_rows(2, 1),
+    "sealed.missing": ALL_MISSING,
     "sealed.deletes_through": in_stages(deletes_through=1),
     "full.keyword_count": drop_best("keyword"),
     "full.keyword_best": drop_best("keyword"),
     "full.dense_count": drop_best("dense"),
     "full.dense_best": drop_best("dense"),
-    "full.filter": outside_filter,
+    "full.cut_at": in_answer("search", cut_at=None),
+    "full.filter": lambda record: record["request"]["filter"].update(court=["c999"]),
+    "full.legal_syntax": in_text(" /3 ", " +2 "),
+    "full.citation": in_text("U.S. 1", "U.S. 2"),
     "full.found": refused("doc", 404, "not_found"),
     "full.order": in_hits(list.reverse),
+    "full.tie_order": in_hits(list.reverse, "repeats"),
     "full.fusion": in_hits(lambda hits: hits[0].update(score=hits[0]["score"] + 0.001)),
-    "repeatable.identical": in_hits(lambda hits: hits[0].update(score=hits[0]["score"] + 1e-7), "repeats"),
+    "full.recall": in_hits(lambda hits: hits.__delitem__(slice(30))),
+    "repeatable.identical": NUDGED,
+    "repeatable.identical_approximate": NUDGED,
+    "repeatable.bits": scaled("dense", 1 + 1e-7, "repeats"),
     "repeatable.less_sealed": in_hits(list.pop, "repeats"),
     "repeatable.pages": in_hits(list.pop, "whole"),
     "repeatable.hold": refused("hold", 410, "view_expired"),
     "repeatable.retention": refused("repeats", 410, "view_expired"),
+    "citable.hits": in_hits(list.pop, "cites"),
+    "citable.request": in_answer("receipt", request={}),
+    "citable.withheld": in_answer("receipt", withheld=[1]),
+    "citable.altered": accepted("bad_receipt"),
+    "holds.private": lambda record: [hold.update(owner="another") for hold in record["answer"]["holds"]],
+    "holds.listed": in_answer("holds", holds=[]),
+    "holds.release": accepted("bad_release"),
     "errors.code": refused("repeats", 500, "internal"),
-}
-# The large run's own checks. It shares the rest, or proves them with the same lies.
-LARGE_LIES: dict[str, Lie] = {
-    **{name: LIES[name] for name in LIES if name.startswith(("commit.", "session.", "repeatable.ident"))},
-    **{name: LIES[name] for name in LIES if name.endswith(("_count", "_best", ".held", ".fusion"))},
-    "saved.read": lambda record: record["answer"]["documents"][0].__setitem__(0, 1),
-    "saved.read_back": lambda record: record["answer"]["documents"][0].__setitem__(0, 0),
-    "saved.content": in_hits(lambda hits: hits[0]["fields"].update(year=0)),
-    "intersection.not_deleted": in_hits(lambda hits: hits[0].update(id=f"large-{random.randrange(900)}")),
-    "sealed.shown": in_hits(lambda hits: hits[0].update(id=f"large-{random.randrange(900)}")),
-    "sealed.read": lambda record: [row.__setitem__(2, True) for row in record["answer"]["documents"]],
-    "sealed.missing": in_answer(
-        "missing", documents=[{"id": f"large-{n}", "since": OLD} for n in range(900)]
-    ),
-    "missing.only_missing": in_answer(
-        "missing", documents=[{"id": f"large-{n}", "since": OLD} for n in range(900)]
-    ),
-    "missing.complete": in_answer("missing", documents=[]),
-    "missing.order": lambda record: record["kind"] == "missing" and record["answer"]["documents"].reverse(),
-    "full.filter": lambda record: record["request"]["filter"].update(court=["c999"]),
-    "full.legal_syntax": lambda record: record["request"].update(
-        text=record["request"]["text"].replace(" /3 ", " +2 ")
-    ),
-    "full.recall": in_hits(lambda hits: hits.__delitem__(slice(30))),
-    "full.tie_order": in_hits(list.reverse, "repeats"),
-    "repeatable.less_sealed": LIES["repeatable.less_sealed"],
-    "repeatable.identical_approximate": LIES["repeatable.identical"],
-    "repeatable.bits": in_hits(
-        lambda hits: hits[0]["scores"].update(dense=hits[0]["scores"]["dense"] + 1e-7), "repeats"
-    ),
-    "staleness.source_time": in_stages(source_time=OLD),
-    "staleness.covers_source": lambda record: record["answer"]["stages"]["dense"].update(
-        staleness_ms=record["answer"]["stages"]["dense"]["staleness_ms"] - 200
-    ),
+    "run.made_checks": refused("cites", 503, "unavailable"),
 }
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("history", type=Path, help="about 20 s of drive.py, or 90 s of a slow drive_large.py")
+    parser.add_argument("history", type=Path, help="about a minute of drive.py, with 2,000 documents")
     header, records = load(parser.parse_args().history)
-    is_large = "shape" in header
-    judge, lies = (LargeJudge, LARGE_LIES) if is_large else (Judge, LIES)
-    honest = judge(header, records).run()
+    honest = assess(header, records, default_processes())
     if honest.violations:
         raise SystemExit("this history fails already; give one that passes")
-    missed = sorted(honest.checks.keys() - LIES.keys() - lies.keys())
-    for name, lie in lies.items():
+    missed = sorted(honest.checks.keys() - LIES.keys())
+    for check, lie in LIES.items():
         planted = copy.deepcopy(records)
         for record in planted:
-            with suppress(AttributeError, LookupError, StopIteration, TypeError, ValueError):
+            with suppress(AttributeError, LookupError, TypeError, ValueError):
                 lie(record)
-        caught = len(judge(header, planted).run().violations[name])
-        print(f"{name:32} {caught:6} caught", flush=True)
-        if not caught:
-            missed.append(name)
+        is_caught = check in assess(header, planted, default_processes(), until=check).violations
+        print(f"{check:34} {'caught' if is_caught else 'MISSED'}", flush=True)
+        if not is_caught:
+            missed.append(check)
     raise SystemExit(f"not shown to fail: {', '.join(missed)}" if missed else 0)
 
 

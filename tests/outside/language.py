@@ -1,0 +1,92 @@
+"""The query language and BM25, by brute force over the pool's texts."""
+
+import math
+import re
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+import numpy as np
+from corpus import Flags, Numbers, Pool, Scores
+
+
+@dataclass
+class Meaning:
+    terms: list[str]
+    # The texts that satisfy the query's condition, if it has one.
+    condition: Flags | None = None
+    # Terms that score only in some texts, as a citation's do where it is whole.
+    only_in: dict[str, Flags] = field(default_factory=dict)
+
+
+class Texts:
+    def __init__(self, pool: Pool) -> None:
+        self.pool = pool
+        self.numbers = {name: number for number, name in enumerate(pool.names)}
+        self.order = np.argsort(pool.words, kind="stable")
+        self.bounds = np.searchsorted(pool.words[self.order], np.arange(len(pool.names) + 1))
+        self.counts = lru_cache(200)(self._counts)
+
+    def places(self, term: str) -> Numbers:
+        if term.endswith("!"):
+            words = [number for name, number in self.numbers.items() if name.startswith(term[:-1])]
+        else:
+            words = [self.numbers[term]]
+        return np.concatenate([self.order[self.bounds[word] : self.bounds[word + 1]] for word in words])
+
+    def _counts(self, term: str) -> tuple[Numbers, Numbers]:
+        return np.unique(self.pool.owners[self.places(term)], return_counts=True)
+
+    def flagged(self, texts: Numbers) -> Flags:
+        flags = np.zeros(self.pool.size, bool)
+        flags[texts] = True
+        return flags
+
+    def having(self, term: str) -> Flags:
+        return self.flagged(self.counts(term)[0])
+
+    def followed(self, places: Numbers, term: str, offset: int) -> Numbers:
+        """Those of the places that have the term this far on in their text."""
+        pool = self.pool
+        here = places[(places + offset >= 0) & (places + offset < len(pool.words))]
+        same_text = pool.owners[here] == pool.owners[here + offset]
+        return np.asarray(here[same_text & (pool.words[here + offset] == self.numbers[term])])
+
+    def near(self, left: str, right: str, offsets: list[int]) -> Flags:
+        found = [self.followed(self.places(left), right, offset) for offset in offsets]
+        return self.flagged(self.pool.owners[np.concatenate(found)])
+
+    def meaning(self, text: str) -> Meaning:
+        terms = re.findall(r"w\d+!?", text)
+        if "U.S." in text:
+            parts = text.split()[-3:]
+            starts = self.followed(self.followed(self.places(parts[0]), parts[1], 1), parts[2], 2)
+            whole = self.flagged(self.pool.owners[starts])
+            return Meaning(terms + parts, None if terms else whole, dict.fromkeys(parts, whole))
+        if '"' in text:
+            return Meaning(terms, self.near(terms[0], terms[1], [1]))
+        if " AND " in text:
+            return Meaning(terms, self.having(terms[0]) & self.having(terms[1]))
+        if " NOT " in text:
+            return Meaning(
+                terms[:2], (self.having(terms[0]) | self.having(terms[1])) & ~self.having(terms[2])
+            )
+        if " /3 " in text:
+            return Meaning(terms, self.near(terms[0], terms[1], [-3, -2, -1, 1, 2, 3]))
+        if " +2 " in text:
+            return Meaning(terms, self.near(terms[0], terms[1], [1, 2]))
+        return Meaning(terms)
+
+    def bm25(self, meaning: Meaning, held: Numbers) -> Scores:
+        """Each text's score. `held` has the place in the pool of each document that the index holds."""
+        copies = np.bincount(held, minlength=self.pool.size)
+        mean_length = copies @ self.pool.lengths / len(held)
+        scores = np.zeros(self.pool.size)
+        for term in meaning.terms:
+            owners, tf = self.counts(term)
+            df = copies[owners].sum()
+            damping = 1.2 * (0.25 + 0.75 * self.pool.lengths[owners] / mean_length)
+            counted = meaning.only_in[term][owners] if term in meaning.only_in else 1
+            scores[owners] += (
+                counted * math.log(1 + (len(held) - df + 0.5) / (df + 0.5)) * tf / (tf + damping)
+            )
+        return scores

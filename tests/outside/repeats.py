@@ -1,0 +1,46 @@
+"""Checks of an answer against an earlier one: repeats, pages and receipts."""
+
+from collections.abc import Iterator
+
+from corpus import Json, number
+from model import Seals, Verdict
+
+
+def maybe_sealed(hit: Json, seals: Seals) -> bool:
+    return seals.may_cover(number(hit["id"]), hit["revisions"])
+
+
+def repeat(first: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
+    """Hits are all the candidates, so if none of them was sealed meanwhile, no bit may differ."""
+    before, now = first["answer"]["hits"], record["answer"]["hits"]
+    if not any(maybe_sealed(hit, seals) for hit in before + now):
+        kind = "identical_approximate" if record["request"].get("exact") is False else "identical"
+        yield f"repeatable.{kind}", before == now, first["n"]
+    scores = {hit["id"]: hit["scores"] for hit in now}
+    for hit in before:
+        yield "repeatable.less_sealed", hit["id"] in scores or maybe_sealed(hit, seals), (hit, first["n"])
+        if hit["id"] in scores:
+            same = all(score in (None, scores[hit["id"]][stage]) for stage, score in hit["scores"].items())
+            yield "repeatable.bits", same, (hit, first["n"])
+
+
+def paging(whole: Json, pages: list[Json], at_first: Seals, at_last: Seals) -> Iterator[Verdict]:
+    """The pages together are the whole ranking, less what has been sealed since the first page."""
+    ranking, hits = whole["answer"]["hits"], [hit for page in pages for hit in page["answer"]["hits"]]
+    if not any(maybe_sealed(hit, at_first) for hit in ranking + hits):
+        expected = [hit for hit in ranking if hit in hits or not maybe_sealed(hit, at_last)]
+        yield "repeatable.pages", hits == expected, whole["n"]
+
+
+def receipt(cited: Json, record: Json, seals: Seals) -> Iterator[Verdict]:
+    answer, ranked = record["answer"], list(enumerate(cited["answer"]["hits"], 1))
+    kept = [hit for rank, hit in ranked if rank not in answer["withheld"]]
+    yield "citable.hits", answer["hits"] == kept, cited["n"]
+    passed = (answer["request"], answer["stages"]) == (cited["request"], cited["answer"]["stages"])
+    yield "citable.request", passed, cited["n"]
+    for rank, hit in ranked:
+        if rank in answer["withheld"]:
+            yield "citable.withheld", maybe_sealed(hit, seals), (rank, cited["n"])
+    for hit in answer["hits"]:
+        for _, passed, evidence in seals.shown(number(hit["id"]), hit["revisions"]):
+            yield "sealed.receipt", passed, evidence

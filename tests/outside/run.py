@@ -1,0 +1,143 @@
+"""What the writers and analysts of a run share, and the requests that they make."""
+
+import itertools
+import math
+import random
+import threading
+import time
+from collections import deque
+from collections.abc import Iterable
+
+import numpy as np
+from corpus import (
+    COURTS,
+    DENSE_DIMS,
+    INDEXES,
+    TOKEN_DIMS,
+    VOLUMES,
+    Json,
+    Pool,
+    name,
+    normalised,
+    packed,
+    units,
+)
+from history import Client
+from source import Source
+
+FORMS = ('"{0} {1}" {2}', "{0} AND {2}", "{0} {1} NOT {2}", "{0} /3 {2}", "{0} +2 {1}", "{0}! {1}")
+
+
+def numbers(session: str) -> dict[str, int]:
+    return dict(zip(INDEXES, map(int, session.split(".")), strict=True))
+
+
+def merge(one: str, other: str) -> str:
+    return ".".join(str(max(numbers(one)[index], numbers(other)[index])) for index in INDEXES)
+
+
+def commits(answer: Json) -> dict[str, int]:
+    return {index: answer["stages"][index]["commit"] for index in INDEXES}
+
+
+def hit_ids(record: Json) -> list[str]:
+    return [hit["id"] for hit in record["answer"]["hits"]]
+
+
+def pinned(old: Json) -> Json:
+    dropped = ("session", "max_staleness_ms", "receipt")
+    body = {key: value for key, value in old["request"].items() if key not in dropped}
+    return body | {"at": commits(old["answer"])}
+
+
+class Run:
+    def __init__(self, client: Client, pool: Pool) -> None:
+        self.client, self.pool, self.source = client, pool, Source()
+        self.analyst_keys = [key for key in client.keys if key]
+        self.stop, self.give_up = threading.Event(), math.inf
+        self.lock, self.serial = threading.Lock(), itertools.count()
+        self.saved = "0.0.0"
+        self.searches: deque[Json] = deque(maxlen=1500)
+        self.receipts: list[Json] = []
+
+    def note_saved(self, session: str) -> None:
+        with self.lock:
+            self.saved = merge(self.saved, session)
+
+    def insist(self, kind: str, method: str, path: str, body: Json, **notes: Json) -> Json:
+        """Sends a request until it succeeds or the run gives up. Its attempts share one `batch`."""
+        batch = next(self.serial)
+        while True:
+            record = self.client.call(kind, method, path, body, batch=batch, **notes)
+            if record["status"] == 200 or time.monotonic() > self.give_up:
+                return record
+            time.sleep(0.2)
+
+    def query(self) -> Json:
+        """A search whose hits are all of its candidates, so that each stage can be judged whole."""
+        rng, like, is_busy = np.random.default_rng(), random.randrange(self.pool.size), random.random() < 0.5
+        stages = random.choice(("k", "k", "d", "d", "kd", "kt", "kdt", "kdt"))
+        body: Json = {"candidates": random.choice((3, 6, 10, 60) if is_busy else (5, 10, 10, 30, 100))}
+        body["limit"] = body["candidates"] * (2 if "kd" in stages else 1)
+        if "k" in stages:
+            words = [f"w{n}" for n in random.sample(range(8), 5)] if is_busy else self.pool.text(like)
+            body["text"] = text([word for word in words if word.startswith("w")] + ["w0", "w1"])
+        if "d" in stages:
+            noise = random.choice((0.5, 0.5, 0.5, 20)) * units(rng, DENSE_DIMS)
+            body["vector"] = packed(normalised(self.pool.vectors[like] + noise))
+            body["exact"] = random.random() < (0.5 if is_busy else 0.1)
+        if "t" in stages:
+            body["tokens"] = packed(units(rng, 2, TOKEN_DIMS))
+        tests: Json = {"busy": True} if is_busy else {}
+        if random.random() < 0.25:
+            tests["court"] = [f"c{random.randrange(3 if is_busy else COURTS)}" for _ in range(2)]
+        if random.random() < 0.2:
+            year = int(self.pool.years[like])
+            tests["year"] = {"gte": year, "lte": year + random.randrange(20)}
+        flags = {flag: True for flag in ("same_revision", "snippets", "receipt") if random.random() < 0.15}
+        tolerance = {"tolerate_missing": random.choice((1, 2, 100))} if random.random() < 0.3 else {}
+        return body | flags | tolerance | ({"filter": tests} if tests else {})
+
+    def search(self, body: Json, **notes: Json) -> Json:
+        record = self.client.call("search", "POST", "/v1/search", body, **notes)
+        if record["status"] == 200 and "repeats" not in notes:
+            self.searches.append(record)
+            if "receipt" in record["answer"]:
+                self.receipts.append(record)
+        return record
+
+    def repeat(self, old: Json, extra: Json = None, **notes: Json) -> Json:
+        return self.search(pinned(old) | (extra or {}), repeats=old["n"], **notes)
+
+    def reopen(self, old: Json) -> Json:
+        body = {"receipt": old["answer"]["receipt"]}
+        return self.client.call("receipt", "POST", "/v1/receipts/open", body, request={}, cites=old["n"])
+
+    def get(self, doc: int, session: str) -> Json:
+        path = f"/v1/documents/{name(doc)}?session={session}"
+        return self.client.call("get", "GET", path, request={"session": session}, doc=doc)
+
+    def read(self, index: str, docs: Iterable[int], options: Json, **notes: Json) -> Json:
+        docs = list(docs)
+
+        def summarise(answer: Json) -> Json:
+            """Content is too large to record, so each entry keeps only whether it is right."""
+            rows = [
+                [e["id"], e["revision"] or 0, e["deleted_revision"] or 0, self.pool.is_content(index, doc, e)]
+                for doc, e in zip(docs, answer["documents"], strict=True)
+            ]
+            return answer | {"documents": rows}
+
+        body, path = {"ids": list(map(name, docs))} | options, f"/v1/indexes/{index}/read"
+        return self.client.call("read", "POST", path, body, keep=summarise, index=index, **notes)
+
+
+def text(words: list[str]) -> str:
+    draw = random.random()
+    if draw < 0.15:
+        citation = f"{random.randint(1, VOLUMES)} U.S. {random.randint(1, VOLUMES)}"
+        return citation if draw < 0.08 else f"{random.choice(words)} {citation}"
+    if draw < 0.4:
+        first = random.randrange(len(words) - 2)
+        return random.choice(FORMS).format(*words[first : first + 3])
+    return " ".join(random.choices(words, k=random.choice((1, 2, 3, 5, 8, 20))))
