@@ -17,7 +17,8 @@ BROWSER = os.environ.get("TIDEMARK_BROWSER") or shutil.which("chromium") or shut
 OPINIONS = Path(__file__).parents[3] / "shared/data/opinions.jsonl.gz"
 MARKUP = "<img src=x onerror=\"document.title='run'\"><script>document.title='run'</script>"
 
-pytestmark = pytest.mark.skipif(not BROWSER, reason="needs Chromium")
+# `.ci/run` installs Chromium, so there its absence is a failure.
+pytestmark = pytest.mark.skipif(not BROWSER and os.environ.get("CI") != "true", reason="needs Chromium")
 expect.set_options(timeout=60_000)
 
 

@@ -3,7 +3,7 @@
 use std::{
     collections::HashSet,
     fs::File,
-    io::{BufRead, BufReader, Read},
+    io::{self, BufRead, BufReader, Read, Write},
     path::Path,
 };
 
@@ -21,8 +21,9 @@ fn lines(file: impl Read) -> impl Iterator<Item = String> {
 fn scifact_ranks_as_well_as_the_reference_bm25() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../../shared/data/scifact");
     if !folder.exists() {
-        eprintln!("skipped: there is no {}", folder.display());
-        return;
+        // The test runner would hide `eprintln!`.
+        return writeln!(io::stderr(), "SKIPPED SciFact's ranking: there is no {}", folder.display())
+            .unwrap();
     }
     let open = |name| File::open(folder.join(name)).unwrap();
     let json = |line: String| serde_json::from_str::<Value>(&line).unwrap();

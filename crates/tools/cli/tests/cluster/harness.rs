@@ -320,6 +320,12 @@ pub fn shared_data(name: &str) -> Option<PathBuf> {
     path.exists().then_some(path)
 }
 
+/// Says so past the test runner, which hides what a passing test prints.
+pub fn skip(test: &str, reason: &str) {
+    std::io::Write::write_all(&mut std::io::stderr(), format!("SKIPPED {test}: {reason}\n").as_bytes())
+        .unwrap();
+}
+
 /// What a command printed: its output if it succeeded, or else its complaint.
 pub async fn outcome(command: &mut tokio::process::Command) -> Result<String, String> {
     let output = command.kill_on_drop(true).output().await.unwrap();

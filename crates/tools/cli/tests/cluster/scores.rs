@@ -76,7 +76,9 @@ async fn a_docket_number_alone_and_an_exclusion_bind_dense_hits() {
 
 #[tokio::test]
 async fn keyword_search_on_scifact_matches_the_reference() {
-    let Some(folder) = shared_data("scifact") else { return eprintln!("skipped: no SciFact data") };
+    let Some(folder) = shared_data("scifact") else {
+        return skip("SciFact through a cluster", "its data is absent");
+    };
     let cluster = Cluster::start().await;
     let text = |value: &Value| value.as_str().unwrap().to_owned();
     let corpus =

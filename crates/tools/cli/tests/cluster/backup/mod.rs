@@ -237,7 +237,11 @@ async fn a_folder_restores_the_backups_commits_and_the_later_seals() {
 
 #[tokio::test]
 async fn an_s3_store_restores_the_backups_commits_and_the_later_seals() {
-    let Some(server) = s3::Server::start().await else { return eprintln!("skipped: no SeaweedFS") };
+    let Some(server) = s3::Server::start().await else {
+        let is_required = std::env::var_os("TIDEMARK_REQUIRE_S3").is_some();
+        assert!(!is_required, "SeaweedFS was installed for this run, but its `weed` is not there");
+        return skip("the backup to S3", "SeaweedFS's `weed` is neither on the path nor in target/s3/bin");
+    };
     back_up_under_load_destroy_and_restore(&server.place, 1).await;
 }
 
