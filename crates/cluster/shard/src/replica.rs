@@ -10,10 +10,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{
-    follow::{Relay, tree::Parents},
-    recovery::Loans,
-};
+use crate::peers::{loans::Loans, parents::Parents, relay::Relay};
 
 pub(crate) struct Replica {
     pub store: Arc<Store>,

@@ -14,9 +14,9 @@ use tidemark_vector::{Directive, Settler, Trainer};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Shard,
     replica::{Ended, Replica},
     serve::StopOnDrop,
+    shard::Shard,
     usage::Work,
 };
 

@@ -12,8 +12,8 @@ use tidemark_wire::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Shard,
     replica::{Ended, Replica},
+    shard::Shard,
     usage::Work,
 };
 

@@ -4,34 +4,25 @@
 //! puts, and *apply* makes it readable. Sealing never waits for the other two, so a delete hides a filing
 //! however far applying has fallen behind.
 
-mod pipeline;
-mod relay;
+mod apply;
 mod source;
 mod steps;
 pub(crate) mod tree;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use futures::{StreamExt, stream};
-pub(crate) use relay::Relay;
+use apply::{Applier, Step};
 use source::Source;
 use steps::{Steps, Waiting};
-use tidemark_core::{
-    Index,
-    record::{Changes, Record},
-};
-use tidemark_env::Lane;
-use tidemark_store::Tier;
+use tidemark_core::{Index, record::Record};
 use tokio::{
     sync::{Semaphore, mpsc},
-    time::{Instant, sleep},
+    time::Instant,
 };
 
 use crate::{
-    Shard,
     replica::{Ended, Replica},
-    upkeep,
-    usage::Work,
+    shard::Shard,
 };
 
 /// How far sealing may run ahead of applying, in deletes, with each record counted as [`RECORD_WEIGHT`] more.
@@ -39,19 +30,18 @@ use crate::{
 const BACKLOG_WEIGHT: usize = 6_000_000;
 const RECORD_WEIGHT: usize = 16;
 
-type Step = Vec<(Record, Changes)>;
-
 pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> Ended {
     let backlog = Semaphore::new(BACKLOG_WEIGHT);
     let follower = Follower { shard, replica, index, source: Source::new(shard, replica, index), backlog };
+    let applier = Applier { shard, replica, index };
     let (sealed, to_fetch) = mpsc::unbounded_channel();
     let (fetched, to_apply) = mpsc::channel(1);
     tokio::select! {
         biased;
         ended = follower.seal(sealed) => ended,
         ended = follower.fetch(Steps::new(to_fetch, shard.map().settings.partitions), fetched) => ended,
-        ended = follower.apply(to_apply) => ended,
-        ended = follower.merge() => ended,
+        ended = applier.apply(to_apply) => ended,
+        ended = applier.merge() => ended,
     }
 }
 
@@ -102,47 +92,6 @@ impl Follower<'_> {
                     room.send(records.into_iter().map(Arc::unwrap_or_clone).zip(changes).collect())
                 }
                 Err(ended) => return ended,
-            }
-        }
-    }
-
-    async fn apply(&self, fetched: mpsc::Receiver<Step>) -> Ended {
-        let index = self.index;
-        let mut steps =
-            stream::unfold(fetched, |mut fetched| async move { Some((fetched.recv().await?, fetched)) })
-                .boxed();
-        if index == Index::Keyword {
-            return self.apply_keyword(steps).await.expect_err("the steps end together").into();
-        }
-        loop {
-            let step = steps.next().await.expect("the steps end together");
-            self.until_there_is_room().await;
-            self.run(Lane::Apply(index), move |store| store.apply(index, &step)).await;
-            self.note_applied();
-        }
-    }
-
-    async fn until_there_is_room(&self) {
-        while self.replica.store.unsaved_bytes(self.index) > upkeep::MAX_UNSAVED_BYTES {
-            sleep(Duration::from_millis(20)).await;
-        }
-    }
-
-    fn note_applied(&self) {
-        let Self { replica, index, .. } = *self;
-        replica.update(|state| state.applied[index] = replica.store.applied()[index]);
-    }
-
-    /// Beside applying, not between its steps: a replica that stalls for a merge falls out of the rotation.
-    async fn merge(&self) -> Ended {
-        let Self { shard, replica, index, .. } = *self;
-        loop {
-            let (store, applied) = (replica.store.clone(), replica.state().applied[index]);
-            let merge = move || store.maintain(index, Tier::Memory);
-            match shard.meter.run(Lane::Apply(index), Work::Compact(index), merge).await {
-                Ok(true) => {}
-                Ok(false) => replica.until(|state| state.applied[index] > applied).await,
-                Err(error) => return Ended::Store(error),
             }
         }
     }

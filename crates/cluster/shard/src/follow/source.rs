@@ -17,10 +17,10 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::relay::LONGEST_WAIT;
 use crate::{
-    Shard,
+    peers::relay::LONGEST_WAIT,
     replica::{Ended, Replica},
+    shard::Shard,
 };
 
 /// A parent that is silent for longer is in trouble.

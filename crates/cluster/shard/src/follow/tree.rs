@@ -10,7 +10,6 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use tidemark_wire::{
     Address,
     map::{ClusterMap, NodeState},
@@ -19,17 +18,15 @@ use tidemark_wire::{
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    Shard,
+    peers::parents::PARENTS,
     replica::{Ended, Replica},
+    shard::Shard,
 };
 
 /// As many as the copies, so that a cluster of the usual size has no tree.
 const ROOTS: usize = 3;
 /// Gives 255 replicas a depth of three.
 const CHILDREN: usize = 4;
-const PARENTS: usize = 2;
-/// How long a parent that has failed is left alone.
-const PARENT_REST: Duration = Duration::from_secs(5);
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 /// Probing also keeps the connection to the second parent open.
 const PROBE_EVERY: Duration = Duration::from_secs(10);
@@ -50,51 +47,6 @@ fn parents_of(place: usize) -> Option<[usize; PARENTS]> {
     // Siblings turn to different roots, so that no replica takes in all of another's children.
     let across = (1 + place % (ROOTS - 1)) * level_size / ROOTS;
     Some([parent, level_start + (parent - level_start + across) % level_size])
-}
-
-/// The peers that a replica follows, in the order to ask them.
-pub(crate) struct Parents(Mutex<Vec<Parent>>);
-
-struct Parent {
-    address: Address,
-    rests_until: Option<Instant>,
-}
-
-impl Parents {
-    /// The peer that lent a replica its files has every commit since.
-    pub fn new(lender: Option<Address>) -> Self {
-        Self(Mutex::new(Vec::from_iter(lender.map(|address| Parent { address, rests_until: None }))))
-    }
-
-    pub(super) fn usable(&self) -> impl Iterator<Item = Address> + use<> {
-        let (parents, now) = (self.0.lock(), Instant::now());
-        let usable = parents.iter().filter(|parent| parent.rests_until.is_none_or(|until| until <= now));
-        Vec::from_iter(usable.map(|parent| parent.address.clone())).into_iter()
-    }
-
-    pub(super) fn note_failed(&self, address: &Address) {
-        for parent in self.0.lock().iter_mut().filter(|parent| parent.address == *address) {
-            parent.rests_until = Some(Instant::now() + PARENT_REST);
-        }
-    }
-
-    /// It is well, but did not have what was wanted. It is asked last until the next probe.
-    pub(super) fn note_behind(&self, address: &Address) {
-        self.0.lock().sort_by_key(|parent| parent.address == *address);
-    }
-
-    /// Puts `first` ahead, and fills up with the present parents and then `others`, if they are `ready`.
-    fn replace(&self, first: Vec<Address>, others: Vec<Address>, ready: &[Address]) {
-        let mut parents = self.0.lock();
-        let old = std::mem::take(&mut *parents);
-        let present = old.iter().map(|parent| parent.address.clone());
-        for address in first.into_iter().chain(present).chain(others).filter(|it| ready.contains(it)) {
-            if parents.len() < PARENTS && parents.iter().all(|parent| parent.address != address) {
-                let rests_until = old.iter().find(|it| it.address == address).and_then(|it| it.rests_until);
-                parents.push(Parent { address, rests_until });
-            }
-        }
-    }
 }
 
 /// Keeps the replica's parents those that the map gives it.
@@ -126,7 +78,7 @@ pub(crate) async fn keep_place(shard: &Shard, replica: &Replica) -> Ended {
                 // After a quick restart, the map may never show that this replica was not ready.
                 pause = if place.is_some() { PROBE_AGAIN_AFTER } else { pause };
             }
-            Some(None) | None => replica.parents.0.lock().clear(),
+            Some(None) | None => replica.parents.clear(),
         }
         let _ = timeout(pause, maps.changed()).await;
     }

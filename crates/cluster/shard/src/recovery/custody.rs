@@ -15,9 +15,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{PAUSE, RETRY_PAUSE, on_disk};
-use crate::{Shard, upkeep};
+use crate::{shard::Shard, upkeep};
 
+const PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Longer than the map can show a stopped replica as ready.
 const DISCARD_AFTER: Duration = Duration::from_secs(5);
 
@@ -68,7 +69,7 @@ impl<'a> Custody<'a> {
                     replaced_since.remove(&partition);
                 } else if replaced_since.entry(partition).or_insert_with(Instant::now).elapsed()
                     >= DISCARD_AFTER
-                    && on_disk(self.shard, move |disk| Shelf::discard(disk, slots)).await.is_ok()
+                    && self.shard.on_disk(move |disk| Shelf::discard(disk, slots)).await.is_ok()
                 {
                     tracing::info!(partition, "removed a copy that other shards have replaced");
                     replaced_since.remove(&partition);
@@ -86,12 +87,12 @@ impl<'a> Custody<'a> {
     /// Whether the shard's present partition would lose nothing that it needs.
     async fn can_leave(&self) -> bool {
         self.shard.partition().is_none_or(|partition| self.other_ready_replicas(partition) > 0)
-            || on_disk(self.shard, Shelf::read).await.is_ok_and(|shelf| shelf.in_use.is_none())
+            || self.shard.on_disk(Shelf::read).await.is_ok_and(|shelf| shelf.in_use.is_none())
     }
 
     /// One fewer on a full disk. Two shards that trade places would otherwise each wait for the other's new copy.
     async fn replicas_that_replace_a_copy(&self) -> usize {
-        let space = on_disk(self.shard, |disk| disk.space()).await;
+        let space = self.shard.on_disk(|disk| disk.space()).await;
         let is_full = space.is_ok_and(|space| upkeep::room(space, 0) != Room::Holds);
         (usize::from(self.shard.map().settings.replicas) - usize::from(is_full)).max(1)
     }
@@ -108,7 +109,7 @@ async fn until_done<T: Send + 'static>(
     job: impl Fn(&dyn Disk) -> Result<T, StoreError> + Copy + Send + 'static,
 ) -> Result<T, StoreError> {
     loop {
-        match on_disk(shard, job).await {
+        match shard.on_disk(job).await {
             Err(error @ StoreError::Io { .. }) => tracing::warn!(%error, "the disk failed; trying again"),
             outcome => return outcome,
         }

@@ -6,27 +6,23 @@
 //! never taken for damage: see [`custody`].
 
 mod custody;
-mod loans;
 mod refill;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use custody::Custody;
 use futures::{FutureExt, future::select_all};
-pub(crate) use loans::Loans;
 use tidemark_core::{Index, SlotRange};
-use tidemark_env::{Disk, Lane};
+use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError};
 use tidemark_wire::map::Report;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Shard,
-    follow::{
-        self,
-        tree::{self, Parents},
-    },
+    follow::{self, tree},
+    peers::parents::Parents,
     replica::{Ended, Replica},
+    shard::Shard,
     training, upkeep,
 };
 
@@ -78,11 +74,6 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
             Ended::Diverged(..) => std::future::pending().await,
         }
     }
-}
-
-async fn on_disk<T: Send + 'static>(shard: &Shard, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {
-    let disk = shard.env.disk();
-    shard.env.run(Lane::Io(Index::Keyword), move || job(&*disk)).await
 }
 
 fn stand_down(shard: &Shard, reason: String) {

@@ -17,8 +17,7 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::{loans::IDLE_LIMIT, on_disk};
-use crate::{Shard, follow::tree};
+use crate::{follow::tree, peers::loans::IDLE_LIMIT, shard::Shard};
 
 /// The kernel gives a file huge pages only if it is written in whole ones.
 const CHUNK_BYTES: u32 = 2 << 20;
@@ -71,7 +70,7 @@ pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) -> O
                 Some(outcome.map(|()| Some(copy.peer)))
             }
         } else if trimmed(shard).await == Some(Commits::default()) {
-            Some(on_disk(shard, Store::wipe).await.map(|()| None).map_err(CopyError::from))
+            Some(shard.on_disk(Store::wipe).await.map(|()| None).map_err(CopyError::from))
         } else {
             *shard.replica.write() = Err("the shard is waiting for a peer to copy its partition from".into());
             None
@@ -115,11 +114,11 @@ impl PeerCopy<'_> {
             let trimmed_before = trimmed(shard).await;
             if pass == 0 {
                 tracing::info!(%peer, bytes = files.iter().map(|file| file.bytes).sum::<u64>(), "copying from a peer");
-                on_disk(shard, Store::wipe).await?;
+                shard.on_disk(Store::wipe).await?;
             }
             for LentFile { name, .. } in have.extract_if(.., |file| !files.contains(file)).collect::<Vec<_>>()
             {
-                on_disk(shard, move |disk| disk.remove(&name)).await?;
+                shard.on_disk(move |disk| disk.remove(&name)).await?;
             }
             for file in files.iter().filter(|file| !have.contains(file)) {
                 tokio::select! {
@@ -162,7 +161,7 @@ impl PeerCopy<'_> {
         while let Some((offset, chunk)) = chunks.next().await {
             let (name, chunk, last) =
                 (file.name.clone(), chunk?, offset + u64::from(CHUNK_BYTES) >= file.bytes);
-            on_disk(self.shard, move |disk| Store::install(disk, &name, offset, &chunk, last)).await?;
+            self.shard.on_disk(move |disk| Store::install(disk, &name, offset, &chunk, last)).await?;
         }
         Ok(())
     }

@@ -14,9 +14,9 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use super::{holding, route, scheduling::Weight};
+use super::scheduling::Weight;
 use crate::{
-    Shard,
+    shard::Shard,
     usage::{Meter, Work},
 };
 
@@ -28,17 +28,17 @@ const TRIVIAL_HITS: usize = 16;
 const RECENT_COMMITS: u64 = 200;
 
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
-    route(router, shard, answer::<Prepare>);
-    route(router, shard, answer::<Gather>);
-    route(router, shard, answer::<Fetch>);
-    route(router, shard, answer::<GetDocument>);
-    route(router, shard, answer::<GetStandings>);
-    route(router, shard, answer::<Read>);
-    route(router, shard, answer::<Missing>);
-    route(router, shard, answer::<List>);
-    route(router, shard, answer::<HoldCosts>);
-    route(router, shard, answer::<Inventory>);
-    route(router, shard, answer::<ExportPuts>);
+    shard.route(router, answer::<Prepare>);
+    shard.route(router, answer::<Gather>);
+    shard.route(router, answer::<Fetch>);
+    shard.route(router, answer::<GetDocument>);
+    shard.route(router, answer::<GetStandings>);
+    shard.route(router, answer::<Read>);
+    shard.route(router, answer::<Missing>);
+    shard.route(router, answer::<List>);
+    shard.route(router, answer::<HoldCosts>);
+    shard.route(router, answer::<Inventory>);
+    shard.route(router, answer::<ExportPuts>);
 }
 
 trait StoreCall: Call {
@@ -58,7 +58,7 @@ async fn answer<C: StoreCall>(
     deadline: Instant,
 ) -> Result<Answer<C::Reply>, Refusal> {
     let Addressed { slots, history, fence, call } = request;
-    let replica = holding(&shard, slots)?;
+    let replica = shard.holding(slots)?;
     let mut needs = call.needs();
     needs.at.keyword = needs.at.keyword.max(fence);
     replica

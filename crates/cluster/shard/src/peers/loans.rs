@@ -14,7 +14,7 @@ use tokio::time::Instant;
 /// Keeps a source's link and disk mostly for searches. Each finished copy becomes a source in turn.
 const MAX_LOANS: usize = 2;
 /// A loan keeps merged files on disk, so one whose borrower has gone quiet ends.
-pub(super) const IDLE_LIMIT: Duration = Duration::from_secs(20);
+pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(20);
 /// The most that a source sends for each of its cores while it has searches. It takes about a quarter of them.
 const PACED_BYTES_PER_SECOND: f64 = 32e6;
 /// A source counts as having searches for this long after the last.

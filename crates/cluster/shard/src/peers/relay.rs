@@ -23,7 +23,7 @@ const MAX_BYTES: usize = 64 << 20;
 /// Keeps a reply to about a megabyte under load.
 const MAX_REPLY_RECORDS: usize = 256;
 /// A child is told after this long that its commit is not here yet. An idle index commits twice as often.
-pub(super) const LONGEST_WAIT: Duration = Duration::from_millis(250);
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Relay {
     /// In a partition with no tree, nothing is kept.
@@ -41,16 +41,16 @@ impl Relay {
         }
     }
 
-    pub(super) fn set_wanted(&self, wanted: bool) {
+    pub fn set_wanted(&self, wanted: bool) {
         self.wanted.store(wanted, Relaxed);
     }
 
-    pub(super) fn add_record(&self, record: &Arc<Record>) {
+    pub fn add_record(&self, record: &Arc<Record>) {
         self.records
             .push(self.wanted.load(Relaxed).then(|| (record.clone(), size_of_val(&record.deletes[..]))));
     }
 
-    pub(super) fn add_changes(&self, commits: &[Changes]) {
+    pub fn add_changes(&self, commits: &[Changes]) {
         for changes in commits {
             let bytes = || {
                 changes

@@ -1,4 +1,6 @@
-//! Applies keyword steps with several in hand, since one thread cannot follow a burst or a bulk load.
+//! Makes fetched steps readable.
+//!
+//! Keyword steps are applied with several in hand, since one thread cannot follow a burst or a bulk load.
 //!
 //! Steps are decided and published in order, and built side by side. One build at a time runs on the index's own
 //! lane, at its guaranteed share of the CPU. Others start only when the replica is well behind and no search is
@@ -7,17 +9,31 @@
 //! A build takes about ten times the size of its texts in memory. Their packed size, by which steps are fetched,
 //! says little about that, so steps are cut and admitted here by their unpacked size.
 
+use std::time::Duration;
+
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use tidemark_core::{Index, record::Changes};
+use tidemark_core::{
+    Index,
+    record::{Changes, Record},
+};
 use tidemark_env::Lane;
-use tidemark_store::{Built, Decided, Store, StoreError};
-use tokio::sync::{Mutex, Semaphore, mpsc};
+use tidemark_store::{Built, Decided, Store, StoreError, Tier};
+use tokio::{
+    sync::{Mutex, Semaphore, mpsc},
+    time::sleep,
+};
 
-use super::{Follower, Step};
-use crate::usage::Work;
+use crate::{
+    replica::{Ended, Replica},
+    shard::Shard,
+    upkeep,
+    usage::Work,
+};
+
+pub(super) type Step = Vec<(Record, Changes)>;
 
 const OWN_LANE: Lane = Lane::Apply(Index::Keyword);
 /// On a busy machine a build at a low priority takes several times as long, and holds up all after it. So a step
@@ -48,9 +64,56 @@ fn cut(step: Step) -> Vec<(Step, usize)> {
     parts
 }
 
-impl Follower<'_> {
+pub(super) struct Applier<'a> {
+    pub shard: &'a Shard,
+    pub replica: &'a Replica,
+    pub index: Index,
+}
+
+impl Applier<'_> {
+    pub async fn apply(&self, fetched: mpsc::Receiver<Step>) -> Ended {
+        let index = self.index;
+        let mut steps =
+            stream::unfold(fetched, |mut fetched| async move { Some((fetched.recv().await?, fetched)) })
+                .boxed();
+        if index == Index::Keyword {
+            return self.apply_keyword(steps).await.expect_err("the steps end together").into();
+        }
+        loop {
+            let step = steps.next().await.expect("the steps end together");
+            self.until_there_is_room().await;
+            self.run(Lane::Apply(index), move |store| store.apply(index, &step)).await;
+            self.note_applied();
+        }
+    }
+
+    async fn until_there_is_room(&self) {
+        while self.replica.store.unsaved_bytes(self.index) > upkeep::MAX_UNSAVED_BYTES {
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    fn note_applied(&self) {
+        let Self { replica, index, .. } = *self;
+        replica.update(|state| state.applied[index] = replica.store.applied()[index]);
+    }
+
+    /// Beside applying, not between its steps: a replica that stalls for a merge falls out of the rotation.
+    pub async fn merge(&self) -> Ended {
+        let Self { shard, replica, index, .. } = *self;
+        loop {
+            let (store, applied) = (replica.store.clone(), replica.state().applied[index]);
+            let merge = move || store.maintain(index, Tier::Memory);
+            match shard.meter.run(Lane::Apply(index), Work::Compact(index), merge).await {
+                Ok(true) => {}
+                Ok(false) => replica.until(|state| state.applied[index] > applied).await,
+                Err(error) => return Ended::Store(error),
+            }
+        }
+    }
+
     /// Returns only if the store is damaged.
-    pub(super) async fn apply_keyword(&self, steps: BoxStream<'_, Step>) -> Result<(), StoreError> {
+    async fn apply_keyword(&self, steps: BoxStream<'_, Step>) -> Result<(), StoreError> {
         let room = Semaphore::new(TEXT_BYTES_IN_HAND);
         let (turn, (finished, mut to_publish)) = (Mutex::new(()), mpsc::channel(1));
         let build = async {
@@ -97,11 +160,7 @@ impl Follower<'_> {
         self.run(lane, |store| store.build_keyword(step)).await
     }
 
-    pub(super) async fn run<T: Send + 'static>(
-        &self,
-        lane: Lane,
-        job: impl FnOnce(&Store) -> T + Send + 'static,
-    ) -> T {
+    async fn run<T: Send + 'static>(&self, lane: Lane, job: impl FnOnce(&Store) -> T + Send + 'static) -> T {
         let store = self.replica.store.clone();
         self.shard.meter.run(lane, Work::Apply(self.index), move || job(&store)).await
     }

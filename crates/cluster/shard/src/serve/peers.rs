@@ -1,0 +1,47 @@
+//! Other replicas' calls: copying this one's files, and following its commits.
+
+use std::sync::Arc;
+
+use tidemark_env::Lane;
+use tidemark_rpc::Router;
+use tidemark_wire::{
+    Refusal,
+    replica::{LendFiles, ReadLentFile, RelayChanges, RelayRecords, ReturnFiles},
+};
+use tokio::time::sleep_until;
+
+use crate::shard::Shard;
+
+pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
+    shard.route(router, async |shard, request: LendFiles, _| {
+        let replica = shard.holding(request.slots)?;
+        replica.loans.reserve(request.loan)?;
+        let lend = move || {
+            let files = replica.store.export().map_err(|error| Refusal::NotReady(error.to_string()))?;
+            replica.loans.lend(request.loan, files)
+        };
+        shard.env.run(Lane::Heavy, lend).await
+    });
+    shard.route(router, async |shard, request: ReadLentFile, _| {
+        let replica = shard.open_replica()?;
+        let chunk = replica.loans.read(&request)?;
+        sleep_until(replica.loans.turn(chunk.len(), shard.env.load(Lane::Search))).await;
+        // The copy pages the file in, away from the network's threads.
+        Ok(shard.env.run(Lane::Heavy, move || chunk.to_vec().into()).await)
+    });
+    shard.route(router, async |shard, request: ReturnFiles, _| {
+        shard.open_replica().map(|replica| replica.loans.end(request.loan))
+    });
+    shard.route(router, async |shard, request: RelayRecords, _| {
+        shard.ready_replica()?.relays[request.index].records(request.after).await
+    });
+    shard.route(router, async |shard, request: RelayChanges, _| {
+        let RelayChanges { index, slots, after, through, hash } = request;
+        let replica = shard.holding(slots)?;
+        let changes = replica.relays[index].changes(after, through).await?;
+        if replica.contradicts(index, through, hash) {
+            return Err(Refusal::Diverged { index, commit: through });
+        }
+        Ok(changes)
+    });
+}

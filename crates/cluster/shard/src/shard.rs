@@ -1,0 +1,106 @@
+//! What all the parts of a shard share.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::RwLock;
+use tidemark_core::{Index, PerIndex, SlotRange};
+use tidemark_env::{Disk, Env, Lane};
+use tidemark_log::LogClient;
+use tidemark_map::MapClient;
+use tidemark_rpc::{Router, Rpc};
+use tidemark_wire::{
+    Address, Call, Refusal,
+    map::{Claim, ClusterMap, NodeState, Report},
+};
+use tokio::{sync::watch, time::Instant};
+
+use crate::{replica::Replica, serve::Scheduler, usage::Meter};
+
+#[derive(Clone, Debug, Default)]
+pub struct ShardConfig {
+    /// Holds each commit back this long before applying it, to rehearse lag. Its deletes still seal at once.
+    pub apply_delay: PerIndex<Duration>,
+}
+
+/// What outlives any one opening of the store.
+pub(crate) struct Shard {
+    pub env: Env,
+    pub rpc: Rpc,
+    pub address: Address,
+    pub membership: MapClient,
+    pub map: watch::Receiver<Arc<ClusterMap>>,
+    pub log: LogClient,
+    pub config: ShardConfig,
+    pub meter: Meter,
+    pub scheduler: Scheduler,
+    /// The open store, or why there is none.
+    pub replica: RwLock<Result<Arc<Replica>, String>>,
+}
+
+impl Shard {
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    /// Sets what the shard tells the map, apart from its claim.
+    pub fn report(&self, report: Report) {
+        self.membership.update_report(|current| *current = Report { claim: current.claim, ..report });
+    }
+
+    pub fn claim(&self, claim: Claim) {
+        self.membership.update_report(|report| report.claim = claim);
+    }
+
+    pub fn open_replica(&self) -> Result<Arc<Replica>, Refusal> {
+        self.replica.read().clone().map_err(Refusal::NotReady)
+    }
+
+    /// The replica, once it has caught up with what the log held when it opened.
+    pub fn ready_replica(&self) -> Result<Arc<Replica>, Refusal> {
+        let replica = self.open_replica()?;
+        if replica.is_ready() {
+            Ok(replica)
+        } else {
+            Err(Refusal::NotReady("the shard is catching up".into()))
+        }
+    }
+
+    /// The ready replica, if it holds the slots that the caller's map says it does.
+    pub fn holding(&self, slots: SlotRange) -> Result<Arc<Replica>, Refusal> {
+        let replica = self.ready_replica()?;
+        if replica.slots == slots {
+            Ok(replica)
+        } else {
+            Err(Refusal::NotReady("the shard holds another partition".into()))
+        }
+    }
+
+    /// The ready replicas of a partition, this one included, in the same order on every node.
+    pub fn ready_replicas(&self, partition: u16) -> Vec<Address> {
+        let map = self.map();
+        let ready = map.replicas(partition).filter(|member| member.state == NodeState::Ready);
+        ready.map(|member| member.address.clone()).collect()
+    }
+
+    pub fn partition(&self) -> Option<u16> {
+        self.map().member(&self.address)?.partition
+    }
+
+    pub async fn on_disk<T: Send + 'static>(&self, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {
+        let disk = self.env.disk();
+        self.env.run(Lane::Io(Index::Keyword), move || job(&*disk)).await
+    }
+
+    /// Has `handle` answer one kind of call. It is given the call's deadline.
+    pub fn route<C, F>(
+        self: &Arc<Self>,
+        router: &Router,
+        handle: impl Fn(Arc<Self>, C, Instant) -> F + Send + Sync + 'static,
+    ) where
+        C: Call,
+        F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+    {
+        let shard = self.clone();
+        router.route(move |request: C, context| handle(shard.clone(), request, context.deadline));
+    }
+}
