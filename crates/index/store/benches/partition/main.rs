@@ -4,6 +4,7 @@
 //!
 //! A folder that is already loaded is reopened. Times are thread CPU, and leave out making the data.
 
+mod dense;
 mod options;
 mod searches;
 
@@ -30,7 +31,7 @@ use tidemark_core::{
 };
 use tidemark_env::Env;
 use tidemark_store::{Store, StoreConfig, Tier};
-use tidemark_vector::{Corpus as _, Trainer};
+use tidemark_vector::{Corpus as _, Directive, Settler, Trainer};
 use tidemark_workload::{
     Block, Corpus, CorpusShape, EVENTS_PER_BLOCK, EventKind, Query, Version, document_id,
 };
@@ -156,18 +157,26 @@ impl Bench {
                 Changes { puts: self.puts(index, &versions), directives: Vec::new() },
             );
         }
-        let mut trainer = Trainer::new(self.corpus.shape().dense_dims, 1);
-        while index == Index::Dense
-            && let Some(directive) = trainer.step(&self.store, Duration::ZERO, &|| false)
-        {
-            self.commit(
-                index,
-                Vec::new(),
-                Changes { puts: Vec::new(), directives: vec![directive.encode()] },
-            );
+        if index == Index::Dense {
+            self.train();
         }
         // Ends retention of the load, as a minute of commits would.
         (0..RETAINED_COMMITS).for_each(|_| self.commit(index, Vec::new(), Changes::default()));
+    }
+
+    /// Does all that the trainer and the settler have to do.
+    fn train(&self) {
+        let dims = self.corpus.shape().dense_dims;
+        let (mut trainer, mut settler) = (Trainer::new(dims, 1), Settler::new(dims, 1));
+        while let Some(directive) = (self.time("settler", || settler.step(&self.store, &|| false)))
+            .or_else(|| self.time("trainer", || trainer.step(&self.store, Duration::ZERO, &|| false)))
+        {
+            if !matches!(directive, Directive::Move { .. } | Directive::Settle { .. }) {
+                println!("{directive}");
+            }
+            let changes = Changes { puts: Vec::new(), directives: vec![directive.encode()] };
+            self.commit(Index::Dense, Vec::new(), changes);
+        }
     }
 
     fn blocks_per_commit(&self) -> u64 {
@@ -268,9 +277,22 @@ fn main() {
         bench.report(&format!("Reopened in {:.1?}", started.elapsed()), 1);
     }
 
+    if bench.options.train {
+        let train = |index| {
+            if index == Index::Dense {
+                bench.train();
+                (0..RETAINED_COMMITS).for_each(|_| bench.commit(index, Vec::new(), Changes::default()));
+            }
+        };
+        bench.with_upkeep(train, || ());
+        bench.report("Trained", documents);
+    }
     if evicted > 0 {
         bench.store.maintain(Index::Dense, Tier::Disk).unwrap();
         bench.evict(folder, evicted);
+    }
+    if bench.options.dense_only {
+        return bench.search_dense();
     }
     if duration.is_zero() {
         return bench.search_at_rest();

@@ -28,6 +28,15 @@ pub struct Options {
     /// their wall time is what to read
     #[arg(long, default_value_t = 0)]
     pub evicted: u64,
+    /// Run the trainer first, as on a folder that an earlier version loaded
+    #[arg(long)]
+    pub train: bool,
+    /// Time the dense stage alone, at rest and by kind of filter. The searches' words bind nothing
+    #[arg(long)]
+    pub dense_only: bool,
+    /// With --dense-only: how many of the searches to check against an exact one
+    #[arg(long, default_value_t = 0)]
+    pub recall: u64,
     /// Use the real-text workload, from the folder that benchmarks/opinions.py makes
     #[arg(long, value_name = "FOLDER")]
     pub opinions: Option<PathBuf>,
