@@ -1,5 +1,7 @@
 //! The dense stage, and the two ways from a filter to the dense rows that pass it.
 
+use std::ops::Range;
+
 use tidemark_core::{Commit, Filter, Index};
 use tidemark_requests::DenseStage;
 use tidemark_segment::{Collector, Scored, Stopped};
@@ -187,6 +189,10 @@ impl DenseCollector for Dense<'_, '_> {
 
     fn listing_cost(&self) -> Option<usize> {
         self.listing.as_ref().map(|listing| listing.cost)
+    }
+
+    fn few_visible(&self, segment: usize, rows: Range<u32>) -> Option<Vec<u32>> {
+        self.collector.segments[segment].few_visible(rows, self.collector.reader.view.at.dense)
     }
 
     fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) {

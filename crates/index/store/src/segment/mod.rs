@@ -17,7 +17,7 @@ use std::{
 };
 
 pub use catalog::{Catalog, Span, StoredTombstone};
-use fixedbitset::FixedBitSet;
+use fixedbitset::{Block, FixedBitSet};
 use locator::Locator;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, record::Put};
@@ -228,6 +228,36 @@ impl<F> Segment<F> {
     /// Those of a few rows that the index holds at `commit`.
     pub fn visible_among(&self, rows: Range<u32>, commit: Commit) -> impl Iterator<Item = u32> + Clone {
         rows.filter(move |&row| self.is_visible(row, commit))
+    }
+
+    /// Includes those of these rows that the index holds at `commit`. Nothing, unless that is under a third of them.
+    pub fn few_visible(&self, rows: Range<u32>, commit: Commit) -> Option<Vec<u32>> {
+        const WORD: u32 = Block::BITS;
+        /// So few rows are scanned sooner than their lives are looked at.
+        const LEAST_ROWS: usize = 512;
+        if rows.len() < LEAST_ROWS {
+            return None;
+        }
+        let deaths = self.deaths.lock();
+        // A view is nearly always recent, so the deaths after it are looked for from the end.
+        let mut later = 0;
+        while later < deaths.rows.len() && self.died(deaths.rows[deaths.rows.len() - 1 - later]) > commit {
+            later = 2 * later + 16;
+        }
+        if later > rows.len()
+            || 3 * deaths.alive.count_ones(rows.start as usize..rows.end as usize) >= rows.len()
+        {
+            return None;
+        }
+        let later = deaths.rows.iter().rev().take(later).filter(|row| rows.contains(row));
+        let mut visible: Vec<u32> = later.copied().filter(|&row| self.died(row) > commit).collect();
+        let words = &deaths.alive.as_slice()[(rows.start / WORD) as usize..rows.end.div_ceil(WORD) as usize];
+        for (first, &word) in (rows.start / WORD * WORD..).step_by(WORD as usize).zip(words) {
+            let rest = std::iter::successors(Some(word), |bits| Some(bits & bits.wrapping_sub(1)));
+            visible.extend(rest.take_while(|&bits| bits != 0).map(|bits| first + bits.trailing_zeros()));
+        }
+        visible.retain(|row| rows.contains(row));
+        Some(visible)
     }
 
     pub fn visible_rows(&self, commit: Commit) -> impl Iterator<Item = u32> + use<F> {

@@ -7,6 +7,8 @@
 //!
 //! The search and the trainer's trials both follow this module.
 
+use std::ops::Range;
+
 /// A search follows at least this many of its best rows. Fewer would often stop it by chance.
 pub(crate) const LEAST_FOLLOWED: usize = 32;
 /// Stands for the rows that a few cells cannot show. With a tolerance of 0.05, no search stops before 80 cells.
@@ -14,14 +16,28 @@ const DOUBT_CELLS: f32 = 4.0;
 const FIRST_ROUND_CELLS: usize = 2;
 /// No search stops this early, so until then each round doubles the cells.
 const DOUBLED_CELLS: usize = 32;
+/// A round's rows are screened as if all its cells were at its highest level, so it has no more levels than this.
+const ROUND_LEVELS: u16 = 6;
 
-/// How many cells should have been scanned after the next round. A round takes whole levels.
-pub(crate) fn next_goal(scanned: usize, lacks_rows: bool) -> usize {
-    if lacks_rows || scanned < DOUBLED_CELLS {
-        (2 * scanned).max(FIRST_ROUND_CELLS)
-    } else {
-        scanned + scanned / 4
+/// The levels of the next round, below those from `scanned` up, which have `cells` cells. Also returns how many cells
+/// will then have been scanned.
+pub(crate) fn next_round(
+    scanned: u16,
+    mut cells: usize,
+    lacks_rows: bool,
+    mut cells_at: impl FnMut(u16) -> usize,
+) -> (Range<u16>, usize) {
+    let is_early = lacks_rows || cells < DOUBLED_CELLS;
+    let goal = if is_early { (2 * cells).max(FIRST_ROUND_CELLS) } else { cells + cells / 4 };
+    let mut levels = scanned..scanned;
+    while levels.start > 0 && cells_at(levels.start - 1) == 0 {
+        levels = levels.start - 1..levels.start - 1;
     }
+    while levels.start > 0 && cells < goal && (lacks_rows || levels.end - levels.start < ROUND_LEVELS) {
+        levels.start -= 1;
+        cells += cells_at(levels.start);
+    }
+    (levels, cells)
 }
 
 /// About how many cells came before that of a row, if it was found between these counts.

@@ -136,33 +136,42 @@ impl Directory {
     }
 
     pub fn rows_in(&self, generation: Generation, cells: &CellSet) -> usize {
-        let mut ranges = Vec::new();
-        self.find(generation, cells, &mut ranges);
-        ranges.iter().map(ExactSizeIterator::len).sum()
+        self.find(generation, cells).iter().map(ExactSizeIterator::len).sum()
     }
 
-    /// Adds the rows of each of these cells, in order.
-    pub fn find(&self, generation: Generation, cells: &CellSet, found: &mut Vec<Range<u32>>) {
+    /// The rows of each of these cells that has any, in order.
+    pub fn find(&self, generation: Generation, cells: &CellSet) -> Vec<Range<u32>> {
+        let mut found = Vec::new();
+        self.find_runs(generation, cells, &mut found);
+        self.runs_to_rows(&mut found);
+        found
+    }
+
+    /// The first half of [`Self::find`]: adds the number of each run, as an empty range, and asks for its bounds.
+    pub fn find_runs(&self, generation: Generation, cells: &CellSet, found: &mut Vec<Range<u32>>) {
         let Some(shelf) = self.shelves.iter().find(|shelf| shelf.generation == generation) else { return };
-        let first = found.len();
         Kernel::best().run(
             #[inline(always)]
             || {
-                // Bounds are read in a second pass, where no wrong branch comes between their cache misses.
                 for &(word, wanted) in cells {
                     let (bits, before) = shelf.cells.words.get(word).copied().unwrap_or_default();
                     let mut present = bits & wanted;
                     while present != 0 {
-                        let run = before + (bits & (present - 1) & !present).count_ones();
+                        let run =
+                            shelf.runs.start as u32 + before + (bits & (present - 1) & !present).count_ones();
+                        tidemark_segment::prefetch(self.bounds.as_ptr().wrapping_add(run as usize));
                         found.push(run..run);
                         present &= present - 1;
                     }
                 }
-                let bounds = &self.bounds[shelf.runs.start..];
-                for range in &mut found[first..] {
-                    *range = bounds[range.start as usize]..bounds[range.start as usize + 1];
-                }
             },
         )
+    }
+
+    /// The second half.
+    pub fn runs_to_rows(&self, found: &mut [Range<u32>]) {
+        for range in found {
+            *range = self.bounds[range.start as usize]..self.bounds[range.start as usize + 1];
+        }
     }
 }

@@ -79,21 +79,20 @@ impl<'a> Layer<'a> {
                 if part == 0.0 || !lacks_rows && scanned > 0 && late_yield() <= tolerance {
                     return None;
                 }
-                self.descend_to(stopping::next_goal(scanned, lacks_rows))
+                self.descend(lacks_rows)
             }
         };
         (start < self.scanned).then(|| start..std::mem::replace(&mut self.scanned, start))
     }
 
-    /// The highest level with this many cells at it and above.
-    fn descend_to(&mut self, goal: usize) -> u16 {
-        let (mut level, mut cells) = (self.scanned, self.scanned_cells.end);
-        while level > 0 && cells < goal {
-            level -= 1;
-            cells += self.count_at(level);
-        }
-        self.scanned_cells = self.scanned_cells.end..cells;
-        level
+    /// The lowest level of the yield rule's next round.
+    fn descend(&mut self, lacks_rows: bool) -> u16 {
+        let before = self.scanned_cells.end;
+        let (levels, cells) =
+            stopping::next_round(self.scanned, before, lacks_rows, |level| self.count_at(level));
+        self.scanned_cells = before..cells;
+        self.scanned = levels.end;
+        levels.start
     }
 
     fn count_at(&mut self, level: u16) -> usize {

@@ -3,6 +3,7 @@
 mod directory;
 mod layer;
 mod leaders;
+mod lister;
 mod matching;
 mod row;
 mod scan;

@@ -8,10 +8,13 @@ use std::{collections::HashSet, ops::Range};
 
 use tidemark_segment::{Scored, Stopped};
 
-use super::{DenseCollector, DenseSegment, leaders::Leaders, sketch::Screen};
+use super::{
+    DenseCollector, DenseSegment, leaders::Leaders, segment::MOST_COPIED_SKETCH_BYTES, sketch::Screen,
+    sketch_bytes,
+};
 use crate::{
     Vectors,
-    kernel::{Kernel, rows_ahead},
+    kernel::{Blocks, Kernel, rows_ahead},
 };
 
 /// Coarse planes are scored this many rows at a time.
@@ -49,6 +52,8 @@ pub(super) struct Scan<'a, C> {
     /// If a row may be listed twice: those that have been tested.
     pub seen: Option<HashSet<(u32, u32), foldhash::fast::FixedState>>,
     segments: &'a [&'a DenseSegment],
+    /// Each segment's sketches, whose reads must be noted.
+    sketches: Vec<&'a [u8]>,
     kernel: Kernel,
     query: Vec<i16>,
     query_scale: f32,
@@ -78,6 +83,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             tested: 0,
             seen: None,
             segments,
+            sketches: segments.iter().map(|segment| segment.sketches.unnoted()).collect(),
             kernel: Kernel::best(),
             slack: query.iter().map(|&value| i32::from(value).abs()).sum::<i32>() / 2 + 1,
             query,
@@ -103,24 +109,43 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         });
     }
 
-    /// Takes some rows of a segment. They may wait until [`Self::finish`].
-    pub fn rows(&mut self, place: usize, rows: &[u32]) -> Result<(), Stopped> {
-        let (Some(screen), Some(bar), false) = (&self.screen, self.bar, rows.is_empty()) else {
-            return self.sift(place, rows);
-        };
-        let (segment, passed) = (self.segments[place], &mut self.passed[place]);
-        let (before, sketches) = (passed.len(), segment.sketches.with_rows(rows, segment.sketch_bytes()));
-        self.kernel.screen(&screen.query, sketches, rows, bar, passed);
-        self.unchecked_bytes += rows.len() * segment.sketch_bytes();
-        if passed.len() >= MOST_PASSED {
-            self.sift_passed(place)?;
-        } else if self.query.len() <= 128 {
-            for &row in &passed[before..] {
-                segment.prefetch_row(&segment.coarse, row);
-                tidemark_segment::prefetch_far(&segment.scales()[row as usize]);
+    /// Takes some rows. They may wait until [`Self::finish`].
+    pub fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
+        if let (Some(screen), Some(bar)) = (&self.screen, self.bar) {
+            let (segments, passed, is_narrow) = (self.segments, &mut self.passed, self.query.len() <= 128);
+            self.kernel.screen(&screen.query, (&self.sketches, blocks), bar, |place, row| {
+                let (segment, passed) = (segments[place as usize], &mut passed[place as usize]);
+                if is_narrow && passed.len() < MOST_PASSED {
+                    segment.prefetch_coarse(row);
+                }
+                passed.push(row);
+            });
+            self.note_sketches(blocks);
+            self.unchecked_bytes += blocks.size() * sketch_bytes(self.query.len());
+        } else {
+            blocks.deal(&mut self.passed);
+        }
+        for place in 0..self.segments.len() {
+            if self.passed[place].len() >= MOST_PASSED {
+                self.sift_passed(place)?;
             }
         }
         self.check()
+    }
+
+    fn note_sketches(&self, blocks: &Blocks) {
+        let width = sketch_bytes(self.query.len());
+        if width <= MOST_COPIED_SKETCH_BYTES {
+            return;
+        }
+        let sketches = |segment: u32| &self.segments[segment as usize].sketches;
+        for run in &blocks.runs {
+            sketches(run.segment).read(run.first as usize * width..(run.first + run.count) as usize * width);
+        }
+        blocks
+            .lists
+            .iter()
+            .for_each(|&list| _ = sketches(list.segment).with_rows(blocks.listed(list), width));
     }
 
     /// Deals with all the rows that wait.
@@ -148,6 +173,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     }
 
     fn sift_passed(&mut self, place: usize) -> Result<(), Stopped> {
+        if self.passed[place].is_empty() {
+            return Ok(());
+        }
         let mut passed = std::mem::take(&mut self.passed[place]);
         self.sift(place, &passed)?;
         passed.clear();

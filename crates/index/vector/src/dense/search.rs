@@ -24,10 +24,10 @@ use super::{
     directory::{CellSet, STRAYS},
     layer::Layer,
     leaders::{Found, Leaders, PROMISED_CANDIDATES, trusted_rows},
-    matching::Lists,
+    lister::Lister,
     scan::{ALL_SCORES, Scan},
 };
-use crate::{Assignment, Codebooks, Generation, Probes, Vectors};
+use crate::{Assignment, Codebooks, Generation, Probes, Vectors, kernel::Blocks};
 
 /// A filtered search scans about one row in this many, so a listing that costs less is made at once.
 const USUAL_SCAN: usize = 24;
@@ -52,6 +52,11 @@ pub trait DenseCollector: Collector {
 
     /// Forgets the rows that this search has offered.
     fn start_over(&mut self);
+
+    /// Those of these rows that the pinned dense commit holds, if they are few. It affects only speed.
+    fn few_visible(&self, _segment: usize, _rows: Range<u32>) -> Option<Vec<u32>> {
+        None
+    }
 
     /// Says that these rows, each with its segment, are about to be offered or tested one by one.
     fn expect(&mut self, _rows: impl Iterator<Item = (usize, u32)> + Clone) {}
@@ -101,7 +106,7 @@ impl DenseSearch<'_> {
             segments,
             rows_before_listing: listing_cost.filter(|_| !self.exact),
             matching: segments.iter().map(|_| Matching::default()).collect(),
-            lists: Lists::default(),
+            lister: Lister::default(),
             strays_are_due: false,
         };
         if lists_at_once {
@@ -184,7 +189,7 @@ struct Rounds<'a, C> {
     rows_before_listing: Option<usize>,
     /// By segment: every row, until those that may pass the filter have been listed.
     matching: Vec<Matching<'a>>,
-    lists: Lists,
+    lister: Lister,
     strays_are_due: bool,
 }
 
@@ -228,7 +233,22 @@ impl<C: DenseCollector> Rounds<'_, C> {
         leaders.found = Found::default();
         let gap = (leaders.lacking() == 0).then(|| leaders.least().into());
         self.scan.screen_for(gap);
-        self.scan(Some((Place::STRAY.generation(), STRAYS)))
+        // Strays that have settled stay behind as dead rows until a merge, and may be most of them.
+        let (mut whole, mut live) = (Vec::new(), Blocks::default());
+        for (place, segment) in self.segments.iter().enumerate() {
+            let strays = Some(segment.strays()).filter(|strays| !strays.is_empty());
+            match strays.map(|strays| self.scan.collector.few_visible(place, strays)) {
+                Some(Some(rows)) if rows.is_empty() || self.matching[place].is_every_row() => {
+                    let first = live.rows.len();
+                    live.rows.extend(rows);
+                    live.end_list(place as u32, first);
+                }
+                Some(_) => whole.push(place),
+                None => {}
+            }
+        }
+        self.scan.take(&live)?;
+        self.scan(whole.into_iter(), Some((Place::STRAY.generation(), STRAYS)))
     }
 
     fn scan_levels(&mut self, layer: &mut Layer<'_>, levels: &Range<u16>) -> Result<(), Stopped> {
@@ -240,29 +260,32 @@ impl<C: DenseCollector> Rounds<'_, C> {
         // No row is skipped until there are enough.
         let centres = layer.sketched_centres_at_most(levels).filter(|_| leaders.lacking() == 0);
         self.scan.screen_for(centres.map(|centres| f64::from(leaders.least()) - centres));
-        self.scan(Some((layer.generation, &cells)))
+        self.scan(0..self.segments.len(), Some((layer.generation, &cells)))
     }
 
     fn scan_all(&mut self, band: Range<f32>) -> Result<(), Stopped> {
         self.scan.begin(Leaders::none(), band);
-        self.scan(None)
+        self.scan(0..self.segments.len(), None)
     }
 
-    /// Scans these cells, or all.
-    fn scan(&mut self, cells: Option<(Generation, &CellSet)>) -> Result<(), Stopped> {
-        for (place, segment) in self.segments.iter().enumerate() {
-            if let (Some(left), Some((generation, cells))) = (self.rows_before_listing, cells) {
-                let rows = segment.directory.rows_in(generation, cells);
-                // Until there are enough eligible rows, every row scanned may be tested too.
-                let coming_tests = if self.scan.leaders.lacking() > 0 { rows } else { 0 };
-                let rows = rows + std::mem::take(&mut self.scan.tested) * TEST_COST;
-                self.rows_before_listing = Some(left.saturating_sub(rows));
-                if left <= rows + coming_tests * TEST_COST {
-                    self.list_matches();
-                }
+    /// Scans these cells, or all, of these segments.
+    fn scan(
+        &mut self,
+        places: impl Iterator<Item = usize>,
+        cells: Option<(Generation, &CellSet)>,
+    ) -> Result<(), Stopped> {
+        if let (Some(left), Some((generation, cells))) = (self.rows_before_listing, cells) {
+            let rows: usize = self.segments.iter().map(|it| it.directory.rows_in(generation, cells)).sum();
+            // Until there are enough eligible rows, every row scanned may be tested too.
+            let coming_tests = if self.scan.leaders.lacking() > 0 { rows } else { 0 };
+            let rows = rows + std::mem::take(&mut self.scan.tested) * TEST_COST;
+            self.rows_before_listing = Some(left.saturating_sub(rows));
+            if left <= rows + coming_tests * TEST_COST {
+                self.list_matches();
             }
-            self.matching[place].list(segment, cells, &mut self.lists, |rows| self.scan.rows(place, rows))?;
         }
+        let segments = places.map(|place| (place, self.segments[place], &self.matching[place]));
+        self.lister.list(segments, cells, |blocks| self.scan.take(blocks))?;
         self.scan.finish()
     }
 

@@ -29,7 +29,7 @@ const FINE: &str = "d.fine";
 const SKETCHES: &str = "d.sketch";
 /// Sketches up to this size are kept in memory, as noting which of them were read takes nearly as long as
 /// reading them.
-const MOST_COPIED_SKETCH_BYTES: usize = 18;
+pub(super) const MOST_COPIED_SKETCH_BYTES: usize = 18;
 /// Rows are small, so they are gathered into writes of about this size.
 const WRITE_BYTES: usize = 64 << 10;
 
@@ -66,9 +66,7 @@ impl DenseSegment {
 
     /// The rows that have no cell.
     pub fn strays(&self) -> Range<u32> {
-        let mut found = Vec::new();
-        self.directory.find(Place::STRAY.generation(), STRAYS, &mut found);
-        found.pop().unwrap_or_default()
+        self.directory.find(Place::STRAY.generation(), STRAYS).pop().unwrap_or_default()
     }
 
     pub(crate) fn place(&self, row: u32) -> Place {
@@ -104,6 +102,13 @@ impl DenseSegment {
 
     pub(super) fn plane_row<'a>(&self, plane: &'a Paged, row: u32) -> &'a [u8] {
         plane.read(row as usize * self.width()..(row as usize + 1) * self.width())
+    }
+
+    /// Asks for what scoring a row by its coarse plane reads.
+    #[inline(always)]
+    pub(super) fn prefetch_coarse(&self, row: u32) {
+        self.prefetch_row(&self.coarse, row);
+        tidemark_segment::prefetch_far(self.scales.as_ptr().wrapping_add(row as usize * size_of::<F32>()));
     }
 
     #[inline]

@@ -1,12 +1,17 @@
 //! The inner loops, each in plain Rust and in SIMD chosen at run time. All give the same bits.
 
 mod portable;
+mod screen;
 #[cfg(test)]
 mod tests;
 #[cfg(target_arch = "x86_64")]
 mod x86;
+#[cfg(target_arch = "x86_64")]
+mod x86_screen;
 
 use std::ops::Range;
+
+pub(crate) use screen::{Blocks, SketchQuery};
 
 /// Dense rows are padded with zeros to a multiple of this many dimensions.
 pub(crate) const ROW_STEP: usize = 16;
@@ -42,12 +47,6 @@ impl<const N: usize> RowBatch<N> {
             sums: rows.map(|row| row.iter().map(|&value| i32::from(value as i8)).sum()),
         }
     }
-}
-
-/// A sketch's estimate is its factor times the sum of `offset` and its codes' dot product with `values`.
-pub(crate) struct SketchQuery {
-    pub values: Vec<[i8; SKETCH_DIMS]>,
-    pub offset: i32,
 }
 
 /// An instruction set that this processor is known to have.
@@ -99,13 +98,22 @@ impl Kernel {
         }
     }
 
-    /// Adds to `passed` those of these rows of `sketches` whose estimates reach `bar`.
-    pub fn screen(self, query: &SketchQuery, sketches: &[u8], rows: &[u32], bar: f32, passed: &mut Vec<u32>) {
+    /// Passes on the segment and row of each sketch whose estimate reaches `bar`. `planes` has each segment's sketches.
+    pub fn screen(
+        self,
+        query: &SketchQuery,
+        (planes, blocks): (&[&[u8]], &Blocks),
+        bar: f32,
+        pass: impl FnMut(u32, u32),
+    ) {
         match self.0 {
-            Level::Portable => portable::screen(query, sketches, rows, bar, passed),
-            // SAFETY: both levels include AVX2.
+            Level::Portable => portable::screen(query, planes, blocks, bar, pass),
+            // SAFETY: the processor has AVX2.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 | Level::Vnni => unsafe { x86::screen(query, sketches, rows, bar, passed) },
+            Level::Avx2 => unsafe { x86_screen::avx2(query, planes, blocks, bar, pass) },
+            // SAFETY: the processor has AVX-512 with VNNI.
+            #[cfg(target_arch = "x86_64")]
+            Level::Vnni => unsafe { x86_screen::vnni(query, planes, blocks, bar, pass) },
         }
     }
 

@@ -1,6 +1,6 @@
 //! The kernels as plain loops: the fallback, and the reference for the others.
 
-use super::{BLOCK_CELLS, BLOCK_TOKENS, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery, TokenPairs};
+use super::{BLOCK_CELLS, BLOCK_TOKENS, Blocks, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery, TokenPairs};
 
 pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     for (dot, &row) in dots.iter_mut().zip(rows) {
@@ -9,10 +9,17 @@ pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     }
 }
 
-pub fn screen(query: &SketchQuery, sketches: &[u8], rows: &[u32], bar: f32, passed: &mut Vec<u32>) {
+pub fn screen(
+    query: &SketchQuery,
+    planes: &[&[u8]],
+    blocks: &Blocks,
+    bar: f32,
+    mut pass: impl FnMut(u32, u32),
+) {
     const STEP_BYTES: usize = SKETCH_DIMS / 4;
-    let width = query.values.len() * STEP_BYTES + 2;
-    passed.extend(rows.iter().filter(|&&row| {
+    let width = query.sketch_bytes();
+    let mut test = |segment: u32, row: u32| {
+        let sketches = planes[segment as usize];
         let (steps, factor) = sketches[row as usize * width..][..width].as_chunks::<STEP_BYTES>();
         let mut dot = query.offset;
         for (codes, values) in steps.iter().zip(&query.values) {
@@ -21,8 +28,16 @@ pub fn screen(query: &SketchQuery, sketches: &[u8], rows: &[u32], bar: f32, pass
                 dot += i32::from(codes.iter().zip(values).map(product).sum::<i16>());
             }
         }
-        dot as f32 * f32::from_le_bytes([0, 0, factor[0], factor[1]]) >= bar
-    }));
+        if dot as f32 * f32::from_le_bytes([0, 0, factor[0], factor[1]]) >= bar {
+            pass(segment, row);
+        }
+    };
+    for block in &blocks.runs {
+        (block.first..block.first + block.count).for_each(|row| test(block.segment, row));
+    }
+    for &block in &blocks.lists {
+        blocks.listed(block).iter().for_each(|&row| test(block.segment, row));
+    }
 }
 
 pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32], out: &mut [f32]) {

@@ -59,10 +59,16 @@ proptest! {
             sketches.extend(&factor.to_le_bytes()[2..]);
         }
         let rows: Vec<u32> = (0..count as u32).map(|row| (row + random.random_range(0..20) / 19) % 40).collect();
+        let mut blocks = Blocks { rows, ..Blocks::default() };
+        blocks.end_list(1, 0);
+        for _ in 0..count / 4 {
+            let first = random.random_range(0..40);
+            blocks.add_run(1, first..random.random_range(first..=40));
+        }
         let bar = random.random_range(-2000.0..2000.0);
         let passed = |kernel: Kernel| {
             let mut passed = Vec::new();
-            kernel.screen(&query, &sketches, &rows, bar, &mut passed);
+            kernel.screen(&query, (&[&[], &sketches], &blocks), bar, |segment, row| passed.push((segment, row)));
             passed
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(passed(kernel), passed(PLAIN), "{kernel:?}"));

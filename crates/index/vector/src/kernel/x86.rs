@@ -5,8 +5,7 @@ use std::arch::x86_64::*;
 use zerocopy::transmute;
 
 use super::{
-    BLOCK_CELLS, BLOCK_TOKENS, CACHE_LINE, CellQuads, ROW_STEP, RowBatch, SketchQuery, TokenPairs, portable,
-    rows_ahead,
+    BLOCK_CELLS, BLOCK_TOKENS, CACHE_LINE, CellQuads, ROW_STEP, RowBatch, TokenPairs, portable, rows_ahead,
 };
 
 #[target_feature(enable = "avx2,popcnt,bmi1")]
@@ -58,95 +57,6 @@ fn row_dots_of<const WIDTH: usize>(query: &[i16], plane: &[u8], rows: &[u32], do
             transmute!(_mm_add_epi32(_mm256_castsi256_si128(halves), _mm256_extracti128_si256::<1>(halves)));
     }
     portable::row_dots(query, plane, &rows[fours.len() * 4..], rest);
-}
-
-#[target_feature(enable = "avx2,popcnt,bmi1")]
-pub fn screen(query: &SketchQuery, sketches: &[u8], rows: &[u32], bar: f32, passed: &mut Vec<u32>) {
-    match query.values.len() {
-        1 => screen_of::<1>(query, sketches, rows, bar, passed),
-        _ => screen_of::<0>(query, sketches, rows, bar, passed),
-    }
-}
-
-/// `STEPS` is the query's length, or zero to read that at run time.
-#[target_feature(enable = "avx2,popcnt,bmi1")]
-fn screen_of<const STEPS: usize>(
-    query: &SketchQuery,
-    sketches: &[u8],
-    rows: &[u32],
-    bar: f32,
-    passed: &mut Vec<u32>,
-) {
-    let steps = &query.values[..if STEPS == 0 { query.values.len() } else { STEPS }];
-    let width = steps.len() * 16 + 2;
-    assert!(rows.iter().copied().max().map_or(0, |last| last as usize + 1) * width <= sketches.len());
-    let start = |row: u32| sketches.as_ptr().wrapping_add(row as usize * width);
-    let prefetch = |row: u32| {
-        for line in 0..(width - 1).div_ceil(CACHE_LINE) {
-            tidemark_segment::prefetch_far(start(row).wrapping_add(line * CACHE_LINE));
-        }
-        tidemark_segment::prefetch_far(start(row).wrapping_add(width - 1));
-    };
-    let (first, later) = rows.split_at(rows_ahead(width).min(rows.len()));
-    first.iter().copied().for_each(prefetch);
-
-    // The last group is filled up with its first row, whose repeats are masked out.
-    let (groups, rest) = rows.as_chunks::<8>();
-    let last = rest.first().map(|first| std::array::from_fn(|place| *rest.get(place).unwrap_or(first)));
-    let mut ahead = later.chunks(8);
-    let (threes, ones) = (_mm256_set1_epi8(3), _mm256_set1_epi16(1));
-    for number in 0..rows.len().div_ceil(8) {
-        let (group, wanted) = match (groups.get(number), &last) {
-            (Some(group), _) => (group, 0xff),
-            (None, last) => (last.as_ref().expect("some rows are left"), (1 << rest.len()) - 1),
-        };
-        match ahead.next() {
-            // Rows that follow one another share their cache lines.
-            Some(&[first, _, _, _, _, _, _, last]) if last.wrapping_sub(first) == 7 => {
-                for line in 0..(8 * width).div_ceil(CACHE_LINE) {
-                    tidemark_segment::prefetch_far(start(first).wrapping_add(line * CACHE_LINE));
-                }
-            }
-            Some(eight) if let Ok(eight) = <[u32; 8]>::try_from(eight) => {
-                eight.into_iter().for_each(prefetch)
-            }
-            next => next.unwrap_or_default().iter().copied().for_each(prefetch),
-        }
-        let starts = group.map(start);
-        let mut sums = [_mm256_setzero_si256(); 4];
-        for (step, values) in steps.iter().enumerate() {
-            let quarters: [__m128i; 4] = transmute!(*values);
-            for (pair, sum) in sums.iter_mut().enumerate() {
-                // SAFETY: these bytes are within their rows, and the assertion put every row in the plane.
-                let mut codes = unsafe {
-                    _mm256_loadu2_m128i(
-                        starts[pair + 4].add(16 * step).cast(),
-                        starts[pair].add(16 * step).cast(),
-                    )
-                };
-                let mut dots = _mm256_setzero_si256();
-                for quarter in quarters {
-                    let values = _mm256_broadcastsi128_si256(quarter);
-                    dots =
-                        _mm256_add_epi16(dots, _mm256_maddubs_epi16(_mm256_and_si256(codes, threes), values));
-                    codes = _mm256_srli_epi16::<2>(codes);
-                }
-                *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(dots, ones));
-            }
-        }
-        let dots =
-            _mm256_hadd_epi32(_mm256_hadd_epi32(sums[0], sums[1]), _mm256_hadd_epi32(sums[2], sums[3]));
-        // SAFETY: these are the last four bytes of the same rows. The factors are their upper halves.
-        let ends = starts.map(|start| unsafe { start.add(width - 4).cast::<u32>().read_unaligned() });
-        let factors = _mm256_castsi256_ps(_mm256_and_si256(transmute!(ends), _mm256_set1_epi32(-1 << 16)));
-        let dots = _mm256_cvtepi32_ps(_mm256_add_epi32(dots, _mm256_set1_epi32(query.offset)));
-        let reached = _mm256_cmp_ps::<_CMP_GE_OQ>(_mm256_mul_ps(dots, factors), _mm256_set1_ps(bar));
-        let mut reached = _mm256_movemask_ps(reached) & wanted;
-        while reached != 0 {
-            passed.push(group[reached.trailing_zeros() as usize % 8]);
-            reached &= reached - 1;
-        }
-    }
 }
 
 #[target_feature(enable = "avx2")]

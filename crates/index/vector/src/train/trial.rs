@@ -146,12 +146,13 @@ fn course(filed: &[Option<u8>], counts: &[u32; LEVELS], measured: usize, followe
     let (mut course, mut found_after) = (Vec::new(), [0.0; LEVELS]);
     let (mut lowest, mut cells) = (LEVELS, 0);
     while lowest > 0 {
-        let (end, before, goal) = (lowest, cells, stopping::next_goal(cells, false));
-        while lowest > 0 && cells < goal {
-            lowest -= 1;
-            cells += counts[lowest] as usize;
-        }
-        found_after[lowest..end].fill(stopping::found_after(before, cells));
+        let (before, levels);
+        (before, (levels, cells)) = (
+            cells,
+            stopping::next_round(lowest as u16, cells, false, |level| counts[usize::from(level)] as usize),
+        );
+        lowest = levels.start.into();
+        found_after[lowest..levels.end.into()].fill(stopping::found_after(before, cells));
         let is_found = |level: &&Option<u8>| level.is_none_or(|level| usize::from(level) >= lowest);
         let found = filed.iter().filter(is_found).take(followed);
         if found.clone().count() == followed {

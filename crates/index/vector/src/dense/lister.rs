@@ -1,0 +1,213 @@
+//! From some cells, and the rows of each segment that may pass a filter, to blocks of rows.
+//!
+//! Each step misses the cache, so it is taken for all segments before the next is taken for any.
+
+use std::ops::Range;
+
+use fixedbitset::Block as Bits;
+use tidemark_fields::Matcher;
+use tidemark_segment::{RowFilter, prefetch_far};
+
+use super::{
+    DenseSegment, Matching,
+    directory::{CellSet, Directory},
+};
+use crate::{
+    Generation,
+    kernel::{Blocks, Kernel},
+};
+
+/// Blocks are passed on once they have about this many rows.
+const BATCH_ROWS: usize = 16_384;
+/// A long run is taken this many rows at a time.
+const PIECE_ROWS: usize = 4096;
+/// Blocks are also passed on after this many rows have been looked at, which keeps the checks for a stop coming.
+const MOST_LOOKED_AT: usize = 64 * PIECE_ROWS;
+
+/// Some rows of one segment, with their directory of cells.
+#[derive(Clone, Copy)]
+struct Source<'m> {
+    segment: u32,
+    directory: &'m Directory,
+    /// If the directory gives places in a list, and not rows.
+    list: Option<&'m [u32]>,
+    passing: Option<&'m Matcher<'m>>,
+}
+
+impl<'m> Source<'m> {
+    fn all_of(
+        segment: usize,
+        own: &'m DenseSegment,
+        matching: &'m Matching<'m>,
+    ) -> impl Iterator<Item = Self> {
+        let (segment, passing) = (segment as u32, matching.passing.as_ref());
+        let whole = matching.among.is_none().then_some(Self {
+            segment,
+            directory: &own.directory,
+            list: None,
+            passing,
+        });
+        let among = matching.among.iter().flatten().map(move |subset| (subset, passing));
+        let subsets = among.chain(matching.besides.iter().map(|subset| (subset, None)));
+        whole.into_iter().chain(subsets.map(move |(subset, passing)| Self {
+            segment,
+            directory: &subset.directory,
+            list: Some(subset.rows()),
+            passing,
+        }))
+    }
+
+    /// How many ranges early [`Self::prefetch`] is called.
+    fn ranges_ahead(&self) -> usize {
+        if self.list.is_some() { 48 } else { 10 }
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, range: &Range<u32>) {
+        match (self.list, self.passing) {
+            (Some(list), _) => {
+                let [start, last] =
+                    [range.start, range.end - 1].map(|place| list.as_ptr().wrapping_add(place as usize));
+                [start, start.wrapping_add(16).min(last), last].into_iter().for_each(prefetch_far);
+            }
+            (None, Some(matcher)) => matcher.prefetch(range.clone()),
+            (None, None) => {}
+        }
+    }
+}
+
+/// Its buffers last for a search.
+#[derive(Default)]
+pub(super) struct Lister {
+    ranges: Vec<Range<u32>>,
+    blocks: Blocks,
+    looked_at: usize,
+    passed: Vec<bool>,
+}
+
+impl Lister {
+    /// Passes on the matching rows in these cells, or in all. Each segment comes with its place.
+    pub fn list<'m, E>(
+        &mut self,
+        segments: impl Iterator<Item = (usize, &'m DenseSegment, &'m Matching<'m>)>,
+        cells: Option<(Generation, &CellSet)>,
+        mut take: impl FnMut(&Blocks) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.ranges.clear();
+        let mut found = Vec::with_capacity(32);
+        for source in segments.flat_map(|(place, segment, matching)| Source::all_of(place, segment, matching))
+        {
+            let first = self.ranges.len();
+            match cells {
+                Some((generation, cells)) => source.directory.find_runs(generation, cells, &mut self.ranges),
+                None => self.ranges.extend(Some(0..source.directory.rows()).filter(|all| !all.is_empty())),
+            }
+            found.extend((first < self.ranges.len()).then_some((source, first..self.ranges.len())));
+        }
+        for (source, own) in &found {
+            let ranges = &mut self.ranges[own.clone()];
+            if cells.is_some() {
+                source.directory.runs_to_rows(ranges);
+            }
+            if source.list.is_some() || source.passing.is_some() {
+                ranges.iter().take(source.ranges_ahead()).for_each(|range| source.prefetch(range));
+            }
+        }
+        for (source, mut own) in found {
+            while !own.is_empty() {
+                let first_listed = self.blocks.rows.len();
+                Kernel::best().run(
+                    #[inline(always)]
+                    || self.expand(source, &mut own),
+                );
+                if let (Some(_), Some(matcher)) = (source.list, source.passing) {
+                    self.keep_passing(matcher, first_listed);
+                }
+                self.blocks.end_list(source.segment, first_listed);
+                if !own.is_empty() {
+                    self.flush(&mut take)?;
+                }
+            }
+        }
+        self.flush(&mut take)
+    }
+
+    /// Takes ranges off the front of `own`, until the batch is full.
+    #[inline(always)]
+    fn expand(&mut self, source: Source<'_>, own: &mut Range<usize>) {
+        let ranges = &mut self.ranges[..own.end];
+        while own.start < own.end && self.blocks.size() < BATCH_ROWS && self.looked_at < MOST_LOOKED_AT {
+            ranges.get(own.start + source.ranges_ahead()).inspect(|range| source.prefetch(range));
+            let range = &mut ranges[own.start];
+            let end = range.end.min(range.start.saturating_add(PIECE_ROWS as u32));
+            let piece = std::mem::replace(&mut range.start, end)..end;
+            own.start += usize::from(end == range.end);
+            self.looked_at += piece.len();
+            match (source.list, source.passing) {
+                (None, None) => self.blocks.add_run(source.segment, piece),
+                (None, Some(matcher)) => list_passing(matcher, piece, &mut self.blocks.rows),
+                (Some(list), _) => copy(&list[piece.start as usize..], piece.len(), &mut self.blocks.rows),
+            }
+        }
+    }
+
+    /// Drops the listed rows from `first` on that fail a filter.
+    fn keep_passing(&mut self, matcher: &Matcher<'_>, first: usize) {
+        let rows = &mut self.blocks.rows[first..];
+        self.passed.clear();
+        self.passed.resize(rows.len(), true);
+        matcher.test(rows, &mut self.passed);
+        let mut kept = 0;
+        for (place, &passed) in self.passed.iter().enumerate() {
+            rows[kept] = rows[place];
+            kept += usize::from(passed);
+        }
+        self.blocks.rows.truncate(first + kept);
+    }
+
+    fn flush<E>(&mut self, take: &mut impl FnMut(&Blocks) -> Result<(), E>) -> Result<(), E> {
+        let result = take(&self.blocks);
+        self.blocks.clear();
+        self.looked_at = 0;
+        result
+    }
+}
+
+/// Adds the first `count` of these rows.
+#[inline(always)]
+fn copy(rows: &[u32], count: usize, list: &mut Vec<u32>) {
+    match rows.first_chunk::<8>() {
+        // Most runs are short, and one copy of fixed length takes no wrong branch.
+        Some(first) if count <= first.len() => {
+            list.extend_from_slice(first);
+            list.truncate(list.len() - first.len() + count);
+        }
+        _ => list.extend_from_slice(&rows[..count]),
+    }
+}
+
+/// Adds the rows of a range, of at most [`PIECE_ROWS`], that pass a filter.
+#[inline(always)]
+fn list_passing(matcher: &Matcher<'_>, range: Range<u32>, list: &mut Vec<u32>) {
+    const STEP: usize = 8;
+    let blocks = &mut [0; PIECE_ROWS / Bits::BITS as usize][..range.len().div_ceil(Bits::BITS as usize)];
+    matcher.mark(range.start, blocks);
+    blocks[blocks.len() - 1] &= Bits::MAX >> (blocks.len() * Bits::BITS as usize - range.len());
+    let mut length = list.len();
+    let count: u32 = blocks.iter().map(|bits| bits.count_ones()).sum();
+    list.resize(length + count as usize + STEP, 0);
+    for (first, &mut mut bits) in range.step_by(Bits::BITS as usize).zip(blocks) {
+        // Writing several rows at a time, and then over those that weren't there, spares most wrong branches.
+        loop {
+            for row in &mut list[length..length + STEP] {
+                *row = first.wrapping_add(bits.trailing_zeros());
+                length += usize::from(bits != 0);
+                bits &= bits.wrapping_sub(1);
+            }
+            if bits == 0 {
+                break;
+            }
+        }
+    }
+    list.truncate(length);
+}

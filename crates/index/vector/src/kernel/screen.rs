@@ -1,0 +1,155 @@
+//! Testing rows' sketches against a bar, sixteen at a time.
+//!
+//! This waits on memory, so one call takes rows of all segments, and asks for each block long before it is needed.
+
+use super::SKETCH_DIMS;
+
+pub(crate) const BLOCK_ROWS: usize = 16;
+
+/// A sketch's estimate is its factor times the sum of `offset` and its codes' dot product with `values`.
+pub(crate) struct SketchQuery {
+    pub values: Vec<[i8; SKETCH_DIMS]>,
+    pub offset: i32,
+}
+
+impl SketchQuery {
+    pub(super) fn sketch_bytes(&self) -> usize {
+        self.values.len() * SKETCH_DIMS / 4 + 2
+    }
+}
+
+/// From 1 to [`BLOCK_ROWS`] rows of one segment.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Block {
+    pub segment: u32,
+    pub first: u32,
+    pub count: u32,
+}
+
+/// Rows of any segments.
+#[derive(Default)]
+pub(crate) struct Blocks {
+    /// Each is of consecutive rows.
+    pub runs: Vec<Block>,
+    /// Each is of consecutive entries of `rows`.
+    pub lists: Vec<Block>,
+    pub rows: Vec<u32>,
+}
+
+impl Blocks {
+    #[inline(always)]
+    pub fn add_run(&mut self, segment: u32, rows: std::ops::Range<u32>) {
+        split(segment, rows, &mut self.runs);
+    }
+
+    /// Says that the entries of `rows` from `first` on are of this segment.
+    pub fn end_list(&mut self, segment: u32, first: usize) {
+        split(segment, first as u32..self.rows.len() as u32, &mut self.lists);
+    }
+
+    pub fn listed(&self, block: Block) -> &[u32] {
+        &self.rows[block.first as usize..][..block.count as usize]
+    }
+
+    /// No fewer than its rows.
+    #[inline(always)]
+    pub fn size(&self) -> usize {
+        self.runs.len() * BLOCK_ROWS + self.rows.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.runs.clear();
+        self.lists.clear();
+        self.rows.clear();
+    }
+
+    /// Adds each row to its segment's list.
+    pub fn deal(&self, by_segment: &mut [Vec<u32>]) {
+        for &Block { segment, first, count } in &self.runs {
+            by_segment[segment as usize].extend(first..first + count);
+        }
+        for &block in &self.lists {
+            by_segment[block.segment as usize].extend_from_slice(self.listed(block));
+        }
+    }
+}
+
+#[inline(always)]
+fn split(segment: u32, rows: std::ops::Range<u32>, blocks: &mut Vec<Block>) {
+    /// Writing this many blocks whatever the length, and dropping the excess, spares most wrong branches.
+    const AT_ONCE: u32 = 4;
+    const STEP: u32 = BLOCK_ROWS as u32;
+    let length = blocks.len() + rows.len().div_ceil(BLOCK_ROWS);
+    let mut first = rows.start;
+    loop {
+        blocks.extend_from_slice(&std::array::from_fn::<_, { AT_ONCE as usize }, _>(|place| {
+            let first = first.wrapping_add(place as u32 * STEP);
+            Block { segment, first, count: rows.end.wrapping_sub(first).min(STEP) }
+        }));
+        if blocks.len() >= length {
+            return blocks.truncate(length);
+        }
+        first += AT_ONCE * STEP;
+    }
+}
+
+/// Goes through the blocks for a SIMD kernel. `reached` gets where each row's sketch starts, with the last row
+/// repeated to fill the block, and returns a bit for each that reaches the bar. The sketches lie within their planes.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(super) fn drive(
+    width: usize,
+    planes: &[&[u8]],
+    blocks: &Blocks,
+    reached: impl Fn([*const u8; BLOCK_ROWS]) -> u32,
+    mut pass: impl FnMut(u32, u32),
+) {
+    use tidemark_segment::prefetch_far;
+
+    use super::CACHE_LINE;
+
+    /// A core waits for about this many lines at once.
+    const LINES_AHEAD: usize = 160;
+    let start = |segment: u32, row: u32| planes[segment as usize].as_ptr().wrapping_add(row as usize * width);
+    let prefetch = |start: *const u8, most_bytes: usize, bytes: usize| {
+        for line in 0..=(most_bytes - 1).div_ceil(CACHE_LINE) {
+            prefetch_far(start.wrapping_add((line * CACHE_LINE).min(bytes - 1)));
+        }
+    };
+    let each_bit = |bits: u32, count: u32| {
+        let bits =
+            std::iter::successors(Some(bits & ((1 << count) - 1)), |bits| Some(bits & bits.wrapping_sub(1)));
+        bits.take_while(|&bits| bits != 0).map(u32::trailing_zeros)
+    };
+
+    let ahead = (LINES_AHEAD * CACHE_LINE).div_ceil(BLOCK_ROWS * width);
+    for step in 0..blocks.runs.len() + ahead {
+        if let Some(next) = blocks.runs.get(step) {
+            prefetch(start(next.segment, next.first), BLOCK_ROWS * width, next.count as usize * width);
+        }
+        let Some(&Block { segment, first, count }) = blocks.runs.get(step.wrapping_sub(ahead)) else {
+            continue;
+        };
+        let sketches = &planes[segment as usize][first as usize * width..][..count as usize * width];
+        let last = sketches.len().checked_sub(width).expect("a block has rows");
+        let starts = std::array::from_fn(|row| sketches.as_ptr().wrapping_add((row * width).min(last)));
+        each_bit(reached(starts), count).for_each(|row| pass(segment, first + row));
+    }
+
+    let ahead = LINES_AHEAD.div_ceil(BLOCK_ROWS * width.div_ceil(CACHE_LINE));
+    for step in 0..blocks.lists.len() + ahead {
+        if let Some(&next) = blocks.lists.get(step) {
+            blocks.listed(next).iter().for_each(|&row| prefetch(start(next.segment, row), width, width));
+        }
+        let Some(&block) = blocks.lists.get(step.wrapping_sub(ahead)) else { continue };
+        let listed = blocks.listed(block);
+        let rows: [u32; BLOCK_ROWS] = match listed.try_into() {
+            Ok(whole) => whole,
+            Err(_) => std::array::from_fn(|place| listed[place.min(listed.len() - 1)]),
+        };
+        let last = rows.iter().fold(0, |last, &row| row.max(last));
+        assert!((last as usize + 1) * width <= planes[block.segment as usize].len());
+        let starts = rows.map(|row| start(block.segment, row));
+        each_bit(reached(starts), block.count).for_each(|place| pass(block.segment, listed[place as usize]));
+    }
+}
