@@ -43,6 +43,9 @@ const LEAST_AGE_COMMITS: u64 = 200;
 const TRAILING_COMMITS: u64 = 3;
 /// Earlier ones are kept about this many dense commits apart.
 const KEPT_EVERY_COMMITS: u64 = 12;
+/// A segment gets a copy before any search asks, if it has this many rows and one in this many of all. Making them all
+/// at the first filtered search would take seconds, in which such searches cost fifty times as much.
+const UNASKED_ROWS: (u64, u64) = (1 << 18, 16);
 /// Documents are looked up this many at a time, with their cache misses overlapped.
 pub const BATCH: usize = 64;
 
@@ -69,7 +72,7 @@ pub struct Projections {
 pub struct Projector {
     /// Oldest first, back to the dense floor.
     history: ArcSwap<Vec<Arc<Projections>>>,
-    /// No copies are made until a filtered search has come, so that a first load doesn't pay for them.
+    /// Until a filtered search has come, only the largest segments get copies, so that a first load pays for few.
     is_wanted: AtomicBool,
     refreshing: Mutex<()>,
 }
@@ -133,11 +136,9 @@ impl Store {
     /// Catches the copies up with the keyword index, and makes those that are missing or stale.
     /// `coming` is a merged segment that is about to be published.
     pub(crate) fn refresh_projections(&self, coming: Option<&Dense>) {
-        if !self.projector.is_wanted.load(Relaxed) {
-            return;
-        }
         let _refreshing = self.projector.refreshing.lock();
-        let (old, table) = (self.projector.at(Commit::NEVER), &self.documents.table);
+        let (old, table) =
+            (self.projector.history.load().last().cloned().unwrap_or_default(), &self.documents.table);
         let (keyword, dense) = (Arc::clone(&self.keyword.snapshot()), Arc::clone(&self.dense.snapshot()));
         let (keyword_through, dense_from) =
             (keyword.applied.commit, Commit(dense.applied.commit.0.saturating_sub(TRAILING_COMMITS)));
@@ -149,7 +150,13 @@ impl Store {
             }
         }
         let segments = dense.segments.iter().chain(coming).zip(rewritten_rows);
-        let large = segments.filter(|(segment, _)| segment.rows() >= self.config.min_projected_rows);
+        let least_rows = match self.projector.is_wanted.load(Relaxed) {
+            true => self.config.min_projected_rows.into(),
+            false => UNASKED_ROWS.0.max(dense.documents / UNASKED_ROWS.1),
+        };
+        let is_large =
+            |segment: &Dense| u64::from(segment.rows()) >= least_rows || old.find(segment).is_some();
+        let large = segments.filter(|(segment, _)| is_large(segment));
         let list = large.filter_map(|(segment, rewritten)| {
             let kept = old.find(segment).and_then(|projection| {
                 let unknown = projection.unknown.rows().iter().copied().chain(rewritten);
