@@ -120,6 +120,10 @@ impl Catalog {
         self.keys.read_all().as_chunks().0
     }
 
+    pub fn keys_of(&self, rows: std::ops::Range<u32>) -> &[[u8; 16]] {
+        self.keys.entries(rows.start as usize..rows.end as usize)
+    }
+
     /// Every row's version.
     pub fn versions(&self) -> Result<Vec<Version>, Damaged> {
         let mut versions = vec![Version::default(); self.rows()];

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 pub use keyword::{Built, Decided};
 use tidemark_core::{
-    Commit, Index,
+    Commit, DocKey, Index,
     record::{Changes, Put, Record},
 };
 use tidemark_vector::{DenseSegment, Moved};
@@ -84,7 +84,9 @@ fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
 fn rows_to_move(snapshot: &Snapshot<DenseSegment>, table: &Table, moved: &Moved) -> Vec<Put> {
     let mut puts = Vec::new();
     for segment in snapshot.segments.iter() {
-        let rows = moved.rows(&segment.format).filter(|&row| moved.contains(segment.catalog.key(row)));
+        let rows = moved.rows(&segment.format);
+        let keys = rows.clone().zip(segment.catalog.keys_of(rows));
+        let rows = keys.filter(|&(_, &key)| moved.contains(DocKey(key))).map(|(row, _)| row);
         let moving = rows.filter(|&row| segment.is_visible(row, snapshot.applied.commit));
         puts.extend(moving.map(|row| {
             segment.put(row, table, snapshot.applied.commit).expect("the newest commit is readable")

@@ -80,7 +80,8 @@ impl Settler {
         // Those that fit worst stay. Rows on a subject that comes slowly can thus gather until they make a cell.
         let least_fit = quantile(&mut fits, most as f64 / 2.0 / count as f64).min(rules.least_fit);
         let all = usize::from(Assignment::SHARES);
-        let step = (MOVE_BYTES / width * all / count).max(1);
+        // Settling goes on all the time, so its steps are shorter than those of a move.
+        let step = (MOVE_BYTES / 4 / width * all / count).max(1);
         self.planned.extend((0..all).step_by(step).map(|first| Directive::Settle {
             generation,
             shares: first as u16..all.min(first + step) as u16,
