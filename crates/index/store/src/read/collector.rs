@@ -141,7 +141,7 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
     }
 
     /// The view as it was before any later seal.
-    fn as_pinned(&self) -> View {
+    pub fn as_pinned(&self) -> View {
         View { at: self.reader.view.at, seals: self.reader.view.at }
     }
 
@@ -181,6 +181,16 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         let passes = conditions.pass(location);
         self.is_stopped |= passes.is_err();
         (passes == Ok(true)).then_some(ranked)
+    }
+
+    /// Whether a document that some indexes lack, and that scores no more than this, is sure not to be reported.
+    pub fn has_no_use_for(&self, born: &PerIndex<Option<Commit>>, at_most: f32) -> bool {
+        let is_past = |index| self.left_out[index].last_if_full().is_some_and(|last| at_most < last.score);
+        let mut lacking = Index::ALL.into_iter().filter(|&index| born[index].is_none()).peekable();
+        matches!(self.pass, Pass::All)
+            && !self.same_revision
+            && lacking.peek().is_some()
+            && lacking.all(is_past)
     }
 
     fn keep(&mut self, ranked: Ranked) {

@@ -1,14 +1,16 @@
 //! The dense stage, and the two ways from a filter to the dense rows that pass it.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
+use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Filter, Index};
 use tidemark_requests::DenseStage;
 use tidemark_segment::{Collector, Scored, Stopped};
-use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Matching, Subset};
+use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Hopeful, Matching, Subset};
 
 use super::{
     collector::{Held, StageCollector},
+    gone::Weeded,
     scarce::{Pass, Scarcity},
 };
 use crate::{
@@ -59,11 +61,11 @@ pub fn search(
             Matching::only(Subset::new(segment, rows.ones().map(|row| row as u32).collect()))
         });
         let listing = Listing { cost: 0, known: Some(rare.collect()), look_up_after: None };
-        Dense::new(collector, Some(listing)).run(&search, &segments)?;
+        Dense::new(store, collector, Some(listing)).run(&search, &segments)?;
         collector.pass = Pass::Plentiful(scarcity.lacks_plenty);
     }
     let Some(conditions) = &mut collector.conditions else {
-        return Dense::new(collector, None).run(&search, &segments);
+        return Dense::new(store, collector, None).run(&search, &segments);
     };
 
     let matches = conditions.at_most()?;
@@ -74,7 +76,7 @@ pub fn search(
         let tested = rows * USUAL_PASSES / passes.max(USUAL_PASSES);
         if matches * POSITIONS_COST + passes * LOOK_UP_COST < tested * TEST_COST {
             let listing = Some(Listing::by_look_up(0));
-            return Dense::new(collector, listing).run(&search, &segments);
+            return Dense::new(store, collector, listing).run(&search, &segments);
         }
     }
     let projections = store.projector.at(at.dense);
@@ -93,7 +95,7 @@ pub fn search(
     } else {
         Listing::by_look_up(matches * LOOK_UP_COST)
     };
-    Dense::new(collector, Some(listing)).run(&search, &segments)
+    Dense::new(store, collector, Some(listing)).run(&search, &segments)
 }
 
 /// How the rows that pass a search's conditions will be found, if they are asked for.
@@ -112,6 +114,8 @@ impl Listing<'_> {
 }
 
 struct Dense<'c, 'a> {
+    store: &'c Store,
+    weeded: Weeded,
     collector: &'c mut StageCollector<'a, DenseSegment>,
     listing: Option<Listing<'c>>,
     /// From an earlier pass.
@@ -119,16 +123,22 @@ struct Dense<'c, 'a> {
 }
 
 impl<'c, 'a> Dense<'c, 'a> {
-    fn new(collector: &'c mut StageCollector<'a, DenseSegment>, listing: Option<Listing<'c>>) -> Self {
-        Self { before: collector.held(), collector, listing }
+    fn new(
+        store: &'c Store,
+        collector: &'c mut StageCollector<'a, DenseSegment>,
+        listing: Option<Listing<'c>>,
+    ) -> Self {
+        Self { store, weeded: Weeded::default(), before: collector.held(), collector, listing }
     }
 
     fn run(mut self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
         if search.query.is_zero() {
-            self.offer_lowest_keys(segments)
-        } else {
-            search.run(segments, &mut self)
+            return self.offer_lowest_keys(segments);
         }
+        // What it has weeded by then is of use to others even if it is stopped.
+        let outcome = search.run(segments, &mut self);
+        self.weeded.leave_with_segments(self.store, self.collector);
+        outcome
     }
 
     /// A zero vector scores 0 with every row and favours no cell. Ties go by key, so only keys need be read.
@@ -193,6 +203,14 @@ impl DenseCollector for Dense<'_, '_> {
 
     fn few_visible(&self, segment: usize, rows: Range<u32>) -> Option<Vec<u32>> {
         self.collector.segments[segment].few_visible(rows, self.collector.reader.view.at.dense)
+    }
+
+    fn gone(&self, segment: usize) -> Option<Arc<FixedBitSet>> {
+        self.collector.segments[segment].gone.at(self.collector.reader.view.at)
+    }
+
+    fn weed(&mut self, rows: &mut Vec<Hopeful>) {
+        self.weeded.weed(self.collector, rows);
     }
 
     fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) {

@@ -10,6 +10,7 @@ mod dense;
 mod documents;
 mod export;
 mod gather;
+mod gone;
 mod keyword;
 mod listing;
 mod missing;
@@ -21,6 +22,7 @@ mod upkeep;
 use std::sync::Arc;
 
 use arc_swap::Guard;
+pub use gone::Gone;
 pub use missing::RecentViews;
 use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
 use tidemark_requests::ReadError;

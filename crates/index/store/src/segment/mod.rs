@@ -26,6 +26,7 @@ pub use write::{Merge, NewRow, build};
 
 use crate::{
     formats::IndexFormat,
+    read::Gone,
     retention::Retention,
     table::{Ordinal, Table},
 };
@@ -89,6 +90,8 @@ pub struct Segment<F> {
     pub file: Option<u64>,
     pub mapped: Option<Arc<GuardedFile>>,
     pub bytes: u64,
+    /// Only dense searches use it.
+    pub gone: Gone,
     lives: Box<[Life]>,
     locator: Locator,
     deaths: Mutex<Deaths>,
@@ -123,6 +126,7 @@ impl<F: Format> Segment<F> {
             mapped: sections.file().cloned(),
             bytes: sections.size(),
             locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
+            gone: Gone::default(),
             deaths: Mutex::new(deaths),
             late_deaths: Mutex::new(late_deaths),
             catalog,

@@ -1,6 +1,7 @@
 //! The store, through its public calls alone.
 
 mod crashes;
+mod crowds;
 mod filtered;
 mod history;
 mod model;

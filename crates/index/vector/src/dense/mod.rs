@@ -15,6 +15,7 @@ pub(crate) use leaders::Leaders;
 pub use matching::{Matching, Subset};
 pub use row::encode_dense;
 pub(crate) use row::{Place, Row, row_width};
+pub use scan::Hopeful;
 pub use search::{DenseCollector, DenseSearch};
 pub use segment::DenseSegment;
 pub(crate) use sketch::{Sketcher, sketch_bytes};

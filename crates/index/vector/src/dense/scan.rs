@@ -4,8 +4,9 @@
 //! plane, its fine plane, and the collector's tests. Rows wait between steps, so that their cache misses
 //! overlap, and reach the collector best first, so that its threshold rises after the fewest tests.
 
-use std::{collections::HashSet, ops::Range};
+use std::{collections::HashSet, ops::Range, sync::Arc};
 
+use fixedbitset::FixedBitSet;
 use tidemark_segment::{Scored, Stopped};
 
 use super::{
@@ -26,6 +27,8 @@ const MOST_PASSED: usize = 512;
 const MOST_HOPEFUL: usize = 2048;
 /// Hopeful rows are tested this many at a time.
 const SETTLE_ROWS: usize = 48;
+/// Hopeful rows are weeded once this many tests have found ineligible rows, if those are most of the tests.
+const MANY_INELIGIBLE: usize = 128;
 /// The bytes of rows scored between two checks for a stop: about 100 µs.
 const CHECK_BYTES: usize = 1 << 20;
 /// Testing a hopeful row takes about as long as scoring this many bytes.
@@ -35,11 +38,12 @@ pub(super) const ALL_SCORES: Range<f32> = f32::NEG_INFINITY..f32::INFINITY;
 
 /// A row that could matter, going by its coarse plane.
 #[derive(Clone, Copy)]
-struct Hopeful {
-    at_most: f32,
+pub struct Hopeful {
+    /// Its score is no higher.
+    pub at_most: f32,
     coarse_dot: i32,
-    segment: u32,
-    row: u32,
+    pub segment: u32,
+    pub row: u32,
 }
 
 pub(super) struct Scan<'a, C> {
@@ -54,6 +58,10 @@ pub(super) struct Scan<'a, C> {
     segments: &'a [&'a DenseSegment],
     /// Each segment's sketches, whose reads must be noted.
     sketches: Vec<&'a [u8]>,
+    /// By segment: rows that need no test.
+    gone: Vec<Option<Arc<FixedBitSet>>>,
+    /// How many tests have found eligible rows, and others.
+    outcomes: (usize, usize),
     kernel: Kernel,
     query: Vec<i16>,
     query_scale: f32,
@@ -77,6 +85,8 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     ) -> Self {
         let (query, query_scale) = query.first(width);
         Self {
+            gone: (0..segments.len()).map(|segment| collector.gone(segment)).collect(),
+            outcomes: (0, 0),
             collector,
             leaders: Leaders::none(),
             band: ALL_SCORES,
@@ -114,6 +124,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         if let (Some(screen), Some(bar)) = (&self.screen, self.bar) {
             let (segments, passed, is_narrow) = (self.segments, &mut self.passed, self.query.len() <= 128);
             self.kernel.screen(&screen.query, (&self.sketches, blocks), bar, |place, row| {
+                if self.gone[place as usize].as_ref().is_some_and(|gone| gone.contains(row as usize)) {
+                    return;
+                }
                 let (segment, passed) = (segments[place as usize], &mut passed[place as usize]);
                 if is_narrow && passed.len() < MOST_PASSED {
                     segment.prefetch_coarse(row);
@@ -124,6 +137,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             self.unchecked_bytes += blocks.size() * sketch_bytes(self.query.len());
         } else {
             blocks.deal(&mut self.passed);
+            for (passed, gone) in self.passed.iter_mut().zip(&self.gone) {
+                gone.as_ref().inspect(|gone| passed.retain(|&row| !gone.contains(row as usize)));
+            }
         }
         for place in 0..self.segments.len() {
             if self.passed[place].len() >= MOST_PASSED {
@@ -236,7 +252,15 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         let mut hopeful = std::mem::take(&mut self.hopeful);
         let ascending = |a: &Hopeful, b: &Hopeful| a.at_most.total_cmp(&b.at_most);
         let mut batch_rows = SETTLE_ROWS;
+        let mut is_weeded = false;
         while !hopeful.is_empty() {
+            let (eligible, ineligible) = self.outcomes;
+            if !is_weeded && ineligible > MANY_INELIGIBLE.max(eligible) {
+                is_weeded = true;
+                self.unchecked_bytes += hopeful.len() * HOPEFUL_BYTES / 8;
+                self.collector.weed(&mut hopeful);
+                continue;
+            }
             let first = hopeful.len().saturating_sub(batch_rows.max(self.leaders.lacking() * 5 / 4));
             hopeful.select_nth_unstable_by(first, ascending);
             hopeful[first..].sort_unstable_by(ascending);
@@ -272,8 +296,13 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             if score >= self.collector.threshold() && self.band.contains(&score) {
                 self.collector.offer(place, &[Scored { row, score }]);
             }
-            if self.leaders.wants(score) && self.collector.eligible(place, row) {
+            if !self.leaders.wants(score) {
+                continue;
+            } else if self.collector.eligible(place, row) {
+                self.outcomes.0 += 1;
                 self.leaders.add(score);
+            } else {
+                self.outcomes.1 += 1;
             }
         }
         self.tested += batch.len();

@@ -14,13 +14,14 @@
 //! **How** it finds those rows is then free to depend on anything. It scans whole cells and tests the few rows
 //! that score well, or gets the set of rows that pass the filter and scores only those.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
+use fixedbitset::FixedBitSet;
 use tidemark_core::{SLOTS, SlotRange};
 use tidemark_segment::{Collector, Stopped};
 
 use super::{
-    DenseSegment, Matching, Place,
+    DenseSegment, Hopeful, Matching, Place,
     directory::{CellSet, STRAYS},
     layer::Layer,
     leaders::{Found, Leaders, PROMISED_CANDIDATES, trusted_rows},
@@ -57,6 +58,15 @@ pub trait DenseCollector: Collector {
     fn few_visible(&self, _segment: usize, _rows: Range<u32>) -> Option<Vec<u32>> {
         None
     }
+
+    /// Some of a segment's rows that are known to be dead or sealed at the pinned commits. It affects only speed.
+    fn gone(&self, _segment: usize) -> Option<Arc<FixedBitSet>> {
+        None
+    }
+
+    /// Drops rows that are not eligible, and whose offer would change nothing. A search calls it once it has met many
+    /// such rows, as it is quicker than testing them one by one.
+    fn weed(&mut self, _rows: &mut Vec<Hopeful>) {}
 
     /// Says that these rows, each with its segment, are about to be offered or tested one by one.
     fn expect(&mut self, _rows: impl Iterator<Item = (usize, u32)> + Clone) {}

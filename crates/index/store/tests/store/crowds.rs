@@ -1,0 +1,49 @@
+//! A crowd of the best dense rows that is missing or sealed is passed over in bulk, and changes no answer.
+
+use tidemark_core::{Index, View};
+use tidemark_env::MemoryDisk;
+
+use crate::{
+    history::{Filing, History, Op, key, open, put},
+    queries::{Search, keys},
+};
+
+#[test]
+fn a_crowd_is_left_out_while_missing_and_skipped_only_in_views_that_have_sealed_it() {
+    let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+    let search = Search { candidates: 100, depth: 100, ..Search::default() };
+    let dense = |view| search.run(&store, view).dense;
+    history.commit_to_all((0..2000).map(|document| put(document, 1)));
+    history.feed(&store);
+    let ordinary = keys(&dense(history.view()));
+
+    // The later in the crowd, the better. It has many more rows than are tested at a time.
+    let crowd = 10_000..20_000;
+    let member = |document: u32| {
+        let vector = search.vector.iter().map(|value| value * (3.0 + document as f32 / 5000.0)).collect();
+        Op::Put(document, 1, Filing { vector, ..Filing::from_seed(0) })
+    };
+    let best_of_crowd: Vec<_> = crowd.clone().rev().take(100).map(key).collect();
+    for index in [Index::Keyword, Index::Dense] {
+        history.commit(index, crowd.clone().map(member));
+    }
+    history.commit(Index::Token, [member(10_007)]);
+    history.feed(&store);
+    let missing = dense(history.view());
+    assert_eq!(keys(&missing), [&[key(10_007)], &ordinary[..99]].concat());
+    assert_eq!(Vec::from_iter(missing.left_out.iter().map(|left_out| left_out.key)), best_of_crowd);
+
+    history.commit(Index::Token, crowd.clone().map(member));
+    history.feed(&store);
+    let whole = history.view();
+    for index in [Index::Keyword, Index::Dense] {
+        history.commit(index, crowd.clone().map(|document| Op::Delete(document, 1)));
+        history.feed(&store);
+        // The second search skips what the first found to be sealed.
+        for _ in 0..2 {
+            assert_eq!(keys(&dense(history.view())), ordinary);
+            assert_eq!(keys(&dense(whole)), best_of_crowd);
+            assert_eq!(keys(&dense(View { seals: history.newest(), ..whole })), ordinary);
+        }
+    }
+}
