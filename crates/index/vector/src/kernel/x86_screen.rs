@@ -15,12 +15,13 @@ type Starts = [*const u8; BLOCK_ROWS];
 macro_rules! drive_with {
     ($reached:ident, $query:ident, $planes:ident, $blocks:ident, $bar:ident, $pass:ident) => {
         match &$query.values[..] {
-            // SAFETY, in both arms: `drive` gives the starts of whole sketches of this query's width.
             &[step] => {
+                // SAFETY: the caller has the instructions, and `drive` gives the starts of sketches of this width.
                 let reached = |starts| unsafe { $reached(&[step], $query.offset, starts, $bar) };
                 drive(SKETCH_DIMS / 4 + 2, $planes, $blocks, reached, $pass)
             }
             steps => {
+                // SAFETY: as above.
                 let reached = |starts| unsafe { $reached(steps, $query.offset, starts, $bar) };
                 drive($query.sketch_bytes(), $planes, $blocks, reached, $pass)
             }
