@@ -29,6 +29,8 @@ pub struct StoreConfig {
     /// An index of up to this many documents is scarce, and searches look each of them up: a few milliseconds.
     /// Every replica must have the same value, as it can change how many are reported left out.
     pub scarce_documents: usize,
+    /// How many threads opening may use. With 1, it starts none.
+    pub opening_threads: usize,
 }
 
 impl StoreConfig {
@@ -44,6 +46,7 @@ impl StoreConfig {
             max_garbage_percent: 15,
             min_projected_rows: 4096,
             scarce_documents: 16_384,
+            opening_threads: 1,
         }
     }
 

@@ -1,6 +1,6 @@
 //! One partition of the three indexes, readable at any retained commit.
 //!
-//! A [`Store`] is synchronous and has no threads: the shard node feeds it commits, has it checkpoint and
+//! A [`Store`] is synchronous and starts threads only to open: the shard node feeds it commits, has it checkpoint and
 //! compact, and puts requests to it, all at once. Every answer depends on the request and its commits
 //! alone. `docs/internals/store.md` describes the design and the files.
 //!

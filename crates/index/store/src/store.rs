@@ -15,7 +15,7 @@ use crate::{
     StoreConfig, StoreError,
     documents::Documents,
     formats::KeywordFormat,
-    index::{self, IndexStore},
+    index::{self, IndexStore, Reopened, Shared},
     projection::Projector,
     read::RecentViews,
 };
@@ -85,18 +85,11 @@ impl Store {
     }
 
     fn read_files(disk: Arc<dyn Disk>, guard: Arc<Guard>, config: StoreConfig) -> Result<Self, StoreError> {
-        let documents = Arc::new(Documents::default());
-        let keyword =
-            IndexStore::<KeywordFormat>::open(disk.clone(), guard.clone(), config, documents.clone())?;
-        let dense = IndexStore::open(disk.clone(), guard.clone(), config, documents.clone())?;
-        let token = IndexStore::open(disk.clone(), guard.clone(), config, documents.clone())?;
-
-        let snapshot = keyword.snapshot();
-        let (commit, segments) = (snapshot.applied.commit, &snapshot.segments);
-        let texts: Vec<_> = segments.iter().map(|segment| &segment.format.text).collect();
-        let tally = Tally::rebuild(commit, &texts, |place| segments[place].visible_set(commit));
-
-        let store = Self {
+        let shared = Shared { disk, guard, config, documents: Arc::default() };
+        let Reopened { keyword, dense, token, tally } = index::reopen(&shared)?;
+        let Shared { disk, guard, config, documents } = shared;
+        let has_rows = !keyword.snapshot().segments.is_empty();
+        Ok(Self {
             disk,
             guard,
             config,
@@ -105,16 +98,17 @@ impl Store {
             dense,
             token,
             tally,
-            projector: Projector::new(!segments.is_empty()),
+            projector: Projector::new(has_rows),
             recent_views: RecentViews::default(),
             scrubbed: Mutex::default(),
             verified_writes: AtomicU64::new(0),
             verifying_writes: Mutex::default(),
-        };
-        store.prune_gaps();
-        let Documents { table, gaps } = &*store.documents;
-        table.ordinals().for_each(|ordinal| gaps.restore(ordinal, &table.lock(ordinal)));
-        Ok(store)
+        })
+    }
+
+    /// Makes what the first searches would otherwise have to do without: the copies of fields.
+    pub fn warm_up(&self) -> Result<(), StoreError> {
+        self.checked(|| self.refresh_projections(None))
     }
 
     /// Removes a store's files. No store may be open on the disk.

@@ -11,7 +11,10 @@ mod refill;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use custody::Custody;
-use futures::{FutureExt, future::select_all};
+use futures::{
+    FutureExt,
+    future::{select_all, try_join},
+};
 use tidemark_core::{Index, SlotRange};
 use tidemark_env::Lane;
 use tidemark_store::{Store, StoreConfig, StoreError};
@@ -45,11 +48,11 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         let settings = shard.map().settings.clone();
         let slots = SlotRange::of_partition(partition, settings.partitions);
         custody.switch_to(slots).await?;
-        let (disk, config) = (
-            shard.env.disk(),
-            StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into())
-                .staggered(shard.env.random()),
-        );
+        let config = StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into());
+        // The shard has nothing else to do, so opening takes the cores that searches will have.
+        let opening_threads = shard.env.load(Lane::Search).threads;
+        let config = StoreConfig { opening_threads, ..config.staggered(shard.env.random()) };
+        let disk = shard.env.disk();
         let ended = match shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await {
             Ok(store) if lender.is_none() && refill::spares_the_log(shard, &store, partition).await => {
                 Ended::Empty
@@ -100,7 +103,7 @@ async fn run_replica(shard: &Shard, replica: Replica) -> Ended {
     let mut tasks = vec![
         // First, so that the replica has parents before it asks for anything.
         tree::keep_place(shard, &replica).boxed(),
-        catch_up(shard, &replica).boxed(),
+        become_ready(shard, &replica).boxed(),
         upkeep::report(shard, &replica).boxed(),
         upkeep::scrub(shard, &replica).boxed(),
         training::train(shard, &replica).boxed(),
@@ -124,8 +127,28 @@ async fn run_replica(shard: &Shard, replica: Replica) -> Ended {
     ended
 }
 
-/// Marks the replica ready once it has applied a recent commit of each index, as their leaders know them.
-async fn catch_up(shard: &Shard, replica: &Replica) -> Ended {
+/// Marks the replica ready once searches would cost it no more than its peers.
+async fn become_ready(shard: &Shard, replica: &Replica) -> Ended {
+    let warm_up = async || {
+        let store = replica.store.clone();
+        shard.env.run(Lane::Background, move || store.warm_up()).await.map_err(Ended::from)
+    };
+    let steps = async {
+        // After a long absence, what was warmed at first is out of date, and warming again takes a while.
+        try_join(catch_up(shard, replica), warm_up()).await?;
+        warm_up().await?;
+        catch_up(shard, replica).await
+    };
+    if let Err(ended) = steps.await {
+        return ended;
+    }
+    tracing::info!(commits = %replica.state().applied, "the shard has caught up");
+    replica.update(|state| state.ready = true);
+    std::future::pending().await
+}
+
+/// Returns once the replica has applied a recent commit of each index, as their leaders know them.
+async fn catch_up(shard: &Shard, replica: &Replica) -> Result<(), Ended> {
     let lag_bound = Duration::from_millis(shard.map().settings.lag_bound_ms);
     for index in Index::ALL {
         loop {
@@ -137,14 +160,12 @@ async fn catch_up(shard: &Shard, replica: &Replica) -> Ended {
             let saved = status.saved;
             replica.until(|state| state.applied[index] >= saved.commit).await;
             if replica.contradicts(index, saved.commit, saved.hash) {
-                return Ended::Diverged(index, saved.commit);
+                return Err(Ended::Diverged(index, saved.commit));
             }
             if asked.elapsed() < lag_bound + shard.config.apply_delay[index] {
                 break;
             }
         }
     }
-    tracing::info!(commits = %replica.state().applied, "the shard has caught up");
-    replica.update(|state| state.ready = true);
-    std::future::pending().await
+    Ok(())
 }

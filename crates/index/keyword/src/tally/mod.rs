@@ -53,14 +53,25 @@ impl Tally {
         segments: &[&KeywordSegment],
         visible: impl Fn(usize) -> FixedBitSet,
     ) -> Self {
+        let share = |(place, segment): (usize, &&KeywordSegment)| Self::share(segment, &visible(place));
+        Self::sum(commit, segments.iter().enumerate().map(share))
+    }
+
+    /// What some rows of one segment add to the statistics.
+    pub fn share(segment: &KeywordSegment, rows: &FixedBitSet) -> Change {
+        let gained = Totals { documents: rows.count_ones(..) as u64, length: length_of(segment, rows) };
+        let words = segment.words().map(|(key, list)| (key, list.count_in(rows) as i32));
+        Change { gained, words: words.filter(|&(_, rows)| rows > 0).collect(), ..Change::default() }
+    }
+
+    /// Starts at `commit`, from every segment's [share](Self::share).
+    pub fn sum(commit: Commit, shares: impl IntoIterator<Item = Change>) -> Self {
         let tally = Self { recent: RwLock::default(), recounts: Recounts::default() };
         let mut totals = Totals::default();
-        for (place, segment) in segments.iter().enumerate() {
-            let rows = visible(place);
-            totals.documents += rows.count_ones(..) as u64;
-            totals.length += length_of(segment, &rows);
-            let words = segment.words().map(|(key, list)| (key, list.count_in(&rows) as i32));
-            tally.change(&Vec::from_iter(words.filter(|&(_, rows)| rows > 0)));
+        for Change { gained, words, .. } in shares {
+            totals.documents += gained.documents;
+            totals.length += gained.length;
+            tally.change(&words);
         }
         tally.recent.write().end_commit(commit, totals);
         tally

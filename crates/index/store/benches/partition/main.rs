@@ -262,6 +262,7 @@ fn main() {
     let (env, corpus) =
         (Env::real(folder).unwrap(), Corpus::open(shape, options.opinions.as_deref()).unwrap());
     let config = StoreConfig::new(options.slots(), corpus.shape().dense_dims, corpus.shape().token_dims);
+    let config = StoreConfig { opening_threads: options.opening_threads, ..config };
     let started = Instant::now();
     let bench = Bench {
         store: Store::open(env.disk(), config).unwrap(),
@@ -274,7 +275,9 @@ fn main() {
         bench.with_upkeep(|index| bench.load(index), || ());
         bench.report(&format!("Loaded and trained in {:.0?}", started.elapsed()), documents);
     } else {
-        bench.report(&format!("Reopened in {:.1?}", started.elapsed()), 1);
+        let opened = started.elapsed();
+        bench.store.warm_up().unwrap();
+        bench.report(&format!("Reopened in {opened:.1?}, and warm after {:.1?}", started.elapsed()), 1);
     }
 
     if bench.options.train {

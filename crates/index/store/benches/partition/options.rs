@@ -21,6 +21,9 @@ pub struct Options {
     /// Threads that search under writes
     #[arg(long, default_value_t = 1)]
     pub searchers: u64,
+    /// Threads that open the files
+    #[arg(long, default_value_t = 8)]
+    pub opening_threads: usize,
     /// Candidates that the whole cluster wants from each stage
     #[arg(long, default_value_t = 100)]
     pub candidates: u32,

@@ -120,9 +120,13 @@ impl Gaps {
         }
     }
 
-    /// Adds all the gaps of a document that has been read back from disk.
-    pub fn restore(&self, ordinal: Ordinal, document: &Document) {
+    /// Adds the gaps of a document that has been read back from disk, for the views from `oldest` on.
+    pub fn restore(&self, ordinal: Ordinal, document: &Document, oldest: &Commits) {
         let sealed = all_sealed(document);
+        let arrival = |index| document.versions_above(index, sealed).next().map(Version::born);
+        if Index::ALL.into_iter().all(|index| arrival(index).is_some_and(|born| born <= oldest[index])) {
+            return;
+        }
         for holder in Index::ALL {
             let arrivals = |sealed| {
                 document

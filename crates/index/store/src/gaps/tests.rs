@@ -51,7 +51,7 @@ fn every_view_that_lacks_a_document_gets_a_lead_to_it() {
     for seed in 0..seeds {
         let (documents, ordinal) = random_history(&mut StdRng::seed_from_u64(seed));
         let (document, restored) = (documents.table.lock(ordinal), Gaps::default());
-        restored.restore(ordinal, &document);
+        restored.restore(ordinal, &document, &Default::default());
         for (view, index) in all_views().flat_map(|view| Index::ALL.map(|index| (view, index))) {
             let Some(since) = document.missing_since(index, &view) else { continue };
             for gaps in [&documents.gaps, &restored] {

@@ -17,9 +17,11 @@ mod apply;
 mod checkpoint;
 mod compact;
 mod files;
+mod join;
 mod open;
 mod policy;
 mod pruner;
+mod reopen;
 mod soundness;
 
 use std::sync::{
@@ -31,9 +33,10 @@ pub use apply::{Outcome, Step};
 use arc_swap::ArcSwap;
 use checkpoint::Saved;
 pub use files::{FOLDER, is_manifest, verify_on_device};
-pub use open::saved_shape;
+pub use open::{Shared, saved_shape};
 use parking_lot::{Mutex, RwLock};
 use pruner::Pruner;
+pub use reopen::{Reopened, reopen};
 pub use soundness::checked;
 use tidemark_core::{Commit, CommitStamp, record::Record};
 use tidemark_env::Disk;

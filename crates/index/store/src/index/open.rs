@@ -1,4 +1,4 @@
-//! Reading an index back from its last checkpoint.
+//! Putting one index together again from its last checkpoint, once [`super::reopen`] has read its segments.
 
 use std::{
     collections::BTreeSet,
@@ -8,7 +8,7 @@ use std::{
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidemark_core::{Commit, DocKey, Index};
+use tidemark_core::Index;
 use tidemark_env::{Disk, state_file};
 use tidemark_segment::Guard;
 use tidemark_vector::{Codebook, Generation};
@@ -18,27 +18,27 @@ use super::{
     files::{self, Manifest},
 };
 use crate::{
-    Shape, StoreConfig, StoreError,
-    assignments::Assignments,
-    documents::Documents,
-    formats::IndexFormat,
-    segment::{self, Catalog, Segment},
-    table::Table,
+    Shape, StoreConfig, StoreError, assignments::Assignments, documents::Documents, formats::IndexFormat,
+    segment::Segment,
 };
 
+/// What the three indexes of a store have in common.
+#[derive(Clone)]
+pub struct Shared {
+    pub disk: Arc<dyn Disk>,
+    pub guard: Arc<Guard>,
+    pub config: StoreConfig,
+    pub documents: Arc<Documents>,
+}
+
 impl<F: IndexFormat> IndexStore<F> {
-    /// Verifies every file, and enters the index's versions and tombstones in the table.
-    pub fn open(
-        disk: Arc<dyn Disk>,
-        guard: Arc<Guard>,
-        config: StoreConfig,
-        documents: Arc<Documents>,
+    /// The table must have the segments' versions and tombstones, and `pruner` what can be forgotten of them.
+    pub(super) fn open(
+        Shared { disk, guard, config, documents }: Shared,
+        manifest: Manifest,
+        segments: Arc<[Arc<Segment<F>>]>,
+        mut pruner: Pruner,
     ) -> Result<Self, StoreError> {
-        let manifest = read_manifest(&*disk, F::INDEX, &config)?;
-        let table = &documents.table;
-        let segments =
-            manifest.segments.iter().map(|&number| read_segment(&*disk, &guard, number, table).map(Arc::new));
-        let segments: Arc<[Arc<Segment<F>>]> = segments.collect::<Result<_, _>>()?;
         let codebooks = manifest.codebooks.iter().map(|&generation| {
             read_codebook(&*disk, F::INDEX, generation).map(|codebook| (generation, Arc::new(codebook)))
         });
@@ -49,17 +49,13 @@ impl<F: IndexFormat> IndexStore<F> {
         let paths = manifest.paths(F::INDEX).collect();
         remove_others(&*disk, F::INDEX, &paths)?;
 
-        let mut pruner = restore_deaths(&segments, table);
-        pruner.prune(table, F::INDEX, &manifest.retention);
+        pruner.prune(&documents.table, F::INDEX, &manifest.retention);
 
         let applied = manifest.timeline.newest();
         let snapshot = Snapshot {
             applied,
             retention: manifest.retention.clone(),
-            documents: segments
-                .iter()
-                .map(|segment| segment.visible_rows(applied.commit).count() as u64)
-                .sum(),
+            documents: segments.iter().map(|segment| segment.live_rows() as u64).sum(),
             segments,
             assignments: Arc::new(assignments),
         };
@@ -95,7 +91,11 @@ pub fn saved_shape(disk: &dyn Disk, index: Index) -> Result<Option<Shape>, Store
     Ok(load_manifest(disk, index)?.map(|manifest| manifest.shape))
 }
 
-fn read_manifest(disk: &dyn Disk, index: Index, config: &StoreConfig) -> Result<Manifest, StoreError> {
+pub(super) fn read_manifest(
+    disk: &dyn Disk,
+    index: Index,
+    config: &StoreConfig,
+) -> Result<Manifest, StoreError> {
     let path = files::manifest_path(index);
     match load_manifest(disk, index)? {
         Some(Manifest { shape, .. }) if shape != config.shape => {
@@ -103,32 +103,6 @@ fn read_manifest(disk: &dyn Disk, index: Index, config: &StoreConfig) -> Result<
         }
         found => Ok(found.unwrap_or_else(|| Manifest::empty(config.shape))),
     }
-}
-
-fn read_segment<F: IndexFormat>(
-    disk: &dyn Disk,
-    guard: &Arc<Guard>,
-    number: u64,
-    table: &Table,
-) -> Result<Segment<F>, StoreError> {
-    let path = files::segment_path(F::INDEX, number);
-    // This brings the file into the cache far faster than page faults would.
-    files::verify(&path, &*disk.open(&path).map_err(StoreError::reading(&path))?)?;
-    let sections = files::map_segment(guard, &path)?;
-    let segment = Catalog::open(&sections).and_then(|catalog| {
-        let ordinals = table.find_or_add_all(catalog.keys().iter().copied().map(DocKey));
-        let lives = ordinals.zip(catalog.versions()?).map(|(ordinal, version)| {
-            table.lock(ordinal).insert_version(F::INDEX, version);
-            (ordinal, version.born(), Commit::NEVER)
-        });
-        Segment::open(&sections, Some(number), lives)
-    });
-    let segment = segment.map_err(StoreError::damaged(&path))?;
-    for stored in segment.catalog.tombstones() {
-        let ordinal = table.find_or_add(DocKey(stored.key));
-        table.lock(ordinal).insert_tombstone(F::INDEX, stored.commit.get(), stored.revision.get());
-    }
-    Ok(segment)
 }
 
 fn read_codebook(disk: &dyn Disk, index: Index, generation: Generation) -> Result<Codebook, StoreError> {
@@ -152,23 +126,4 @@ fn remove_others(disk: &dyn Disk, index: Index, named: &BTreeSet<String>) -> Res
         true => Ok(()),
         false => disk.remove(&path).map_err(StoreError::io(&path)),
     })
-}
-
-/// Ends the rows that later versions and tombstones ended, and queues what can be forgotten in time.
-fn restore_deaths<F: IndexFormat>(segments: &[Arc<Segment<F>>], table: &Table) -> Pruner {
-    let (mut deaths, mut successions) = (Vec::new(), Vec::new());
-    for ordinal in table.ordinals().filter(|&ordinal| table.has_past(ordinal)) {
-        let document = table.lock(ordinal);
-        deaths.extend(document.deaths(F::INDEX).map(|(born, died)| (died, ordinal, born)));
-        successions.extend(document.successions(F::INDEX).map(|commit| (commit, ordinal)));
-    }
-    deaths.sort_unstable();
-    for (died, ordinal, born) in deaths {
-        let location = segment::locate(segments, ordinal, born).expect("every version came from a row");
-        segments[location.segment].end(location.row, died);
-    }
-    successions.sort_unstable();
-    let mut pruner = Pruner::default();
-    successions.into_iter().for_each(|(commit, ordinal)| pruner.note(commit, ordinal));
-    pruner
 }

@@ -117,11 +117,6 @@ impl Entry {
         self.0.lock().key
     }
 
-    pub fn has_past(&self) -> bool {
-        let outline = self.0.lock().outline;
-        outline.earlier() + outline.tombstones() > 0
-    }
-
     pub fn set_key(&self, key: DocKey) {
         self.0.lock().key = key;
     }

@@ -32,7 +32,7 @@ const SHELF_CHUNKS: usize = 1 << 8;
 const SHELVES: usize = (1 << 32) / CHUNK_ENTRIES / SHELF_CHUNKS;
 
 /// Enough that growing one part of the key map holds its lock for a fraction of a millisecond.
-const KEY_MAPS: usize = 256;
+pub const PARTS: usize = 256;
 
 type Lazy<T> = OnceLock<Box<[T]>>;
 
@@ -56,7 +56,7 @@ impl Default for Table {
             first: filled(FIRST_ENTRIES),
             shelves: filled(SHELVES),
             length: AtomicU32::new(0),
-            keys: filled(KEY_MAPS),
+            keys: filled(PARTS),
         }
     }
 }
@@ -89,11 +89,6 @@ impl Table {
         self.entry(ordinal).born_at(index, commit)
     }
 
-    /// Whether the document has earlier versions or tombstones.
-    pub fn has_past(&self, ordinal: Ordinal) -> bool {
-        self.entry(ordinal).has_past()
-    }
-
     pub fn key(&self, ordinal: Ordinal) -> DocKey {
         self.entry(ordinal).key()
     }
@@ -122,6 +117,19 @@ impl Table {
         })
     }
 
+    /// Adds all the keys of one part that has none yet. They must differ. Returns the first of their ordinals, which
+    /// follow one another.
+    pub fn add_part(&self, part: usize, keys: &[DocKey]) -> Ordinal {
+        let first = self.length.fetch_add(keys.len() as u32, Ordering::AcqRel);
+        let mut map = self.keys[part].write();
+        map.reserve(keys.len(), |entry| spread(entry.0));
+        for (ordinal, &key) in (first..).map(Ordinal).zip(keys) {
+            self.entry(ordinal).set_key(key);
+            map.insert_unique(spread(tag(key)), (tag(key), ordinal), |entry| spread(entry.0));
+        }
+        Ordinal(first)
+    }
+
     /// [`Self::find_or_add`] for each key. It asks for entries well before it reads them, and leaves them cached.
     pub fn find_or_add_all(
         &self,
@@ -142,7 +150,7 @@ impl Table {
     }
 
     fn key_map(&self, key: DocKey) -> &KeyMap {
-        &self.keys[usize::from(key.0[7]) % KEY_MAPS]
+        &self.keys[part_of(key)]
     }
 
     fn find_in(&self, map: &HashTable<(u32, Ordinal)>, key: DocKey) -> Option<Ordinal> {
@@ -151,8 +159,13 @@ impl Table {
     }
 }
 
+/// Which of the key map's [`PARTS`] has the key.
+pub fn part_of(key: DocKey) -> usize {
+    usize::from(key.0[7]) % PARTS
+}
+
 /// Bits of the key that neither the partition nor the codebook moves depend on.
-fn tag(key: DocKey) -> u32 {
+pub fn tag(key: DocKey) -> u32 {
     u32::from_le_bytes([key.0[8], key.0[9], key.0[10], key.0[11]])
 }
 

@@ -1,0 +1,152 @@
+//! Reading all three indexes back from their last checkpoints, on several threads.
+//!
+//! Entering rows in the table one by one would miss the cache several times for each. So opening has three stages,
+//! each made of independent pieces:
+//!
+//! 1. Each file is verified, and its rows are sorted by the part of the table that they belong to.
+//! 2. Each part, which fits the caches, [joins](super::join) its rows by key, and packs each entry once.
+//! 3. Each segment gets its rows' lives, and counts its words.
+
+use std::{cmp::Reverse, sync::Arc, thread};
+
+use parking_lot::Mutex;
+use tidemark_core::{Commit, Index, PerIndex};
+use tidemark_keyword::{Change, Tally};
+use tidemark_segment::Sections;
+use tidemark_vector::{DenseSegment, TokenSegment};
+
+use super::{
+    IndexStore, Pruner, Shared, files,
+    join::{self, SortedFile},
+    open::read_manifest,
+};
+use crate::{
+    StoreError,
+    formats::{IndexFormat, KeywordFormat},
+    segment::Segment,
+};
+
+/// Counting its words makes a keyword row about this many times the work of another.
+const KEYWORD_WEIGHT: u64 = 8;
+
+pub struct Reopened {
+    pub keyword: IndexStore<KeywordFormat>,
+    pub dense: IndexStore<DenseSegment>,
+    pub token: IndexStore<TokenSegment>,
+    pub tally: Tally,
+}
+
+struct File {
+    number: u64,
+    sections: Sections,
+    sorted: SortedFile,
+}
+
+enum AnySegment {
+    Keyword(Arc<Segment<KeywordFormat>>, Change),
+    Dense(Arc<Segment<DenseSegment>>),
+    Token(Arc<Segment<TokenSegment>>),
+}
+
+/// Verifies every file, and fills the empty table of `shared`.
+pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
+    let Shared { disk, config, documents, .. } = shared;
+    let threads = config.opening_threads;
+    let manifests = PerIndex::try_from_fn(|index| read_manifest(&**disk, index, config))?;
+
+    let names =
+        manifests.iter().flat_map(|(index, it)| it.segments.iter().map(move |&number| (index, number)));
+    let size = |&(index, number): &(Index, u64)| {
+        disk.open(&files::segment_path(index, number)).and_then(|file| file.size()).unwrap_or(0)
+    };
+    let files = spread(threads, names, size, |(index, number)| read_file(shared, index, number));
+    let mut files: Vec<File> = files.into_iter().collect::<Result<_, _>>()?;
+
+    let retentions = manifests.map(|manifest| manifest.retention.clone());
+    documents.gaps.prune(retentions.map(|retention| retention.oldest()));
+    let parts = join::parts(files.iter_mut().map(|file| &mut file.sorted));
+    let successions = spread(threads, parts, |_| 0, |part| part.enter(documents, &retentions));
+    let pruner = |index: Index| {
+        let mut all = Vec::from_iter(successions.iter().flat_map(|part| &part[index]).copied());
+        all.sort_unstable();
+        let mut pruner = Pruner::default();
+        all.into_iter().for_each(|(commit, ordinal)| pruner.note(commit, ordinal));
+        pruner
+    };
+
+    let commit = manifests.keyword.timeline.newest().commit;
+    let work = |File { sorted, .. }: &File| {
+        sorted.rows() as u64 * if sorted.index == Index::Keyword { KEYWORD_WEIGHT } else { 1 }
+    };
+    let (mut keyword, mut dense, mut token, mut shares) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for segment in spread(threads, files, work, |file| file.into_any_segment(commit)) {
+        match segment? {
+            AnySegment::Keyword(segment, share) => {
+                keyword.push(segment);
+                shares.push(share);
+            }
+            AnySegment::Dense(segment) => dense.push(segment),
+            AnySegment::Token(segment) => token.push(segment),
+        }
+    }
+    Ok(Reopened {
+        keyword: IndexStore::open(shared.clone(), manifests.keyword, keyword.into(), pruner(Index::Keyword))?,
+        dense: IndexStore::open(shared.clone(), manifests.dense, dense.into(), pruner(Index::Dense))?,
+        token: IndexStore::open(shared.clone(), manifests.token, token.into(), pruner(Index::Token))?,
+        tally: Tally::sum(commit, shares),
+    })
+}
+
+fn read_file(Shared { disk, guard, .. }: &Shared, index: Index, number: u64) -> Result<File, StoreError> {
+    let path = files::segment_path(index, number);
+    // This brings the file into the cache far faster than page faults would.
+    files::verify(&path, &*disk.open(&path).map_err(StoreError::reading(&path))?)?;
+    let sections = files::map_segment(guard, &path)?;
+    let sorted = SortedFile::new(index, &sections).map_err(StoreError::damaged(&path))?;
+    Ok(File { number, sections, sorted })
+}
+
+impl File {
+    /// A keyword segment comes with its share of the statistics at `commit`.
+    fn into_any_segment(self, commit: Commit) -> Result<AnySegment, StoreError> {
+        match self.sorted.index {
+            Index::Keyword => self.into_segment::<KeywordFormat>().map(|segment| {
+                let share = Tally::share(&segment.format.text, &segment.visible_set(commit));
+                AnySegment::Keyword(segment, share)
+            }),
+            Index::Dense => self.into_segment().map(AnySegment::Dense),
+            Index::Token => self.into_segment().map(AnySegment::Token),
+        }
+    }
+
+    fn into_segment<F: IndexFormat>(self) -> Result<Arc<Segment<F>>, StoreError> {
+        let segment = Segment::open(&self.sections, Some(self.number), self.sorted.into_lives().into_iter());
+        segment.map(Arc::new).map_err(StoreError::damaged(&files::segment_path(F::INDEX, self.number)))
+    }
+}
+
+/// Does `work` on every item, the heaviest first, on this thread and others. The results are in the items' order.
+fn spread<T: Send, R: Send>(
+    threads: usize,
+    items: impl IntoIterator<Item = T>,
+    weight: impl Fn(&T) -> u64,
+    work: impl Fn(T) -> R + Sync,
+) -> Vec<R> {
+    let mut items = Vec::from_iter(items.into_iter().enumerate());
+    items.sort_by_cached_key(|(_, item)| Reverse(weight(item)));
+    let threads = threads.min(items.len());
+    let (queue, results) = (Mutex::new(items.into_iter()), Mutex::new(Vec::new()));
+    let serve = || {
+        for (place, item) in std::iter::from_fn(|| queue.lock().next()) {
+            let result = tidemark_segment::checked(|| work(item));
+            results.lock().push((place, result));
+        }
+    };
+    thread::scope(|scope| {
+        (1..threads).for_each(|_| _ = scope.spawn(serve));
+        serve();
+    });
+    let mut results = results.into_inner();
+    results.sort_by_key(|&(place, _)| place);
+    results.into_iter().map(|(_, result)| result).collect()
+}
