@@ -83,6 +83,8 @@ impl Condition {
                 return Err(format!(
                     "{text:?} is not a date as filters take it; write 2010-01-31, 2010-01, 2010 or 2010-01-31T09:30:00Z"
                 ));
+            } else if spelling::is_quoted(text) {
+                return Err(format!("the bound {text} would be compared with its quotes; leave them out"));
             } else if spelling::is_other_number(text) {
                 return Err(format!("{text:?} is not a number as filters take it; write it as 1234.5"));
             }

@@ -12,6 +12,8 @@ use jiff::{
 /// The length of `2019-04-02`.
 pub const DAY_BYTES: usize = 10;
 
+const QUOTES: [char; 6] = ['"', '\'', '“', '”', '‘', '’'];
+
 const MONTHS: [&str; 12] = [
     "january",
     "february",
@@ -34,6 +36,10 @@ pub fn is_digits(text: &str) -> bool {
 /// Whether the text is digits, with at most a sign and a decimal point.
 pub fn is_numeral(text: &str) -> bool {
     text.strip_prefix(['-', '+']).unwrap_or(text).splitn(2, '.').all(is_digits)
+}
+
+pub fn is_quoted(text: &str) -> bool {
+    text.strip_prefix(QUOTES).is_some_and(|rest| rest.ends_with(QUOTES))
 }
 
 /// Whether the text begins like the pattern, in which `0` stands for any digit.
@@ -74,7 +80,16 @@ pub fn is_other_date(text: &str) -> bool {
     if text.len() > MOST_BYTES || days(text).is_some() {
         return false;
     }
-    let text = text.to_ascii_lowercase();
+    // As a word processor or another standard writes it: in quotes, with dashes, with a zone, or with no hyphens.
+    let plain = text.trim_matches(QUOTES).replace(['‐', '‑', '–', '—', '−'], "-");
+    let has_zone = plain.split_at_checked(DAY_BYTES).is_some_and(|(date, zone)| {
+        day(date).is_some() && (zone == "Z" || begins_like(zone, "+00:00") || begins_like(zone, "-00:00"))
+    });
+    let is_compact = begins_like(&plain, "00000000T0000") && instant(&plain).is_some();
+    if day(&plain).is_some() || has_zone || is_compact {
+        return true;
+    }
+    let text = plain.to_ascii_lowercase();
     // A time, and whatever follows it, says nothing about the date.
     let date =
         text.split_once(':').map_or(&*text, |(date, _)| date.rsplit_once([' ', 't']).unzip().0.unwrap_or(""));

@@ -78,6 +78,10 @@ fn condition(text: &str) -> Result<(String, Condition)> {
         !field.ends_with('!') && !value.starts_with(['<', '>']),
         "the comparisons are =, <, <=, > and >="
     );
+    ensure!(
+        !spelling::is_quoted(value),
+        "the quotes would be part of the value; leave them out, or use --filter if the field has them"
+    );
 
     let text = Scalar::Text(value.into());
     let end = || {
@@ -127,7 +131,8 @@ mod tests {
     #[test]
     fn a_bound_in_a_local_spelling_is_refused() {
         let bounds = "1/1/2010|01.02.10|2010/01/01|2010-1-1|2010-1|1/2010|Jan 2010|January 1st, 2010|1 Jan 2010|\
-                      2010-02-30|2010-13-01|2010-01-01T25:00|1/1/2010 10:15 AM|Fri, 1 Jan 2010 10:15:00 GMT|1,000|$500";
+                      2010-02-30|2010-13-01|2010-01-01T25:00|1/1/2010 10:15 AM|Fri, 1 Jan 2010 10:15:00 GMT|1,000|$500|\
+                      '2010-01-01'|“2010”|2010–01–01|2010-01-01Z|20100101T101500Z";
         for bound in bounds.split('|') {
             assert!(condition(&format!("filed>={bound}")).is_err(), "{bound}");
             assert!(
@@ -151,7 +156,7 @@ mod tests {
             serde_json::to_string(&args.filter()).unwrap(),
             r#"{"court":["ca1","scotus"],"docket":["1234"],"code":["007"],"filed":{"gte":"2010-01-01"},"pages":{"lt":20}}"#
         );
-        for bad in ["court", "court=", "=ca1", "court!=ca1", "pages=>3", "pages<>3"] {
+        for bad in ["court", "court=", "=ca1", "court!=ca1", "pages=>3", "pages<>3", "docket=\"26-77\""] {
             assert!(condition(bad).is_err(), "{bad}");
         }
     }
