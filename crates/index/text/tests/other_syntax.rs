@@ -39,6 +39,8 @@ fn what_has_no_meaning_here_is_refused() {
         "a ADJ3 b",
         "a AROUND(5) b",
         "fraud/5 wire",
+        "fraud WITHIN 5 wire",
+        "fraud SAME wire",
         "\"a b\" ~5",
     ];
     let fields = [
@@ -47,6 +49,7 @@ fn what_has_no_meaning_here_is_refused() {
         "filed>=2010",
         "TI(roe)",
         "atleast5(lien)",
+        "atleast5 (lien)",
         "judge(posner)",
         "[2010 TO 2020]",
         "2010..2020",
@@ -57,11 +60,18 @@ fn what_has_no_meaning_here_is_refused() {
         (Problem::Plus, &["+lien bail", "lien +(a b)"]),
         (
             Problem::UnclearExclusion,
-            &["lien -1983", "lien –bail", "lien AND - bail", "1983 % prison", "lien ! bail"],
+            &[
+                "lien -1983",
+                "lien –bail",
+                "lien AND - bail",
+                "1983 % prison",
+                "lien ! bail",
+                "lien EXCEPT bail",
+            ],
         ),
         (Problem::UnknownOperator, &["a XOR b", "lien|bail", "lien&&bail", "lien& bail", "lien%bail"]),
         (Problem::FuzzyOrBoost, &["lien~", "lien~2 bail", "~lien", "lien^2", "\"a b\"^2"]),
-        (Problem::MisplacedWildcard, &["wom?n", "wom!n", "\"motion * dismiss\""]),
+        (Problem::MisplacedWildcard, &["wom?n", "wom!n", "licen$", "\"motion * dismiss\""]),
         (Problem::OnlyExcludes, &["-patent"]),
     ] {
         for query in queries {
@@ -82,6 +92,8 @@ fn prose_is_words_and_requires_nothing() {
         "subsections (a)-(c) cost ~5 dollars * * * at *692",
         "NEAR v. MINNESOTA, DISMISSED WITH PREJUDICE",
         "Roe v. Wade, 410 U.S. 113",
+        "ANSWER WITHIN 30 DAYS EXCEPT ON THE SAME TERMS, for US$ 5",
+        "2020 me 5 times",
         "12 March 2010",
         "5 Jan. 2010",
         "3 strikes 1994",
@@ -129,6 +141,13 @@ fn a_citation_or_docket_number_alone_is_required_of_every_hit() {
         "3:25-cv-00025 abc",
         "Title 42 U.S.C. 1983",
         "#3:25-cv-00025",
+        "Title 42 U.S.C. Section 1983",
+        "85 Fed. Reg. 12,345",
+        "2020 IL 124112",
+        "2020 WI App 5",
+        "C.A. No. 2025-0025-KSJM",
+        "Index No. 650025/2025",
+        "IPR2025-00025",
     ] {
         let parsed = parse(query);
         assert!(parsed.binds() && parsed.matches(query), "{query}");

@@ -10,6 +10,11 @@ const REPORTERS: &[&str] = &[
     "alaska", "appx", "br", "cfr", "cranch", "ct", "dall", "fr", "frd", "fsupp", "idaho", "iowa", "lexis",
     "ne", "nlrb", "nw", "ohio", "sct", "se", "stat", "supp", "sw", "us", "usc", "usca", "uscs", "utah", "wl",
 ];
+/// The courts in states' citations by year and number, such as `2020 IL 124112`. They count only in capitals.
+const NEUTRAL_COURTS: &[&str] =
+    &["CO", "COA", "IL", "ME", "MT", "ND", "NMCA", "NMSC", "OK", "PA", "SD", "UT", "VT", "WI", "WY"];
+/// The last words of the names of publications whose page numbers have a comma, as in `85 Fed. Reg. 12,345`.
+pub(super) const LONG_PAGED: &[&str] = &["fr", "rec", "reg"];
 /// Parts of such names that are ordinary words or letters too, and so prove nothing.
 const REPORTER_PARTS: &[&str] = &[
     "a", "app", "c", "e", "ed", "f", "fed", "how", "l", "led", "n", "p", "pet", "r", "reg", "s", "so", "u",
@@ -25,8 +30,8 @@ const CASE_TYPES: &[&str] =
     &["ap", "bk", "civ", "cr", "crim", "cv", "mc", "md", "mdl", "mj", "ml", "po", "sw", "vv"];
 /// Words that introduce a citation or a docket number.
 const LEADS: &[&str] = &[
-    "action", "case", "civ", "civil", "crim", "criminal", "dkt", "docket", "no", "nos", "number", "rule",
-    "sec", "section", "see", "title",
+    "action", "appeal", "ca", "case", "cause", "index", "civ", "civil", "crim", "criminal", "dkt", "docket",
+    "no", "nos", "number", "rule", "sec", "section", "see", "title",
 ];
 pub(super) const SECTION_WORDS: &[&str] = &["sec", "secs", "section", "sections"];
 /// The longest names, such as `U.S. Code Cong. & Admin. News`, have about this many words.
@@ -136,6 +141,12 @@ fn is_telling(word: &Written<'_>, next: &Written<'_>) -> bool {
             && (is_dotted || word.text.len() > 1))
 }
 
+/// Whether the words begin with a number such as `12,345`.
+pub(super) fn has_thousands(words: &[Written<'_>]) -> bool {
+    matches!(words, [high, low, ..]
+        if high.is_number() && high.text.len() <= 3 && low.is_number() && low.text.len() == 3 && low.gap == ",")
+}
+
 /// A volume, a name and a page or section: `410 U.S. 113`, `42 U.S.C. § 1983`, `2019 WL 123456`.
 fn reported(words: &[Written<'_>]) -> Option<Citation> {
     words.first().filter(|volume| volume.is_number() && volume.text.len() <= 4)?;
@@ -149,9 +160,14 @@ fn reported(words: &[Written<'_>]) -> Option<Citation> {
     };
     let name = 1..1 + words[1..].iter().take(MAX_NAME_WORDS).take_while(in_name).count();
     let page = name.end + usize::from(words.get(name.end)?.is_one_of(SECTION_WORDS));
-    let length = number_end(words, page).filter(|_| continues(&words[page]))?;
+    let mut length = number_end(words, page).filter(|_| continues(&words[page]))?;
+    if words[page - 1].is_one_of(LONG_PAGED) && has_thousands(&words[page..]) {
+        length = page + 2;
+    }
+    let is_neutral = words[0].text.len() == 4 && NEUTRAL_COURTS.contains(&words[1].raw);
     let is_name = !words[1].starts_with_digit()
-        && (name.clone().any(|at| has_series(&words[at]) || is_telling(&words[at], &words[at + 1]))
+        && (is_neutral
+            || name.clone().any(|at| has_series(&words[at]) || is_telling(&words[at], &words[at + 1]))
             || (name.len() > 1 && words[name.clone()].iter().all(|word| word.is_one_of(REPORTER_PARTS))));
     is_name.then_some(Citation { kind: Kind::Authority, length, variable: name })
 }
@@ -185,7 +201,7 @@ fn section(words: &[Written<'_>]) -> Option<Citation> {
     is_section.then_some(Citation { kind: Kind::Authority, length, variable: 0..0 })
 }
 
-/// `3:25-cv-00025`, `25cv25`, `CV-08-1234`, `08-1234`, `22A123` or `No. 5`, without a judge's initials.
+/// `3:25-cv-00025`, `25cv25`, `CV-08-1234`, `08-1234`, `22A123`, `650025/2025` or `No. 5`, without a judge's initials.
 fn docket(words: &[Written<'_>]) -> Option<Citation> {
     let found = |length, variable| Some(Citation { kind: Kind::Docket, length, variable });
     let is_dashed = |word: &Written<'_>| matches!(word.gap, "-" | "‐" | "‑" | "–" | "—" | "−");
@@ -205,6 +221,16 @@ fn docket(words: &[Written<'_>]) -> Option<Citation> {
         {
             return found(start + 3, start..start + 3);
         }
+        [number, year, rest @ ..]
+            if !has_office
+                && number.is_number()
+                && number.text.len() > 4
+                && year.is_number()
+                && year.gap == "/"
+                && rest.first().is_none_or(|next| !next.is_attached()) =>
+        {
+            return found(2, 0..0);
+        }
         [lead, number, rest @ ..]
             if !has_office
                 && lead.is_one_of(&["no"])
@@ -220,8 +246,14 @@ fn docket(words: &[Written<'_>]) -> Option<Citation> {
     let parts = 1 + words.get(start + 1..)?.iter().take_while(|word| is_dashed(word)).count();
     let parts = &words[start..start + parts];
     let parts = &parts[..=parts.iter().rposition(Written::starts_with_digit)?];
+    // A few letters may be written against the year, as in `IPR2025-00025`.
+    let is_numbered = |word: &Written<'_>| {
+        let year = word.text.trim_start_matches(|next: char| next.is_ascii_alphabetic());
+        let has_year = year.len() == 4 && year.bytes().all(|byte| byte.is_ascii_digit());
+        word.starts_with_digit() || (!word.root && has_year && word.text.len() <= 8)
+    };
     let is_part = |word: &Written<'_>| {
-        word.starts_with_digit() || (!word.root && word.text.len() <= 4 && word.text.is_ascii())
+        is_numbered(word) || (!word.root && word.text.len() <= 4 && word.text.is_ascii())
     };
     let is_application = |word: &Written<'_>| {
         let (term, number) = word.text.split_once(['a', 'm', 'o']).unwrap_or_default();
@@ -231,7 +263,7 @@ fn docket(words: &[Written<'_>]) -> Option<Citation> {
     };
     let is_docket = match parts {
         [one] => is_application(one),
-        _ => parts.iter().all(is_part) && parts.iter().filter(|word| word.starts_with_digit()).count() > 1,
+        _ => parts.iter().all(is_part) && parts.iter().filter(|word| is_numbered(word)).count() > 1,
     };
     // What else is attached makes it something else, such as the section `2000e-2(a)`.
     let length = start + parts.len();

@@ -188,7 +188,16 @@ fn foreign(context: Context<'_>) -> Option<Problem> {
                 && context.next() != "v"
         }
     };
-    if is_connector {
+    // Their operators that are also ordinary words count as such only in capitals, after a word that is not.
+    let stands_out = context.previous().contains(char::is_lowercase) && !after.trim().is_empty();
+    let has_distance = chunk == "WITHIN" && context.next().starts_with(|first: char| first.is_ascii_digit());
+    if stands_out && matches!(chunk, "EXCEPT" | "EXCLUDE") {
+        return Some(Problem::UnclearExclusion);
+    }
+    if name.len() > 2 && name.contains(char::is_lowercase) && matches!(rest, "$" | "#") {
+        return Some(Problem::MisplacedWildcard);
+    }
+    if is_connector || (stands_out && (chunk == "SAME" || has_distance)) {
         return Some(Problem::UnknownConnector);
     }
     if matches!(chunk, "XOR" | "&!" | "&&!" | "ANDNOT" | "BUTNOT" | "AND_NOT" | "BUT_NOT")
@@ -216,7 +225,8 @@ fn foreign(context: Context<'_>) -> Option<Problem> {
                 first.is_ascii_digit() || "[{*".contains(first) && !value.contains(']')
             }));
     // The parentheses of `judge(s)` make a plural.
-    let is_function = after.starts_with('(')
+    let is_function = (after.starts_with('(')
+        || (is_any_of(name, &["allcaps", "atleast", "nocaps"]) && after.starts_with(" (")))
         && !after.starts_with("(s)")
         && is_digits(rest)
         && (is_any_of(name, FUNCTIONS)

@@ -46,6 +46,10 @@ const REPORTERS: &[&[&str]] = &[
     &["se", "s e"],
     &["sw", "s w"],
 ];
+/// The first volumes of the United States Reports are also cited by their reporters' own names and volumes, as in
+/// `5 U.S. (1 Cranch) 137`. Each name is given with its last volume in the Reports.
+const EARLY_REPORTERS: &[(&str, u32)] =
+    &[("dall", 4), ("cranch", 13), ("wheat", 25), ("pet", 41), ("how", 65), ("black", 67), ("wall", 90)];
 /// Words after which texts write `§`, `Sec.` or nothing before a section's number.
 const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
 /// Courts pad a docket's number with zeros to at most this many digits.
@@ -105,7 +109,14 @@ fn joined(words: &[Written<'_>]) -> String {
     Vec::from_iter(words.iter().map(|word| word.text.as_str())).join(" ")
 }
 
-fn reporter_spellings(name: &[Written<'_>]) -> Vec<String> {
+fn early_spelling(volume: &str) -> Option<String> {
+    let volume: u32 = volume.parse().ok()?;
+    let at = EARLY_REPORTERS.iter().position(|&(_, last)| volume <= last)?;
+    let before = at.checked_sub(1).map_or(0, |earlier| EARLY_REPORTERS[earlier].1);
+    Some(format!("us {} {}", volume - before, EARLY_REPORTERS[at].0))
+}
+
+fn reporter_spellings(volume: &Written<'_>, name: &[Written<'_>]) -> Vec<String> {
     let name = joined(name);
     let (base, series) =
         citation::split_series(&name).map_or((&name[..], ""), |(base, series)| (base.trim_end(), series));
@@ -113,7 +124,8 @@ fn reporter_spellings(name: &[Written<'_>]) -> Vec<String> {
     let bases = REPORTERS.iter().copied().find(|spellings| spellings.contains(&base)).unwrap_or(&alone);
     let short = series.replace("nd", "d").replace("rd", "d");
     let forms = |base| [format!("{base} {short}"), format!("{base}{short}"), format!("{base} {series}")];
-    bases.iter().flat_map(forms).collect()
+    let early = early_spelling(&volume.text).filter(|_| name == "us");
+    bases.iter().flat_map(forms).chain(early).collect()
 }
 
 fn docket_spellings(parts: &[Written<'_>]) -> Vec<String> {
@@ -123,6 +135,19 @@ fn docket_spellings(parts: &[Written<'_>]) -> Vec<String> {
     let padded =
         (number.len().max(1)..=DOCKET_DIGITS.max(number.len())).map(|width| format!("{number:0>width$}"));
     padded.flat_map(|number| [format!("{year} {kind} {number}"), format!("{year}{kind}{number}")]).collect()
+}
+
+/// A long page number, with and without its comma.
+fn page_spellings(words: &[Written<'_>]) -> Variants {
+    let page = &words[0].text;
+    if citation::has_thousands(words) {
+        Variants::of(2, &[&format!("{page}{}", words[1].text)])
+    } else if (4..=6).contains(&page.len()) {
+        let (high, low) = page.split_at(page.len() - 3);
+        Variants::of(1, &[&format!("{high} {low}")])
+    } else {
+        Variants::of(1, &[])
+    }
 }
 
 /// The variants of a word of a name at the start of `words`. Full forms are ordinary words too, so they and the
@@ -155,6 +180,8 @@ fn variants(words: &[Written<'_>], at: usize, is_name: bool) -> Variants {
         && next.is_some_and(|next| next.is_number() && next.gap.starts_with('.'))
     {
         Variants::of(1, &["no", "nos"])
+    } else if at > 0 && words[at - 1].is_one_of(citation::LONG_PAGED) && word.is_number() {
+        page_spellings(&words[at..])
     } else if word.is_one_of(&["o", "d"])
         && next.is_some_and(|next| matches!(next.gap, "'" | "’") && !next.root)
     {
@@ -275,8 +302,11 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
             builder.push(&[], &Variants::of(0, spoken));
         }
         let variants = if let Some((place, kind)) = cited.take_if(|(place, _)| place.start == at) {
-            let spell = if kind == Kind::Docket { docket_spellings } else { reporter_spellings };
-            Variants { length: place.len(), spellings: spell(&words[place]), sign: None }
+            let spellings = match kind {
+                Kind::Docket => docket_spellings(&words[place.clone()]),
+                Kind::Authority => reporter_spellings(&words[at - 1], &words[place.clone()]),
+            };
+            Variants { length: place.len(), spellings, sign: None }
         } else if let Some(length) = builder.push_two_readings(query, &words[at..]) {
             at += length;
             continue;
