@@ -8,6 +8,8 @@ mod clock;
 pub mod disk;
 mod lanes;
 pub mod network;
+mod pools;
+mod scheduler;
 mod slow;
 mod speed;
 mod testbed;
@@ -18,14 +20,18 @@ use std::{io, path::Path, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use tidemark_core::Timestamp;
-use tokio::task::JoinHandle;
+use tokio::{task::JoinHandle, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 pub use clock::{Clock, SystemClock, VirtualClock};
 pub use disk::{Disk, File, MemoryDisk, RealDisk, Space, state_file};
-use lanes::Lanes;
 pub use lanes::{Lane, LaneLoad, lower_priority};
 pub use network::{Listener, MemoryNetwork, Network, Stream, TcpNetwork};
+use pools::Lanes;
+pub use scheduler::{
+    batch::{Batch, Unserved},
+    queue::Kind,
+};
 pub use slow::warn_if_slow;
 pub use speed::Speed;
 pub use testbed::Testbed;
@@ -134,6 +140,41 @@ impl Env {
             Some(lanes) => lanes.run(lane, job).await,
             None => Box::pin(self.pausable(self.run_inline(lane, job))).await,
         }
+    }
+
+    /// Runs a search's job on [`Lane::Search`], in turns with the others, unless it can't start in time.
+    ///
+    /// The job is given a `stop` function, to call about every millisecond. A long job is parked inside that
+    /// call, so it should then hold no lock that others need. Once `stop` returns true, because the deadline has
+    /// passed or this future was dropped, the job should return, and its result is discarded.
+    pub async fn schedule<T: Send + 'static>(
+        &self,
+        kind: Kind,
+        deadline: Instant,
+        job: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
+    ) -> Result<T, Unserved> {
+        self.schedule_all(kind, [(deadline, job)]).next(1).await.pop().expect("every job has a result").1
+    }
+
+    /// Like [`Env::schedule`] for each job and its deadline, with fewer threads to wake.
+    pub fn schedule_all<T, F>(&self, kind: Kind, jobs: impl IntoIterator<Item = (Instant, F)>) -> Batch<T>
+    where
+        T: Send + 'static,
+        F: FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
+    {
+        let jobs = Vec::from_iter(jobs);
+        let batch = Batch::new(jobs.len());
+        match &self.0.lanes {
+            Some(lanes) => batch.submit(&lanes.scheduler, kind, jobs),
+            None => {
+                for (place, (deadline, job)) in jobs.into_iter().enumerate() {
+                    let (env, results) = (self.clone(), batch.results());
+                    let job = move || results.run(place, deadline.into_std(), job, None);
+                    self.spawn(async move { env.run(Lane::Search, job).await });
+                }
+            }
+        }
+        batch
     }
 
     /// The job takes effect at one random moment of its time, so its caller can be dropped before or after.

@@ -48,9 +48,7 @@ pub async fn run(
     let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
     let replica = RwLock::new(Err("the shard is starting".into()));
     let meter = Meter::new(env.clone());
-    let scheduler = serve::Scheduler::new(env.clone());
-    let shard =
-        Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, scheduler, replica });
+    let shard = Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, replica });
     serve::add_routes(&router, &shard);
     Ok(recovery::run(&shard).await?)
 }

@@ -14,7 +14,7 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
-use crate::{replica::Replica, serve::Scheduler, usage::Meter};
+use crate::{replica::Replica, usage::Meter};
 
 #[derive(Clone, Debug, Default)]
 pub struct ShardConfig {
@@ -32,7 +32,6 @@ pub(crate) struct Shard {
     pub log: LogClient,
     pub config: ShardConfig,
     pub meter: Meter,
-    pub scheduler: Scheduler,
     /// The open store, or why there is none.
     pub replica: RwLock<Result<Arc<Replica>, String>>,
 }

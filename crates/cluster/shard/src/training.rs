@@ -4,7 +4,7 @@
 //! decides goes through the log as a directive. Shards ignore directives that don't fit their state, so it
 //! does no harm if two replicas both think that the job is theirs.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tidemark_core::Index;
 use tidemark_env::Lane;
@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     replica::{Ended, Replica},
-    serve::StopOnDrop,
     shard::Shard,
     usage::Work,
 };
@@ -47,9 +46,10 @@ async fn direct(
             sleep(PAUSE).await;
             continue;
         }
-        let guard = StopOnDrop::default();
-        let (store, stop, now) = (replica.store.clone(), guard.flag(), started.elapsed());
-        let step = move || (policy(&store, now, &|| stop.is_set()), policy);
+        // The step stops if this future is dropped.
+        let waiting = Arc::new(());
+        let (store, waiter, now) = (replica.store.clone(), Arc::downgrade(&waiting), started.elapsed());
+        let step = move || (policy(&store, now, &|| waiter.strong_count() == 0), policy);
         let directive;
         (directive, policy) = shard.meter.run(Lane::Background, Work::Train, step).await;
         if let Err(error) = replica.store.ensure_sound() {

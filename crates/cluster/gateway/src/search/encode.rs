@@ -49,7 +49,7 @@ pub async fn complete(
     let encoder = loaded(encoder)?;
     let deadline = Instant::now() + check_timeout(&request)?;
     let busy = || overloaded("there is more text to encode than this gateway can do in time");
-    if env.load(Lane::Search).oldest_wait > LONGEST_QUEUE {
+    if env.load(Lane::Search).wait > LONGEST_QUEUE {
         return Err(busy());
     }
     let encode = env.run(Lane::Search, move || {

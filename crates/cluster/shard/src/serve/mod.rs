@@ -2,11 +2,9 @@
 
 mod peers;
 mod reads;
-mod scheduling;
 
 use std::{sync::Arc, time::Duration};
 
-pub(crate) use scheduling::{Scheduler, StopOnDrop};
 use tidemark_rpc::Router;
 use tidemark_wire::{
     Refusal,

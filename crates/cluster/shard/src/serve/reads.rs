@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidemark_core::{Commit, Commits, Index, View};
+use tidemark_env::{Kind, Unserved};
 use tidemark_rpc::Router;
 use tidemark_store::Store;
 use tidemark_wire::{
@@ -14,7 +15,6 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use super::scheduling::Weight;
 use crate::{
     shard::Shard,
     usage::{Meter, Work},
@@ -22,10 +22,6 @@ use crate::{
 
 /// Gives up waiting this early, so that the caller learns why instead of timing out.
 const REPLY_MARGIN: Duration = Duration::from_millis(10);
-/// Fetching this many hits takes about as long as waking another thread.
-const TRIVIAL_HITS: usize = 16;
-/// About four seconds under load. Further back, even a look-up walks through too many changes.
-const RECENT_COMMITS: u64 = 200;
 
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, answer::<Prepare>);
@@ -42,12 +38,10 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
 }
 
 trait StoreCall: Call {
+    const KIND: Kind = Kind::Search;
+
     /// The commits that must be applied, and those whose deletes must be known.
     fn needs(&self) -> View;
-
-    fn weight(&self, _applied: Commits) -> Weight {
-        Weight::Heavy
-    }
 
     fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError>;
 }
@@ -70,25 +64,19 @@ async fn answer<C: StoreCall>(
         }
     }
     let (store, meter) = (replica.store.clone(), shard.meter.clone());
-    let reply = shard
-        .scheduler
-        .run(call.weight(replica.state().applied), move |stop| Ok(call.run(&store, &meter, stop)?))
-        .await?;
+    let job = move |stop: &dyn Fn() -> bool| call.run(&store, &meter, stop);
+    let reply = shard.env.schedule(C::KIND, deadline, job).await.map_err(|unserved| match unserved {
+        Unserved::Overloaded => Refusal::Overloaded,
+        Unserved::DeadlinePassed => Refusal::DeadlinePassed,
+    })??;
     Ok(Answer { applied: replica.state().applied, reply })
 }
 
 impl StoreCall for Prepare {
+    const KIND: Kind = Kind::Lookup;
+
     fn needs(&self) -> View {
         View { at: self.at, seals: self.at }
-    }
-
-    /// Recent statistics are a look-up. Queueing that behind gathers would double a search's waiting.
-    fn weight(&self, applied: Commits) -> Weight {
-        match &self.query {
-            Some(query) if query.is_heavy() => Weight::Heavy,
-            _ if applied.keyword.0 <= self.at.keyword.0 + RECENT_COMMITS => Weight::Trivial,
-            _ => Weight::Ordinary,
-        }
     }
 
     fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
@@ -101,12 +89,6 @@ impl StoreCall for Gather {
         self.view
     }
 
-    fn weight(&self, _: Commits) -> Weight {
-        let heavy = self.dense.as_ref().is_some_and(|stage| stage.exact)
-            || self.keyword.as_ref().is_some_and(|stage| stage.query.is_heavy());
-        if heavy { Weight::Heavy } else { Weight::Ordinary }
-    }
-
     fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         let mut lap = meter.laps();
         store.gather(self, stop, &mut |stage| lap(Work::Stage(stage)))
@@ -114,16 +96,10 @@ impl StoreCall for Gather {
 }
 
 impl StoreCall for Fetch {
+    const KIND: Kind = Kind::Lookup;
+
     fn needs(&self) -> View {
         self.view
-    }
-
-    fn weight(&self, _: Commits) -> Weight {
-        if self.snippets.is_none() && self.keys.len() <= TRIVIAL_HITS {
-            Weight::Trivial
-        } else {
-            Weight::Heavy
-        }
     }
 
     fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
@@ -132,12 +108,10 @@ impl StoreCall for Fetch {
 }
 
 impl StoreCall for GetDocument {
+    const KIND: Kind = Kind::Lookup;
+
     fn needs(&self) -> View {
         self.view
-    }
-
-    fn weight(&self, _: Commits) -> Weight {
-        Weight::Ordinary
     }
 
     fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
@@ -146,12 +120,10 @@ impl StoreCall for GetDocument {
 }
 
 impl StoreCall for GetStandings {
+    const KIND: Kind = Kind::Lookup;
+
     fn needs(&self) -> View {
         self.view
-    }
-
-    fn weight(&self, _: Commits) -> Weight {
-        Weight::Ordinary
     }
 
     fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
@@ -163,10 +135,6 @@ impl StoreCall for Read {
     fn needs(&self) -> View {
         let View { at, .. } = only(self.index, self.at);
         View { at, seals: self.seals.unwrap_or(at) }
-    }
-
-    fn weight(&self, _: Commits) -> Weight {
-        if self.seals.is_some() && self.keys.len() > TRIVIAL_HITS { Weight::Heavy } else { Weight::Ordinary }
     }
 
     fn run(&self, store: &Store, meter: &Meter, _: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {

@@ -1,0 +1,184 @@
+//! Hands the cores from thread to thread, as the queue decides.
+//!
+//! Every job that has started has a thread, but only those with a turn are awake. A thread that ends a job takes
+//! the next new one itself, so a busy node wakes nobody.
+
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+        mpsc::{self, Receiver, Sender},
+    },
+    thread::{self, ThreadId},
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Mutex, MutexGuard};
+
+use super::queue::{Kind, Next, Queue, TURN, Turn};
+use crate::lanes::{Lane, LaneLoad, lower_priority};
+
+/// Each parked job holds a thread and its working memory. A further one is refused when its first turn ends.
+const MAX_PARKED: usize = 256;
+/// How often a parked job looks whether it is still wanted, and whether the others have stalled.
+const PARKED_POLL: Duration = Duration::from_millis(50);
+/// A thread that has had no job for this long ends, and frees the buffers that searches left with it.
+const IDLE_LIMIT: Duration = Duration::from_secs(10);
+/// A search that waits this long for its turn shows that the cores are short. It is several searches' work, so
+/// a chance clump of arrivals does not count.
+const CROWDED_WAIT: Duration = Duration::from_millis(5);
+
+/// It must not panic.
+pub(crate) type Job = Box<dyn FnOnce(&Core<'_>) + Send>;
+
+/// A turn for a sleeping thread, with a job unless it has one parked.
+type Grant = (Turn, Option<Job>);
+
+pub(crate) struct Scheduler {
+    cores: usize,
+    state: Mutex<State>,
+    crowded_starts: AtomicU64,
+}
+
+struct State {
+    queue: Queue<Job, Sender<Grant>>,
+    /// The last to fall idle is woken first, as its caches are the warmest.
+    idle: Vec<(ThreadId, Sender<Grant>)>,
+}
+
+/// Adds jobs to the queue under one lock.
+pub(crate) struct Entry<'a> {
+    queue: &'a mut Queue<Job, Sender<Grant>>,
+    kind: Kind,
+    pub now: Instant,
+}
+
+impl Entry<'_> {
+    /// How long the next job would wait.
+    pub fn wait(&self) -> Duration {
+        self.queue.wait(self.kind, self.now)
+    }
+
+    pub fn push(&mut self, job: Job) {
+        self.queue.push(self.kind, job, self.now);
+    }
+}
+
+impl Scheduler {
+    pub fn new(cores: usize) -> Arc<Self> {
+        let state = Mutex::new(State { queue: Queue::new(cores), idle: Vec::new() });
+        Arc::new(Self { cores, state, crowded_starts: AtomicU64::new(0) })
+    }
+
+    pub fn submit(self: &Arc<Self>, kind: Kind, add: impl FnOnce(&mut Entry<'_>)) {
+        let mut state = self.state.lock();
+        add(&mut Entry { queue: &mut state.queue, kind, now: Instant::now() });
+        self.dispatch(state);
+    }
+
+    pub fn load(&self) -> LaneLoad {
+        let queue = &self.state.lock().queue;
+        let wait = queue.wait(Kind::Search, Instant::now());
+        LaneLoad { threads: self.cores, queued: queue.waiting(), wait, busy: queue.busy }
+    }
+
+    /// Rises with each job that waited longer than [`CROWDED_WAIT`].
+    pub fn crowded_starts(&self) -> u64 {
+        self.crowded_starts.load(Relaxed)
+    }
+
+    /// Gives out free cores: one if any job waits, and more while they are worth waking a thread for.
+    fn dispatch(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
+        let now = Instant::now();
+        let mut grants = Vec::new();
+        while (grants.is_empty() || state.queue.wants_a_thread())
+            && let Some((turn, next)) = state.queue.next(now)
+        {
+            grants.push(match next {
+                Next::Resume(inbox) => (Some(inbox), (turn, None)),
+                Next::Start(job, waited) => {
+                    self.crowded_starts.fetch_add((waited > CROWDED_WAIT).into(), Relaxed);
+                    (state.idle.pop().map(|(_, inbox)| inbox), (turn, Some(job)))
+                }
+            });
+        }
+        drop(state);
+        for (inbox, grant) in grants {
+            let inbox = inbox.unwrap_or_else(|| self.start_thread());
+            assert!(inbox.send(grant).is_ok(), "a thread ends only after taking itself off the list");
+        }
+    }
+
+    fn start_thread(self: &Arc<Self>) -> Sender<Grant> {
+        let (inbox, grants) = mpsc::channel();
+        let worker = Worker { scheduler: self.clone(), inbox: inbox.clone(), grants };
+        let builder = thread::Builder::new().name(Lane::Search.to_string());
+        builder.spawn(move || worker.serve()).expect("the system can start a thread");
+        inbox
+    }
+}
+
+struct Worker {
+    scheduler: Arc<Scheduler>,
+    inbox: Sender<Grant>,
+    grants: Receiver<Grant>,
+}
+
+impl Worker {
+    fn serve(self) {
+        lower_priority(Lane::Search.nice());
+        loop {
+            if let Ok((turn, job)) = self.grants.recv_timeout(IDLE_LIMIT) {
+                let core = Core { worker: &self, turn: Cell::new(turn) };
+                job.expect("an idle thread is given a job")(&core);
+                let mut state = self.scheduler.state.lock();
+                state.queue.end(core.turn.get(), None, Instant::now());
+                state.idle.push((thread::current().id(), self.inbox.clone()));
+                self.scheduler.dispatch(state);
+                continue;
+            }
+            let idle = &mut self.scheduler.state.lock().idle;
+            if let Some(place) = idle.iter().position(|(id, _)| *id == thread::current().id()) {
+                idle.remove(place);
+                return;
+            }
+        }
+    }
+}
+
+/// A running job's hold on its core.
+pub(crate) struct Core<'a> {
+    worker: &'a Worker,
+    turn: Cell<Turn>,
+}
+
+impl Core<'_> {
+    pub fn is_turn_over(&self, now: Instant) -> bool {
+        now - self.turn.get().began >= TURN
+    }
+
+    /// Parks the job until its next turn, or until it `is_unwanted`. False, if no more jobs can be parked.
+    pub fn park(&self, is_first_turn: bool, is_unwanted: impl Fn(Instant) -> bool) -> bool {
+        let Worker { scheduler, inbox, grants } = self.worker;
+        let mut state = scheduler.state.lock();
+        if is_first_turn && state.queue.parked() >= MAX_PARKED {
+            return false;
+        }
+        state.queue.end(self.turn.get(), Some(inbox.clone()), Instant::now());
+        scheduler.dispatch(state);
+        let turn = loop {
+            if let Ok((turn, _)) = grants.recv_timeout(PARKED_POLL) {
+                break turn;
+            }
+            let (queue, now) = (&mut scheduler.state.lock().queue, Instant::now());
+            if (is_unwanted(now) || queue.is_stalled(now))
+                && let Some(turn) = queue.force(self.turn.get(), now)
+            {
+                break turn;
+            }
+        };
+        self.turn.set(turn);
+        true
+    }
+}

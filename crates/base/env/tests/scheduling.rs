@@ -1,0 +1,145 @@
+//! Searches taking turns on real threads, and in a simulation.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+        mpsc,
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tidemark_env::{Env, Kind, Lane, MemoryDisk, Testbed, Unserved};
+use tokio::time::{Instant, sleep};
+
+type Stop<'a> = &'a dyn Fn() -> bool;
+
+fn with_cores(cores: usize) -> Env {
+    Env::real_with(Arc::new(MemoryDisk::default()), cores)
+}
+
+fn far_off() -> Instant {
+    Instant::now() + Duration::from_secs(600)
+}
+
+fn endless(stop: Stop<'_>) {
+    while !stop() {}
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// Asks again after a refusal, which a test machine that stalls can cause.
+async fn served(env: &Env, job: impl FnOnce(Stop<'_>) -> u32 + Clone + Send + 'static) -> u32 {
+    loop {
+        match env.schedule(Kind::Search, far_off(), job.clone()).await {
+            Err(Unserved::Overloaded) => sleep(Duration::from_millis(1)).await,
+            outcome => return outcome.unwrap(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn short_jobs_pass_endless_ones_which_start_once_and_end_with_their_caller() {
+    for cores in [1, 2] {
+        let (env, starts) = (with_cores(cores), Arc::new(AtomicUsize::new(0)));
+        let long = env.schedule_all(
+            Kind::Search,
+            (0..16).map(|_| {
+                let starts = starts.clone();
+                (far_off(), move |stop: Stop<'_>| {
+                    starts.fetch_add(1, SeqCst);
+                    endless(stop);
+                })
+            }),
+        );
+        for number in 0..20 {
+            assert_eq!(served(&env, move |_| number).await, number);
+        }
+        until(|| starts.load(SeqCst) == 16).await;
+        drop(long);
+        until(|| Arc::strong_count(&starts) == 1).await;
+        assert_eq!((starts.load(SeqCst), env.load(Lane::Search).queued), (16, 0));
+    }
+}
+
+#[tokio::test]
+async fn a_job_stops_at_its_deadline_and_a_late_one_never_starts() {
+    let env = with_cores(1);
+    let soon = Instant::now() + Duration::from_millis(30);
+    assert_eq!(env.schedule(Kind::Search, soon, endless).await, Err(Unserved::DeadlinePassed));
+    assert_eq!(
+        env.schedule(Kind::Lookup, soon, |_| panic!("it ran")).await,
+        Err::<(), _>(Unserved::DeadlinePassed)
+    );
+}
+
+#[tokio::test]
+async fn a_batch_gives_its_quick_results_without_waiting_for_a_slow_job() {
+    let env = with_cores(1);
+    let job = |number| {
+        move |stop: Stop<'_>| {
+            while number == 0 && !stop() {}
+            number
+        }
+    };
+    let mut batch = env.schedule_all(Kind::Search, (0..3).map(|number| (far_off(), job(number))));
+    let mut results = batch.next(3).await;
+    results.sort_by_key(|(place, _)| *place);
+    assert_eq!(results, [(1, Ok(1)), (2, Ok(2))]);
+}
+
+#[tokio::test]
+async fn what_cannot_start_in_time_is_refused_while_the_rest_still_waits() {
+    let env = with_cores(1);
+    let (release, released) = mpsc::channel();
+    let released = Arc::new(Mutex::new(released));
+    let job = |_| {
+        let released = released.clone();
+        (far_off(), move |_: Stop<'_>| released.lock().recv().is_err())
+    };
+    let mut batch = env.schedule_all(Kind::Search, (0..1000).map(job));
+    let refused = batch.next(1).await;
+    assert!(refused.iter().all(|(_, result)| *result == Err(Unserved::Overloaded)));
+    assert!((500..1000).contains(&refused.len()) && env.load(Lane::Search).wait > Duration::from_millis(100));
+    drop::<mpsc::Sender<()>>(release);
+    let answered = batch.next(1000).await;
+    assert!(answered.iter().all(|(_, result)| *result == Ok(true)));
+    assert_eq!((refused.len() + answered.len(), batch.next(1).await), (1000, vec![]));
+}
+
+#[tokio::test]
+async fn a_job_that_is_parked_with_a_lock_runs_when_the_others_wait_for_it() {
+    let (env, lock) = (with_cores(1), Arc::new(Mutex::new(0)));
+    let job = |_| {
+        let lock = lock.clone();
+        (far_off(), move |stop: Stop<'_>| {
+            let (mut count, began) = (lock.lock(), Instant::now());
+            while began.elapsed() < Duration::from_millis(10) && !stop() {}
+            *count += 1;
+        })
+    };
+    let mut batch = env.schedule_all(Kind::Search, (0..4).map(job));
+    while !batch.next(4).await.is_empty() {}
+    assert_eq!(*lock.lock(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_simulation_the_seed_decides_the_order_and_deadlines_hold() {
+    let run = async |seed| {
+        let bed = Testbed::new(seed);
+        bed.speed("a:1").set_cpu_time(Duration::from_millis(100));
+        let deadline = Instant::now() + Duration::from_millis(25);
+        let mut batch = bed.env("a:1").schedule_all(Kind::Search, [(deadline, |_: Stop<'_>| ()); 20]);
+        batch.next(20).await
+    };
+    let results = run(1).await;
+    assert!(results == run(1).await && results != run(2).await);
+    assert!(
+        [Ok(()), Err(Unserved::DeadlinePassed)].iter().all(|kind| results.iter().any(|(_, it)| it == kind))
+    );
+}
