@@ -5,7 +5,7 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{StateMachine, raft::Encoded};
+use crate::{StateMachine, raft::Encoded, storage::FORMAT_VERSION};
 
 /// Nothing in format 1 begins like this: it is a zero in two bytes, and postcard always writes the shortest form.
 const MARK: [u8; 2] = [0x80, 0x00];
@@ -20,6 +20,7 @@ pub enum FormatError {
 }
 
 pub(crate) fn encode<M: StateMachine>(value: &impl Serialize) -> Encoded {
+    const { assert!(M::FORMAT as u32 <= FORMAT_VERSION, "raise the version of the files too") };
     let header = vec![MARK[0], MARK[1], M::FORMAT];
     Encoded(postcard::to_extend(value, header).expect("state machines' values can be encoded").into())
 }

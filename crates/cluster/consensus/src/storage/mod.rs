@@ -21,8 +21,9 @@ use tidemark_env::{
 use self::{log::Contents, machine::SavedSnapshot, segments::Segments, writer::Frame};
 use crate::GroupId;
 
-/// Of segments and snapshots, including the commands and states inside them.
-const FORMAT_VERSION: u32 = 1;
+/// Of segments and snapshots, including the commands and states inside them. An older program refuses
+/// a higher number, whereas it would take contents that it cannot read for damage, and set them aside.
+pub(crate) const FORMAT_VERSION: u32 = 2;
 
 pub(crate) struct Storage {
     pub log: Log,
