@@ -308,7 +308,9 @@ fn main() {
     let search = move |seed| {
         let random = &mut StdRng::seed_from_u64(seed);
         while started.elapsed() < duration {
-            let query = bench.corpus.query(&bench.options.queries, Query::draw_number(random));
+            let Some(query) = bench.queries([Query::draw_number(random)].into_iter()).next() else {
+                continue;
+            };
             let began = Instant::now();
             bench.search(&query);
             bench.note("search: wall time", began.elapsed());

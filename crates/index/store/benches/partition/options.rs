@@ -18,6 +18,16 @@ pub struct Options {
     /// How many searches to make at rest
     #[arg(long, default_value_t = 2000)]
     pub searches: u64,
+    /// How many other searches to make before those, untimed
+    #[arg(long, default_value_t = 0)]
+    pub warm_up: u64,
+    /// Make only the searches whose words bind: connectors, phrases, citations and passages
+    #[arg(long)]
+    pub binding_only: bool,
+    /// At rest, take each search's text from a line of this file in turn: a kind's name, a tab and the text.
+    /// Vectors and filters stay the workload's
+    #[arg(long, value_name = "FILE")]
+    pub texts: Option<PathBuf>,
     /// Threads that search under writes
     #[arg(long, default_value_t = 1)]
     pub searchers: u64,

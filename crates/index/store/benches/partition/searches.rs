@@ -11,14 +11,25 @@ use tidemark_requests::{DenseStage, Fetch, Gather, Gathered, KeywordStage, Prepa
 use tidemark_store::Tier;
 use tidemark_text::Syntax;
 use tidemark_vector::{Corpus as _, Vectors};
-use tidemark_workload::Query;
+use tidemark_workload::{Query, QueryKind};
 
 use crate::Bench;
 
 const PAGE: usize = 10;
 
 impl Bench {
+    /// The workload's searches of these numbers, but for those that the options leave out.
+    pub fn queries(&self, numbers: impl Iterator<Item = u64>) -> impl Iterator<Item = Query> {
+        let is_plain = |query: &Query| matches!(query.kind, QueryKind::Words | QueryKind::Paragraph);
+        let all = numbers.map(|number| self.corpus.query(&self.options.queries, number));
+        all.filter(move |query| !(self.options.binding_only && is_plain(query)))
+    }
+
     pub fn search(&self, query: &Query) -> Gathered {
+        self.search_as(query, &query.kind.to_string())
+    }
+
+    fn search_as(&self, query: &Query, kind: &str) -> Gathered {
         let (store, shape) = (&self.store, self.corpus.shape());
         let syntax = if query.wording.is_plain { Syntax::Plain } else { Syntax::Legal };
         let text = Arc::new(tidemark_text::Query::parse(&query.wording.text, syntax).unwrap());
@@ -55,7 +66,7 @@ impl Bench {
 
         let note = |step: &str, time: Duration| {
             self.note(format!("search: {step}"), time);
-            self.note(format!("search: {step}, {}", query.kind), time);
+            self.note(format!("search: {step}, {kind}"), time);
             if query.restriction.is_some() {
                 self.note(format!("search: {step}, with a filter"), time);
             }
@@ -71,8 +82,18 @@ impl Bench {
             while self.store.maintain(index, Tier::Disk).unwrap() {}
         }
         let mut digests = [DefaultHasher::new(), DefaultHasher::new()];
-        for number in 0..self.options.searches {
-            let gathered = self.search(&self.corpus.query(&self.options.queries, number));
+        let others = self.queries(u64::from(u32::MAX)..).take(self.options.warm_up as usize);
+        others.for_each(|query| drop(self.search(&query)));
+        self.timings.lock().clear();
+        let texts = self.options.texts.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
+        let mut texts =
+            texts.iter().flat_map(|all| all.lines().filter_map(|line| line.split_once('\t'))).cycle();
+        for mut query in self.queries(0..).take(self.options.searches as usize) {
+            let mut kind = query.kind.to_string();
+            if let Some((own_kind, text)) = texts.next() {
+                (kind, query.wording.text, query.wording.is_plain) = (own_kind.into(), text.into(), false);
+            }
+            let gathered = self.search_as(&query, &kind);
             for (digest, list) in digests.iter_mut().zip([gathered.keyword, gathered.dense]) {
                 for candidate in list.candidates {
                     (candidate.key, candidate.score.to_bits(), candidate.token_score.to_bits()).hash(digest);
