@@ -5,6 +5,7 @@
 
 mod binding;
 mod bm25;
+mod bound;
 mod content;
 mod encoding;
 mod postings;
@@ -14,6 +15,7 @@ mod tally;
 mod word_key;
 
 pub use binding::Binding;
+pub use bound::Matches;
 pub use content::{encode, encode_under, fields_of, text_bytes};
 pub use search::{Instructions, Ranking, Source, search, search_with};
 pub use segment::KeywordSegment;

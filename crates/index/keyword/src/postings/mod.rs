@@ -18,6 +18,7 @@
 
 mod bitmap;
 mod blocks;
+mod positions;
 mod writer;
 
 use fixedbitset::FixedBitSet;
@@ -26,6 +27,7 @@ use zerocopy::little_endian::U32;
 
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
+pub(crate) use positions::append_positions;
 pub(crate) use writer::{NewList, PADDING};
 
 use crate::{
@@ -204,25 +206,8 @@ impl<'a> Postings<'a> {
 
     #[inline]
     pub fn append_positions(&self, posting: usize, out: &mut Vec<u32>) {
-        let mark = posting / MARK_SPACING;
-        let mut before = mark.checked_sub(1).map_or(0, |mark| self.marks[mark].get());
-        let since_mark = mark * MARK_SPACING..posting;
-        if self.large_tfs.is_empty() {
-            before += self.small_tfs[since_mark].iter().map(|&tf| u16::from(tf)).sum::<u16>() as usize;
-        } else {
-            before += since_mark.map(|earlier| self.tf(earlier) as usize).sum::<usize>();
-        }
-        let tf = self.tf(posting);
-        let stored =
-            self.section.read(self.position_offset(before)..self.position_offset(before + tf as usize));
-        match stored.len() {
-            bytes if bytes == tf as usize => out.extend(stored.iter().map(|&position| u32::from(position))),
-            bytes if bytes == 2 * tf as usize => {
-                out.extend(
-                    stored.as_chunks().0.iter().map(|&position| u32::from(u16::from_le_bytes(position))),
-                );
-            }
-            _ => out.extend(stored.as_chunks().0.iter().map(|&position| u32::from_le_bytes(position))),
-        }
+        let (before, tf) = (self.positions_before(posting), self.tf(posting) as usize);
+        let stored = self.section.read(self.position_offset(before)..self.position_offset(before + tf));
+        append_positions(stored, tf, out);
     }
 }

@@ -84,6 +84,10 @@ pub fn search_with(
     statistics: &Statistics,
     ranking: &mut dyn Ranking,
 ) -> Result<(), Stopped> {
+    if query.condition().is_some() {
+        let mut matches = crate::Matches::new(sources, query, statistics, &mut || ranking.check())?;
+        return matches.rank_with(instructions, None, ranking);
+    }
     let weights = bm25::weigh(query, statistics);
     let damping = Damping::new(statistics.documents, statistics.total_length);
     let stop = &mut || ranking.check();

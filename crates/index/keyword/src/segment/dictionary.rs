@@ -91,7 +91,7 @@ impl Dictionary {
         })
     }
 
-    pub(super) fn section(&self) -> &Paged {
+    pub fn section(&self) -> &Paged {
         &self.lists
     }
 

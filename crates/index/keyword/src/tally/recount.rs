@@ -13,7 +13,7 @@ use tidemark_segment::{Stopped, verify_reads};
 use tidemark_text::Term;
 
 use super::Totals;
-use crate::{KeywordSegment, Stop, binding::rows_with, word_key::WordKey};
+use crate::{KeywordSegment, Stop, bound::count_root, word_key::WordKey};
 
 /// Each costs a bit a row, so a byte a row in all.
 const REMEMBERED_ROW_SETS: usize = 8;
@@ -85,7 +85,7 @@ impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
         self.sum(question, |segment, shown| {
             stop()?;
             Ok(match term.root {
-                true => rows_with(segment, term, stop)?.intersection_count(shown) as u64,
+                true => count_root(segment, term, shown, stop)?,
                 false => segment.lists(term).map(|list| u64::from(list.count_in(shown))).sum(),
             })
         })

@@ -134,6 +134,11 @@ impl Query {
         self.condition.as_ref()
     }
 
+    /// The query that scores every document as this one does, and that any one term is enough for.
+    pub fn without_condition(&self) -> Self {
+        Self { terms: self.terms.clone(), condition: None, binds: false, groups: self.groups.clone() }
+    }
+
     /// Whether the query has a quote, an operator or a connector, or is only citations, so that every hit
     /// must match it, from whichever stage it comes.
     pub fn binds(&self) -> bool {

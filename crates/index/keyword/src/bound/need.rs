@@ -1,0 +1,103 @@
+//! What a condition asks of a row's words, leaving aside where they stand.
+
+use tidemark_text::{Condition, Pattern, TermId};
+
+#[derive(Clone, PartialEq)]
+pub(super) enum Need {
+    /// One of these terms. With none, no row has it.
+    Terms(Vec<TermId>),
+    All(Vec<Need>),
+    Any(Vec<Need>),
+    Not(Box<Need>),
+}
+
+/// What to do with a row that only its positions can decide. A `NOT` turns one into the other.
+#[derive(Clone, Copy, PartialEq)]
+enum Doubt {
+    Include,
+    Exclude,
+}
+
+impl Need {
+    /// Every row that meets the condition has this, and no other if the condition needs no positions.
+    pub fn of(condition: &Condition) -> Self {
+        Self::meeting(condition, Doubt::Include)
+    }
+
+    fn meeting(condition: &Condition, doubt: Doubt) -> Self {
+        match condition {
+            Condition::Has(pattern) if doubt == Doubt::Exclude && pattern.needs_positions() => {
+                Self::Terms(Vec::new())
+            }
+            Condition::Has(pattern) => Self::terms_of(pattern),
+            Condition::All(parts) => Self::all(parts.iter().map(|part| Self::meeting(part, doubt))),
+            Condition::Any(parts) => Self::any(parts.iter().map(|part| Self::meeting(part, doubt))),
+            Condition::Not(inner) => {
+                let opposite = if doubt == Doubt::Include { Doubt::Exclude } else { Doubt::Include };
+                Self::Not(Box::new(Self::meeting(inner, opposite)))
+            }
+        }
+    }
+
+    fn terms_of(pattern: &Pattern) -> Self {
+        let run = |terms: &Vec<TermId>| Self::all(terms.iter().map(|&term| Self::Terms(vec![term])));
+        match pattern {
+            Pattern::Phrase(terms) => run(terms),
+            Pattern::Spelled(slots) => {
+                let filled = slots.iter().filter(|slot| !slot.may_be_empty());
+                Self::all(filled.map(|slot| Self::any(slot.spellings.iter().map(run))))
+            }
+            Pattern::Either(parts) => Self::any(parts.iter().map(Self::terms_of)),
+            Pattern::Chain(parts, _) => Self::all(parts.iter().map(Self::terms_of)),
+        }
+    }
+
+    fn all(parts: impl Iterator<Item = Self>) -> Self {
+        let mut all = Vec::new();
+        for part in parts.flat_map(|part| if let Self::All(inner) = part { inner } else { vec![part] }) {
+            if !all.contains(&part) {
+                all.push(part);
+            }
+        }
+        if all.len() == 1 { all.remove(0) } else { Self::All(all) }
+    }
+
+    fn any(parts: impl Iterator<Item = Self>) -> Self {
+        let (mut terms, mut any) = (Vec::new(), Vec::new());
+        for part in parts.flat_map(|part| if let Self::Any(inner) = part { inner } else { vec![part] }) {
+            match part {
+                Self::Terms(own) => terms.extend(own),
+                _ => any.push(part),
+            }
+        }
+        terms.sort_unstable();
+        terms.dedup();
+        if !terms.is_empty() || any.is_empty() {
+            any.insert(0, Self::Terms(terms));
+        }
+        if any.len() == 1 { any.remove(0) } else { Self::Any(any) }
+    }
+
+    /// No more rows than this have it, given the postings of each term.
+    pub fn at_most(&self, postings: &impl Fn(TermId) -> usize) -> usize {
+        match self {
+            Self::Terms(terms) => terms.iter().map(|&term| postings(term)).sum(),
+            Self::All(parts) => parts.iter().map(|part| part.at_most(postings)).min().unwrap_or(usize::MAX),
+            Self::Any(parts) => parts.iter().fold(0, |sum, part| part.at_most(postings).saturating_add(sum)),
+            Self::Not(_) => usize::MAX,
+        }
+    }
+
+    /// Orders the parts of each `All`, so that the later ones are asked about few rows.
+    pub fn put_rarest_first(&mut self, postings: &impl Fn(TermId) -> usize) {
+        match self {
+            Self::Terms(_) => {}
+            Self::All(parts) => {
+                parts.iter_mut().for_each(|part| part.put_rarest_first(postings));
+                parts.sort_by_cached_key(|part| part.at_most(postings));
+            }
+            Self::Any(parts) => parts.iter_mut().for_each(|part| part.put_rarest_first(postings)),
+            Self::Not(inner) => inner.put_rarest_first(postings),
+        }
+    }
+}

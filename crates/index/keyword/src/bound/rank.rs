@@ -1,0 +1,155 @@
+//! Offers the best matches to a ranking, testing the positions of few others.
+
+use fixedbitset::FixedBitSet;
+use tidemark_segment::{Collector, Scored, Stopped};
+
+use super::{Matches, batch::Row, part::Part, tester::Tester, wide::wide};
+use crate::{Instructions, Ranking, Source, search_with};
+
+/// Scores are counted in this many equal steps, to find those that cut off a wanted number of rows.
+const STEPS: usize = 2048;
+/// Scores that are compared at once.
+const LANES: usize = 32;
+/// Rows that are tested between two looks at the threshold.
+const TESTED_AT_ONCE: usize = 64;
+/// Up to this many rows are worth sorting by score before they are tested. More are quicker in their own order.
+const MOST_SORTED: usize = 512;
+
+impl Matches<'_> {
+    /// Offers the ranking every row that matches and reaches its final threshold, with its BM25 score.
+    /// `only` narrows them to a set of rows for each source.
+    pub fn rank(&mut self, only: Option<&[FixedBitSet]>, ranking: &mut dyn Ranking) -> Result<(), Stopped> {
+        self.rank_with(Instructions::best(), only, ranking)
+    }
+
+    pub(crate) fn rank_with(
+        &mut self,
+        instructions: Instructions,
+        only: Option<&[FixedBitSet]>,
+        ranking: &mut dyn Ranking,
+    ) -> Result<(), Stopped> {
+        let mut testing = Testing { parts: &self.parts, tester: self.tester.as_mut(), ranking, outcome: Ok(()) };
+        if self.are_scores_exact {
+            return testing.best_first(only);
+        }
+        let narrowed = |only: &[FixedBitSet]| {
+            Vec::from_iter(self.parts.iter().map(|part| &part.candidates.bits & &only[part.place]))
+        };
+        let narrowed = only.map(narrowed);
+        let sources = self.parts.iter().enumerate().map(|(at, part)| Source {
+            segment: part.segment,
+            filter: Some(narrowed.as_ref().map_or(&part.candidates.bits, |narrowed| &narrowed[at])),
+        });
+        let query = self.query.without_condition();
+        search_with(instructions, &Vec::from_iter(sources), &query, self.statistics, &mut testing)?;
+        testing.outcome
+    }
+}
+
+/// A ranking that takes candidates, numbered by part, and passes on those that match.
+struct Testing<'r, 'a> {
+    parts: &'r [Part<'a>],
+    tester: Option<&'r mut Tester<'a>>,
+    ranking: &'r mut dyn Ranking,
+    outcome: Result<(), Stopped>,
+}
+
+impl Testing<'_, '_> {
+    /// Goes down through bands of scores, each with half as many rows as all before it.
+    fn best_first(&mut self, only: Option<&[FixedBitSet]>) -> Result<(), Stopped> {
+        let highest = |part: &Part<'_>| part.scores.iter().fold(0, |most, score| score.to_bits().max(most));
+        let most = wide(
+            #[inline(always)]
+            || self.parts.iter().map(highest).max(),
+        );
+        let scale = ((STEPS - 1) as f32 / f32::from_bits(most.unwrap_or(0))).min(f32::MAX);
+        let mut counts = [0_u32; STEPS];
+        for part in self.parts {
+            part.scores.iter().for_each(|score| counts[(score * scale) as i32 as usize % STEPS] += 1);
+        }
+        let (mut step, mut taken, mut above, mut band) = (STEPS, 0, f32::INFINITY, Vec::new());
+        while step > 0 && above > self.ranking.threshold() {
+            let wanted = self.ranking.places().saturating_add(taken + taken / 2).max(taken + 1);
+            while step > 0 && taken < wanted {
+                step -= 1;
+                taken += counts[step] as usize;
+            }
+            // A row that scores zero has none of the words.
+            let least = if step == 0 { 0.0 } else { step as f32 / scale }.max(f32::from_bits(1));
+            band.clear();
+            for (at, part) in (0..).zip(self.parts) {
+                let rows = part.candidates.listed.as_deref().unwrap_or_default();
+                scores_within(&part.scores, least.max(self.ranking.threshold())..above, |place| {
+                    if only.is_none_or(|only| only[part.place].contains(rows[place] as usize)) {
+                        band.push(((at, rows[place]), part.scores[place]));
+                    }
+                });
+            }
+            if band.len() <= MOST_SORTED {
+                band.sort_unstable_by_key(|&(_, score)| !score.to_bits());
+            }
+            for some in band.chunks_mut(TESTED_AT_ONCE) {
+                some.sort_unstable_by_key(|&(row, _)| row);
+                self.offer_matches(some)?;
+                self.ranking.check()?;
+            }
+            above = least;
+        }
+        Ok(())
+    }
+
+    fn offer_matches(&mut self, rows: &[(Row, f32)]) -> Result<(), Stopped> {
+        let threshold = self.ranking.threshold();
+        let mut rows = Vec::from_iter(rows.iter().filter(|&&(_, score)| score >= threshold));
+        if let Some(tester) = &mut self.tester {
+            let unknown = Vec::from_iter(rows.iter().map(|it| it.0).filter(|&row| tester.verdict(row).is_none()));
+            tester.test(self.parts, &unknown, &mut || self.ranking.check())?;
+            rows.retain(|&&(row, _)| tester.verdict(row) == Some(true));
+        }
+        for run in rows.chunk_by(|a, b| a.0.0 == b.0.0) {
+            let scored = Vec::from_iter(run.iter().map(|&&((_, row), score)| Scored { row, score }));
+            self.ranking.offer(self.parts[run[0].0.0 as usize].place, &scored);
+        }
+        Ok(())
+    }
+}
+
+fn scores_within(scores: &[f32], band: std::ops::Range<f32>, mut visit: impl FnMut(usize)) {
+    wide(
+        #[inline(always)]
+        || {
+            let is_within = |score: f32| (score >= band.start) & (score < band.end);
+            let (groups, rest) = scores.as_chunks::<LANES>();
+            for (first, group) in (0..).step_by(LANES).zip(groups) {
+                let within = (0..LANES).fold(0, |bits, lane| bits | u32::from(is_within(group[lane])) << lane);
+                crate::encoding::ones(within.into()).for_each(|lane| visit(first + lane as usize));
+            }
+            (scores.len() - rest.len()..scores.len()).filter(|&place| is_within(scores[place])).for_each(visit);
+        },
+    );
+}
+
+impl Collector for Testing<'_, '_> {
+    fn threshold(&self) -> f32 {
+        self.ranking.threshold()
+    }
+
+    fn offer(&mut self, part: usize, rows: &[Scored]) {
+        let rows = Vec::from_iter(rows.iter().map(|&Scored { row, score }| ((part as u32, row), score)));
+        self.outcome = self.outcome.and_then(|()| self.offer_matches(&rows));
+    }
+
+    fn check(&mut self) -> Result<(), Stopped> {
+        self.outcome.and_then(|()| self.ranking.check())
+    }
+}
+
+impl Ranking for Testing<'_, '_> {
+    fn places(&self) -> usize {
+        self.ranking.places()
+    }
+
+    fn score_after(&self, ahead: usize) -> Option<f32> {
+        self.ranking.score_after(ahead)
+    }
+}
