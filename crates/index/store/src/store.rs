@@ -17,7 +17,7 @@ use crate::{
     formats::KeywordFormat,
     index::{self, IndexStore, Reopened, Shared},
     projection::Projector,
-    read::RecentViews,
+    read::{Links, RecentViews},
 };
 
 /// Runs the same code on whichever index is named.
@@ -70,6 +70,7 @@ pub struct Store {
     pub(crate) tally: Tally,
     pub(crate) recent_views: RecentViews,
     pub(crate) projector: Projector,
+    pub(crate) links: Links,
     /// The path of the file last scrubbed.
     scrubbed: Mutex<String>,
     /// How many of the writes by other programs have been looked into.
@@ -100,6 +101,7 @@ impl Store {
             tally,
             projector: Projector::new(has_rows),
             recent_views: RecentViews::default(),
+            links: Links::default(),
             scrubbed: Mutex::default(),
             verified_writes: AtomicU64::new(0),
             verifying_writes: Mutex::default(),

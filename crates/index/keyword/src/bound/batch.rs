@@ -141,7 +141,13 @@ impl Batch {
                         reads.push(match hit.list {
                             Hit::STRAY => {
                                 let stray = lists.strays[hit.posting as usize];
-                                Read { column: term as u32, slot, list: None, start: stray.positions_at, tf: stray.tf }
+                                Read {
+                                    column: term as u32,
+                                    slot,
+                                    list: None,
+                                    start: stray.positions_at,
+                                    tf: stray.tf,
+                                }
                             }
                             list => read(list as usize, hit.posting as usize),
                         });

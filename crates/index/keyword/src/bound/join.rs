@@ -46,7 +46,12 @@ pub(super) fn scatter(blocks: &Blocks<'_>, bits: &mut [Block]) {
 /// Visits each row of a set that a sparse list has, with its posting. `rows` lists the set, and `bits` may
 /// have further rows, which are then perhaps visited too.
 #[inline(always)]
-pub(super) fn join_blocks(blocks: &Blocks<'_>, rows: &[u32], bits: &[Block], mut visit: impl FnMut(u32, usize)) {
+pub(super) fn join_blocks(
+    blocks: &Blocks<'_>,
+    rows: &[u32],
+    bits: &[Block],
+    mut visit: impl FnMut(u32, usize),
+) {
     let mut decoded = Decoded::default();
     if rows.len() * LOOK_UP_COST < blocks.blocks() * BLOCK {
         for &row in rows {
@@ -84,7 +89,11 @@ pub(super) fn probe(bitmap: &Bitmap<'_>, rows: &[u32], mut visit: impl FnMut(usi
 /// Passes on the union of `marks` and the bitmaps, a few words at a time with the place of the first, and clears
 /// `marks`.
 #[inline(always)]
-pub(super) fn drain_union(marks: &mut [Block], bitmaps: &[&Bitmap<'_>], mut take: impl FnMut(usize, &[Block])) {
+pub(super) fn drain_union(
+    marks: &mut [Block],
+    bitmaps: &[&Bitmap<'_>],
+    mut take: impl FnMut(usize, &[Block]),
+) {
     let (strides, rest) = marks.as_chunks_mut::<STRIDE>();
     let end = strides.len() * STRIDE;
     for (first, marks) in (0..).step_by(STRIDE).zip(strides) {

@@ -38,13 +38,10 @@ use crate::{
     segment::WordHash,
 };
 
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).ok().map_or(default, |it| it.parse().unwrap())
-}
 /// With fewer matches than this, the stages would test most candidates, and that is quicker in their own order.
-static FEW_MATCHES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("FEW", 800));
+const FEW_MATCHES: usize = 800;
 /// The plain search passes over most rows, but takes as long to start as scoring this many candidates does.
-static MOST_SCORED: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("SCORED", 60_000));
+const MOST_SCORED: usize = 60_000;
 /// The matches are estimated from this many candidates, or from more until [`LEAST_SAMPLED_MATCHES`] pass.
 const FIRST_SAMPLE: usize = 32;
 const LEAST_SAMPLED_MATCHES: usize = 5;
@@ -89,10 +86,10 @@ impl<'a> Matches<'a> {
             if has_roots { part.score(&steps, damping, stop) } else { Ok(()) }
         })?;
         matches.estimate = matches.sample(stop)?;
-        if matches.estimate < *FEW_MATCHES {
+        if matches.estimate < FEW_MATCHES {
             matches.sift_all(stop)?;
         }
-        matches.are_scores_exact &= has_roots || matches.candidate_count() <= *MOST_SCORED;
+        matches.are_scores_exact &= has_roots || matches.candidate_count() <= MOST_SCORED;
         if matches.are_scores_exact && !has_roots {
             matches.parts.iter_mut().try_for_each(|part| part.score(&steps, damping, stop))?;
         }
@@ -103,10 +100,14 @@ impl<'a> Matches<'a> {
     fn steps(&self) -> Vec<Step> {
         let terms = self.query.terms();
         let is_tested = |term| self.tester.as_ref().is_some_and(|it| it.columns.binary_search(&term).is_ok());
-        let step = |term: usize, weight| Step { term, weight, keeps_hits: terms[term].root && is_tested(term) };
+        let step =
+            |term: usize, weight| Step { term, weight, keeps_hits: terms[term].root && is_tested(term) };
         let scoring = bm25::weigh(self.query, self.statistics).into_iter();
         let others = (0..terms.len()).filter(|&term| terms[term].repeats == 0).map(|term| step(term, None));
-        scoring.map(|(term, weight)| step(term, Some(weight))).chain(others.filter(|it| it.keeps_hits)).collect()
+        scoring
+            .map(|(term, weight)| step(term, Some(weight)))
+            .chain(others.filter(|it| it.keeps_hits))
+            .collect()
     }
 
     fn find_candidates(
@@ -142,7 +143,8 @@ impl<'a> Matches<'a> {
                 let is_read = self.tester.as_ref().is_some_and(|tester| tester.reads(mark));
                 lists.push_word(is_read.then(|| segment.marked(mark)).flatten());
             }
-            let mut part = Part { place, segment, lists, candidates, scores: Vec::new(), hits: Hits::default() };
+            let mut part =
+                Part { place, segment, lists, candidates, scores: Vec::new(), hits: Hits::default() };
             then(&mut part, stop)?;
             self.part_of[place] = Some(self.parts.len() as u32);
             self.parts.push(part);
@@ -150,13 +152,20 @@ impl<'a> Matches<'a> {
         Ok(())
     }
 
-    fn open(&self, segment: &'a KeywordSegment, hashes: &[WordHash], stop: Stop<'_>) -> Result<Lists<'a>, Stopped> {
+    fn open(
+        &self,
+        segment: &'a KeywordSegment,
+        hashes: &[WordHash],
+        stop: Stop<'_>,
+    ) -> Result<Lists<'a>, Stopped> {
         let mut lists = Lists::default();
         for (term, &hash) in self.query.terms().iter().zip(hashes) {
             if term.root {
                 lists.push_root(segment, term, stop)?;
             } else {
-                lists.push_word(segment.dictionary.find(term.text.as_bytes(), hash).map(|it| segment.postings(it)));
+                lists.push_word(
+                    segment.dictionary.find(term.text.as_bytes(), hash).map(|it| segment.postings(it)),
+                );
             }
         }
         Ok(lists)
@@ -165,8 +174,8 @@ impl<'a> Matches<'a> {
     /// About how many candidates pass the sieve. It looks no closer than is needed to tell that they are few.
     fn sample(&mut self, stop: Stop<'_>) -> Result<usize, Stopped> {
         let count = self.candidate_count();
-        let Some(tester) = self.tester.as_mut().filter(|_| count >= *FEW_MATCHES) else { return Ok(count) };
-        let (mut stride, finest) = (count / FIRST_SAMPLE, *FEW_MATCHES / LEAST_SAMPLED_MATCHES);
+        let Some(tester) = self.tester.as_mut().filter(|_| count >= FEW_MATCHES) else { return Ok(count) };
+        let (mut stride, finest) = (count / FIRST_SAMPLE, FEW_MATCHES / LEAST_SAMPLED_MATCHES);
         loop {
             let mut passed = 0;
             tester.sift(&self.parts, &every_nth(&self.parts, stride), stop, |_| passed += 1)?;
@@ -178,7 +187,9 @@ impl<'a> Matches<'a> {
     }
 
     fn sift_all(&mut self, stop: Stop<'_>) -> Result<(), Stopped> {
-        let Some(tester) = self.tester.as_mut().filter(|tester| !tester.sieve.passes_all()) else { return Ok(()) };
+        let Some(tester) = self.tester.as_mut().filter(|tester| !tester.sieve.passes_all()) else {
+            return Ok(());
+        };
         for at in 0..self.parts.len() {
             let (rows, mut kept) = (std::mem::take(self.parts[at].candidates.list()), Vec::new());
             for (first, some) in (0..).step_by(SIFTED_AT_ONCE).zip(rows.chunks(SIFTED_AT_ONCE)) {
@@ -218,7 +229,11 @@ impl<'a> Matches<'a> {
     }
 
     /// Tests these rows together, which is several times quicker than when [`Self::has`] tests each.
-    pub fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)>, stop: Stop<'_>) -> Result<(), Stopped> {
+    pub fn expect(
+        &mut self,
+        rows: impl Iterator<Item = (usize, u32)>,
+        stop: Stop<'_>,
+    ) -> Result<(), Stopped> {
         let mut rows = Vec::from_iter(rows.filter_map(|(source, row)| self.candidate(source, row)));
         let Some(tester) = &mut self.tester else { return Ok(()) };
         rows.retain(|&row| tester.verdict(row).is_none());
@@ -268,7 +283,11 @@ fn every_nth(parts: &[Part<'_>], stride: usize) -> Vec<Row> {
                         let rows = join::list(run, count).into_iter().skip(to_skip).step_by(stride);
                         sample.extend(rows.map(|row| (at, first + row)));
                     }
-                    to_skip = if to_skip < count { (to_skip + stride - count % stride) % stride } else { to_skip - count };
+                    to_skip = if to_skip < count {
+                        (to_skip + stride - count % stride) % stride
+                    } else {
+                        to_skip - count
+                    };
                 }
             },
         );

@@ -84,7 +84,8 @@ impl Narrowing<'_, '_> {
     /// The rows that have what is needed and pass the filter.
     pub fn candidates(&mut self, need: &Need, filter: Option<&dyn RowFilter>) -> Result<RowSet, Stopped> {
         let at_most = need.at_most(&|term| self.lists.terms[term].postings).min(self.rows) as f32;
-        let rarer = |filter: &&dyn RowFilter| (filter.share() + filter.listing_cost()) * (self.rows as f32) < at_most;
+        let rarer =
+            |filter: &&dyn RowFilter| (filter.share() + filter.listing_cost()) * (self.rows as f32) < at_most;
         let mut set;
         if let Some(filter) = filter.filter(rarer) {
             let mut rows = Vec::new();
@@ -216,7 +217,13 @@ impl Narrowing<'_, '_> {
     }
 
     /// Keeps the rows that have what is needed, or if not `wanted`, those that lack it. All are among `bits`.
-    fn retain(&mut self, need: &Need, wanted: bool, rows: &mut Vec<u32>, bits: &[Block]) -> Result<(), Stopped> {
+    fn retain(
+        &mut self,
+        need: &Need,
+        wanted: bool,
+        rows: &mut Vec<u32>,
+        bits: &[Block],
+    ) -> Result<(), Stopped> {
         match (need, wanted) {
             _ if rows.is_empty() => {}
             (Need::Terms(terms), _) => {

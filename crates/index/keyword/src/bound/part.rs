@@ -80,14 +80,19 @@ impl Hits {
             self.have_overflowed = true;
             return;
         }
-        let previous = std::mem::replace(&mut self.buckets[(row >> self.shift) as usize], self.all.len() as u32 + 1);
+        let previous =
+            std::mem::replace(&mut self.buckets[(row >> self.shift) as usize], self.all.len() as u32 + 1);
         self.all.push(Hit { row, previous, term: term as u32, list, posting: posting as u32 });
     }
 
     #[inline(always)]
     pub fn of(&self, row: u32, term: TermId) -> impl Iterator<Item = &Hit> {
         let hit = |number: u32| self.all.get((number as usize).wrapping_sub(1));
-        let bucket = std::iter::successors(hit(self.buckets[(row >> self.shift) as usize]), move |it| hit(it.previous));
+        let bucket =
+            std::iter::successors(
+                hit(self.buckets[(row >> self.shift) as usize]),
+                move |it| hit(it.previous),
+            );
         bucket.filter(move |hit| hit.row == row && hit.term == term as u32)
     }
 }
@@ -107,7 +112,8 @@ impl Part<'_> {
         if steps.iter().any(|step| step.keeps_hits) {
             self.hits = Hits::new(self.segment, count);
         }
-        let (rows, bits) = (self.candidates.listed.as_deref().unwrap_or_default(), self.candidates.bits.as_slice());
+        let (rows, bits) =
+            (self.candidates.listed.as_deref().unwrap_or_default(), self.candidates.bits.as_slice());
         let lengths = &self.segment.lengths;
         let dampings = Vec::from_iter(rows.iter().map(|&row| damping.of(lengths.of(row))));
         let mut before = vec![0; bits.len()];

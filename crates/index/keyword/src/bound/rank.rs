@@ -28,7 +28,8 @@ impl Matches<'_> {
         only: Option<&[FixedBitSet]>,
         ranking: &mut dyn Ranking,
     ) -> Result<(), Stopped> {
-        let mut testing = Testing { parts: &self.parts, tester: self.tester.as_mut(), ranking, outcome: Ok(()) };
+        let mut testing =
+            Testing { parts: &self.parts, tester: self.tester.as_mut(), ranking, outcome: Ok(()) };
         if self.are_scores_exact {
             return testing.best_first(only);
         }
@@ -102,7 +103,8 @@ impl Testing<'_, '_> {
         let threshold = self.ranking.threshold();
         let mut rows = Vec::from_iter(rows.iter().filter(|&&(_, score)| score >= threshold));
         if let Some(tester) = &mut self.tester {
-            let unknown = Vec::from_iter(rows.iter().map(|it| it.0).filter(|&row| tester.verdict(row).is_none()));
+            let unknown =
+                Vec::from_iter(rows.iter().map(|it| it.0).filter(|&row| tester.verdict(row).is_none()));
             tester.test(self.parts, &unknown, &mut || self.ranking.check())?;
             rows.retain(|&&(row, _)| tester.verdict(row) == Some(true));
         }
@@ -121,10 +123,13 @@ fn scores_within(scores: &[f32], band: std::ops::Range<f32>, mut visit: impl FnM
             let is_within = |score: f32| (score >= band.start) & (score < band.end);
             let (groups, rest) = scores.as_chunks::<LANES>();
             for (first, group) in (0..).step_by(LANES).zip(groups) {
-                let within = (0..LANES).fold(0, |bits, lane| bits | u32::from(is_within(group[lane])) << lane);
+                let within =
+                    (0..LANES).fold(0, |bits, lane| bits | u32::from(is_within(group[lane])) << lane);
                 crate::encoding::ones(within.into()).for_each(|lane| visit(first + lane as usize));
             }
-            (scores.len() - rest.len()..scores.len()).filter(|&place| is_within(scores[place])).for_each(visit);
+            (scores.len() - rest.len()..scores.len())
+                .filter(|&place| is_within(scores[place]))
+                .for_each(visit);
         },
     );
 }

@@ -45,7 +45,9 @@ pub(super) fn add_terms(pattern: &Pattern, terms: &mut Vec<TermId>) {
     match pattern {
         Pattern::Phrase(own) => terms.extend(own),
         Pattern::Spelled(slots) => terms.extend(slots.iter().flat_map(|slot| &slot.spellings).flatten()),
-        Pattern::Either(parts) | Pattern::Chain(parts, _) => parts.iter().for_each(|part| add_terms(part, terms)),
+        Pattern::Either(parts) | Pattern::Chain(parts, _) => {
+            parts.iter().for_each(|part| add_terms(part, terms))
+        }
     }
 }
 
@@ -66,7 +68,9 @@ impl Sieve {
     }
 
     fn of_pattern(pattern: &Pattern) -> Self {
-        let run = |terms: &[TermId]| Self::all(terms.windows(2).map(|pair| Link::neighbours(vec![pair[0]], vec![pair[1]])));
+        let run = |terms: &[TermId]| {
+            Self::all(terms.windows(2).map(|pair| Link::neighbours(vec![pair[0]], vec![pair[1]])))
+        };
         match pattern {
             Pattern::Phrase(terms) => run(terms),
             Pattern::Spelled(slots) => {
@@ -74,7 +78,11 @@ impl Sieve {
                     distinct(slot.spellings.iter().filter_map(|terms| end(terms)).copied().collect())
                 };
                 let filled = slots.windows(2).filter(|pair| !pair.iter().any(Slot::may_be_empty));
-                Self::all(filled.map(|pair| Link::neighbours(ends(&pair[0], <[_]>::last), ends(&pair[1], <[_]>::first))))
+                Self::all(
+                    filled.map(|pair| {
+                        Link::neighbours(ends(&pair[0], <[_]>::last), ends(&pair[1], <[_]>::first))
+                    }),
+                )
             }
             Pattern::Either(parts) => Self::Any(parts.iter().map(Self::of_pattern).collect()),
             Pattern::Chain(sides, connectors) => {
@@ -84,7 +92,12 @@ impl Sieve {
                     distinct(terms)
                 };
                 let links = sides.windows(2).zip(connectors).map(|(pair, &connector)| {
-                    Self::Link(Link { left: terms(&pair[0]), right: terms(&pair[1]), connector, max_gap: u32::MAX })
+                    Self::Link(Link {
+                        left: terms(&pair[0]),
+                        right: terms(&pair[1]),
+                        connector,
+                        max_gap: u32::MAX,
+                    })
                 });
                 Self::all(links.chain(sides.iter().map(Self::of_pattern)))
             }
@@ -126,14 +139,20 @@ impl Sieve {
     }
 
     /// Those of the batch's `rows` that pass.
-    pub fn sift(&self, batch: &mut Batch, parts: &[Part<'_>], rows: Mask, stop: Stop<'_>) -> Result<Mask, Stopped> {
+    pub fn sift(
+        &self,
+        batch: &mut Batch,
+        parts: &[Part<'_>],
+        rows: Mask,
+        stop: Stop<'_>,
+    ) -> Result<Mask, Stopped> {
         match self {
             _ if rows == 0 => Ok(0),
             Self::Link(link) => link.sift(batch, parts, rows, stop),
             Self::All(all) => all.iter().try_fold(rows, |left, part| part.sift(batch, parts, left, stop)),
-            Self::Any(any) => {
-                any.iter().try_fold(0, |passed, part| Ok(passed | part.sift(batch, parts, rows & !passed, stop)?))
-            }
+            Self::Any(any) => any
+                .iter()
+                .try_fold(0, |passed, part| Ok(passed | part.sift(batch, parts, rows & !passed, stop)?)),
         }
     }
 }
@@ -161,7 +180,13 @@ fn any_pair(earlier: &[u32], later: &[u32], reaches: &mut impl FnMut(u32, u32) -
 }
 
 impl Link {
-    fn sift(&self, batch: &mut Batch, parts: &[Part<'_>], rows: Mask, stop: Stop<'_>) -> Result<Mask, Stopped> {
+    fn sift(
+        &self,
+        batch: &mut Batch,
+        parts: &[Part<'_>],
+        rows: Mask,
+        stop: Stop<'_>,
+    ) -> Result<Mask, Stopped> {
         let mut columns = [&self.left[..], &self.right].concat();
         let (aside, rejoined) = (batch.column_of(Mark::Aside), batch.column_of(Mark::Rejoined));
         let (passed, doubtful) = match self.connector.reach {
@@ -171,7 +196,9 @@ impl Link {
                 batch.load(parts, &columns, rows);
                 let passed = self.linked(batch, rows, stop, |slot, earlier, later| {
                     let starts = batch.positions(starts, slot);
-                    starts.get(starts.partition_point(|&start| start <= earlier)).is_none_or(|&next| next > later)
+                    starts
+                        .get(starts.partition_point(|&start| start <= earlier))
+                        .is_none_or(|&next| next > later)
                 })?;
                 batch.load(parts, &[rejoined], rows & !passed);
                 (passed, rows & !passed)
@@ -188,10 +215,12 @@ impl Link {
                     return Ok(passed);
                 }
                 batch.load(parts, &[aside, rejoined], doubtful);
-                let past_asides = self.linked(batch, having(batch, aside, doubtful), stop, |slot, earlier, later| {
-                    let up_to = |end: u32| batch.positions(aside, slot).partition_point(|&at| at < end) as u32;
-                    later - earlier - (up_to(later) - up_to(earlier + 1)) <= words
-                })?;
+                let past_asides =
+                    self.linked(batch, having(batch, aside, doubtful), stop, |slot, earlier, later| {
+                        let up_to =
+                            |end: u32| batch.positions(aside, slot).partition_point(|&at| at < end) as u32;
+                        later - earlier - (up_to(later) - up_to(earlier + 1)) <= words
+                    })?;
                 (passed | past_asides, doubtful)
             }
         };
@@ -213,7 +242,8 @@ impl Link {
             let left = side(batch, &self.left, slot, &mut merged_left);
             let right = side(batch, &self.right, slot, &mut merged_right);
             let reaches = &mut |earlier, later| reaches(slot, earlier, later);
-            let is_linked = any_pair(left, right, reaches) || !self.connector.ordered && any_pair(right, left, reaches);
+            let is_linked =
+                any_pair(left, right, reaches) || !self.connector.ordered && any_pair(right, left, reaches);
             passed |= Mask::from(is_linked) << slot;
             work += left.len() + right.len();
         }
@@ -225,5 +255,6 @@ impl Link {
 }
 
 fn having(batch: &Batch, column: usize, rows: Mask) -> Mask {
-    ones(rows).fold(0, |mask, slot| mask | Mask::from(!batch.positions(column, slot as usize).is_empty()) << slot)
+    ones(rows)
+        .fold(0, |mask, slot| mask | Mask::from(!batch.positions(column, slot as usize).is_empty()) << slot)
 }

@@ -38,7 +38,9 @@ fn add_columns(condition: &Condition, terms: &mut Vec<TermId>, marks: &mut Vec<M
             add_terms(pattern, terms);
             add_marks(pattern, marks);
         }
-        Condition::All(parts) | Condition::Any(parts) => parts.iter().for_each(|part| add_columns(part, terms, marks)),
+        Condition::All(parts) | Condition::Any(parts) => {
+            parts.iter().for_each(|part| add_columns(part, terms, marks))
+        }
         Condition::Not(inner) => add_columns(inner, terms, marks),
     }
 }
@@ -121,7 +123,12 @@ impl<'a> Tester<'a> {
     }
 
     /// Makes a batch of the first rows. Returns those that pass the sieve, and those that only their text can decide.
-    fn sift_next(&mut self, parts: &[Part<'_>], rows: &[Row], stop: Stop<'_>) -> Result<(Mask, Mask), Stopped> {
+    fn sift_next(
+        &mut self,
+        parts: &[Part<'_>],
+        rows: &[Row],
+        stop: Stop<'_>,
+    ) -> Result<(Mask, Mask), Stopped> {
         stop()?;
         let (mut count, mut words, mut by_text) = (0, 0, 0);
         while count < rows.len().min(ROWS) && words < BATCH_WORDS {

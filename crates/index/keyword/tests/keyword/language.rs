@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::Value;
-use tidemark_keyword::Binding;
+use tidemark_keyword::{Matches, Source};
 use tidemark_text::{Query, Syntax};
 
 use crate::{
@@ -50,17 +50,19 @@ fn random_queries_agree_with_the_naive_matcher() {
             let query = parse(&source);
             let verdicts: Vec<bool> = texts.iter().map(|text| test.matches(text)).collect();
             for part in &parts {
-                let mut binding = Binding::new(&part.segment, &query, &mut || Ok(())).unwrap();
+                let (sources, statistics) =
+                    ([Source { segment: &part.segment, filter: None }], whole.statistics(&query));
+                let bound =
+                    query.condition().map(|_| Matches::new(&sources, &query, &statistics, &mut || Ok(())));
+                let mut bound = bound.transpose().unwrap();
                 let mut rows = part.rows(|_| true);
                 rows.shuffle(random);
                 for row in rows {
                     let document = part.documents[row as usize];
-                    assert_eq!(
-                        binding.matches(row, &mut || Ok(())),
-                        Ok(verdicts[document]),
-                        "{source} on {}",
-                        written[document]
-                    );
+                    if let Some(bound) = &mut bound {
+                        let verdict = bound.has(0, row, &mut || Ok(()));
+                        assert_eq!(verdict, Ok(verdicts[document]), "{source} on {}", written[document]);
+                    }
                     assert_eq!(query.matches(&written[document]), verdicts[document], "{source}");
                 }
             }

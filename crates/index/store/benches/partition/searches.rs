@@ -78,6 +78,8 @@ impl Bench {
 
     /// The same searches every time, with digests that tell whether two builds gave the same candidates.
     pub fn search_at_rest(&self) {
+        // Searches trail by a commit, and statistics from before the store opened are counted the slow way.
+        self.commit(Index::Keyword, Vec::new(), Default::default());
         for index in Index::ALL {
             while self.store.maintain(index, Tier::Disk).unwrap() {}
         }

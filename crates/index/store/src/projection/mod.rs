@@ -47,7 +47,7 @@ const KEPT_EVERY_COMMITS: u64 = 12;
 /// at the first filtered search would take seconds, in which such searches cost fifty times as much.
 const UNASKED_ROWS: (u64, u64) = (1 << 18, 16);
 /// Documents are looked up this many at a time, with their cache misses overlapped.
-pub const BATCH: usize = 64;
+const BATCH: usize = 64;
 
 type Dense = Arc<Segment<DenseSegment>>;
 

@@ -2,15 +2,19 @@
 
 use std::cell::OnceCell;
 
-use fixedbitset::{Block, FixedBitSet};
-use tidemark_core::Filter;
+use fixedbitset::FixedBitSet;
+use tidemark_core::{Commit, Filter, Index};
 use tidemark_fields::Matcher;
-use tidemark_keyword::Binding;
+use tidemark_keyword::Matches;
 use tidemark_segment::{RowFilter, Stopped};
-use tidemark_text::Query;
 
-use super::{Pinned, check};
-use crate::{formats::KeywordFormat, segment::Location};
+use super::{Pinned, Reader, check};
+use crate::{
+    Store,
+    formats::KeywordFormat,
+    segment::{self, Location},
+    table::Ordinal,
+};
 
 /// A filter, compiled for each keyword segment.
 pub struct SegmentFilters<'a> {
@@ -51,87 +55,80 @@ impl<'a> SegmentFilters<'a> {
 
 /// What a dense candidate's keyword row must pass. The keyword stage enforces the same as it scores.
 pub struct Conditions<'a> {
-    keyword: &'a Pinned<KeywordFormat>,
-    filters: Option<&'a SegmentFilters<'a>>,
-    binding_query: Option<&'a Query>,
-    /// Made for each segment when it is first needed.
-    bindings: Vec<Option<Binding<'a>>>,
+    reader: &'a Reader<'a>,
+    test: Test<'a>,
     stop: &'a dyn Fn() -> bool,
+}
+
+enum Test<'a> {
+    Filter(&'a SegmentFilters<'a>),
+    /// As the keyword stage left them. They pass the filter too.
+    Words(Box<Matches<'a>>),
 }
 
 impl<'a> Conditions<'a> {
     /// Nothing, if every row passes.
     pub(super) fn new(
-        keyword: &'a Pinned<KeywordFormat>,
+        reader: &'a Reader<'a>,
         filters: Option<&'a SegmentFilters<'a>>,
-        query: Option<&'a Query>,
+        required: Option<Matches<'a>>,
         stop: &'a dyn Fn() -> bool,
     ) -> Option<Self> {
-        let binding_query = query.filter(|query| query.binds());
-        (filters.is_some() || binding_query.is_some()).then(|| {
-            let bindings = keyword.snapshot.segments.iter().map(|_| None).collect();
-            Self { keyword, filters, binding_query, bindings, stop }
-        })
+        let test = required.map(|matches| Test::Words(Box::new(matches))).or(filters.map(Test::Filter))?;
+        Some(Self { reader, test, stop })
     }
 
     pub fn pass(&mut self, location: Location) -> Result<bool, Stopped> {
-        if self.filters.is_some_and(|filters| !filters.matches(location)) {
-            return Ok(false);
+        match &mut self.test {
+            Test::Filter(filters) => Ok(filters.matches(location)),
+            Test::Words(matches) => matches.has(location.segment, location.row, &mut || check(self.stop)),
         }
-        let stop = self.stop;
-        let binding = self.binding(location.segment)?;
-        binding.map_or(Ok(true), |binding| binding.matches(location.row, &mut || check(stop)))
     }
 
-    fn binding(&mut self, segment: usize) -> Result<Option<&mut Binding<'a>>, Stopped> {
-        if let (Some(query), None) = (self.binding_query, &self.bindings[segment]) {
-            let text = &self.keyword.snapshot.segments[segment].format.text;
-            self.bindings[segment] = Some(Binding::new(text, query, &mut || check(self.stop))?);
-        }
-        Ok(self.bindings[segment].as_mut())
+    /// Says that these documents are about to be tested, so that their positions can be read together.
+    pub fn expect(&mut self, documents: impl Iterator<Item = Ordinal>) -> Result<(), Stopped> {
+        let Test::Words(matches) = &mut self.test else { return Ok(()) };
+        let (table, at) = (&self.reader.documents.table, self.reader.view.at.keyword);
+        let held = |ordinal| Some((ordinal, table.born_at(ordinal, Index::Keyword, at)?));
+        let versions = Vec::from_iter(documents.filter_map(held));
+        let rows =
+            segment::locate_all(&self.reader.keyword.snapshot.segments, &versions).into_iter().flatten();
+        matches.expect(rows.map(|Location { segment, row }| (segment, row)), &mut || check(self.stop))
     }
 
     /// No more keyword rows than this pass.
-    pub fn at_most(&mut self) -> Result<usize, Stopped> {
-        match (self.filters, self.binding_query) {
-            (Some(filters), None) => Ok(filters.at_most()),
-            _ => (0..self.bindings.len()).map(|segment| Ok(self.superset(segment)?.count_ones(..))).sum(),
+    pub fn at_most(&self) -> usize {
+        match &self.test {
+            Test::Filter(filters) => filters.at_most(),
+            Test::Words(matches) => matches.candidate_count(),
         }
     }
 
-    pub fn check(&self) -> Result<(), Stopped> {
-        check(self.stop)
+    /// If there are required words, about how many rows pass. Few that have a phrase's words have the phrase.
+    pub fn estimate_with_words(&self) -> Option<usize> {
+        match &self.test {
+            Test::Filter(_) => None,
+            Test::Words(matches) => Some(matches.estimate()),
+        }
     }
 
-    pub fn has_required_words(&self) -> bool {
-        self.binding_query.is_some()
-    }
-
-    /// About how many rows pass, of `at_most`, going by an even sample. Few that have a phrase's words have it.
-    pub fn estimate(&mut self, at_most: usize) -> Result<usize, Stopped> {
-        const SAMPLES: usize = 128;
-        // A block gives one sample at most.
-        let stride = (at_most / SAMPLES).max(Block::BITS as usize);
-        let (mut credit, mut passed) = (0, 0);
-        for segment in 0..self.bindings.len() {
-            for (place, block) in self.superset(segment)?.as_slice().iter().enumerate() {
-                credit += block.count_ones() as usize;
-                if credit >= stride {
-                    credit -= stride;
-                    let row = place as u32 * Block::BITS + block.trailing_zeros();
-                    passed += usize::from(self.pass(Location { segment, row })?);
-                }
+    /// For each dense segment, the rows of the documents whose keyword rows were born after `after` and pass, and
+    /// perhaps others.
+    pub fn dense_rows(&mut self, store: &Store, after: Commit) -> Result<Vec<Vec<u32>>, Stopped> {
+        let (reader, count) = (self.reader, if after == Commit::ZERO { self.at_most() } else { 0 });
+        let mut follower = store.links.follower(reader, store.config.min_projected_rows, count);
+        let segments = reader.keyword.snapshot.segments.iter().enumerate();
+        let begun = segments.take_while(|(_, segment)| segment.span().first <= reader.view.at.keyword);
+        for (place, keyword) in begun.filter(|(_, segment)| segment.span().last > after) {
+            let mut rows = match &mut self.test {
+                Test::Filter(filters) => filters.rows(place).ones().map(|row| row as u32).collect(),
+                Test::Words(matches) => matches.candidates(place).to_vec(),
+            };
+            if keyword.span().first <= after {
+                rows.retain(|&row| keyword.born(row) > after);
             }
+            follower.follow(place, &rows, self.stop)?;
         }
-        Ok(passed * stride)
-    }
-
-    /// All rows of one keyword segment that pass, and perhaps others.
-    pub fn superset(&mut self, segment: usize) -> Result<FixedBitSet, Stopped> {
-        let filtered = self.filters.map(|filters| filters.rows(segment));
-        Ok(match (filtered, self.binding(segment)?.map(|binding| binding.candidates())) {
-            (Some(filtered), Some(bound)) => filtered & bound,
-            (filtered, bound) => filtered.or(bound).expect("there is a condition").clone(),
-        })
+        Ok(follower.found)
     }
 }

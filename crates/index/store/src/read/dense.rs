@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Commit, Filter, Index};
+use tidemark_core::{Commit, Filter};
 use tidemark_requests::DenseStage;
 use tidemark_segment::{Collector, Scored, Stopped};
 use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Hopeful, Matching, Subset};
@@ -13,11 +13,7 @@ use super::{
     gone::Weeded,
     scarce::{Pass, Scarcity},
 };
-use crate::{
-    Store,
-    projection::BATCH,
-    segment::{self, Location},
-};
+use crate::Store;
 
 /// Finding one keyword row's dense row takes about as long as scanning this many rows.
 const LOOK_UP_COST: usize = 12;
@@ -25,10 +21,8 @@ const LOOK_UP_COST: usize = 12;
 const SWEEP_SPEED: usize = 100;
 /// Starting on a cell's part of the column costs this much more. A narrow filter has most cells swept.
 const CELL_COST: usize = 1;
-/// Testing a keyword row's positions, in order, takes about as long as scanning this many rows.
-const POSITIONS_COST: usize = 10;
-/// So does testing a dense row for eligibility and required words, which a scan does for all that score well.
-const TEST_COST: usize = 60;
+/// A scan tests all the rows that score well for required words. Each takes as long as scanning this many.
+const TEST_COST: usize = 120;
 /// About how many rows pass that test in a scan.
 const USUAL_PASSES: usize = 300;
 /// Some tens of microseconds of comparing keys.
@@ -68,13 +62,12 @@ pub fn search(
         return Dense::new(store, collector, None).run(&search, &segments);
     };
 
-    let matches = conditions.at_most()?;
-    if conditions.has_required_words() {
+    let matches = conditions.at_most();
+    if let Some(passes) = conditions.estimate_with_words() {
         // The copies know nothing of words, and a scan for a rare phrase would test nearly every row.
-        let passes = conditions.estimate(matches)?;
         let rows: usize = segments.iter().map(|segment| segment.rows() as usize).sum();
         let tested = rows * USUAL_PASSES / passes.max(USUAL_PASSES);
-        if matches * POSITIONS_COST + passes * LOOK_UP_COST < tested * TEST_COST {
+        if matches * LOOK_UP_COST < tested * TEST_COST {
             let listing = Some(Listing::by_look_up(0));
             return Dense::new(store, collector, listing).run(&search, &segments);
         }
@@ -216,7 +209,11 @@ impl DenseCollector for Dense<'_, '_> {
     fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) {
         let (segments, table) = (self.collector.segments, &self.collector.reader.documents.table);
         rows.clone().for_each(|(segment, row)| segments[segment].prefetch_row(row));
-        rows.for_each(|(segment, row)| table.prefetch(segments[segment].ordinal(row)));
+        let documents = rows.map(|(segment, row)| segments[segment].ordinal(row));
+        documents.clone().for_each(|ordinal| table.prefetch(ordinal));
+        if let Some(conditions) = &mut self.collector.conditions {
+            self.collector.is_stopped |= conditions.expect(documents).is_err();
+        }
     }
 
     fn matching_rows<'m>(&mut self) -> Vec<Matching<'m>>
@@ -228,55 +225,15 @@ impl DenseCollector for Dense<'_, '_> {
         let segments = self.collector.segments;
         let mut found = vec![Vec::new(); segments.len()];
         if let Some(after) = look_up_after {
-            self.collector.is_stopped |= look_up(self.collector, after, &mut found).is_err();
+            let conditions = self.collector.conditions.as_mut().expect("a listing has conditions");
+            match conditions.dense_rows(self.store, after) {
+                Ok(rows) => found = rows,
+                Err(Stopped) => self.collector.is_stopped = true,
+            }
         }
         let found = segments.iter().zip(found).map(|(segment, rows)| Subset::new(&segment.format, rows));
         let Some(mut known) = known else { return found.map(Matching::only).collect() };
         known.iter_mut().zip(found).for_each(|(known, found)| known.add(found));
         known
     }
-}
-
-/// Adds the dense rows of the documents whose keyword rows were born after `after` and pass.
-fn look_up(
-    collector: &mut StageCollector<'_, DenseSegment>,
-    after: Commit,
-    matching: &mut [Vec<u32>],
-) -> Result<(), Stopped> {
-    let (reader, mut versions) = (collector.reader, Vec::with_capacity(BATCH));
-    let (table, at) = (&reader.documents.table, reader.view.at);
-    let segments = reader.keyword.snapshot.segments.iter().enumerate();
-    let begun = segments.take_while(|(_, segment)| segment.span().first <= at.keyword);
-    for (place, keyword) in begun.filter(|(_, segment)| segment.span().last > after) {
-        let conditions = collector.conditions.as_mut().expect("a listing has conditions");
-        let mut rows = Vec::new();
-        for (number, row) in conditions.superset(place)?.ones().enumerate() {
-            let location = Location { segment: place, row: row as u32 };
-            if !conditions.has_required_words() || conditions.pass(location)? {
-                rows.push(location.row);
-            }
-            if number % 1024 == 1023 {
-                conditions.check()?;
-            }
-        }
-        for (number, batch) in rows.chunks(BATCH).enumerate() {
-            if number % 16 == 15 {
-                collector.check()?;
-            }
-            batch.iter().for_each(|&row| keyword.prefetch_row(row));
-            let visible =
-                batch.iter().filter(|&&row| keyword.born(row) > after && keyword.is_visible(row, at.keyword));
-            let ordinals = visible.map(|&row| keyword.ordinal(row));
-            ordinals.clone().for_each(|ordinal| table.prefetch(ordinal));
-            versions.clear();
-            versions.extend(
-                ordinals
-                    .filter_map(|ordinal| Some((ordinal, table.born_at(ordinal, Index::Dense, at.dense)?))),
-            );
-            for location in segment::locate_all(collector.segments, &versions).into_iter().flatten() {
-                matching[location.segment].push(location.row);
-            }
-        }
-    }
-    Ok(())
 }

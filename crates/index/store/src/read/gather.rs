@@ -25,13 +25,16 @@ impl Store {
             let filters = SegmentFilters::new(&reader.keyword, &request.filter);
             let scarcity = reader.scarcity(self.config.scarce_documents);
             let (mut keyword, mut dense) = (Stage::default(), Stage::default());
+            let mut required = None;
             if let Some(stage) = &request.keyword {
-                keyword = keyword::search(reader, request, stage, filters.as_ref(), scarcity.as_ref(), stop)?;
+                let (filters, scarcity) = (filters.as_ref(), scarcity.as_ref());
+                let mut matches = keyword::matches(reader, stage, filters, stop)?;
+                keyword = keyword::search(reader, request, stage, filters, matches.as_mut(), scarcity, stop)?;
+                required = matches.filter(|_| stage.query.binds());
                 lap(Index::Keyword);
             }
             if let Some(stage) = &request.dense {
-                let query = request.keyword.as_ref().map(|stage| &*stage.query);
-                let conditions = Conditions::new(&reader.keyword, filters.as_ref(), query, stop);
+                let conditions = Conditions::new(reader, filters.as_ref(), required, stop);
                 let segments = &reader.dense.snapshot.segments;
                 let mut collector = StageCollector::new(reader, segments, request, conditions, stop);
                 dense::search(

@@ -1,37 +1,64 @@
 //! The keyword stage.
 
 use fixedbitset::FixedBitSet;
-use tidemark_keyword::Source;
+use tidemark_keyword::{Matches, Source};
 use tidemark_requests::{Gather, KeywordStage};
 use tidemark_segment::Stopped;
 
 use super::{
-    Reader,
+    Reader, check,
     collector::{Stage, StageCollector},
     conditions::SegmentFilters,
     scarce::{Pass, Scarcity},
 };
+
+/// The segments that may have rows at the view, each with the filter, or with `rows` in its place.
+fn sources<'a>(
+    reader: &'a Reader<'_>,
+    filters: Option<&'a SegmentFilters<'_>>,
+    rows: Option<&'a [FixedBitSet]>,
+) -> Vec<Source<'a>> {
+    // A replica may be well ahead of the view, and its newest segments then have nothing to offer.
+    let segments = reader.keyword.snapshot.segments.iter();
+    let begun = segments.take_while(|segment| segment.span().first <= reader.view.at.keyword);
+    let sources = begun.enumerate().map(|(place, segment)| Source {
+        segment: &segment.format.text,
+        filter: rows.map(|rows| &rows[place] as _).or(filters.map(|filters| filters.of_segment(place))),
+    });
+    sources.collect()
+}
+
+/// If the query has a condition, the rows that meet it and pass the filter. Both stages use them.
+pub(super) fn matches<'a>(
+    reader: &'a Reader<'_>,
+    stage: &'a KeywordStage,
+    filters: Option<&'a SegmentFilters<'_>>,
+    stop: &dyn Fn() -> bool,
+) -> Result<Option<Matches<'a>>, Stopped> {
+    let find = |_| {
+        Matches::new(&sources(reader, filters, None), &stage.query, &stage.statistics, &mut || check(stop))
+    };
+    stage.query.condition().map(find).transpose()
+}
 
 pub(super) fn search(
     reader: &Reader<'_>,
     request: &Gather,
     stage: &KeywordStage,
     filters: Option<&SegmentFilters<'_>>,
+    mut matches: Option<&mut Matches<'_>>,
     scarcity: Option<&Scarcity>,
     stop: &dyn Fn() -> bool,
 ) -> Result<Stage, Stopped> {
     let segments = &reader.keyword.snapshot.segments;
     let mut collector = StageCollector::new(reader, segments, request, None, stop);
     let mut search = |pass, rows: Option<&[FixedBitSet]>| {
-        // A replica may be well ahead of the view, and its newest segments then have nothing to offer.
-        let begun = segments.iter().take_while(|segment| segment.span().first <= reader.view.at.keyword);
-        let sources = begun.enumerate().map(|(place, segment)| Source {
-            segment: &segment.format.text,
-            filter: rows.map(|rows| &rows[place] as _).or(filters.map(|filters| filters.of_segment(place))),
-        });
         collector.pass = pass;
+        if let Some(matches) = &mut matches {
+            return matches.rank(rows, &mut collector);
+        }
         tidemark_keyword::search(
-            &sources.collect::<Vec<_>>(),
+            &sources(reader, filters, rows),
             &stage.query,
             &stage.statistics,
             &mut collector,

@@ -12,6 +12,7 @@ mod export;
 mod gather;
 mod gone;
 mod keyword;
+mod links;
 mod listing;
 mod missing;
 mod prepare;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 
 use arc_swap::Guard;
 pub use gone::Gone;
+pub use links::Links;
 pub use missing::RecentViews;
 use tidemark_core::{Commit, CommitStamp, Index, PerIndex, View};
 use tidemark_requests::ReadError;
