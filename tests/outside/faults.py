@@ -119,10 +119,10 @@ class Ordeal(Cluster):
         time.sleep(6)
 
     def clone(self) -> None:
-        """A copy of a log node's machine starts with the others, and advertises the original's address."""
-        logs = self.having("log")
-        original = self.rng.choice(logs)
-        for node in self.rng.choice((logs, [original])):
+        """A copy of a node's machine starts with the others, and advertises the original's address."""
+        peers = self.having(self.rng.choice(("log", "log", "shard")))
+        original = self.rng.choice(peers)
+        for node in self.rng.choice((peers, [original])):
             node.kill()
         folder, listen = self.folder / "clone", free_addresses(original.address.split(":")[0], 1)[0]
         shutil.copytree(original.folder, folder)

@@ -79,7 +79,7 @@ class Texts:
     def bm25(self, meaning: Meaning, held: Numbers) -> Scores:
         """Each text's score. `held` has the place in the pool of each document that the index holds."""
         copies = np.bincount(held, minlength=self.pool.size)
-        mean_length = copies @ self.pool.lengths / len(held)
+        mean_length = copies @ self.pool.lengths / len(held) if len(held) else 1
         scores = np.zeros(self.pool.size)
         for term in meaning.terms:
             owners, tf = self.counts(term)

@@ -123,7 +123,7 @@ LIES: dict[str, Lie] = {
     "full.dense_best": drop_best("dense"),
     "full.cut_at": in_answer("search", cut_at=None),
     "full.filter": lambda record: record["request"]["filter"].update(court=["c999"]),
-    "full.legal_syntax": in_text(" /3 ", " +2 "),
+    "full.legal_syntax": in_text(" AND ", " +2 "),
     "full.citation": in_text("U.S. 1", "U.S. 2"),
     "full.found": refused("doc", 404, "not_found"),
     "full.order": in_hits(list.reverse),
