@@ -157,6 +157,15 @@ impl Call for Heartbeat {
     type Reply = HeartbeatReply;
 }
 
+/// To a shard or log node: the `start` of the process that answers at its address.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WhichStart;
+
+impl Call for WhichStart {
+    const METHOD: u16 = 210;
+    type Reply = u64;
+}
+
 /// To any voter: waits up to `wait_ms` for a map newer than `known`, which is 0 if none is known.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WatchMap {

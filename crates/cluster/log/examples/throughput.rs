@@ -83,7 +83,9 @@ async fn main() -> anyhow::Result<()> {
         models: None,
     };
     tidemark_map::init(&env, &rpc, &seeds, settings, soon()).await?;
-    let shard = join(&env, &rpc, "reader:0".into(), Role::Shard).await?;
+    let router = Router::new();
+    let shard = join(&env, &rpc, rpc.listen("127.0.0.1:0", router.clone()).await?, Role::Shard).await?;
+    shard.routes(&router);
     let map = shard.map().await?;
     let client = || LogClient::new(env.clone(), rpc.clone(), map.clone());
     sleep(Duration::from_secs(2)).await;

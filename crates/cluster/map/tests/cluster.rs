@@ -73,28 +73,35 @@ impl Cluster {
         }
     }
 
-    /// The name gives the role.
+    /// The name gives the role. One that ends in `-clone` advertises the address before that.
     async fn start(&mut self, name: &str) -> Result<(), JoinError> {
         let role = [Role::Log, Role::Gateway]
             .into_iter()
             .find(|role| name.starts_with(&role.to_string()))
             .unwrap_or(Role::Shard);
-        let identity = Identity { address: name.into(), role, zone: None, spare: name.starts_with("spare") };
+        let identity = Identity {
+            address: name.trim_end_matches("-clone").into(),
+            role,
+            zone: None,
+            spare: name.starts_with("spare"),
+        };
         let env = self.bed.env(name);
         let rpc = Rpc::new(env.clone());
         let client = MapClient::join(env.clone(), rpc.clone(), self.seeds.clone(), identity).await?;
+        let router = Router::new();
+        client.routes(&router);
         if role == Role::Log {
-            let (router, voter) = (Router::new(), Voter::new(env.clone(), rpc.clone(), name.into()));
+            let voter = Voter::new(env.clone(), rpc.clone(), name.into());
             for index in Index::ALL {
                 voter.host(GroupId::Sequencer(index), Idle).await.unwrap();
             }
             voter.routes(&router);
             Keeper::start(&env, &router, voter, client.clone()).await.unwrap();
             client.set_report(Report { ready: true, ..Report::default() });
-            rpc.listen(name, router).await.unwrap();
         } else {
             client.set_report(Report::default());
         }
+        rpc.listen(name, router).await.unwrap();
         self.nodes.insert(name.into(), (rpc, client));
         Ok(())
     }
@@ -348,6 +355,35 @@ async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map
     sleep(seconds(10)).await;
     cluster.bed.crash("log1:1");
     cluster.until(10, |map| states(map) == "ready down ready ready ready ready").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_checkpoints_of_a_cloned_shard_never_let_the_log_be_trimmed() {
+    for original_is_up in [true, false] {
+        let mut cluster = Cluster::running().await;
+        if !original_is_up {
+            cluster.bed.crash("shard1:1");
+        }
+        cluster.start("shard1:1-clone").await.unwrap();
+        let checkpointed = "9.9.9".parse().ok();
+        let ahead = Report { ready: true, partition: Some(0), checkpointed, ..Report::default() };
+        for name in ["shard1:1-clone", "shard2:1"] {
+            cluster.client(name).set_report(ahead.clone());
+        }
+        let mut point = cluster.client("log1:1").trim_point();
+        let trimmed = point.wait_for(|point| point.checkpointed.keyword.0 > 5);
+        assert!(timeout(seconds(20), trimmed).await.is_err());
+
+        if !original_is_up {
+            cluster.start("shard1:1").await.unwrap();
+        }
+        cluster.client("shard1:1").set_report(ahead);
+        sleep(seconds(5)).await;
+        for _ in 0..20 {
+            assert_eq!(Some(point.borrow().checkpointed), checkpointed, "the clone hides the original");
+            sleep(seconds(1)).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -174,6 +174,7 @@ impl Cluster {
         let seeds = self.seeds.lock().clone();
         let membership = MapClient::join(env.clone(), rpc.clone(), seeds, identity).await?;
         let _ = joined.set(membership.clone());
+        membership.routes(&router);
         rpc.listen(listen, router.clone()).await?;
         match role {
             Role::Log => {

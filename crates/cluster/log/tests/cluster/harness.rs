@@ -84,6 +84,9 @@ impl Cluster {
         tidemark_map::init(&env, &rpc, &seeds, settings, soon()).await.unwrap();
         let me = Identity { address: "shard:1".into(), role: Role::Shard, zone: None, spare: false };
         let shard = MapClient::join(env.clone(), rpc.clone(), seeds.clone(), me).await.unwrap();
+        let router = Router::new();
+        shard.routes(&router);
+        rpc.listen("shard:1", router).await.unwrap();
         let client = LogClient::new(env, rpc.clone(), shard.map().await.unwrap());
         let cluster = Self { bed, logs, client, shard, rpc, seeds };
         cluster.checkpoint(Commit::ZERO);
@@ -166,6 +169,7 @@ async fn start_log_node(bed: &Testbed, address: &Address, seeds: &[Address]) {
     let rpc = Rpc::new(env.clone());
     let me = Identity { address: address.clone(), role: Role::Log, zone: None, spare: false };
     let map = MapClient::join(env.clone(), rpc.clone(), seeds.to_vec(), me).await.unwrap();
+    map.routes(&router);
     rpc.listen(address, router.clone()).await.unwrap();
     LogNode::start(env, rpc, &router, map).await.unwrap();
 }

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidemark_env::{Env, state_file::StateFileError};
-use tidemark_rpc::{LinkError, Rpc};
+use tidemark_rpc::{LinkError, Router, Rpc};
 use tidemark_wire::{
     Address,
-    map::{Claim, ClusterMap, Identity, NodeAction, Report, Role, TrimPoint},
+    map::{Claim, ClusterMap, Identity, NodeAction, Report, Role, TrimPoint, WhichStart},
 };
 use tokio::{
     sync::{Notify, watch},
@@ -111,6 +111,12 @@ impl MapClient {
         Ok(client)
     }
 
+    /// Lets the leader call back. Until it has, a shard's checkpoints do not count.
+    pub fn routes(&self, router: &Router) {
+        let start = self.0.start;
+        router.route(move |_: WhichStart, _| std::future::ready(Ok(start)));
+    }
+
     /// Waits until the cluster exists and its map lists this node. A shard's partition can change later.
     pub async fn map(&self) -> Result<watch::Receiver<Arc<ClusterMap>>, JoinError> {
         let mut joined = self.0.joined.subscribe();
@@ -155,6 +161,10 @@ impl MapClient {
 
     pub fn identity(&self) -> &Identity {
         &self.0.me
+    }
+
+    pub(crate) fn rpc(&self) -> &Rpc {
+        &self.0.rpc
     }
 
     pub(crate) fn start(&self) -> u64 {

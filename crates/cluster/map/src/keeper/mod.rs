@@ -1,5 +1,6 @@
 //! The map's side of a log node: every voter serves the map, and the leader also hears heartbeats and decides.
 
+mod callbacks;
 mod leader;
 
 use std::{sync::Arc, time::Duration};
@@ -11,7 +12,8 @@ use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
     Refusal,
     map::{
-        Administer, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, SetVoterCount, WatchMap,
+        Administer, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, Role, SetVoterCount,
+        WatchMap,
     },
     receipts::{CompleteRing, ReceiptKey},
 };
@@ -21,12 +23,14 @@ use crate::{
     MapClient, admin, plan,
     roster::{Change, Command, History, MapState, Roster},
 };
+use callbacks::{Callbacks, Standing};
 use leader::Term;
 
 pub struct Keeper {
     voter: Voter,
     group: Group<MapState>,
     client: MapClient,
+    callbacks: Callbacks,
     /// Present while this node leads.
     term: Mutex<Option<Term>>,
 }
@@ -35,7 +39,8 @@ impl Keeper {
     /// Hosts the map's group on `voter`, and serves the map's calls.
     pub async fn start(env: &Env, router: &Router, voter: Voter, client: MapClient) -> Result<(), OpenError> {
         let group = voter.host(GroupId::Map, MapState::default()).await?;
-        let keeper = Arc::new(Self { voter, group, client, term: Mutex::default() });
+        let callbacks = Callbacks::new(env.clone(), client.rpc().clone());
+        let keeper = Arc::new(Self { voter, group, client, callbacks, term: Mutex::default() });
         keeper.route(router, |keeper, request, _| async move { keeper.hear(request) });
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
@@ -102,9 +107,22 @@ impl Keeper {
         Ok(self.group.propose(&Command::Change(change), deadline).await?)
     }
 
-    fn hear(&self, heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
+    fn hear(&self, mut heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         self.check_leading()?;
         let version = self.read(|history| history.version)?;
+        if heartbeat.identity.role != Role::Gateway {
+            let address = &heartbeat.identity.address;
+            match self.callbacks.standing(address, heartbeat.start) {
+                Standing::Reached => {}
+                Standing::Unknown => heartbeat.report.checkpointed = None,
+                Standing::Rival => {
+                    return Err(Refusal::Invalid(format!(
+                        "another node answers at {address}, which this one advertises; if this machine is a \
+                         clone, give it an --advertise address of its own"
+                    )));
+                }
+            }
+        }
         let mut term = self.term.lock();
         let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
         term.seen.hear(heartbeat);

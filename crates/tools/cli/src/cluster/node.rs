@@ -108,6 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
     let measured = env.clone();
     router.route(move |_: GetUsage, _| ready(Ok(tidemark_rpc::process_usage(&measured))));
     let membership = MapClient::join(env.clone(), rpc.clone(), args.link.join, identity).await?;
+    membership.routes(&router);
     rpc.listen(&args.listen, router.clone())
         .await
         .with_context(|| format!("cannot listen on {}", args.listen))?;

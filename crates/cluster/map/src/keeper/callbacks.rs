@@ -1,0 +1,65 @@
+//! Which process answers at a node's address.
+//!
+//! A cloned machine reports under its original's address, but nobody can fetch from it. If its checkpoints counted,
+//! the log would be trimmed of batches that no reachable shard has. So the leader calls each new process back.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_env::Env;
+use tidemark_rpc::Rpc;
+use tidemark_wire::{Address, map::WhichStart};
+use tokio::time::Instant;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) enum Standing {
+    /// The process has answered at its address.
+    Reached,
+    /// Another one has, since this one first reported.
+    Rival,
+    Unknown,
+}
+
+/// Processes are named by the number that they drew at their start.
+#[derive(Default)]
+struct Callback {
+    reached: Option<u64>,
+    rival: Option<u64>,
+    is_under_way: bool,
+}
+
+pub(super) struct Callbacks {
+    env: Env,
+    rpc: Rpc,
+    by_address: Arc<Mutex<BTreeMap<Address, Callback>>>,
+}
+
+impl Callbacks {
+    pub fn new(env: Env, rpc: Rpc) -> Self {
+        Self { env, rpc, by_address: Arc::default() }
+    }
+
+    /// What is known now. Unless the process has been reached, this also calls its address again.
+    pub fn standing(&self, address: &Address, start: u64) -> Standing {
+        let mut by_address = self.by_address.lock();
+        let callback = by_address.entry(address.clone()).or_default();
+        if callback.reached == Some(start) {
+            return Standing::Reached;
+        }
+        if !std::mem::replace(&mut callback.is_under_way, true) {
+            let (rpc, by_address, address) = (self.rpc.clone(), self.by_address.clone(), address.clone());
+            self.env.spawn(async move {
+                let answer = rpc.call(&address, &WhichStart, Instant::now() + CALL_TIMEOUT).await;
+                let mut by_address = by_address.lock();
+                let callback = by_address.entry(address).or_default();
+                callback.is_under_way = false;
+                if let Ok(reached) = answer {
+                    callback.reached = Some(reached);
+                    callback.rival = if reached == start { callback.rival } else { Some(start) };
+                }
+            });
+        }
+        if callback.rival == Some(start) { Standing::Rival } else { Standing::Unknown }
+    }
+}
