@@ -8,6 +8,7 @@ use tidemark_core::Timestamp;
 use tidemark_workload::CorpusShape;
 
 use crate::{
+    contention,
     drive::{self, fleet, load},
     kinds,
     options::{Part, Source, Traffic},
@@ -80,6 +81,15 @@ enum Command {
         #[command(flatten)]
         connection: ClientOptions,
     },
+    /// Report how ordinary searches fare beside clients that send dear ones without pause, on a loaded cluster
+    Contention {
+        #[command(flatten)]
+        options: contention::Options,
+        #[command(flatten)]
+        source: Source,
+        #[command(flatten)]
+        connection: ClientOptions,
+    },
     /// One index's writers; `run` starts these
     #[command(hide = true)]
     Fleet(ClientOptions),
@@ -126,6 +136,10 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Kinds { options, source, connection } => {
             let ledger = load::prepare(&Client::new(&connection)?, &source, Part::WHOLE).await?;
             kinds::run(&connection, source.reopen(ledger.context(EMPTY)?.corpus)?, &options).await
+        }
+        Command::Contention { options, source, connection } => {
+            let ledger = load::prepare(&Client::new(&connection)?, &source, Part::WHOLE).await?;
+            contention::run(&connection, source.reopen(ledger.context(EMPTY)?.corpus)?, &options).await
         }
         Command::Fleet(connection) => fleet::serve(Client::new(&connection)?).await,
     }

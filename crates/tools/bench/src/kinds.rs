@@ -1,6 +1,6 @@
 //! `tidemark bench kinds`: what each kind of search costs on an idle cluster.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
@@ -11,7 +11,7 @@ use tidemark_workload::{Corpus, QueryKind, QueryShape};
 use tokio::time::Instant;
 
 use crate::{
-    drive::usage::{CpuTime, Usage},
+    drive::usage::Usage,
     latency::Latency,
     report::{shares, spread},
     requests::{Kind, Question},
@@ -36,8 +36,8 @@ pub struct Options {
 pub async fn run(connection: &ClientOptions, corpus: Corpus, options: &Options) -> Result<()> {
     let (client, corpus) = (Client::new(connection)?, Arc::new(corpus));
     let mut usage = Usage::new(connection, &client.status().await?)?;
-    spent(&mut usage, async { Ok(()) }).await?;
-    let idle = spent(&mut usage, tokio::time::sleep(IDLE_SAMPLE).map(Ok)).await?.1;
+    usage.spent(async { Ok(()) }).await?;
+    let idle = usage.spent(tokio::time::sleep(IDLE_SAMPLE).map(Ok)).await?.1;
     let is_mixed = corpus.shape().opinions.is_some() && options.queries.only.is_none();
     let kinds = QueryKind::value_variants().iter().filter(|_| is_mixed).map(|&kind| Some(kind));
     for only in kinds.chain([options.queries.only]) {
@@ -55,7 +55,7 @@ pub async fn run(connection: &ClientOptions, corpus: Corpus, options: &Options) 
             }
         };
         let searches = stream::iter(0..options.each).map(search).buffer_unordered(options.clients.into());
-        let (times, cpu): (Vec<f64>, _) = spent(&mut usage, searches.try_collect()).await?;
+        let (times, cpu): (Vec<f64>, _) = usage.spent(searches.try_collect()).await?;
         let idle_share = started.elapsed().as_secs_f64() / IDLE_SAMPLE.as_secs_f64();
         let above_idle = |(name, seconds): (&String, &f64)| {
             let micros = (seconds - idle.get(name).unwrap_or(&0.0) * idle_share) * 1e6 / options.each as f64;
@@ -68,15 +68,4 @@ pub async fn run(connection: &ClientOptions, corpus: Corpus, options: &Options) 
         println!("{name:<11} {}; {}", shares(&micros, 0), spread(&latency.summary()));
     }
     Ok(())
-}
-
-/// The cluster's CPU seconds while `work` runs, by kind of work and role.
-async fn spent<T>(
-    usage: &mut Usage,
-    work: impl Future<Output = Result<T>>,
-) -> Result<(T, BTreeMap<String, f64>)> {
-    let (outcome, mut cpu) = (work.await?, CpuTime::default());
-    let nodes = usage.read().await;
-    usage.add_gains(&nodes, &mut cpu);
-    Ok((outcome, cpu.work_seconds.into_iter().chain(cpu.other_seconds).collect()))
 }

@@ -7,6 +7,7 @@
 //! 3. `report` merges the records into figures, and says whether the run counts.
 
 mod commands;
+mod contention;
 mod drive;
 mod kinds;
 mod latency;

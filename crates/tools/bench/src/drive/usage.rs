@@ -53,6 +53,17 @@ impl Usage {
         nodes
     }
 
+    /// The cluster's CPU seconds from the last reading to the end of `work`, by kind of work and role.
+    pub async fn spent<T>(
+        &mut self,
+        work: impl Future<Output = Result<T>>,
+    ) -> Result<(T, BTreeMap<String, f64>)> {
+        let (outcome, mut cpu) = (work.await?, CpuTime::default());
+        let nodes = self.read().await;
+        self.add_gains(&nodes, &mut cpu);
+        Ok((outcome, cpu.work_seconds.into_iter().chain(cpu.other_seconds).collect()))
+    }
+
     /// Adds each node's gain since it was last seen, so that a restart or a silence loses little.
     pub fn add_gains(&mut self, nodes: &[NodeUsage], total: &mut CpuTime) {
         for node in nodes {
