@@ -1,5 +1,6 @@
 //! The token stage.
 
+use hashbrown::HashMap;
 use tidemark_vector::{MaxSim, Vectors};
 
 use super::{Halt, Reader, check, collector::Ranked};
@@ -18,7 +19,15 @@ pub(super) fn rerank<'a>(
     let segments = &reader.token.snapshot.segments;
     let version =
         |ranked: &Ranked| (ranked.ordinal, ranked.born.token.expect("a candidate is in every view"));
-    let versions: Vec<_> = candidates.map(version).collect();
+    // A document that both stages found is scored once.
+    let (mut versions, mut known) = (Vec::new(), HashMap::with_capacity(candidates.size_hint().0));
+    let place = |ranked: &Ranked| {
+        *known.entry(ranked.ordinal.0).or_insert_with(|| {
+            versions.push(version(ranked));
+            versions.len() - 1
+        })
+    };
+    let places: Vec<_> = candidates.map(place).collect();
     let rows = segment::locate_all(segments, &versions).into_iter().map(|location| {
         location.map(|location| (&segments[location.segment].format, location.row)).ok_or(Halt::RowGone)
     });
@@ -28,5 +37,5 @@ pub(super) fn rerank<'a>(
         check(stop)?;
         scores.extend(max_sim.score(batch));
     }
-    Ok(scores)
+    Ok(places.into_iter().map(|place| scores[place]).collect())
 }
