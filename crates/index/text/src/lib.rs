@@ -16,6 +16,6 @@ pub use matching::Places;
 pub use query::{
     Condition, Connector, Pattern, Problem, Query, QueryError, Reach, Slot, Syntax, Term, TermId,
 };
-pub use snippet::{Snippet, snippet, snippet_under};
+pub use snippet::{Snippet, Snippets, snippet};
 pub use statistics::Statistics;
 pub use words::{Mark, Marks, Rules, Unit, Word, Words, for_each_word, words};

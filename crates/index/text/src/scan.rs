@@ -1,41 +1,73 @@
 //! Finds a query's terms in a text, with no index.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 
-use crate::{Mark, Places, Query, Rules, TermId, Words};
+use crate::{Mark, Marks, Places, Query, Rules, Term, TermId, Words};
 
-pub(crate) struct Scan {
+pub(crate) struct Scan<'q> {
     /// The byte range of each word.
     pub offsets: Vec<(usize, usize)>,
+    exact: HashMap<&'q str, TermId>,
+    roots: Vec<(&'q str, TermId)>,
+    /// For each first byte, a bit for each length of word that may be a term. It spares most words a look-up.
+    lengths: [u32; 256],
     /// For each term, the first that is spelled alike. Only that one has positions.
     alike: Vec<TermId>,
     positions: Vec<Vec<u32>>,
     marked: [Vec<u32>; Mark::ALL.len()],
 }
 
-impl Scan {
-    pub fn new(query: &Query, text: &str, rules: Rules) -> Self {
-        let terms = query.terms().iter().enumerate();
-        let (roots, exact): (Vec<_>, Vec<_>) = terms.partition(|(_, term)| term.root);
-        let exact: HashMap<&str, TermId> =
-            exact.into_iter().rev().map(|(id, term)| (term.text.as_str(), id)).collect();
-        let alike = query.terms().iter().enumerate();
-        let alike = alike.map(|(id, term)| if term.root { id } else { exact[term.text.as_str()] }).collect();
-        let positions = vec![Vec::new(); query.terms().len()];
-        let mut scan = Self { offsets: Vec::new(), alike, positions, marked: Default::default() };
+/// A word's place in [`Scan::lengths`], and its bit there.
+fn shape(word: &str) -> (usize, u32) {
+    (word.bytes().next().map_or(0, usize::from), 1 << word.len().min(31))
+}
+
+impl<'q> Scan<'q> {
+    pub fn new(query: &'q Query, text: &str, rules: Rules) -> Self {
+        let mut scan = Self::for_query(query);
+        scan.read(text, rules);
+        scan
+    }
+
+    /// A scan that has read nothing yet.
+    pub fn for_query(query: &'q Query) -> Self {
+        let terms = query.terms();
+        let (mut exact, mut roots, mut lengths) = (HashMap::with_capacity(terms.len()), Vec::new(), [0; 256]);
+        let add = |(id, term): (TermId, &'q Term)| {
+            let (first, bit) = shape(&term.text);
+            if term.root {
+                lengths[first] |= !(bit - 1);
+                roots.push((term.text.as_str(), id));
+                return id;
+            }
+            lengths[first] |= bit;
+            *exact.entry(term.text.as_str()).or_insert(id)
+        };
+        let alike = terms.iter().enumerate().map(add).collect();
+        let positions = vec![Vec::new(); terms.len()];
+        Self { offsets: Vec::new(), exact, roots, lengths, alike, positions, marked: Default::default() }
+    }
+
+    /// Forgets the last text, and finds the terms in this one.
+    pub fn read(&mut self, text: &str, rules: Rules) {
+        self.offsets.clear();
+        self.positions.iter_mut().chain(&mut self.marked).for_each(Vec::clear);
         let mut words = Words::under(rules, text);
         while let Some((word, marks)) = words.next_with_marks() {
-            let position = scan.offsets.len() as u32;
-            scan.offsets.push((word.start, word.end));
-            let rooted = roots.iter().filter(|(_, root)| word.text.starts_with(&root.text)).map(|(id, _)| id);
-            for &id in rooted.chain(exact.get(word.text)) {
-                scan.positions[id].push(position);
+            let position = self.offsets.len() as u32;
+            self.offsets.push((word.start, word.end));
+            let (first, bit) = shape(word.text);
+            if self.lengths[first] & bit != 0 {
+                let rooted =
+                    self.roots.iter().filter(|(root, _)| word.text.starts_with(root)).map(|(_, id)| id);
+                for &id in rooted.chain(self.exact.get(word.text)) {
+                    self.positions[id].push(position);
+                }
             }
-            for mark in marks.iter() {
-                scan.marked[mark as usize].push(position);
+            if marks != Marks::NONE {
+                marks.iter().for_each(|mark| self.marked[mark as usize].push(position));
             }
         }
-        scan
     }
 
     pub fn found_any(&self) -> bool {
@@ -43,7 +75,7 @@ impl Scan {
     }
 }
 
-impl Places for Scan {
+impl Places for Scan<'_> {
     fn has(&mut self, term: TermId) -> bool {
         !self.positions[self.alike[term]].is_empty()
     }

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Condition, Mark, Pattern, Places, Query, Rules, TermId,
     matching::{distinct, unless_stopped},
+    phrase::phrase_spans,
     scan::Scan,
-    spans::Span,
+    spans::{Span, Spans},
 };
 
 /// The words of a snippet: two or three lines of a result list.
@@ -44,22 +45,50 @@ struct Match {
 /// The passage of `text` with the most telling matches, or its beginning if there are none.
 /// It gives up as [`Condition::holds`] does.
 pub fn snippet<E>(query: &Query, text: &str, stop: &mut dyn FnMut() -> Result<(), E>) -> Result<Snippet, E> {
-    snippet_under(Rules::NEWEST, query, text, stop)
+    Snippets::new(query).of(text, Rules::NEWEST, stop)
 }
 
-/// As [`snippet`], for a filing that was split into words by `rules`.
-pub fn snippet_under<E>(
-    rules: Rules,
-    query: &Query,
-    text: &str,
-    stop: &mut dyn FnMut() -> Result<(), E>,
-) -> Result<Snippet, E> {
-    let mut scan = Scan::new(query, text, rules);
-    let (mut matches, weights) = unless_stopped(&mut scan, stop, |places| find_matches(query, places))?;
+/// Makes the snippets of one query's hits, working out only once what they share.
+pub struct Snippets<'q> {
+    query: &'q Query,
+    /// The telling parts, and then those that count only if none of these is found.
+    parts: [Vec<Part<'q>>; 2],
+    scan: Scan<'q>,
+}
+
+/// Something in a query that is worth marking.
+enum Part<'q> {
+    Word(TermId),
+    Pattern(&'q Pattern),
+}
+
+impl<'q> Snippets<'q> {
+    pub fn new(query: &'q Query) -> Self {
+        Self { query, parts: parts_of(query), scan: Scan::for_query(query) }
+    }
+
+    /// As [`snippet`], for a filing that was split into words by `rules`.
+    pub fn of<E>(
+        &mut self,
+        text: &str,
+        rules: Rules,
+        stop: &mut dyn FnMut() -> Result<(), E>,
+    ) -> Result<Snippet, E> {
+        let Self { query, parts: [telling, common], scan } = self;
+        scan.read(text, rules);
+        let (matches, weights) = unless_stopped(scan, stop, |places| {
+            let found = match_parts(query, telling, places);
+            if found.0.is_empty() { match_parts(query, common, places) } else { found }
+        })?;
+        Ok(cut(query, text, scan, matches, &weights))
+    }
+}
+
+fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, weights: &[u32]) -> Snippet {
     matches.sort_by_key(|found| found.span);
-    let mut best = best_window(&matches, &weights, WORDS - LEAD_WORDS);
+    let mut best = best_window(&matches, weights, WORDS - LEAD_WORDS);
     if query.binds() {
-        let stretched = best_window(&matches, &weights, STRETCHED_WORDS - LEAD_WORDS);
+        let stretched = best_window(&matches, weights, STRETCHED_WORDS - LEAD_WORDS);
         best = stretched.filter(|stretched| best.is_some_and(|best| stretched.0 > best.0)).or(best);
     }
     let (first, last) = match best {
@@ -75,7 +104,7 @@ pub fn snippet_under<E>(
         }
         None => (0, WORDS - 1),
     };
-    let Some(&(mut start, _)) = scan.offsets.get(first as usize) else { return Ok(Snippet::default()) };
+    let Some(&(mut start, _)) = scan.offsets.get(first as usize) else { return Snippet::default() };
     let mut end = scan.offsets[(last as usize).min(scan.offsets.len() - 1)].1;
     let is_edge = |character: char| !character.is_whitespace() && !character.is_alphanumeric();
     let before = &text[text.ceil_char_boundary(start.saturating_sub(EDGE_BYTES))..start];
@@ -97,11 +126,10 @@ pub fn snippet_under<E>(
             _ => {}
         }
     }
-    Ok(Snippet { text: text[start..end].to_owned(), highlights })
+    Snippet { text: text[start..end].to_owned(), highlights }
 }
 
-/// The matches, and the weight of each part of the query.
-fn find_matches(query: &Query, places: &mut impl Places) -> (Vec<Match>, Vec<u32>) {
+fn parts_of(query: &Query) -> [Vec<Part<'_>>; 2] {
     let mut patterns = Vec::new();
     // What is left of a term's repeats once the patterns have had theirs is its use as a plain word.
     let mut plain_uses: Vec<u32> = query.terms().iter().map(|term| term.repeats).collect();
@@ -116,28 +144,36 @@ fn find_matches(query: &Query, places: &mut impl Places) -> (Vec<Match>, Vec<u32
     let is_common =
         |&id: &TermId| !query.terms()[id].root && COMMON_WORDS.contains(&query.terms()[id].text.as_str());
     let (common, plain): (Vec<_>, Vec<_>) = plain.partition(is_common);
-    let [common, plain] =
-        [common, plain].map(|ids| Vec::from_iter(ids.into_iter().map(|id| Pattern::Phrase(vec![id]))));
     // Unquoted words stand in the condition too, if they are what finds the filing.
     let is_common_word = |pattern: &&Pattern| {
         !query.binds() && matches!(pattern, Pattern::Phrase(ids) if ids.len() == 1 && is_common(&ids[0]))
     };
-    let (mut common_parts, mut parts): (Vec<_>, Vec<_>) =
+    let (common_patterns, patterns): (Vec<_>, Vec<_>) =
         distinct(&patterns).copied().partition(is_common_word);
-    parts.extend(&plain);
-    common_parts.extend(&common);
-
-    let found = match_parts(query, &parts, places);
-    if found.0.is_empty() { match_parts(query, &common_parts, places) } else { found }
+    [(patterns, plain), (common_patterns, common)].map(|(patterns, words)| {
+        patterns.into_iter().map(Part::Pattern).chain(words.into_iter().map(Part::Word)).collect()
+    })
 }
 
-fn match_parts(query: &Query, parts: &[&Pattern], places: &mut impl Places) -> (Vec<Match>, Vec<u32>) {
+/// The matches, and the weight of each part that has any.
+fn match_parts(query: &Query, parts: &[Part<'_>], places: &mut impl Places) -> (Vec<Match>, Vec<u32>) {
     let (mut matches, mut weights) = (Vec::new(), Vec::new());
-    for (part, pattern) in parts.iter().enumerate() {
-        let spans = pattern.spans(places);
+    for part in parts {
         // With no corpus at hand, long words and those that this text uses little count as the telling ones.
         let mut letters = 0;
-        for_each_term(pattern, &mut |term| letters += query.terms()[term].text.len().min(10) as u32);
+        let mut count = |term: TermId| letters += query.terms()[term].text.len().min(10) as u32;
+        let spans = match *part {
+            Part::Word(term) if !places.has(term) => continue,
+            Part::Word(term) => {
+                count(term);
+                Spans::new(phrase_spans(&[term], places))
+            }
+            Part::Pattern(pattern) => {
+                for_each_term(pattern, &mut count);
+                pattern.spans(places)
+            }
+        };
+        let part = weights.len();
         weights.push(letters * 64 / (spans.len() as u32 + 3).ilog2());
         matches
             .extend(spans.earliest(MAX_MATCHES / parts.len()).into_iter().map(|span| Match { span, part }));

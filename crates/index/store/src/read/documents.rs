@@ -5,20 +5,23 @@ use tidemark_requests::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadError, ReadReply,
     Standing,
 };
-use tidemark_text::{Snippet, snippet_under};
+use tidemark_text::{Snippet, Snippets};
 
 use super::{Halt, Pinned, Reader, check};
 use crate::{
     Store,
     formats::{IndexFormat, KeywordFormat},
     index::IndexStore,
-    segment::{self, Segment},
+    segment::{self, Location, Segment},
     store::with_index,
-    table::Ordinal,
+    table::{Ordinal, Version},
 };
 
 /// A read ends with the document that takes its content past this. The caller asks again for the rest.
 const READ_REPLY_BYTES: usize = 8 << 20;
+
+/// Hits that are looked up side by side: about as many cache misses as a core can have open.
+const FETCH_BATCH: usize = 16;
 
 /// An eligible document's keyword row.
 struct Found<'a> {
@@ -50,35 +53,57 @@ impl<F> Pinned<F> {
 }
 
 impl Reader<'_> {
-    fn find_eligible(&self, key: DocKey) -> Result<Option<Found<'_>>, Halt> {
-        let Some(ordinal) = self.documents.table.find(key) else { return Ok(None) };
-        let versions =
-            self.documents.table.lock(ordinal).unsealed(&self.view).map(|version| version.copied());
-        let Ok(versions) = PerIndex::try_from_fn(|index| versions[index].ok_or(())) else { return Ok(None) };
-        let (segment, row) = self.keyword.row(ordinal, versions.keyword.born())?;
-        Ok(Some(Found { segment, row, revisions: versions.map(|version| version.revision()) }))
+    /// Each step is taken for all the keys before the next, so that their cache misses overlap.
+    fn find_eligible(&self, keys: &[DocKey]) -> Result<Vec<Option<Found<'_>>>, Halt> {
+        let (table, segments) = (&self.documents.table, &self.keyword.snapshot.segments);
+        let ordinals = Vec::from_iter(keys.iter().map(|&key| table.find(key)));
+        let eligible = |ordinal: Option<Ordinal>| {
+            let versions = table.lock(ordinal?).unsealed(&self.view).map(|version| version.copied());
+            Some((ordinal?, PerIndex::try_from_fn(|index| versions[index].ok_or(())).ok()?))
+        };
+        let eligible = Vec::from_iter(ordinals.into_iter().map(eligible));
+        let rows = eligible.iter().flatten().map(|(ordinal, versions)| (*ordinal, versions.keyword.born()));
+        let mut locations = segment::locate_all(segments, &Vec::from_iter(rows)).into_iter();
+        let mut found = |versions: PerIndex<Version>| {
+            let Location { segment, row } = locations.next().flatten().ok_or(Halt::RowGone)?;
+            Ok(Found {
+                segment: &segments[segment],
+                row,
+                revisions: versions.map(|version| version.revision()),
+            })
+        };
+        eligible
+            .into_iter()
+            .map(|eligible| eligible.map(|(_, versions)| found(versions)).transpose())
+            .collect()
     }
 }
 
 impl Store {
     pub fn fetch(&self, request: &Fetch, stop: &dyn Fn() -> bool) -> Result<Vec<Option<Fetched>>, ReadError> {
         self.with_view(request.view, |reader| {
-            let fetch = |&key| {
-                let Some(found) = reader.find_eligible(key)? else { return Ok(None) };
-                let Some(query) = &request.snippets else { return Ok(Some(found.fetched(None))) };
-                let rules = found.segment.format.text.rules(found.row);
+            let mut snippets = request.snippets.as_deref().map(Snippets::new);
+            let mut fetched = Vec::with_capacity(request.keys.len());
+            for keys in request.keys.chunks(FETCH_BATCH) {
                 check(stop)?;
-                Ok(Some(
-                    found.fetched(Some(snippet_under(rules, query, &found.text(), &mut || check(stop))?)),
-                ))
-            };
-            request.keys.iter().map(fetch).collect()
+                let found = reader.find_eligible(keys)?;
+                for found in found {
+                    let snippet = found.as_ref().zip(snippets.as_mut()).map(|(found, snippets)| {
+                        check(stop)?;
+                        let rules = found.segment.format.text.rules(found.row);
+                        snippets.of(&found.text(), rules, &mut || check(stop))
+                    });
+                    let snippet = snippet.transpose()?;
+                    fetched.push(found.map(|found| found.fetched(snippet)));
+                }
+            }
+            Ok(fetched)
         })
     }
 
     pub fn get_document(&self, request: &GetDocument) -> Result<DocumentReply, ReadError> {
         self.with_view(request.view, |reader| {
-            let found = request.key.map(|key| reader.find_eligible(key)).transpose()?.flatten();
+            let found = reader.find_eligible(request.key.as_slice())?.pop().flatten();
             let document = found.map(|found| (found.fetched(None), found.text()));
             Ok(DocumentReply { stamps: reader.stamps(), gaps: reader.oldest_gaps(request.gaps)?, document })
         })
