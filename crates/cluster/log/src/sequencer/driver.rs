@@ -17,6 +17,7 @@ use tidemark_core::{Commit, Index, Timestamp};
 use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
     Refusal,
+    log::Action,
     map::{ClusterMap, TrimPoint},
 };
 use tokio::{
@@ -33,6 +34,12 @@ use super::{
 
 /// Each commit costs every shard a call and some indexing, so commits are never closer than this.
 const SHORTEST_GAP: Duration = Duration::from_millis(20);
+
+/// The gap while several writers send batches. A commit costs a dozen calls and three syncs whatever it holds, and
+/// shards apply a stream several commits at a time anyway. A lone writer, who waits for each commit, is not slowed.
+const STREAM_GAP: Duration = Duration::from_millis(40);
+/// A tick whose batches are smaller than this is part of a trickle, not of a stream.
+const STREAM_BYTES: u64 = 32 << 10;
 
 /// Half of the 250 ms that an idle index may go without a commit.
 const IDLE_GAP: Duration = Duration::from_millis(125);
@@ -84,9 +91,9 @@ impl Driver {
         let mut counted: Option<(Commit, Instant)> = None;
         let (mut commit_clock, mut watched) = (None, Watched::default());
         let started = Instant::now();
-        let mut proposed = started;
+        let (mut proposed, mut gap) = (started, SHORTEST_GAP);
         loop {
-            sleep_until(proposed + SHORTEST_GAP).await;
+            sleep_until(proposed + gap).await;
             let first = timeout_at(proposed + IDLE_GAP, self.queue.recv()).await.ok().flatten();
             let (waiting, clocks) = (self.fill_tick(first), self.voter_clocks().await);
             let Some(clocks) = clocks else {
@@ -94,7 +101,7 @@ impl Driver {
                 continue;
             };
 
-            proposed = Instant::now();
+            (proposed, gap) = (Instant::now(), gap_after(&waiting));
             let newest = self.group.read(State::newest);
             let continues = counted.is_some_and(|(last, _)| last == newest.commit);
             commit_clock.take_if(|_| !continues);
@@ -205,6 +212,18 @@ impl Driver {
             }
         }
     }
+}
+
+/// The least time from a tick to the next. One that is half full may have left orders waiting.
+fn gap_after(tick: &[Waiting]) -> Duration {
+    let batches = tick.iter().filter_map(|waiting| match &waiting.order.action {
+        Action::Write(write) => write.batch.as_ref(),
+        _ => None,
+    });
+    let bytes: u64 = batches.clone().map(|batch| u64::from(batch.bytes)).sum();
+    let weight: usize = tick.iter().map(|waiting| waiting.room.num_permits()).sum();
+    let is_stream = batches.count() > 1 && bytes >= STREAM_BYTES && weight < TICK_WEIGHT / 2;
+    if is_stream { STREAM_GAP } else { SHORTEST_GAP }
 }
 
 /// Unlike `NotLeader`, this tells the caller that its order may have landed.
