@@ -1,4 +1,4 @@
-//! The write path: steps of 1,000 puts and 1,000 deaths in four commits, as a busy partition gets them. Every
+//! The write path: steps of 2,000 puts and 2,000 deaths in four commits, as a busy partition gets them. Every
 //! 7 segments of a size are merged into one, and the last is rewritten without a quarter of its rows.
 
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tidemark_workload::{Corpus, Version};
 
 use crate::{build, merge, open, timed, write_to};
 
-const PUTS: u64 = 1000;
+const PUTS: u64 = 2000;
 const COMMITS: u64 = 4;
 const FAN_IN: usize = 7;
 const TIERS: usize = 3;
