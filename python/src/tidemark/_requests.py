@@ -63,7 +63,7 @@ def encode(body: Mapping[str, Any]) -> bytes:
     present = {key: value for key, value in body.items() if value is not None}
     if "vector" in present:
         present["vector"] = _base64(_floats("vector", present["vector"], dimensions=1))
-    if "tokens" in present:
+    if "tokens" in present and not isinstance(present["tokens"], dict):
         rows = _floats("tokens", present["tokens"], dimensions=2)
         # Row by row, so that the gateway can refuse rows of the wrong length.
         present["tokens"] = [_base64(row) for row in rows]
@@ -77,6 +77,8 @@ def encode_op(op: Op) -> bytes:
         return encode({"op": "delete", "id": op.id, "revision": op.revision})
     content = {"text": op.text, "fields": op.fields, "vector": op.vector, "tokens": op.tokens}
     try:
+        if op.tokens is not None:
+            content["tokens"] = _rounded(_floats("tokens", op.tokens, dimensions=2))
         return encode({"op": "put", "id": op.id, "revision": op.revision, **content})
     except (TypeError, ValueError) as error:
         error.add_note(f"in the put of {op.id!r}")
@@ -95,6 +97,18 @@ def _floats(name: str, values: ArrayLike, dimensions: int) -> np.ndarray[Any, An
     return array
 
 
+def _rounded(rows: np.ndarray[Any, Any]) -> Any:
+    """A put's tokens as the index stores them, a byte a dimension, unless that is too coarse for them."""
+    scales = np.abs(rows).max(axis=1, keepdims=True, initial=0) / np.float32(127)
+    if rows.size == 0 or not (np.isfinite(scales) & (scales >= np.finfo(np.float32).tiny)).all():
+        return rows
+    exact = rows / scales
+    rounded = np.rint(exact)
+    if (np.square(rounded - exact).sum(axis=1) > _MOST_ERROR**2 * np.square(exact).sum(axis=1)).any():
+        return rows
+    return {"int8": _base64(rounded.astype(np.int8)), "scales": _base64(scales.astype("<f4"))}
+
+
 def _base64(array: np.ndarray[Any, Any]) -> str:
     return base64.b64encode(array.tobytes()).decode()
 
@@ -109,4 +123,6 @@ def _plain(value: object) -> object:
     raise TypeError(f"a {type(value).__name__} cannot be sent")
 
 
+# How far the index lets rounding move a token vector, relative to its length.
+_MOST_ERROR = 0.018
 _ENCODER = json.JSONEncoder(separators=(",", ":"), allow_nan=False, default=_plain)

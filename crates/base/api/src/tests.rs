@@ -20,6 +20,23 @@ fn arrays_and_base64_read_alike() {
 }
 
 #[test]
+fn a_put_sends_its_tokens_as_bytes_unless_that_is_too_coarse() {
+    let sent = |values: Vec<f32>, dims| {
+        let op = Op::put_tokens("a", tidemark_core::Revision(1), Tokens::new(values, dims));
+        serde_json::to_value(op).unwrap()["tokens"].clone()
+    };
+    let bytes = sent(vec![127.0, -3.2, 10.0, -254.0], 2);
+    assert_eq!(bytes["int8"], "f/0FgQ==");
+    let read: Tokens = serde_json::from_value(bytes).unwrap();
+    assert_eq!(read, Tokens::new(vec![127.0, -3.0, 10.0, -254.0], 2));
+
+    let spike = Vec::from_iter([127.0].into_iter().chain([0.49; 127]));
+    for (values, dims) in [(spike, 128), (vec![0.0; 2], 2), (vec![f32::NAN, 1.0], 2), (vec![1.0; 3], 2)] {
+        assert!(sent(values, dims).is_string());
+    }
+}
+
+#[test]
 fn token_rows_must_have_the_clusters_shape() {
     let tokens = search(json!({"tokens": [[1, 2], [3, 4]]})).unwrap().tokens.unwrap();
     assert_eq!(tokens.checked(4, 10).unwrap_err().code, ErrorCode::InvalidRequest);
@@ -37,6 +54,10 @@ fn a_bad_search_names_its_cause() {
         (json!({"vector": [1e39]}), "`vector"),
         (json!({"vector": "AAA="}), "2 bytes"),
         (json!({"tokens": [[1, 2], [3]]}), "2 dimensions and another 1"),
+        (json!({"tokens": {"int8": "AQID", "scales": [1, 1]}}), "3 values, which make no 2 equal rows"),
+        (json!({"tokens": {"int8": "AQID", "scales": []}}), "no 0 equal rows"),
+        (json!({"tokens": {"int8": "AQID", "scales": [3e38]}}), "not a finite"),
+        (json!({"tokens": {"int8": "AQID"}}), "missing field `scales`"),
         (json!({"session": "1.2"}), "three commit numbers"),
         (json!({"at": {"keyword": 1, "dense": 1}}), "missing field `token`"),
         (json!({"filter": {"filed": {"ge": "2010"}}}), "unknown key \"ge\""),

@@ -8,8 +8,9 @@ use base64::{
 };
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
-    de::{self, DeserializeSeed, SeqAccess, Visitor},
+    de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
 };
+use tidemark_core::round_to_bytes;
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{
@@ -100,6 +101,57 @@ impl Serialize for Tokens {
     }
 }
 
+/// Token vectors as a byte a dimension, which is how the index stores them: under a third of the size of floats.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct ByteTokens {
+    /// Base64 of signed bytes, row after row.
+    int8: String,
+    /// For each row, what its bytes are multiplied by.
+    scales: Vector,
+}
+
+impl ByteTokens {
+    /// Nothing, if a byte is too coarse for these vectors, or they are malformed, which the gateway will explain.
+    fn round(tokens: &Tokens) -> Option<Self> {
+        let count = tokens.values.len();
+        let dims = tokens.dims.filter(|&dims| dims > 0 && count > 0 && count.is_multiple_of(dims))?;
+        let mut bytes = vec![0; count];
+        let round = |(row, out): (&[f32], &mut [u8])| {
+            let peak = row.iter().map(|value| value.abs().to_bits()).max().map_or(0.0, f32::from_bits);
+            let scale = peak / f32::from(i8::MAX);
+            (scale.is_normal() && round_to_bytes(row, scale, out)).then_some(scale)
+        };
+        let scales = tokens.values.chunks(dims).zip(bytes.chunks_mut(dims)).map(round);
+        Some(Self { scales: Vector(scales.collect::<Option<_>>()?), int8: BASE64.encode(bytes) })
+    }
+
+    fn widen<E: de::Error>(self) -> Result<Tokens, E> {
+        let bytes =
+            BASE64.decode(&self.int8).map_err(|error| E::custom(format_args!("bad base64: {error}")))?;
+        let (count, rows) = (bytes.len(), self.scales.0.len());
+        if count == 0 || !count.is_multiple_of(rows) {
+            return Err(E::custom(format_args!(
+                "`int8` has {count} values, which make no {rows} equal rows"
+            )));
+        }
+        let mut values = Vec::with_capacity(count);
+        for (row, scale) in bytes.chunks(count / rows).zip(self.scales.0) {
+            values.extend(row.iter().map(|byte| f32::from(byte.cast_signed()) * scale));
+        }
+        Append(&mut values).check_finite(0)?;
+        Ok(Tokens::new(values, count / rows))
+    }
+}
+
+/// Writes a put's tokens. The index would round them anyway, and they are most of a bulk load's bytes.
+pub(crate) fn serialize_to_store<S: Serializer>(tokens: &Option<Tokens>, out: S) -> Result<S::Ok, S::Error> {
+    match tokens.as_ref().and_then(ByteTokens::round) {
+        Some(rounded) => rounded.serialize(out),
+        None => tokens.serialize(out),
+    }
+}
+
 /// Appends one vector's values to a buffer.
 struct Append<'a>(&'a mut Vec<f32>);
 
@@ -166,7 +218,11 @@ impl<'de> Visitor<'de> for TokensVisitor {
     type Value = Tokens;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("an array of vectors, or one base64 string of all the rows")
+        f.write_str("an array of vectors, one base64 string of all the rows, or `int8` and `scales`")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Tokens, A::Error> {
+        ByteTokens::deserialize(MapAccessDeserializer::new(map))?.widen()
     }
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Tokens, E> {
@@ -197,8 +253,9 @@ impl<'de> Deserialize<'de> for Tokens {
     }
 }
 
-fn array_or_base64(array: RefOr<Schema>, description: &str) -> RefOr<Schema> {
-    let choice = OneOfBuilder::new().item(array).item(String::schema()).description(Some(description));
+fn one_of(forms: impl IntoIterator<Item = RefOr<Schema>>, description: &str) -> RefOr<Schema> {
+    let choice =
+        forms.into_iter().fold(OneOfBuilder::new(), OneOfBuilder::item).description(Some(description));
     Schema::OneOf(choice.build()).into()
 }
 
@@ -206,7 +263,8 @@ impl ToSchema for Vector {}
 
 impl PartialSchema for Vector {
     fn schema() -> RefOr<Schema> {
-        array_or_base64(Vec::<f32>::schema(), "An array of numbers, or base64 of little-endian float32.")
+        let description = "An array of numbers, or base64 of little-endian float32.";
+        one_of([Vec::<f32>::schema(), String::schema()], description)
     }
 }
 
@@ -215,6 +273,7 @@ impl ToSchema for Tokens {}
 impl PartialSchema for Tokens {
     fn schema() -> RefOr<Schema> {
         let rows = utoipa::openapi::ArrayBuilder::new().items(Vector::schema());
-        array_or_base64(rows.into(), "An array of vectors, or one base64 string of all the rows.")
+        let description = "An array of vectors, one base64 string of all the rows, or bytes with scales.";
+        one_of([rows.into(), String::schema(), ByteTokens::schema()], description)
     }
 }

@@ -66,7 +66,7 @@ pub struct Op {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vector: Option<Vector>,
     /// For the token index.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "crate::vector::serialize_to_store")]
     pub tokens: Option<Tokens>,
 }
 

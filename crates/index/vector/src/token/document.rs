@@ -4,6 +4,7 @@
 //! error bound, the whole document takes two.
 
 use bytes::Bytes;
+use tidemark_core::round_to_bytes;
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
     little_endian::{F32, I16, U16},
@@ -13,9 +14,6 @@ use crate::{
     InvalidVector, Vectors, check, entries,
     quantize::{peak_scale, rounded, wide_scale},
 };
-
-/// How far rounding may move a vector, relative to its length. The query adds 0.001; the promise is 0.02.
-const MOST_ERROR: f32 = 0.018;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
@@ -46,24 +44,8 @@ pub fn encode_tokens(values: &[f32], dims: usize) -> Result<Bytes, InvalidVector
 
 /// Returns the scale, or nothing if a byte a dimension is too coarse.
 fn write_narrow(row: &[f32], out: &mut [u8]) -> Option<f32> {
-    // Adding it rounds a small value to a whole number, which is then in the sum's lowest bits.
-    const ROUNDER: f32 = 1.5 * (1 << 23) as f32;
-    // Each has its own sums, so that the loop vectorises.
-    const LANES: usize = 16;
-
     let scale = peak_scale(row, i8::MAX.into());
-    let (mut squared_errors, mut squares) = ([0.0; LANES], [0.0; LANES]);
-    for (values, out) in row.chunks(LANES).zip(out.chunks_mut(LANES)) {
-        let sums = squared_errors.iter_mut().zip(&mut squares);
-        for ((value, out), (squared_error, square)) in values.iter().zip(out).zip(sums) {
-            let exact = value / scale;
-            *out = (exact + ROUNDER).to_bits() as u8;
-            *squared_error += (exact + ROUNDER - ROUNDER - exact).powi(2);
-            *square += exact.powi(2);
-        }
-    }
-    let [error, length] = [squared_errors, squares].map(|sums| sums.iter().sum::<f32>().sqrt());
-    (error <= MOST_ERROR * length).then_some(scale)
+    round_to_bytes(row, scale, out).then_some(scale)
 }
 
 fn write_wide(row: &[f32], out: &mut [u8]) -> f32 {
