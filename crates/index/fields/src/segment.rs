@@ -177,26 +177,6 @@ impl<'a> Field<'a> {
         let end = |place: usize| place.checked_sub(1).map_or(0, |last| term(last).rows_end.get() as usize);
         end(terms.start)..end(terms.end)
     }
-
-    /// Visits every (row, place of its term).
-    pub fn for_each_value(&self, mut visit: impl FnMut(usize, usize)) {
-        let mut present = |(row, term): (usize, usize)| {
-            if term < self.term_count {
-                visit(row, term);
-            }
-        };
-        match self.layout {
-            Layout::Narrow(codes) => codes.iter().map(|&code| code.into()).enumerate().for_each(present),
-            Layout::Wide(codes) => codes.iter().map(|code| code.get().into()).enumerate().for_each(present),
-            Layout::Lists(rows) => {
-                for term in 0..self.term_count {
-                    rows[self.span(&(term..term + 1))]
-                        .iter()
-                        .for_each(|row| present((row.get() as usize, term)));
-                }
-            }
-        }
-    }
 }
 
 /// Binary search of `0..count` for the first place that `before` rejects.

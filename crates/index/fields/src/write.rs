@@ -1,6 +1,7 @@
 //! Building and merging field sections.
 
 use std::{
+    cell::OnceCell,
     collections::BTreeMap,
     io::{self, Write},
 };
@@ -12,7 +13,7 @@ use zerocopy::{IntoBytes, little_endian::U32};
 
 use crate::{
     FieldsSegment,
-    segment::{DATA, FIELDS, Field, FieldEntry, NAMES, ROWS, TERM_BYTES, TERMS, TermEntry},
+    segment::{DATA, FIELDS, Field, FieldEntry, Layout, NAMES, ROWS, TERM_BYTES, TERMS, TermEntry},
     term,
 };
 
@@ -56,52 +57,97 @@ impl FieldsSegment {
         wanted: impl Fn(&[u8]) -> bool,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
-        let (rows, mut new_rows) = (origins.len(), vec![Vec::new(); inputs.len()]);
-        for (new_row, Origin { segment, row }) in
-            (0..).zip(origins).filter_map(|(row, origin)| Some((row, origin?)))
-        {
-            let own = &mut new_rows[segment as usize];
-            own.resize(inputs[segment as usize].rows(), DROPPED);
-            assert_eq!(std::mem::replace(&mut own[row as usize], new_row), DROPPED, "no row is taken twice");
+        let (rows, mut taken) = (origins.len(), vec![Vec::new(); inputs.len()]);
+        for (new_row, origin) in (0..).zip(origins) {
+            origin.inspect(|origin| taken[origin.segment as usize].push((origin.row, new_row)));
         }
-        let mut parts: Vec<(Field<'_>, &[u32])> = (inputs.iter().zip(&new_rows))
-            .filter(|(_, new_rows)| !new_rows.is_empty())
-            .flat_map(|(input, new_rows)| input.fields().map(|field| (field, &new_rows[..])))
+        let taken = Vec::from_iter(taken.into_iter().map(|rows| Taken { rows, new_rows: OnceCell::new() }));
+        let mut parts: Vec<(Field<'_>, &Taken)> = (inputs.iter().zip(&taken))
+            .filter(|(_, taken)| !taken.rows.is_empty())
+            .flat_map(|(input, taken)| input.fields().map(move |field| (field, taken)))
             .filter(|(field, _)| wanted(field.name))
             .collect();
         parts.sort_by_key(|(field, _)| field.name);
 
         let mut writer = Writer::new(rows, out)?;
         for parts in parts.chunk_by(|(a, _), (b, _)| a.name == b.name) {
-            let all_terms =
-                parts.iter().flat_map(|(field, _)| (0..field.term_count()).map(|t| field.term(t)));
-            let (terms, places) = dictionary(all_terms.collect());
-            let (mut values, mut first_term) = (Vec::new(), 0);
-            for (field, new_rows) in parts {
-                field.for_each_value(|row, term| {
-                    if new_rows[row] != DROPPED {
-                        values.push((new_rows[row], places[first_term + term]));
-                    }
-                });
-                first_term += field.term_count();
+            let (mut values, mut used_terms) = (Vec::new(), Vec::new());
+            for (field, taken) in parts {
+                let first = values.len();
+                taken.append_values(field, &mut values);
+                let mut places = vec![DROPPED; field.term_count()];
+                values[first..].iter().for_each(|&(_, term)| places[term as usize] = 0);
+                for (term, place) in places.iter_mut().enumerate().filter(|(_, place)| **place != DROPPED) {
+                    *place = used_terms.len() as u32;
+                    used_terms.push(field.term(term));
+                }
+                values[first..].iter_mut().for_each(|(_, term)| *term = places[*term as usize]);
             }
+            let (terms, places) = dictionary(used_terms);
+            values.iter_mut().for_each(|(_, term)| *term = places[*term as usize]);
             writer.field(parts[0].0.name, &terms, &values)?;
         }
         writer.finish()
     }
 }
 
+/// The rows that are taken from one input. They may be very few of its rows, and then the others cost nothing.
+struct Taken {
+    /// Each with its new row.
+    rows: Vec<(u32, u32)>,
+    /// By old row, up to the last that is taken. Only a field that is stored by term needs this.
+    new_rows: OnceCell<Vec<u32>>,
+}
+
+impl Taken {
+    /// Appends each (new row, place of its term in `field`).
+    fn append_values(&self, field: &Field<'_>, values: &mut Vec<(u32, u32)>) {
+        let present = |&(_, term): &(u32, u32)| (term as usize) < field.term_count();
+        let rows = self.rows.iter().map(|&(row, new_row)| (row as usize, new_row));
+        match field.layout {
+            Layout::Narrow(codes) => {
+                values.extend(rows.map(|(row, new)| (new, codes[row].into())).filter(present))
+            }
+            Layout::Wide(codes) => {
+                values.extend(rows.map(|(row, new)| (new, codes[row].get().into())).filter(present));
+            }
+            Layout::Lists(lists) => {
+                let new_rows = self.new_rows.get_or_init(|| {
+                    let mut new_rows = vec![DROPPED; rows.clone().map(|(row, _)| row + 1).max().unwrap_or(0)];
+                    rows.for_each(|(row, new_row)| new_rows[row] = new_row);
+                    new_rows
+                });
+                for term in 0..field.term_count() {
+                    let listed = lists[field.span(&(term..term + 1))].iter();
+                    let moved = listed.filter_map(|row| new_rows.get(row.get() as usize));
+                    values.extend(moved.filter(|&&new| new != DROPPED).map(|&new| (new, term as u32)));
+                }
+            }
+        }
+    }
+}
+
 /// The distinct terms in order, and the place among them of each term given.
 fn dictionary(terms: Vec<&[u8]>) -> (Vec<&[u8]>, Vec<u32>) {
-    let mut order: Vec<usize> = (0..terms.len()).collect();
+    // Most terms differ in their first bytes, which compare as one number.
+    let start = |term: &[u8]| {
+        let (mut bytes, length) = ([0; 16], term.len().min(16));
+        bytes[..length].copy_from_slice(&term[..length]);
+        u128::from_be_bytes(bytes)
+    };
+    let compare = |a: &(u128, u32), b: &(u128, u32)| {
+        a.0.cmp(&b.0).then_with(|| match (terms[a.1 as usize], terms[b.1 as usize]) {
+            (a, b) if a.len().max(b.len()) <= 16 => a.len().cmp(&b.len()),
+            (a, b) => a.cmp(b),
+        })
+    };
+    let mut order = Vec::from_iter((0..).zip(&terms).map(|(given, term)| (start(term), given)));
     // The terms come in a few sorted runs, which the stable sort merges.
-    order.sort_by_key(|&given| terms[given]);
+    order.sort_by(compare);
     let (mut distinct, mut places) = (Vec::new(), vec![0; terms.len()]);
-    for given in order {
-        if distinct.last() != Some(&terms[given]) {
-            distinct.push(terms[given]);
-        }
-        places[given] = distinct.len() as u32 - 1;
+    for alike in order.chunk_by(|a, b| compare(a, b).is_eq()) {
+        alike.iter().for_each(|&(_, given)| places[given as usize] = distinct.len() as u32);
+        distinct.push(terms[alike[0].1 as usize]);
     }
     (distinct, places)
 }
