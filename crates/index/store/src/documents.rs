@@ -19,8 +19,8 @@ pub struct Documents {
 impl Documents {
     /// Notes one commit's deletes, as [`own_deletes`] gives them.
     pub fn delete(&self, index: Index, commit: Commit, deletes: &[Delete]) {
-        for &Delete { key, revision } in deletes {
-            let ordinal = self.table.find_or_add(key);
+        let ordinals = self.table.find_or_add_all(deletes.iter().map(|delete| delete.key));
+        for (&Delete { revision, .. }, ordinal) in deletes.iter().zip(ordinals) {
             let mut document = self.table.lock(ordinal);
             if revision > document.deleted(index, commit) {
                 let before = OpenGaps::of(&document);

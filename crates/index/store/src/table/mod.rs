@@ -6,6 +6,7 @@
 
 mod document;
 mod entry;
+mod key_map;
 pub mod packed;
 
 use std::sync::{
@@ -15,7 +16,7 @@ use std::sync::{
 
 pub use document::{Born, Document, Version};
 use entry::{Entry, Locked, Sighting};
-use hashbrown::HashTable;
+use key_map::KeyMap;
 use parking_lot::RwLock;
 use tidemark_core::{Commit, DocKey, Index, View};
 use tidemark_segment::prefetch;
@@ -40,14 +41,11 @@ fn filled<T: Default>(length: usize) -> Box<[T]> {
     (0..length).map(|_| T::default()).collect()
 }
 
-/// Part of a key is kept beside its ordinal, so that growing the map reads no entries.
-type KeyMap = RwLock<HashTable<(u32, Ordinal)>>;
-
 pub struct Table {
     first: Box<[Entry]>,
     shelves: Box<[Lazy<Lazy<Entry>>]>,
     length: AtomicU32,
-    keys: Box<[KeyMap]>,
+    keys: Box<[RwLock<KeyMap>]>,
 }
 
 impl Default for Table {
@@ -112,7 +110,7 @@ impl Table {
             let ordinal = Ordinal(self.length.fetch_add(1, Ordering::AcqRel));
             assert!(ordinal.0 < u32::MAX, "a partition holds fewer than 2^32 documents");
             self.entry(ordinal).set_key(key);
-            map.insert_unique(spread(tag(key)), (tag(key), ordinal), |entry| spread(entry.0));
+            map.insert(tag(key), ordinal);
             ordinal
         })
     }
@@ -122,10 +120,10 @@ impl Table {
     pub fn add_part(&self, part: usize, keys: &[DocKey]) -> Ordinal {
         let first = self.length.fetch_add(keys.len() as u32, Ordering::AcqRel);
         let mut map = self.keys[part].write();
-        map.reserve(keys.len(), |entry| spread(entry.0));
+        map.reserve(keys.len());
         for (ordinal, &key) in (first..).map(Ordinal).zip(keys) {
             self.entry(ordinal).set_key(key);
-            map.insert_unique(spread(tag(key)), (tag(key), ordinal), |entry| spread(entry.0));
+            map.insert(tag(key), ordinal);
         }
         Ordinal(first)
     }
@@ -136,26 +134,27 @@ impl Table {
         keys: impl Iterator<Item = DocKey> + Clone,
     ) -> impl Iterator<Item = Ordinal> {
         const AHEAD: usize = 8;
-        let prefetch = |key| {
-            let likely =
-                self.key_map(key).read().find(spread(tag(key)), |entry| entry.0 == tag(key)).copied();
-            likely.inspect(|entry| self.prefetch(entry.1));
+        let prefetch_slot = |key| self.key_map(key).read().prefetch(tag(key));
+        let prefetch_entry = |key| {
+            let likely = self.key_map(key).read().tagged(tag(key)).next();
+            likely.inspect(|&ordinal| self.prefetch(ordinal));
         };
-        let mut ahead = keys.clone();
-        ahead.by_ref().take(AHEAD).for_each(prefetch);
+        let (mut far, mut near) = (keys.clone(), keys.clone());
+        far.by_ref().take(2 * AHEAD).for_each(prefetch_slot);
+        near.by_ref().take(AHEAD).for_each(prefetch_entry);
         keys.map(move |key| {
-            ahead.next().into_iter().for_each(prefetch);
+            far.next().into_iter().for_each(prefetch_slot);
+            near.next().into_iter().for_each(prefetch_entry);
             self.find_or_add(key)
         })
     }
 
-    fn key_map(&self, key: DocKey) -> &KeyMap {
+    fn key_map(&self, key: DocKey) -> &RwLock<KeyMap> {
         &self.keys[part_of(key)]
     }
 
-    fn find_in(&self, map: &HashTable<(u32, Ordinal)>, key: DocKey) -> Option<Ordinal> {
-        let found = map.find(spread(tag(key)), |entry| entry.0 == tag(key) && self.key(entry.1) == key);
-        found.map(|entry| entry.1)
+    fn find_in(&self, map: &KeyMap, key: DocKey) -> Option<Ordinal> {
+        map.tagged(tag(key)).find(|&ordinal| self.key(ordinal) == key)
     }
 }
 
@@ -167,8 +166,4 @@ pub fn part_of(key: DocKey) -> usize {
 /// Bits of the key that neither the partition nor the codebook moves depend on.
 pub fn tag(key: DocKey) -> u32 {
     u32::from_le_bytes([key.0[8], key.0[9], key.0[10], key.0[11]])
-}
-
-fn spread(tag: u32) -> u64 {
-    u64::from(tag) << 32 | u64::from(tag)
 }
