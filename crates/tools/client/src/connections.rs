@@ -2,7 +2,7 @@
 //!
 //! HTTP/1.1 takes a connection for each request in flight, so a slow gateway is sent new connections just when it
 //! can least afford their handshakes. Over TLS, requests therefore share a few HTTP/2 connections, and in any case
-//! only a few connections are being opened at once.
+//! only a few connections are being opened at once. Large bodies have connections of their own.
 
 use std::{
     pin::Pin,
@@ -16,7 +16,10 @@ use std::{
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::{Request, Response, Uri, body::Incoming};
+use hyper::{
+    Request, Response, Uri,
+    body::{Body, Incoming},
+};
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
@@ -30,6 +33,10 @@ use crate::{ClientOptions, Error};
 
 /// One task serves each, so one alone would cap a client at one core. More would share fewer packets.
 const HTTP2_CONNECTIONS: usize = 2;
+/// One TCP connection carries only its window for each round trip, and a busy machine's round trips are long. So
+/// large bodies spread over up to this many more, which also keeps searches from waiting behind them.
+const UPLOAD_CONNECTIONS: usize = 8;
+const UPLOAD_BYTES: u64 = 64 << 10;
 const MAX_OPENING: usize = 8;
 const TCP_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the wait for a turn, TCP and TLS together.
@@ -45,9 +52,13 @@ tokio::task_local! {
     static WANTED: ();
 }
 
+type Pool = legacy::Client<Opener, Full<Bytes>>;
+
 pub(crate) struct Connections {
     /// A pool keeps any number of HTTP/1.1 connections, but only one of HTTP/2.
-    pools: Vec<legacy::Client<Opener, Full<Bytes>>>,
+    pools: Vec<Pool>,
+    /// Each request holds a reference, so their counts tell which is least busy. HTTP/1.1 needs none.
+    uploads: Vec<Arc<Pool>>,
     turn: AtomicUsize,
 }
 
@@ -69,12 +80,18 @@ impl Connections {
             .http2_only(http2)
             .http2_keep_alive_interval(PING_INTERVAL)
             .http2_keep_alive_timeout(PING_INTERVAL);
-        let pools = (0..if http2 { HTTP2_CONNECTIONS } else { 1 }).map(|_| builder.build(opener.clone()));
-        Self { pools: pools.collect(), turn: AtomicUsize::new(0) }
+        let pools = |count| (0..count).map(|_| builder.build(opener.clone()));
+        let (shared, uploads) = if http2 { (HTTP2_CONNECTIONS, UPLOAD_CONNECTIONS) } else { (1, 0) };
+        let uploads = pools(uploads).map(Arc::new).collect();
+        Self { pools: pools(shared).collect(), uploads, turn: AtomicUsize::new(0) }
     }
 
     pub async fn request(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, legacy::Error> {
-        let pool = &self.pools[self.turn.fetch_add(1, Ordering::Relaxed) % self.pools.len()];
+        let is_upload = request.body().size_hint().lower() >= UPLOAD_BYTES;
+        let uploads = if is_upload { &self.uploads[..] } else { &[] };
+        let upload = uploads.iter().min_by_key(|pool| Arc::strong_count(pool)).cloned();
+        let shared = || &self.pools[self.turn.fetch_add(1, Ordering::Relaxed) % self.pools.len()];
+        let pool = upload.as_deref().unwrap_or_else(shared);
         WANTED.scope((), pool.request(request)).await
     }
 }
