@@ -10,6 +10,7 @@
 mod memory;
 mod page_ins;
 mod real;
+mod spare_pages;
 pub mod state_file;
 mod watch;
 

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::{
     Disk, File, Space, Watch, check_path, folder_of,
     page_ins::{self, excused},
+    spare_pages::SparePages,
     watch::Watcher,
 };
 
@@ -25,6 +26,7 @@ pub struct RealDisk {
     /// Held while a folder is made, so that nobody relies on it before its name is synced.
     making_folders: Mutex<()>,
     watcher: Watcher,
+    spares: Arc<SparePages>,
     /// Found out before the first file is mapped.
     counts_read_ahead: OnceLock<bool>,
     /// The kernel drops the lock when the process ends, however it ends.
@@ -42,6 +44,7 @@ impl RealDisk {
                 root,
                 making_folders: Mutex::default(),
                 watcher: Watcher::default(),
+                spares: Arc::new(SparePages::new()),
                 counts_read_ahead: OnceLock::new(),
                 _lock: lock,
             }),
@@ -68,12 +71,13 @@ impl RealDisk {
     fn open_file(&self, path: &str, new: bool) -> io::Result<Arc<dyn File>> {
         let file =
             self.at(path, |path| OpenOptions::new().read(true).append(true).create_new(new).open(path))?;
-        Ok(Arc::new(RealFile { file, path: self.root.join(path) }))
+        Ok(Arc::new(RealFile { file, path: self.root.join(path), spares: self.spares.clone() }))
     }
 }
 
 impl Disk for RealDisk {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        excused(|| self.spares.expire());
         self.make_folder_for(path)?;
         // Truncating the old file instead would pull its pages from under anyone who has mapped it.
         self.at(path, |path| unless_missing(fs::remove_file(path)))?;
@@ -91,11 +95,12 @@ impl Disk for RealDisk {
             counts
         });
         self.at(path, |path| {
+            let file = fs::File::open(path)?;
             // SAFETY: the folder's lock keeps other nodes out, and callers promise not to change a mapped file.
-            let mapping = unsafe { memmap2::Mmap::map(&fs::File::open(path)?) }?;
+            let mapping = unsafe { memmap2::Mmap::map(&file) }?;
             // Otherwise each miss reads megabytes around it, which evict what the next search needs.
             mapping.advise(memmap2::Advice::Random)?;
-            Ok(Bytes::from_owner(Mapping(Some(mapping))))
+            Ok(Bytes::from_owner(Mapping(Some((mapping, file)), self.spares.clone())))
         })
     }
 
@@ -156,33 +161,35 @@ impl Disk for RealDisk {
         let system = self.at("", |root| Ok(rustix::fs::statvfs(root)?))?;
         Ok(Space {
             total_bytes: system.f_blocks * system.f_frsize,
-            free_bytes: system.f_bavail * system.f_frsize,
+            free_bytes: system.f_bavail * system.f_frsize + self.spares.disk_bytes(),
         })
     }
 }
 
 /// Unmapping a removed file is what frees its blocks, which may read the disk.
-struct Mapping(Option<memmap2::Mmap>);
+struct Mapping(Option<(memmap2::Mmap, fs::File)>, Arc<SparePages>);
 
 impl AsRef<[u8]> for Mapping {
     fn as_ref(&self) -> &[u8] {
-        self.0.as_deref().unwrap_or_default()
+        self.0.as_ref().map_or(&[], |(mapping, _)| mapping)
     }
 }
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        excused(|| self.0 = None);
+        excused(|| self.0.take().map(|(mapping, file)| self.1.keep(file, mapping)));
     }
 }
 
 struct RealFile {
     file: fs::File,
     path: PathBuf,
+    spares: Arc<SparePages>,
 }
 
 impl File for RealFile {
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        excused(|| self.spares.make_room(bytes.len()));
         excused(|| (&self.file).write_all(bytes)).map_err(naming(&self.path))
     }
 
