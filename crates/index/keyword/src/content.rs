@@ -1,6 +1,9 @@
 //! A filing as it travels from the gateway: a version, the length of its fields, the fields, and its text as
 //! one zstd frame. From version 2, a byte before the frame names the rules for words, and is stored with it.
 //!
+//! A short text's frame uses a fixed dictionary, and says so in its header. That brings its entropy tables along,
+//! and making those was most of the cost of packing or unpacking it.
+//!
 //! The gateway compresses, which is the dearest step, once for all replicas. They store the frame as it is
 //! and merges copy it. Splitting into words is left to them: it costs less than sending the words too.
 
@@ -16,10 +19,17 @@ const VERSION: u8 = 2;
 /// Precedes the frame of a text under [`Rules::Second`]. No zstd frame begins with this byte.
 const SECOND_RULES: u8 = 2;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");
+/// Part of the stored format, so it may never change. benchmarks/text_dictionary.py says what it was made from.
+const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
+/// A longer text pays for tables of its own, which suit any language.
+const SHORT_TEXT_BYTES: usize = 4 << 10;
 
+// Without the dictionary, and with it.
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("level 1 exists"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+    static COMPRESSORS: RefCell<[Compressor<'static>; 2]> =
+        RefCell::new([&[], DICTIONARY].map(|it| Compressor::with_dictionary(1, it).expect("it is sound")));
+    static DECOMPRESSORS: RefCell<[Decompressor<'static>; 2]> =
+        RefCell::new([&[], DICTIONARY].map(|it| Decompressor::with_dictionary(it).expect("it is sound")));
 }
 
 /// Makes the content of a put. `fields_json` is kept as it is.
@@ -33,8 +43,9 @@ pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
         Rules::First => (1, &[]),
         Rules::Second => (VERSION, &[SECOND_RULES]),
     };
-    let frame =
-        COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(text.as_bytes())).expect("any text compresses");
+    let is_short = usize::from(text.len() <= SHORT_TEXT_BYTES);
+    let frame = COMPRESSORS.with_borrow_mut(|zstd| zstd[is_short].compress(text.as_bytes()));
+    let frame = frame.expect("any text compresses");
     let fields_length = (fields_json.len() as u32).to_le_bytes();
     [&[version][..], &fields_length, fields_json.as_bytes(), label, &frame].concat().into()
 }
@@ -75,6 +86,7 @@ fn unpacked_bytes(frame: &[u8]) -> Result<usize, Damaged> {
 pub(crate) fn decompress(stored: &[u8]) -> Result<String, Damaged> {
     let (_, frame) = rules_of(stored);
     let size = unpacked_bytes(frame)?;
-    let text = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(frame, size));
+    let has_dictionary = usize::from(zstd::zstd_safe::get_dict_id_from_frame(frame).is_some());
+    let text = DECOMPRESSORS.with_borrow_mut(|zstd| zstd[has_dictionary].decompress(frame, size));
     text.ok().and_then(|text| String::from_utf8(text).ok()).ok_or(MALFORMED)
 }
