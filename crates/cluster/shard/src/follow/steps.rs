@@ -12,8 +12,8 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-/// Four commits under load. It adds half as much, on average, to the time until a write is searchable.
-const BEAT_MS: u64 = 160;
+/// Three commits under load. It adds half as much, on average, to the time until a write is searchable.
+const BEAT_MS: u64 = 120;
 /// Commits smaller than this are a trickle, which is applied at once.
 const STREAM_BYTES: u64 = 16 << 10;
 /// The most of a partition's packed bytes in a step of more than one commit.
@@ -100,8 +100,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn replicas_end_a_streams_steps_at_the_same_commits_and_flush_its_tail() {
-        assert_eq!(step_ends(100_000, 0).await, [0, 160, 300]);
-        assert_eq!(step_ends(100_000, 40).await, [40, 160, 300]);
+        assert_eq!(step_ends(100_000, 0).await, [0, 120, 240, 300]);
+        assert_eq!(step_ends(100_000, 40).await, [40, 120, 240, 300]);
     }
 
     #[tokio::test(start_paused = true)]
