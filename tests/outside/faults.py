@@ -251,6 +251,7 @@ def main() -> None:
         for node in cluster.nodes:
             node.kill()
         print(json.dumps(cluster.counts, sort_keys=True))
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     raise SystemExit(not judge(history) or driver.returncode)
 
 

@@ -15,7 +15,7 @@ from datetime import datetime
 from functools import cached_property
 
 import numpy as np
-from corpus import INDEXES, Json, Numbers, Scores
+from corpus import INDEXES, Json, Numbers, Scores, number
 from history import LOST
 
 # The check's name, whether it passed, and the evidence.
@@ -138,8 +138,8 @@ class Model:
         self.seen = {index: Sightings(sightings[index]) for index in INDEXES}
         batches = gather(records)
         named = [doc for record in records for doc in record.get("docs", [record.get("doc", 0)])]
-        # Analysts may ask for a document that no writer has sent yet, but never for one far ahead.
-        self.documents = 2 * max(int(joined(batches)[:, 0].max()), *named) + 10_000
+        named += [number(id_) for record in records for id_ in record["request"].get("ids", [])]
+        self.documents = 1 + max(int(joined(batches)[:, 0].max()), *named)
         self.batches = {index: [batch for batch in batches if batch.index == index] for index in INDEXES}
         self.first = {
             key: {index: self.first_puts(index, key) for index in INDEXES}
