@@ -34,7 +34,8 @@ pub use seals::{
 pub use search::{Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
 pub use session::Session;
 pub use status::{
-    IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus, ZoneShortfall,
+    IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus,
+    ZoneShortfall,
 };
 pub use vector::{Tokens, Vector};
 pub use waiver::{WaiverRequest, WaiverResponse};

@@ -58,6 +58,19 @@ pub struct IndexStatus {
     pub leader: Option<String>,
     /// Those that send watermarks. The one furthest behind sets `source_time`.
     pub writers: Vec<WriterStatus>,
+    /// Null while there is no leader.
+    pub log: Option<LogRetention>,
+}
+
+/// How long a replica can have been away and still catch up from the log, as the leader's disk has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LogRetention {
+    /// How far back the log reaches. It grows while a replica is away.
+    pub kept_ms: u64,
+    /// What is kept only for replicas that are away or behind.
+    pub archived_bytes: u64,
+    /// How much more the disk would keep for them, in all three indexes together. At 0, the oldest commits go.
+    pub room_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,6 +1,6 @@
 //! Calls that log nodes serve: storing and fetching batches, ordering them, and following the records.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,8 @@ pub struct FetchBatches {
     pub index: Index,
     pub batches: Vec<BatchId>,
     pub slots: SlotRange,
+    /// The commits that name the batches. With them, the node also looks in its archive.
+    pub commits: Option<RangeInclusive<Commit>>,
 }
 
 impl Call for FetchBatches {
@@ -211,6 +213,35 @@ pub struct Records {
     pub waited: bool,
 }
 
+/// Asks any log node for trimmed records that it has archived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetArchived {
+    pub index: Index,
+    pub after: Commit,
+}
+
+impl Call for GetArchived {
+    const METHOD: u16 = 320;
+    /// Consecutive, from the commit after the one named. None, if the node lacks that one.
+    type Reply = Vec<Arc<Record>>;
+
+    fn link(&self) -> Link {
+        Link::Batches(self.index)
+    }
+}
+
+/// How far back one log node could bring a replica up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Kept {
+    /// It has the commits after this one, untrimmed or archived.
+    pub after: Commit,
+    /// The time of the first of them.
+    pub since: Timestamp,
+    pub archived_bytes: u64,
+    /// How much more its disk would archive, for all three indexes together.
+    pub room_bytes: u64,
+}
+
 /// Asks an index's leader about its sequencer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetSequencer {
@@ -231,6 +262,8 @@ pub struct SequencerStatus {
     pub trimmed: Commit,
     /// The size of the batches that have not been trimmed, counting each once.
     pub backlog_bytes: u64,
+    /// On the leader.
+    pub kept: Kept,
     pub writers: Vec<(String, Timestamp)>,
     /// The writers of a restored index that have not sent a watermark since.
     pub awaited: BTreeSet<String>,

@@ -148,7 +148,7 @@ pub struct HeartbeatReply {
 pub struct TrimPoint {
     /// Enough replicas of every partition have checkpointed this far. Nothing later may be trimmed.
     pub checkpointed: Commits,
-    /// So has every live replica. Trimming between the two is safe, but makes one copy a peer's files.
+    /// So has every replica, and every one that is away. Log nodes archive what they trim beyond it.
     pub unwanted: Commits,
 }
 

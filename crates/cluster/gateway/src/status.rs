@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3, join4};
 use tidemark_api::{
-    ApiError, IndexStatus, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus,
-    ZoneShortfall,
+    ApiError, IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage,
+    WriterStatus, ZoneShortfall,
 };
 use tidemark_core::{Commit, Commits, Index, PerIndex};
 use tidemark_map::AdminError;
@@ -172,6 +172,11 @@ impl Cluster {
             writers: writers
                 .map(|(name, time)| WriterStatus { name: name.clone(), complete_through: *time })
                 .collect(),
+            log: sequencer.map(|SequencerStatus { saved, kept, .. }| LogRetention {
+                kept_ms: saved.time.millis_since(kept.since),
+                archived_bytes: kept.archived_bytes,
+                room_bytes: kept.room_bytes,
+            }),
         }
     }
 

@@ -7,12 +7,15 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Index, record::BatchRef};
+use tidemark_core::{
+    Commit, Index,
+    record::{BatchRef, Record},
+};
 use tidemark_env::Env;
 use tidemark_wire::{
     Address, Refusal,
     log::{CopiesStatus, Records},
-    map::ClusterMap,
+    map::{ClusterMap, TrimPoint},
 };
 use tokio::{
     sync::watch,
@@ -20,7 +23,7 @@ use tokio::{
 };
 
 use self::ledger::Ledger;
-use crate::{LogClient, placement, store::BatchStore};
+use crate::{LogClient, placement, sequencer::one_reply, store::BatchStore};
 
 /// Ample for the largest batch on a slow link. A call that runs out of it is made again.
 const CALL_TIME: Duration = Duration::from_secs(30);
@@ -36,6 +39,7 @@ pub struct Caretaker {
     index: Index,
     store: BatchStore,
     client: LogClient,
+    trim_point: watch::Receiver<TrimPoint>,
     ledger: Arc<Mutex<Ledger>>,
 }
 
@@ -47,8 +51,9 @@ impl Caretaker {
         store: BatchStore,
         client: LogClient,
         map: watch::Receiver<Arc<ClusterMap>>,
+        trim_point: watch::Receiver<TrimPoint>,
     ) -> Self {
-        let caretaker = Self { index, store, client, ledger: Arc::default() };
+        let caretaker = Self { index, store, client, trim_point, ledger: Arc::default() };
         env.spawn(caretaker.clone().collect());
         env.spawn(caretaker.clone().repair(me, map));
         caretaker
@@ -71,32 +76,57 @@ impl Caretaker {
         loop {
             let after = self.ledger.lock().followed();
             let reply = self.client.kept_records(self.index, after, Instant::now() + CALL_TIME).await;
-            if self.take_in(reply) {
+            if self.take_in(reply).await {
                 sleep(FOLLOW_PAUSE).await;
             }
         }
     }
 
     /// Returns whether there are no more records yet.
-    fn take_in(&self, reply: Result<Records, Refusal>) -> bool {
-        let mut ledger = self.ledger.lock();
+    async fn take_in(&self, reply: Result<Records, Refusal>) -> bool {
         match reply {
-            Ok(reply) if ledger.leads_to(&reply.records[0]) => {
-                reply.records.iter().for_each(|record| ledger.note(record, Instant::now()));
+            Ok(reply) if self.ledger.lock().leads_to(&reply.records[0]) => {
+                reply.records.iter().for_each(|record| self.ledger.lock().note(record, Instant::now()));
+                self.archive_through(reply.trimmed).await;
+                let mut ledger = self.ledger.lock();
                 self.store.release(ledger.trim(reply.trimmed));
                 let expired = self.store.take_expired(ledger.followed());
                 self.store.release(expired.into_iter().filter(|id| !ledger.contains(*id)));
                 return ledger.followed() >= reply.newest;
             }
             Ok(_) => {
-                tracing::warn!(index = %self.index, commit = %ledger.followed(), "the log's history has been replaced");
-                *ledger = Ledger::default();
+                let commit = std::mem::take(&mut *self.ledger.lock()).followed();
+                tracing::warn!(index = %self.index, %commit, "the log's history has been replaced");
                 self.store.renew_expiries();
             }
-            Err(Refusal::Expired { oldest, .. }) => self.store.release(ledger.skip_to(oldest)),
+            Err(Refusal::Expired { oldest, .. }) => {
+                self.archive_through(oldest).await;
+                self.store.release(self.ledger.lock().skip_to(oldest));
+            }
             Err(_) => {}
         }
         false
+    }
+
+    /// Archives those of the records about to be trimmed that some replica has yet to checkpoint.
+    async fn archive_through(&self, trimmed: Commit) {
+        let unwanted = self.trim_point.borrow().unwanted[self.index];
+        let is_trimmed = |record: &&Arc<Record>| record.stamp.commit <= trimmed;
+        let wanted = self.ledger.lock().records_after(unwanted).take_while(is_trimmed).cloned().collect();
+        self.store.add_to_archive(wanted).await;
+    }
+
+    /// Some of the trimmed records after `after`, or none. A record leaves the ledger only once it is archived.
+    pub async fn archived(&self, after: Commit) -> Vec<Arc<Record>> {
+        let noted = {
+            let ledger = self.ledger.lock();
+            let mut records = ledger.records_after(after).peekable();
+            records.peek().is_some_and(|first| first.stamp.commit == after.next()).then(|| one_reply(records))
+        };
+        match noted {
+            Some(records) => records,
+            None => self.store.archived_records(after).await,
+        }
     }
 
     async fn repair(self, me: Address, map: watch::Receiver<Arc<ClusterMap>>) {

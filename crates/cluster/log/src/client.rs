@@ -1,5 +1,6 @@
 //! How gateways and shards use the log nodes. Retries, failover and finding the leader all happen in here.
 
+mod archived;
 mod fetch;
 mod holds;
 mod leader;

@@ -4,6 +4,7 @@
 //! Only that small order goes through Raft. Readers follow the commit records, and fetch their slots of the
 //! batches. [`LogNode`] is the other end. `docs/internals/log.md` has the protocol and the file formats.
 
+mod archive;
 mod caretaker;
 mod client;
 mod node;

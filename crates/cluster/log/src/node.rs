@@ -4,12 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use tidemark_consensus::{AddressTaken, Group, GroupId, Retention, Voter};
 use tidemark_core::{Index, PerIndex};
-use tidemark_env::Env;
+use tidemark_env::{Env, Lane};
 use tidemark_map::{Keeper, MapClient};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Call, Refusal,
-    log::{FetchBatches, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit},
+    log::{
+        FetchBatches, GetArchived, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit,
+    },
     map::{ClusterMap, Report},
     seals::GetRules,
 };
@@ -17,6 +19,7 @@ use tokio::{sync::watch, time::sleep};
 
 use crate::{
     LogClient,
+    archive::{self, Archive},
     caretaker::Caretaker,
     readiness::Readiness,
     sequencer::{Driver, Sequencer, State},
@@ -67,9 +70,16 @@ impl LogNode {
         let voter =
             Voter::with_retention(env.clone(), rpc.clone(), map.identity().address.clone(), retention);
         Keeper::start(&env, router, voter.clone(), map.clone()).await?;
+        let disk = env.disk();
+        let archive = env.run(Lane::Io(Index::Keyword), move || Archive::open(disk)).await;
+        let archive =
+            Arc::new(archive.map_err(|source| store::OpenError::Io { path: "archive".into(), source })?);
         let open = async |index| {
             let group = voter.host(GroupId::Sequencer(index), State::default()).await?;
-            Ok::<_, StartError>(Opened { group, store: BatchStore::open(&env, index).await? })
+            Ok::<_, StartError>(Opened {
+                group,
+                store: BatchStore::open(&env, archive.clone(), index).await?,
+            })
         };
         let (keyword, dense, token) =
             tokio::try_join!(open(Index::Keyword), open(Index::Dense), open(Index::Token))?;
@@ -79,7 +89,7 @@ impl LogNode {
         router.route(move |_: IsReady, _| std::future::ready(Ok(reporter.is_ready())));
 
         let node = Self { env: env.clone(), map, voter };
-        env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }));
+        env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }, archive));
         Ok(node)
     }
 
@@ -93,7 +103,7 @@ impl LogNode {
         self.voter.stop().await;
     }
 
-    async fn serve(self, rpc: Rpc, router: Router, opened: PerIndex<Opened>) {
+    async fn serve(self, rpc: Rpc, router: Router, opened: PerIndex<Opened>, archive: Arc<Archive>) {
         let me = &self.map.identity().address;
         let (room_sender, room) = watch::channel(0);
         let mut queues = PerIndex::default();
@@ -104,7 +114,8 @@ impl LogNode {
             sequencer
         });
         let stores = opened.map(|opened| opened.store.clone());
-        route_data(&router, &sequencers, &stores);
+        let (archive_room_sender, archive_room) = watch::channel(0);
+        route_data(&router, &sequencers, &stores, archive_room);
 
         // Whoever started the node gets the same error from the map client, and reports it.
         let Ok(map) = self.map.map().await else { return };
@@ -124,9 +135,25 @@ impl LogNode {
             };
             self.env.spawn(driver.run());
             self.env.spawn(sequencers[index].clone().watch_untrimmed_deletes());
-            Caretaker::start(&self.env, index, me.clone(), stores[index].clone(), client.clone(), map.clone())
+            let (store, trim_point) = (stores[index].clone(), self.map.trim_point());
+            Caretaker::start(&self.env, index, me.clone(), store, client.clone(), map.clone(), trim_point)
         });
         route(&router, &caretakers, |call: &GetCopies| call.index, |it, _| async move { Ok(it.status()) });
+        route(
+            &router,
+            &caretakers,
+            |call: &GetArchived| call.index,
+            |it, call| async move { Ok(it.archived(call.after).await) },
+        );
+        let trim_point = self.map.trim_point();
+        self.env.spawn(archive::tend(
+            self.env.clone(),
+            archive,
+            me.clone(),
+            map.clone(),
+            trim_point,
+            archive_room_sender,
+        ));
 
         let keyword = opened.keyword.group.status();
         self.env.spawn(client.sweep_holds(move || keyword.borrow().leading.is_some()));
@@ -152,7 +179,12 @@ impl LogNode {
     }
 }
 
-fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerIndex<BatchStore>) {
+fn route_data(
+    router: &Router,
+    sequencers: &PerIndex<Sequencer>,
+    stores: &PerIndex<BatchStore>,
+    archive_room: watch::Receiver<u64>,
+) {
     route(
         router,
         stores,
@@ -163,7 +195,7 @@ fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerInd
         router,
         stores,
         |call: &FetchBatches| call.index,
-        |it, call| async move { Ok(it.fetch(&call.batches, call.slots).await) },
+        |it, call| async move { Ok(it.fetch(&call.batches, call.slots, call.commits).await) },
     );
     route(
         router,
@@ -183,7 +215,12 @@ fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerInd
         |_: &GetRules| Index::Keyword,
         |it, call| async move { it.seal_rules(call.known_edition).await },
     );
-    route(router, sequencers, |call: &GetSequencer| call.index, |it, _| async move { it.status() });
+    route(
+        router,
+        &sequencers.map(|sequencer| (sequencer.clone(), archive_room.clone())),
+        |call: &GetSequencer| call.index,
+        |(it, room), _| std::future::ready(it.status(*room.borrow())),
+    );
     route(
         router,
         sequencers,

@@ -17,7 +17,7 @@ use tidemark_consensus::{FormatError, Group, StateMachine};
 use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms};
 use tidemark_wire::{
     Address, Refusal,
-    log::{Action, Hold, Leads, Order, Owner, Records, SequencerStatus},
+    log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus},
     seals::{RuleBook, RuleChange},
 };
 use tokio::{
@@ -28,7 +28,7 @@ use tokio::{
 use self::state::{Outcome, Tick, Ticked, format1};
 pub use self::{
     driver::Driver,
-    state::{ORDER_LIFETIME_COMMITS, State},
+    state::{ORDER_LIFETIME_COMMITS, State, one_reply},
 };
 use crate::{placement, store::BatchStore};
 
@@ -167,9 +167,14 @@ impl Sequencer {
         }
     }
 
-    pub fn status(&self) -> Result<SequencerStatus, Refusal> {
+    /// `room_bytes` is how much more this node's disk would archive.
+    pub fn status(&self, room_bytes: u64) -> Result<SequencerStatus, Refusal> {
         self.check_leading()?;
-        Ok(self.group.read(|state| state.status(self.me.clone())))
+        let archived = self.store.archive().extent(self.index);
+        Ok(self.group.read(|state| {
+            let (after, since) = archived.start.unwrap_or(state.untrimmed_start());
+            state.status(self.me.clone(), Kept { after, since, archived_bytes: archived.bytes, room_bytes })
+        }))
     }
 
     /// Reflects every order that has been acknowledged.

@@ -6,10 +6,11 @@
 //! All log nodes trim at the same moment, and often gigabytes at once, which can take a file system seconds.
 //! So another task removes the files, and leaves the disk to the appends most of the time.
 
+mod archiving;
 mod catalog;
 mod files;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -24,11 +25,12 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub use self::files::OpenError;
+pub use self::files::{OpenError, batch_file_name, batch_file_number, batch_folder, reserve_bytes};
 use self::{
     catalog::{Catalog, Entry},
     files::{Appender, Folder},
 };
+use crate::archive::Archive;
 
 /// Room for the largest batch and a second or two of ordinary ones. Past it, gateways use other nodes or wait.
 const QUEUE_BYTES: usize = batch::MAX_BYTES + (32 << 20);
@@ -46,6 +48,10 @@ const READS_AT_ONCE: usize = 4;
 const REST_PER_REMOVAL: u32 = 8;
 /// Even so, files go faster than the busiest index makes them.
 const LONGEST_REST: Duration = Duration::from_millis(100);
+
+pub fn rest_after_removal(took: Duration) -> Duration {
+    (took * REST_PER_REMOVAL).min(LONGEST_REST)
+}
 
 #[derive(Clone)]
 pub struct BatchStore {
@@ -72,8 +78,8 @@ struct Waiting {
 
 impl BatchStore {
     /// Reads and checks every file, and starts the writer.
-    pub async fn open(env: &Env, index: Index) -> Result<Self, OpenError> {
-        let folder = Folder::new(env.disk(), index);
+    pub async fn open(env: &Env, archive: Arc<Archive>, index: Index) -> Result<Self, OpenError> {
+        let folder = Folder::new(env.disk(), archive, index);
         let recovering = folder.clone();
         let (catalog, appender) = env.run(Lane::Io(index), move || recovering.recover()).await?;
         let (queue, waiting) = mpsc::unbounded_channel();
@@ -142,7 +148,7 @@ impl BatchStore {
                 folder.is_filling()
             };
             if !self.timed("remove a file", job).await {
-                sleep((started.elapsed() * REST_PER_REMOVAL).min(LONGEST_REST)).await;
+                sleep(rest_after_removal(started.elapsed())).await;
             }
         }
     }
@@ -155,8 +161,14 @@ impl BatchStore {
         warn_if_slow(step, self.folder.index, self.env.run(self.folder.lane(), job)).await
     }
 
-    /// Cuts `slots` out of each batch in turn, until the reply is large enough.
-    pub async fn fetch(&self, ids: &[BatchId], slots: SlotRange) -> Vec<Option<Slice>> {
+    /// Cuts `slots` out of each batch in turn, until the reply is large enough. Those that have been released are
+    /// looked for in the archive of `commits`.
+    pub async fn fetch(
+        &self,
+        ids: &[BatchId],
+        slots: SlotRange,
+        commits: Option<RangeInclusive<Commit>>,
+    ) -> Vec<Option<Slice>> {
         let mut entries: Vec<Option<Entry>> = Vec::new();
         {
             let (catalog, mut bytes) = (self.shared.catalog.lock(), 0);
@@ -167,6 +179,10 @@ impl BatchStore {
                 bytes += entry.map_or(1, |entry| entry.layout.head().len() + entry.layout.runs(slots).len());
                 entries.push(entry.cloned());
             }
+        }
+        let is_archived = |commits: &_| self.folder.archive.has_any_of(self.folder.index, commits);
+        if let Some(commits) = commits.filter(|it| entries.iter().any(Option::is_none) && is_archived(it)) {
+            return self.fetch_with_archive(ids.iter().copied().zip(entries).collect(), slots, commits).await;
         }
         let on_disk = entries.iter().flatten().any(|entry| entry.cached.is_none());
         let store = self.clone();

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound::{Excluded, Unbounded},
+    sync::Arc,
     time::Duration,
 };
 
@@ -31,7 +32,8 @@ pub struct Ledger {
     /// Of the record at `followed`, unless that was skipped.
     hash: Option<u64>,
     batches: BTreeMap<BatchId, BatchRef>,
-    by_commit: VecDeque<Ordered>,
+    /// Consecutive, up to `followed`.
+    records: VecDeque<Arc<Record>>,
     /// Batches to look for in the store, oldest first, each with the time from which it counts as missing.
     unchecked: VecDeque<(Instant, Ordered)>,
     missing: BTreeSet<Ordered>,
@@ -54,22 +56,29 @@ impl Ledger {
         self.hash.is_none_or(|hash| hash == next.previous_hash)
     }
 
-    pub fn note(&mut self, record: &Record, now: Instant) {
+    pub fn note(&mut self, record: &Arc<Record>, now: Instant) {
         (self.followed, self.hash) = (record.stamp.commit, Some(record.stamp.hash));
         for batch in &record.batches {
             self.batches.insert(batch.id, batch.clone());
-            self.by_commit.push_back((record.stamp.commit, batch.id));
             self.unchecked.push_back((now + SETTLING, (record.stamp.commit, batch.id)));
         }
+        self.records.push_back(record.clone());
+    }
+
+    /// The noted records after a commit that have not been trimmed.
+    pub fn records_after(&self, after: Commit) -> impl Iterator<Item = &Arc<Record>> {
+        self.records.range(self.records.partition_point(|record| record.stamp.commit <= after)..)
     }
 
     /// Forgets the batches up to a commit, and returns them.
     pub fn trim(&mut self, through: Commit) -> Vec<BatchId> {
         let mut trimmed = Vec::new();
-        while let Some((commit, id)) = self.by_commit.pop_front_if(|(commit, _)| *commit <= through) {
-            self.batches.remove(&id);
-            self.missing.remove(&(commit, id));
-            trimmed.push(id);
+        while let Some(record) = self.records.pop_front_if(|record| record.stamp.commit <= through) {
+            for batch in &record.batches {
+                self.batches.remove(&batch.id);
+                self.missing.remove(&(record.stamp.commit, batch.id));
+                trimmed.push(batch.id);
+            }
         }
         trimmed
     }
@@ -90,7 +99,10 @@ impl Ledger {
     }
 
     pub fn check_all_again(&mut self, now: Instant) {
-        self.unchecked = self.by_commit.iter().map(|batch| (now, *batch)).collect();
+        let ordered = |record: &Arc<Record>| {
+            Vec::from_iter(record.batches.iter().map(|batch| (now, (record.stamp.commit, batch.id))))
+        };
+        self.unchecked = self.records.iter().flat_map(ordered).collect();
     }
 
     /// Checks some of the batches that have arrived or are due. Returns whether more may be.

@@ -30,6 +30,8 @@ type Reader<T> = fn(&Slice, BatchId, SlotRange) -> Result<T, BatchError>;
 /// The search for one batch.
 struct Wanted<'a, T> {
     batch: &'a BatchRef,
+    /// The commit that names it, if archives are to be searched too.
+    commit: Option<Commit>,
     found: Option<T>,
     asked: Vec<Address>,
     /// The node that was last asked, unless it has answered or is overdue, and when it will be overdue.
@@ -37,8 +39,8 @@ struct Wanted<'a, T> {
 }
 
 impl<'a, T> Wanted<'a, T> {
-    fn new(batch: &'a BatchRef) -> Self {
-        Self { batch, found: None, asked: Vec::new(), awaited: None }
+    fn new(batch: &'a BatchRef, commit: Option<Commit>) -> Self {
+        Self { batch, commit, found: None, asked: Vec::new(), awaited: None }
     }
 
     /// Holders come first. Any other node may have a repaired copy.
@@ -49,7 +51,8 @@ impl<'a, T> Wanted<'a, T> {
 }
 
 impl LogClient {
-    /// What each record's batches hold for `slots`. `Expired` means that they have been trimmed.
+    /// What each record's batches hold for `slots`. `Expired` means that they have been trimmed, and
+    /// that no log node has archived them.
     ///
     /// The deadline bounds the wait for the next batch, and moves on whenever one has arrived.
     pub async fn changes(
@@ -60,23 +63,27 @@ impl LogClient {
         mut deadline: Instant,
     ) -> Result<Vec<Changes>, Refusal> {
         let records: Vec<&Record> = records.iter().map(Borrow::borrow).collect();
-        let mut wanted: Vec<_> = records.iter().flat_map(|record| &record.batches).map(Wanted::new).collect();
+        let batches = || records.iter().flat_map(|&record| record.batches.iter().map(move |it| (record, it)));
+        let mut wanted =
+            Vec::from_iter(batches().map(|(record, batch)| Wanted::new(batch, Some(record.stamp.commit))));
         loop {
             deadline = self.search(index, &mut wanted, slots, Slice::decode, deadline).await;
-            let commits =
-                records.iter().flat_map(|record| record.batches.iter().map(|_| record.stamp.commit));
-            let Some((commit, _)) = commits.zip(&wanted).find(|(_, batch)| batch.found.is_none()) else {
+            let Some(((record, _), _)) = batches().zip(&wanted).find(|(_, batch)| batch.found.is_none())
+            else {
                 break;
             };
-            if let Err(expired @ Refusal::Expired { .. }) =
-                self.records(index, Commit(commit.0 - 1), deadline).await
-            {
-                return Err(expired);
+            let (commit, before) = (record.stamp.commit, Commit(record.stamp.commit.0 - 1));
+            let mut failure =
+                Refusal::NotReady(format!("no log node supplied a batch of {index} commit {commit}"));
+            if let Err(expired @ Refusal::Expired { .. }) = self.records(index, before, deadline).await {
+                if self.archived(index, before, record.previous_hash, deadline).await?.is_none() {
+                    return Err(expired);
+                }
+                // Nothing repairs an archived batch, so it is given up at the deadline.
+                failure = expired;
             }
             if Instant::now() + RETRY_PAUSE >= deadline {
-                return Err(Refusal::NotReady(format!(
-                    "no log node supplied a batch of {index} commit {commit}"
-                )));
+                return Err(failure);
             }
             sleep(RETRY_PAUSE).await;
             wanted.iter_mut().for_each(|batch| batch.asked.clear());
@@ -104,7 +111,7 @@ impl LogClient {
         let join: Reader<Bytes> = |slice, id, slots| {
             slice.verify(id, slots).map(|()| [&slice.head[..], &slice.runs[..]].concat().into())
         };
-        let mut wanted: Vec<_> = batches.iter().map(Wanted::new).collect();
+        let mut wanted: Vec<_> = batches.iter().map(|batch| Wanted::new(batch, None)).collect();
         self.search(index, &mut wanted, SlotRange::ALL, join, deadline).await;
         wanted.into_iter().filter_map(|batch| batch.found).collect()
     }
@@ -134,7 +141,9 @@ impl LogClient {
             }
             for (node, places) in assign(wanted, &suspects.order(&self.map(), &self.salt), slots) {
                 let batches = places.iter().map(|&place| wanted[place].batch.id).collect();
-                let request = FetchBatches { index, batches, slots };
+                let (first, last) = (wanted[places[0]].commit, wanted[places[places.len() - 1]].commit);
+                let commits = first.zip(last).map(|(first, last)| first..=last);
+                let request = FetchBatches { index, batches, slots, commits };
                 calls.push(async move { (self.fetch(&node, request, read, deadline).await, node, places) });
             }
             let overdue = wanted.iter().filter_map(|batch| Some(batch.awaited.as_ref()?.1)).min();
@@ -170,7 +179,7 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<Vec<Option<T>>, Refusal> {
         let slices = self.transfer(node, &request, deadline).await?;
-        let (FetchBatches { index, batches, slots }, node) = (request, node.clone());
+        let (FetchBatches { index, batches, slots, .. }, node) = (request, node.clone());
         let bytes = slices.iter().flatten().map(Slice::bytes).sum();
         let check = move |(slice, id): (Option<Slice>, BatchId)| {
             let read = read(&slice?, id, slots);

@@ -1,9 +1,9 @@
 //! Following an index's records.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use tidemark_core::{Commit, Index};
+use tidemark_core::{Commit, Index, record::Record};
 use tidemark_wire::{
     Address, Call, Refusal,
     log::{GetRecords, Records},
@@ -103,16 +103,19 @@ impl LogClient {
         deadline: Instant,
     ) -> Result<Records, Refusal> {
         let reply = self.transfer(node, request, deadline).await?;
-        let records = &reply.records;
-        let sound = !records.is_empty()
-            && records.iter().zip(1..).all(|(record, distance)| {
-                record.stamp.commit.0 == request.after.0 + distance && record.stamp.hash == record.digest()
-            })
-            && records.windows(2).all(|pair| pair[0].stamp.hash == pair[1].previous_hash);
-        if sound {
+        if are_sound(&reply.records, request.after) {
             Ok(reply)
         } else {
             Err(Refusal::NotReady(format!("log node {node} sent damaged records")))
         }
     }
+}
+
+/// Whether there are any, and they are undamaged and follow one another from the commit after `after`.
+pub(super) fn are_sound(records: &[Arc<Record>], after: Commit) -> bool {
+    !records.is_empty()
+        && records.iter().zip(1..).all(|(record, distance)| {
+            record.stamp.commit.0 == after.0 + distance && record.stamp.hash == record.digest()
+        })
+        && records.windows(2).all(|pair| pair[0].stamp.hash == pair[1].previous_hash)
 }

@@ -80,7 +80,7 @@ pub struct Driver {
     pub trim_point: watch::Receiver<TrimPoint>,
     /// How many more bytes of batches this node's disk would take.
     pub room: watch::Receiver<u64>,
-    /// While deletes have no room, the log waits for no replica that it can do without.
+    /// While deletes have no room, the log keeps no slack.
     pub refuses_deletes: Arc<AtomicBool>,
 }
 
@@ -111,10 +111,9 @@ impl Driver {
             };
             let time = commit_clock.get_or_insert_with(start_clock).read(&clocks, proposed);
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
-            let point = *self.trim_point.borrow();
-            let (checkpointed, everyone) = (point.checkpointed[self.index], point.unwanted[self.index]);
+            let checkpointed = self.trim_point.borrow().checkpointed[self.index];
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
-            let mut trim = slack.trim(proposed, checkpointed, everyone, free_bytes);
+            let mut trim = slack.trim(proposed, checkpointed, free_bytes);
             if self.refuses_deletes.load(Relaxed) {
                 trim.unwanted = checkpointed;
             }

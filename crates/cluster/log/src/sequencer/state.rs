@@ -20,7 +20,9 @@ use tidemark_core::{
 };
 use tidemark_wire::{
     Address, Refusal,
-    log::{Action, Hold, Leads, Order, Owner, RESTORED_BACKUP, Records, Rejection, SequencerStatus, Write},
+    log::{
+        Action, Hold, Kept, Leads, Order, Owner, RESTORED_BACKUP, Records, Rejection, SequencerStatus, Write,
+    },
     seals::RuleBook,
 };
 
@@ -28,7 +30,10 @@ use self::{
     clocks::Clocks, history::History, holds::Holds, restored::Restored, retention::Retention,
     seal_rules::SealRules,
 };
-pub use self::{clocks::Readings, history::Trim};
+pub use self::{
+    clocks::Readings,
+    history::{Trim, one_reply},
+};
 
 /// How many commits ahead an order may expire: 30 s at the fastest pace. Its outcome is kept that long.
 pub const ORDER_LIFETIME_COMMITS: u64 = 1500;
@@ -264,6 +269,11 @@ impl State {
             || deletes() <= MAX_UNTRIMMED_DELETES.min(free_bytes / size_of::<Delete>() as u64)
     }
 
+    /// The last trimmed commit, and the time of the next.
+    pub fn untrimmed_start(&self) -> (Commit, Timestamp) {
+        (self.history.trimmed(), self.history.untrimmed().next().map_or(self.newest, |it| it.stamp).time)
+    }
+
     pub fn backlog_bytes(&self) -> u64 {
         self.history.backlog_bytes()
     }
@@ -280,13 +290,14 @@ impl State {
         self.terms
     }
 
-    pub fn status(&self, leader: Address) -> SequencerStatus {
+    pub fn status(&self, leader: Address, kept: Kept) -> SequencerStatus {
         SequencerStatus {
             leader,
             saved: self.newest,
             floor: self.retention.floor(),
             trimmed: self.history.trimmed(),
             backlog_bytes: self.backlog_bytes(),
+            kept,
             writers: self.writers.clone().into_iter().collect(),
             awaited: self.restored.awaited(),
             followers: self.history.followers(),

@@ -14,6 +14,7 @@ use tidemark_wire::{
 };
 
 use super::catalog::{Catalog, Entry};
+use crate::archive::Archive;
 
 /// Space is freed a file at a time; this is a second or two of writes.
 const FILE_BYTES: u64 = 32 << 20;
@@ -23,6 +24,18 @@ const FILE_BYTES: u64 = 32 << 20;
 const RESERVE_BYTES: u64 = 512 << 20;
 
 const SUFFIX: &str = ".batches";
+
+pub fn batch_folder(index: Index) -> String {
+    format!("batches/{index}")
+}
+
+pub fn batch_file_name(file: u64) -> String {
+    format!("{file:012}{SUFFIX}")
+}
+
+pub fn batch_file_number(name: &str) -> Option<u64> {
+    name.strip_suffix(SUFFIX)?.parse().ok()
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -35,12 +48,13 @@ pub enum OpenError {
 #[derive(Clone)]
 pub struct Folder {
     disk: Arc<dyn Disk>,
+    pub archive: Arc<Archive>,
     pub index: Index,
 }
 
 impl Folder {
-    pub fn new(disk: Arc<dyn Disk>, index: Index) -> Self {
-        Self { disk, index }
+    pub fn new(disk: Arc<dyn Disk>, archive: Arc<Archive>, index: Index) -> Self {
+        Self { disk, archive, index }
     }
 
     pub fn lane(&self) -> Lane {
@@ -48,16 +62,16 @@ impl Folder {
     }
 
     fn name(&self) -> String {
-        format!("batches/{}", self.index)
+        batch_folder(self.index)
     }
 
     pub fn path(&self, file: u64) -> String {
-        format!("{}/{file:012}{SUFFIX}", self.name())
+        format!("{}/{}", self.name(), batch_file_name(file))
     }
 
     pub fn room(&self) -> io::Result<u64> {
         let space = self.disk.space()?;
-        Ok(space.free_bytes.saturating_sub(reserve(space)))
+        Ok(space.free_bytes.saturating_sub(reserve_bytes(space)))
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
@@ -66,15 +80,14 @@ impl Folder {
 
     /// Whether less than twice the reserve is free.
     pub fn is_filling(&self) -> bool {
-        self.disk.space().is_ok_and(|space| space.free_bytes < 2 * reserve(space))
+        self.disk.space().is_ok_and(|space| space.free_bytes < 2 * reserve_bytes(space))
     }
 
     pub fn recover(self) -> Result<(Catalog, Appender), OpenError> {
         let names =
             self.disk.list(&self.name()).map_err(|source| OpenError::Io { path: self.name(), source })?;
-        let (mut catalog, mut next_file) = (Catalog::default(), 0);
-        let files: Vec<u64> =
-            names.iter().filter_map(|name| name.strip_suffix(SUFFIX)?.parse().ok()).collect();
+        let (mut catalog, mut next_file) = (Catalog::default(), self.archive.next_file(self.index));
+        let files: Vec<u64> = names.iter().filter_map(|name| batch_file_number(name)).collect();
         if let Some(&newest) = files.last() {
             self.settle(newest).map_err(|source| OpenError::Io { path: self.path(newest), source })?;
         }
@@ -105,10 +118,10 @@ impl Folder {
         self.disk.sync_dir(&self.name())
     }
 
-    /// Not synced: a file that a power loss brings back is released again.
+    /// The archive keeps the file if it wants it.
     pub fn remove(&self, file: u64) {
         let path = self.path(file);
-        if let Err(error) = self.disk.remove(&path) {
+        if let Err(error) = self.archive.retire(self.index, file) {
             tracing::warn!(%error, path, "cannot remove a file of trimmed batches");
         }
     }
@@ -125,7 +138,7 @@ impl Folder {
     }
 }
 
-fn reserve(space: Space) -> u64 {
+pub fn reserve_bytes(space: Space) -> u64 {
     RESERVE_BYTES.min(space.total_bytes / 8)
 }
 
@@ -185,7 +198,10 @@ impl Appender {
     fn try_append(&mut self, batches: &[&[u8]]) -> io::Result<(u64, u64)> {
         let bytes: u64 = batches.iter().map(|batch| batch.len() as u64).sum();
         if bytes > self.folder.room()? {
-            return Err(io::ErrorKind::StorageFull.into());
+            self.folder.archive.give_way(bytes + reserve_bytes(self.folder.disk.space()?));
+            if bytes > self.folder.room()? {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
         }
         self.cut_failed_group()?;
         let mut open = match self.open.take().filter(|open| open.bytes < FILE_BYTES) {

@@ -25,11 +25,12 @@ fn batch(number: u8, bytes: usize) -> Bytes {
 }
 
 async fn open(bed: &Testbed) -> BatchStore {
-    BatchStore::open(&bed.env(NODE), INDEX).await.unwrap()
+    let env = bed.env(NODE);
+    BatchStore::open(&env, Arc::new(Archive::open(env.disk()).unwrap()), INDEX).await.unwrap()
 }
 
 async fn whole(store: &BatchStore, number: u8) -> Option<Bytes> {
-    let slice = store.fetch(&[id(number)], SlotRange::ALL).await.remove(0)?;
+    let slice = store.fetch(&[id(number)], SlotRange::ALL, None).await.remove(0)?;
     Some([slice.head, slice.runs].concat().into())
 }
 
@@ -148,7 +149,7 @@ async fn large_batches_roll_files_and_come_back_in_bounded_replies() {
     }
     store.store(batch(12, 6_700_000)).await.unwrap();
     assert_eq!(bed.disk(NODE).list("batches/token").unwrap().len(), 2);
-    assert_eq!(store.fetch(&(0..13).map(id).collect::<Vec<_>>(), SlotRange::ALL).await.len(), 2);
+    assert_eq!(store.fetch(&(0..13).map(id).collect::<Vec<_>>(), SlotRange::ALL, None).await.len(), 2);
     assert!(whole(&store, 12).await == Some(batch(12, 6_700_000)));
 }
 
@@ -170,7 +171,9 @@ proptest! {
         for (number, noise) in (0..).zip(&noise) {
             file.append(&[&batch(99, 8)[..torn], noise, &batch(number, 8)].concat()).unwrap();
         }
-        let (catalog, _) = Folder::new(Arc::new(bed.disk(NODE)), INDEX).recover().unwrap();
+        let disk = Arc::new(bed.disk(NODE));
+let archive = Arc::new(Archive::open(disk.clone()).unwrap());
+let (catalog, _) = Folder::new(disk, archive, INDEX).recover().unwrap();
         prop_assert!((0..noise.len() as u8).all(|number| catalog.get(id(number)).is_some()));
         prop_assert!(catalog.get(id(99)).is_none());
     }

@@ -149,7 +149,8 @@ impl Cluster {
 
     /// How many of the batches each log node can supply.
     pub async fn held(&self, batches: &[BatchId]) -> Vec<usize> {
-        let request = FetchBatches { index: INDEX, batches: batches.to_vec(), slots: SlotRange::ALL };
+        let request =
+            FetchBatches { index: INDEX, batches: batches.to_vec(), slots: SlotRange::ALL, commits: None };
         let mut counts = Vec::new();
         for node in &self.logs {
             let reply = self.rpc.call(node, &request, Instant::now() + seconds(1)).await;

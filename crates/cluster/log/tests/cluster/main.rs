@@ -1,5 +1,6 @@
 //! Real log nodes and clients on a simulated network and disks, under paused time.
 
+mod archive;
 mod faults;
 mod harness;
 mod readiness;

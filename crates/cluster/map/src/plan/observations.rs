@@ -59,6 +59,11 @@ impl Observations {
         (self.now - *when < DOWN_AFTER).then_some(&heartbeat.report)
     }
 
+    /// The last report of a node, however old.
+    pub(super) fn last_report(&self, address: &Address) -> Option<&Report> {
+        self.heard.get(address).map(|(_, heartbeat)| &heartbeat.report)
+    }
+
     pub(super) fn silence(&self, address: &Address) -> Duration {
         self.now - self.heard.get(address).map_or(Duration::ZERO, |(when, _)| *when)
     }

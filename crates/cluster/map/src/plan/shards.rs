@@ -125,8 +125,7 @@ fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
             is_ready,
             can_move: report.is_some_and(|report| report.claim == Claim::Nothing),
             is_settled: PerIndex::from_fn(|index| {
-                is_ready
-                    && checkpoint.is_some_and(|commits| commits[index] >= points[number].checkpointed[index])
+                is_ready && checkpoint.is_some_and(|commits| commits[index] >= points[number][index])
             }),
         });
     }

@@ -213,13 +213,27 @@ fn trimming_needs_two_live_checkpoints_in_every_partition() {
 
     cluster.stop("b1");
     cluster.wait(4);
-    assert_eq!(cluster.trim_point(), ["10.60.30", "10.60.30"]);
+    // The log is archived for the one that is away.
+    assert_eq!(cluster.trim_point(), ["10.60.30", "10.60.20"]);
     // It comes back, but has yet to verify what its disk holds.
     cluster.start(Role::Shard, "b1");
     assert_eq!(cluster.trim_point(), ["10.60.30", "0.0.0"]);
     cluster.stop("a1");
     cluster.wait(4);
     assert_eq!(cluster.trim_point(), ["0.0.0", "0.0.0"]);
+}
+
+#[test]
+fn a_replica_that_is_away_is_awaited_for_a_day() {
+    let mut cluster = Cluster::new(1, 3);
+    cluster.start(Role::Shard, "a1 b1 c1");
+    cluster.checkpoint("a1 b1 c1", "5.5.5");
+    cluster.stop("c1");
+    cluster.checkpoint("a1 b1", "9.9.9");
+    cluster.wait(23 * 3600);
+    assert_eq!(cluster.trim_point(), ["9.9.9", "5.5.5"]);
+    cluster.wait(2 * 3600);
+    assert_eq!(cluster.trim_point(), ["9.9.9", "9.9.9"]);
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! How far the log may be trimmed.
 
+use std::time::Duration;
+
 use tidemark_core::{Commit, Commits};
-use tidemark_wire::map::{Member, TrimPoint};
+use tidemark_wire::map::{Member, Report, TrimPoint};
 
 use super::Observations;
 use crate::roster::Roster;
@@ -9,16 +11,24 @@ use crate::roster::Roster;
 /// A batch may go only when one lost disk would still leave its rows on another.
 pub(super) const CHECKPOINTS_NEEDED: usize = 2;
 
+/// The log is archived for a replica that is away for up to this long, if the log nodes' disks have the room.
+const AWAITED_FOR: Duration = Duration::from_secs(24 * 3600);
+
 pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
-    let points = partition_points(roster, seen);
-    let least = |of: fn(&TrimPoint) -> Commits| {
-        Commits::from_fn(|index| points.iter().map(|point| of(point)[index]).min().unwrap_or_default())
-    };
-    TrimPoint { checkpointed: least(|point| point.checkpointed), unwanted: least(|point| point.unwanted) }
+    let awaited =
+        roster.members().filter(|it| it.partition.is_some() && seen.silence(&it.address) < AWAITED_FOR);
+    // One that this leader has never heard may want anything.
+    let awaited =
+        awaited.map(|it| seen.last_report(&it.address).map(|report| usable(it, report)).unwrap_or_default());
+    let (points, awaited) = (partition_points(roster, seen), Vec::from_iter(awaited));
+    TrimPoint {
+        checkpointed: reached_by(&points, points.len()),
+        unwanted: reached_by(&awaited, awaited.len()),
+    }
 }
 
-/// The trim point that each partition would allow if it were the only one.
-pub(super) fn partition_points(roster: &Roster, seen: &Observations) -> Vec<TrimPoint> {
+/// How far each partition would allow trimming if it were the only one.
+pub(super) fn partition_points(roster: &Roster, seen: &Observations) -> Vec<Commits> {
     let mut checkpoints = vec![Vec::new(); roster.settings.partitions.into()];
     for member in roster.members() {
         if let Some((partition, checkpoint)) = member.partition.zip(checkpoint_of(member, seen)) {
@@ -26,17 +36,16 @@ pub(super) fn partition_points(roster: &Roster, seen: &Observations) -> Vec<Trim
         }
     }
     let needed = CHECKPOINTS_NEEDED.min(roster.settings.replicas.into());
-    let point = |live: &Vec<Commits>| TrimPoint {
-        checkpointed: reached_by(live, needed),
-        unwanted: reached_by(live, live.len().max(needed)),
-    };
-    checkpoints.iter().map(point).collect()
+    checkpoints.iter().map(|live| reached_by(live, needed)).collect()
 }
 
 /// `None` for a replica that isn't live. One with no usable data for its partition is at zero.
 pub(super) fn checkpoint_of(member: &Member, seen: &Observations) -> Option<Commits> {
-    let report = seen.report(&member.address)?;
-    Some(report.checkpointed.filter(|_| report.partition == member.partition).unwrap_or_default())
+    seen.report(&member.address).map(|report| usable(member, report))
+}
+
+fn usable(member: &Member, report: &Report) -> Commits {
+    report.checkpointed.filter(|_| report.partition == member.partition).unwrap_or_default()
 }
 
 /// For each index, the newest commit that `count` of the checkpoints have reached.
@@ -44,6 +53,6 @@ fn reached_by(checkpoints: &[Commits], count: usize) -> Commits {
     Commits::from_fn(|index| {
         let mut commits: Vec<Commit> = checkpoints.iter().map(|checkpoint| checkpoint[index]).collect();
         commits.sort_unstable_by(|a, b| b.cmp(a));
-        commits.get(count - 1).copied().unwrap_or_default()
+        commits.get(count.saturating_sub(1)).copied().unwrap_or_default()
     })
 }

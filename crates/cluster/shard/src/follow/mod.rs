@@ -63,7 +63,7 @@ impl Follower<'_> {
         let Self { replica, index, .. } = *self;
         let mut last = replica.store.sealed_stamp(index);
         loop {
-            let records = match self.source.records(last.commit).await {
+            let records = match self.source.records(last).await {
                 Ok(records) => records,
                 Err(ended) => return ended,
             };

@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tidemark_core::{
-    Commit, Index,
+    Commit, CommitStamp, Index,
     record::{Changes, Record},
 };
 use tidemark_rpc::CallError;
@@ -44,16 +44,16 @@ impl<'a> Source<'a> {
         Self { shard, replica, index }
     }
 
-    /// At least one record, from the commit after `after`.
-    pub async fn records(&self, after: Commit) -> Result<Vec<Arc<Record>>, Ended> {
-        let index = self.index;
+    /// At least one record, from the commit after `last`.
+    pub async fn records(&self, last: CommitStamp) -> Result<Vec<Arc<Record>>, Ended> {
+        let (index, after) = (self.index, last.commit);
         let sound = |records: &Vec<Arc<Record>>| {
             !records.is_empty() && records.iter().all(|record| record.digest() == record.stamp.hash)
         };
         if let Some(records) = self.ask_parents(RelayRecords { index, after }).await.filter(sound) {
             return Ok(records);
         }
-        Ok(self.ask_log(|deadline| self.shard.log.records(index, after, deadline)).await?.records)
+        self.ask_log(|deadline| self.shard.log.records_following(index, last, deadline)).await
     }
 
     /// This partition's part of each record's batches.

@@ -7,7 +7,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream};
-use tidemark_core::{Commits, Index, SlotRange};
+use tidemark_core::{Commit, Commits, Index, SlotRange};
 use tidemark_rpc::CallError;
 use tidemark_store::{Store, StoreError};
 use tidemark_wire::{
@@ -43,8 +43,8 @@ enum CopyError {
 /// Whether an empty store should be copied even if the log is whole: in a crowd, each would read all of it.
 pub(super) async fn spares_the_log(shard: &Shard, store: &Store, partition: u16) -> bool {
     let has_peers = || shard.ready_replicas(partition).iter().any(|peer| *peer != shard.address);
-    let is_large =
-        |logs: [SequencerStatus; 3]| logs.iter().map(|log| log.backlog_bytes).sum::<u64>() > SMALL_LOG_BYTES;
+    let bytes = |log: &SequencerStatus| log.backlog_bytes + log.kept.archived_bytes;
+    let is_large = |logs: [SequencerStatus; 3]| logs.iter().map(bytes).sum::<u64>() > SMALL_LOG_BYTES;
     store.applied() == Commits::default()
         && tree::is_crowded(&shard.map(), partition)
         && has_peers()
@@ -69,7 +69,7 @@ pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) -> O
                 let _ = shard.rpc.call(&copy.peer, &ReturnFiles { loan: copy.loan }, deadline).await;
                 Some(outcome.map(|()| Some(copy.peer)))
             }
-        } else if trimmed(shard).await == Some(Commits::default()) {
+        } else if positions(shard, |log| log.trimmed).await == Some(Commits::default()) {
             Some(shard.on_disk(Store::wipe).await.map(|()| None).map_err(CopyError::from))
         } else {
             *shard.replica.write() = Err("the shard is waiting for a peer to copy its partition from".into());
@@ -91,8 +91,8 @@ async fn logs(shard: &Shard) -> Option<[SequencerStatus; 3]> {
     try_join_all(Index::ALL.map(|index| shard.log.status(index, deadline))).await.ok()?.try_into().ok()
 }
 
-async fn trimmed(shard: &Shard) -> Option<Commits> {
-    let [keyword, dense, token] = logs(shard).await?.map(|log| log.trimmed);
+async fn positions(shard: &Shard, of: fn(SequencerStatus) -> Commit) -> Option<Commits> {
+    let [keyword, dense, token] = logs(shard).await?.map(of);
     Some(Commits { keyword, dense, token })
 }
 
@@ -107,11 +107,12 @@ impl PeerCopy<'_> {
         let Self { shard, peer, loan } = self;
         let mut have: Vec<LentFile> = Vec::new();
         let mut last_took = None;
+        let kept_after = || positions(shard, |log| log.kept.after);
         for pass in 0..MAX_PASSES {
             let started = Instant::now();
             let files =
                 shard.rpc.call(peer, &LendFiles { loan: *loan, slots }, started + CALL_PATIENCE).await?;
-            let trimmed_before = trimmed(shard).await;
+            let kept_before = kept_after().await;
             if pass == 0 {
                 tracing::info!(%peer, bytes = files.iter().map(|file| file.bytes).sum::<u64>(), "copying from a peer");
                 shard.on_disk(Store::wipe).await?;
@@ -129,7 +130,7 @@ impl PeerCopy<'_> {
             }
             have = files;
             let took = started.elapsed();
-            let log_waited = trimmed_before.is_some() && trimmed(shard).await == trimmed_before;
+            let log_waited = kept_before.is_some() && kept_after().await == kept_before;
             // In a crowd the peer relays the rest, and keeps less than the log: go on while passes get shorter.
             let gains = last_took.replace(took).is_none_or(|last| took < last / 2);
             let is_crowded =

@@ -15,8 +15,9 @@ use tidemark_vector::{Assignment, Generation};
 use crate::{Store, StoreError, config::Shape, retention::Retention, timeline::Timeline};
 
 pub const FOLDER: &str = "store";
-/// Of manifests and codebook files. Segments carry their own.
-pub const VERSION: u32 = 1;
+/// Of manifests and codebook files. Segments carry their own. Version 2 is laid out as 1 is, but may name files that
+/// a program which reads only version 1 would take for damaged.
+pub const VERSION: u32 = 2;
 
 /// One checkpoint of one index. Replacing this file is what makes the checkpoint happen.
 #[derive(Clone, Serialize, Deserialize)]

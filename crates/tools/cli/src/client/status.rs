@@ -59,7 +59,21 @@ fn describe(status: &Status) -> String {
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
+    parts.extend(describe_archive(status));
     parts.join("\n\n")
+}
+
+/// Only while a replica has been away or behind for long enough to need it.
+fn describe_archive(status: &Status) -> Option<String> {
+    let logs = || status.indexes.values().filter_map(|index| index.log.as_ref());
+    let archived_bytes =
+        Some(logs().map(|log| log.archived_bytes).sum::<u64>()).filter(|&bytes| bytes > 0)?;
+    Some(format!(
+        "The log keeps the last {} s for replicas that are away or behind, in {} MiB. It has room for {} MiB more.",
+        logs().map(|log| log.kept_ms).min()? / 1000,
+        archived_bytes.div_ceil(1 << 20),
+        logs().map(|log| log.room_bytes).min()? >> 20,
+    ))
 }
 
 fn describe_shortfall(ZoneShortfall { partition, zones, wanted }: &ZoneShortfall) -> String {

@@ -7,6 +7,7 @@ mod failover;
 mod full_disks;
 mod growth;
 mod placement;
+mod returning;
 mod seeds;
 mod staleness;
 mod support;

@@ -19,12 +19,23 @@ const MAX_FOLLOWER_COMMITS: u64 = 15_000;
 /// Records, batches, deletes and held commits in one reply: about a megabyte, which holds up Raft's link only briefly.
 const MAX_REPLY_ITEMS: usize = 20_000;
 
-/// What may be trimmed, and how much of that is kept anyway for replicas that are briefly away.
+/// As many of the first records as fit a reply: at least one, if there are any.
+pub fn one_reply<'a>(records: impl Iterator<Item = &'a Arc<Record>>) -> Vec<Arc<Record>> {
+    let mut items = 0;
+    let has_room = |record: &&Arc<Record>| {
+        let before = items;
+        items += 1 + record.batches.len() + record.deletes.len() + record.held.listed();
+        before < MAX_REPLY_ITEMS
+    };
+    records.take_while(has_room).cloned().collect()
+}
+
+/// What may be trimmed, and how much of that is kept anyway for replicas that are a little behind.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Trim {
     /// Enough replicas of every partition have this commit on their disks.
     pub checkpointed: Commit,
-    /// No replica is likely to want this commit again. Those after it are the slack.
+    /// They have had this one for a while. Those after it are the slack.
     pub unwanted: Commit,
     /// The slack gives way while the backlog is larger than this.
     pub slack_bytes: u64,
@@ -64,14 +75,7 @@ impl History {
     /// The next records after `after`, or else the oldest commit that still has one.
     pub fn after(&self, after: Commit) -> Result<Vec<Arc<Record>>, Commit> {
         let skipped = after.0.checked_sub(self.dropped.0).ok_or(self.dropped.next())?;
-        let mut items = 0;
-        let has_room = |record: &&Arc<Record>| {
-            let before = items;
-            items += 1 + record.batches.len() + record.deletes.len() + record.held.listed();
-            before < MAX_REPLY_ITEMS
-        };
-        let first = self.records.len().min(skipped as usize);
-        Ok(self.records.range(first..).take_while(has_room).cloned().collect())
+        Ok(one_reply(self.records.range(self.records.len().min(skipped as usize)..)))
     }
 
     pub fn follow(&mut self, index: Index, name: &str, copied: Option<Commit>) -> Result<(), Rejection> {

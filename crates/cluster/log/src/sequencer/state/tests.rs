@@ -61,7 +61,7 @@ impl Log {
     }
 
     fn status(&self) -> SequencerStatus {
-        self.state.status("leader".into())
+        self.state.status("leader".into(), Default::default())
     }
 }
 
