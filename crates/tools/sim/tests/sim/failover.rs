@@ -61,7 +61,9 @@ async fn sweep_the_moment_of(loss: Loss) {
     let calls =
         |step| cluster.traffic(&client.address).methods.get(&step).map_or(0, |method| method.calls_made);
     let mut steps_tried_again = BTreeSet::new();
-    for (case, moment_ms) in (0..40).enumerate() {
+    // Only the first three moments fall in the first step, and a search may go to replicas that are spared.
+    let again = (0..3).flat_map(|moment_ms| [moment_ms; 4]);
+    for (case, moment_ms) in (0..40).chain(again).enumerate() {
         // With one replica of each partition lost, most searches meet a loss.
         let victims =
             [replicas(&cluster, 0).await.remove(case % 2), replicas(&cluster, 1).await.remove(case / 2 % 2)];
