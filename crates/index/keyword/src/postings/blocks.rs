@@ -116,6 +116,15 @@ impl<'a> Blocks<'a> {
         (0..(self.count / 32 + 1).min(4)).for_each(|line| prefetch(self.packed, 64 * line));
     }
 
+    /// Starts loading a block, if there is one.
+    #[inline(always)]
+    pub fn prefetch_block(&self, block: usize) {
+        if block < self.blocks() {
+            let start = block.checked_sub(1).map_or(0, |before| self.ends[before].get() as usize);
+            (0..4).for_each(|line| prefetch(self.packed, start + 64 * line));
+        }
+    }
+
     pub fn blocks(&self) -> usize {
         self.last_rows.len() + 1
     }
@@ -129,6 +138,12 @@ impl<'a> Blocks<'a> {
         };
         let (width, packed) = (self.packed[start], &self.packed[start + 1..]);
         let count = (self.count - block * BLOCK).min(BLOCK);
+        #[cfg(target_arch = "x86_64")]
+        if count == BLOCK && width <= super::x86::MAX_WIDTH && is_x86_feature_detected!("avx512f") {
+            // SAFETY: the feature is present.
+            unsafe { super::x86::unpack(previous, packed, width, rows) };
+            return count;
+        }
         if count == BLOCK {
             BitPacker4x::new().decompress_sorted(previous, packed, rows, width);
         } else {

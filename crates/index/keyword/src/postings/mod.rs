@@ -20,6 +20,8 @@ mod bitmap;
 mod blocks;
 mod positions;
 mod writer;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::Paged;

@@ -6,10 +6,13 @@
 
 use std::io::{self, Write};
 
-use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
+use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, verify_reads};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::Lengths;
+use super::{
+    Lengths,
+    guide::{self, Guide},
+};
 use crate::{
     encoding::{Reader, U40, array, prefetch, push_varint},
     postings::{NewList, PADDING},
@@ -80,6 +83,7 @@ pub(crate) struct Dictionary {
     lists: Paged,
     order: Paged,
     slots: Paged,
+    guide: Guide,
 }
 
 impl Dictionary {
@@ -88,6 +92,7 @@ impl Dictionary {
             lists: sections.paged(LISTS)?,
             order: sections.paged(ORDER)?,
             slots: sections.paged(SLOTS)?,
+            guide: Guide::default(),
         })
     }
 
@@ -153,6 +158,26 @@ impl Dictionary {
             |at| found.insert(self.entry(at)).word == word,
         )?;
         found
+    }
+
+    /// The entries whose words start with `root`, in order.
+    pub fn of_root<'a, 'r>(&'a self, root: &'r [u8]) -> impl Iterator<Item = Entry<'a>> + use<'a, 'r> {
+        const AHEAD: usize = 2 * guide::SPACING;
+        let around = self.guide.around(root, || {
+            let order: &[U40] = array(self.order.read_all());
+            let starts = order.iter().step_by(guide::SPACING).map(|&at| self.entry(at).start()).collect();
+            verify_reads();
+            starts
+        });
+        let order: &[U40] = self.order.entries(around.start..around.end.min(self.order.count::<U40>()));
+        let fetch = |at: &U40| prefetch(self.lists.unnoted(), at.get());
+        order.iter().take(AHEAD).for_each(fetch);
+        let first = order.partition_point(|&at| self.entry(at).word < root);
+        let entries = (first..order.len()).map(move |place| {
+            order.get(place + AHEAD / 2).map(fetch);
+            self.entry(order[place])
+        });
+        entries.take_while(move |entry| entry.word.starts_with(root))
     }
 
     /// The entries whose words start with `prefix`, in order.

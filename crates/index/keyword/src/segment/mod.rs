@@ -3,6 +3,7 @@
 mod build;
 mod column;
 mod dictionary;
+mod guide;
 mod lengths;
 mod merge;
 mod ranks;
@@ -87,9 +88,9 @@ impl KeywordSegment {
     }
 
     /// The list of a word, or the lists of all the words that a root stands for.
-    pub(crate) fn lists<'a>(&'a self, term: &Term) -> impl Iterator<Item = Postings<'a>> + use<'a> {
+    pub(crate) fn lists<'a, 't>(&'a self, term: &'t Term) -> impl Iterator<Item = Postings<'a>> + use<'a, 't> {
         let text = term.text.as_bytes();
-        let expansions = term.root.then(|| self.dictionary.starting_with(text)).into_iter().flatten();
+        let expansions = term.root.then(|| self.dictionary.of_root(text)).into_iter().flatten();
         let word = if term.root { None } else { self.find(text) };
         expansions.chain(word).map(|entry| self.postings(entry))
     }
