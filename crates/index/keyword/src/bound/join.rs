@@ -1,18 +1,21 @@
 //! The inner loops: between lists, sets of rows as bits, and ascending rows.
 //!
-//! They take no branch that depends on a single row, and are to be called inside [`super::wide`].
+//! They take no branch that depends on a single row, and those marked for inlining belong inside [`wide`].
 
 use fixedbitset::Block;
 
+use super::wide::wide;
 use crate::{
     encoding::prefetch,
     postings::{BLOCK, Bitmap, Blocks, Decoded, rank_in_block},
 };
 
 /// Looking a row up in a block takes as long as testing this many of the block's rows against bits.
-const LOOK_UP_COST: usize = 12;
+const LOOK_UP_COST: usize = 32;
 /// Bitmaps are combined this many words at a time, in registers.
 const STRIDE: usize = 32;
+/// How many blocks ahead a sparse list is asked for.
+const BLOCKS_AHEAD: usize = 8;
 /// How many rows ahead a bitmap's word is asked for.
 const AHEAD: usize = 24;
 
@@ -31,48 +34,69 @@ pub(super) fn insert(bits: &mut [Block], row: u32) {
 pub(super) fn scatter(blocks: &Blocks<'_>, bits: &mut [Block]) {
     let mut rows = [0; BLOCK];
     for block in 0..blocks.blocks() {
+        blocks.prefetch_block(block + BLOCKS_AHEAD);
         let count = blocks.unpack(block, &mut rows);
         if count < BLOCK {
             rows[..count].iter().for_each(|&row| insert(bits, row));
             continue;
         }
         // Neighbours often share a word, and each would wait for the one before.
-        for at in 0..BLOCK / 4 {
-            (0..4).for_each(|quarter| insert(bits, rows[quarter * BLOCK / 4 + at]));
+        for at in 0..BLOCK / 8 {
+            (0..8).for_each(|part| insert(bits, rows[part * BLOCK / 8 + at]));
         }
     }
 }
 
-/// Visits each row of a set that a sparse list has, with its posting. `rows` lists the set, and `bits` may
-/// have further rows, which are then perhaps visited too.
+/// A row, and its posting in some list.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Found {
+    pub row: u32,
+    pub posting: u32,
+}
+
+pub(super) fn is_worth_seeking(blocks: &Blocks<'_>, rows: usize) -> bool {
+    rows * LOOK_UP_COST < (blocks.blocks() - 1) * BLOCK
+}
+
+/// Adds those of some ascending rows that a sparse list has.
 #[inline(always)]
-pub(super) fn join_blocks(
-    blocks: &Blocks<'_>,
-    rows: &[u32],
-    bits: &[Block],
-    mut visit: impl FnMut(u32, usize),
-) {
-    let mut decoded = Decoded::default();
-    if rows.len() * LOOK_UP_COST < blocks.blocks() * BLOCK {
+pub(super) fn seek(blocks: &Blocks<'_>, rows: &[u32], found: &mut Vec<Found>) {
+    let (mut decoded, mut ahead) = (Decoded::default(), 0);
+    for rows in rows.chunks(AHEAD) {
+        for &row in rows {
+            ahead = blocks.covering(row, ahead);
+            blocks.prefetch_block(ahead);
+        }
         for &row in rows {
             blocks.seek(row, &mut decoded);
             let place = rank_in_block(&decoded.rows, row);
             if decoded.rows.get(place) == Some(&row) {
-                visit(row, decoded.first_posting() + place);
+                found.push(Found { row, posting: (decoded.first_posting() + place) as u32 });
             }
         }
-        return;
     }
-    let mut found = [0; BLOCK];
+}
+
+/// Adds those of a sparse list's rows whose bits are set.
+#[inline(always)]
+pub(super) fn scan(blocks: &Blocks<'_>, bits: &[Block], found: &mut Vec<Found>) {
+    let (mut rows, mut places) = ([0; BLOCK], [0; 2 * BLOCK]);
     for block in 0..blocks.blocks() {
-        let (count, mut kept) = (blocks.unpack(block, &mut decoded.rows), 0);
-        for (place, &row) in decoded.rows[..count].iter().enumerate() {
-            found[kept % BLOCK] = place as u8;
-            kept += usize::from(has(bits, row));
+        blocks.prefetch_block(block + BLOCKS_AHEAD);
+        let (count, mut kept) = (blocks.unpack(block, &mut rows), 0_u8);
+        let mut test = |place: usize| {
+            places[usize::from(kept)] = place as u8;
+            kept = kept.wrapping_add(u8::from(has(bits, rows[place % BLOCK])));
+        };
+        if count == BLOCK {
+            (0..BLOCK / 16).for_each(|group| (0..16).for_each(|at| test(16 * group + at)));
+        } else {
+            (0..count).for_each(test);
         }
-        for &place in &found[..kept] {
-            visit(decoded.rows[usize::from(place) % BLOCK], block * BLOCK + usize::from(place));
-        }
+        let first = (block * BLOCK) as u32;
+        let own =
+            |&place: &u8| Found { row: rows[usize::from(place) % BLOCK], posting: first + u32::from(place) };
+        found.extend(places[..usize::from(kept)].iter().map(own));
     }
 }
 
@@ -86,30 +110,61 @@ pub(super) fn probe(bitmap: &Bitmap<'_>, rows: &[u32], mut visit: impl FnMut(usi
     }
 }
 
-/// Passes on the union of `marks` and the bitmaps, a few words at a time with the place of the first, and clears
-/// `marks`.
+/// Passes on the union of `bits` and the bitmaps, a few words at a time with the place of the first.
 #[inline(always)]
-pub(super) fn drain_union(
-    marks: &mut [Block],
-    bitmaps: &[&Bitmap<'_>],
-    mut take: impl FnMut(usize, &[Block]),
-) {
-    let (strides, rest) = marks.as_chunks_mut::<STRIDE>();
-    let end = strides.len() * STRIDE;
-    for (first, marks) in (0..).step_by(STRIDE).zip(strides) {
-        let mut union = std::mem::replace(marks, [0; STRIDE]);
+fn unions(bits: &[Block], bitmaps: &[&Bitmap<'_>], mut take: impl FnMut(usize, &[Block])) {
+    let (strides, rest) = bits.as_chunks::<STRIDE>();
+    for (first, mut union) in (0..).step_by(STRIDE).zip(strides.iter().copied()) {
         for bitmap in bitmaps {
-            (0..STRIDE / 8).for_each(|line| prefetch(bitmap.words, first + 8 * STRIDE + 8 * line));
+            (0..STRIDE / 8).for_each(|line| prefetch(bitmap.words, first + 16 * STRIDE + 8 * line));
             let words: &[_; STRIDE] = bitmap.words[first..].first_chunk().expect("it has a bit for each row");
             (0..STRIDE).for_each(|at| union[at] |= words[at].get() as Block);
         }
         take(first, &union);
     }
-    for bitmap in bitmaps {
-        rest.iter_mut().zip(&bitmap.words[end..]).for_each(|(mark, word)| *mark |= word.get() as Block);
+    for (place, &own) in (bits.len() - rest.len()..).zip(rest) {
+        take(place, &[bitmaps.iter().fold(own, |union, bitmap| union | bitmap.words[place].get() as Block)]);
     }
-    take(end, rest);
-    rest.fill(0);
+}
+
+/// Keeps the bits that are in `marks` or in a bitmap, or if not `wanted`, the others. It clears `marks`.
+pub(super) fn keep_union(bits: &mut [Block], wanted: bool, marks: &mut [Block], bitmaps: &[&Bitmap<'_>]) {
+    let flip = if wanted { 0 } else { Block::MAX };
+    wide(
+        #[inline(always)]
+        || {
+            unions(
+                marks,
+                bitmaps,
+                #[inline(always)]
+                |first, union| {
+                    let own = &mut bits[first..][..union.len()];
+                    own.iter_mut().zip(union).for_each(|(own, union)| *own &= union ^ flip);
+                },
+            );
+        },
+    );
+    marks.fill(0);
+}
+
+/// How many of the bits of `within` are in `bits` or in a bitmap.
+pub(super) fn count_union(bits: &[Block], bitmaps: &[&Bitmap<'_>], within: &[Block]) -> usize {
+    let mut counts = [0; STRIDE];
+    wide(
+        #[inline(always)]
+        || {
+            unions(
+                bits,
+                bitmaps,
+                #[inline(always)]
+                |first, union| {
+                    let both = union.iter().zip(&within[first..][..union.len()]);
+                    both.zip(&mut counts).for_each(|((a, b), count)| *count += (a & b).count_ones() as usize);
+                },
+            );
+        },
+    );
+    counts.iter().sum()
 }
 
 #[inline(always)]
@@ -142,7 +197,7 @@ pub(super) fn list(bits: &[Block], count: usize) -> Vec<u32> {
 
 /// Keeps the rows for which `keeps` holds, which is also given each one's place.
 #[inline(always)]
-pub(super) fn retain(rows: &mut Vec<u32>, mut keeps: impl FnMut(usize, u32) -> bool) {
+pub(super) fn retain<T: Copy>(rows: &mut Vec<T>, mut keeps: impl FnMut(usize, T) -> bool) {
     let mut kept = 0;
     for place in 0..rows.len() {
         let row = rows[place];

@@ -2,9 +2,14 @@
 
 use std::ops::Range;
 
+use fixedbitset::Block;
 use tidemark_segment::Stopped;
 use tidemark_text::{Term, TermId};
 
+use super::{
+    join::{self, Found},
+    wide::wide,
+};
 use crate::{
     KeywordSegment, Stop,
     postings::{BLOCK, Bitmap, Blocks, Postings, Rows},
@@ -38,6 +43,9 @@ pub(super) struct Lists<'a> {
     pub strays: Vec<Stray>,
     /// For each term, and then for each mark.
     pub terms: Vec<TermLists>,
+    /// For some sparse lists, by place: where `found` has their postings of all the candidates, and of other rows.
+    joined: Vec<Option<Range<usize>>>,
+    found: Vec<Found>,
 }
 
 impl<'a> Lists<'a> {
@@ -83,6 +91,11 @@ impl<'a> Lists<'a> {
                 first_sparse += 1;
             }
         }
+        for list in &self.all[first_sparse..] {
+            if let Rows::Sparse(blocks) = &list.rows {
+                [0, 2, 4, 6].into_iter().for_each(|block| blocks.prefetch_block(block));
+            }
+        }
         let strays = first_stray..self.strays.len();
         self.terms.push(TermLists {
             dense: first..first_sparse,
@@ -90,6 +103,67 @@ impl<'a> Lists<'a> {
             postings: self.all[first..].iter().map(Postings::count).sum::<usize>() + strays.len(),
             strays,
         });
+    }
+
+    /// Sets the bits of a term's rows.
+    pub fn add_rows(&self, term: TermId, bits: &mut [Block]) {
+        self.add_sparse_rows(term, bits);
+        wide(
+            #[inline(always)]
+            || {
+                for (_, bitmap) in self.bitmaps(term) {
+                    bits.iter_mut().zip(bitmap.words).for_each(|(own, word)| *own |= word.get() as Block);
+                }
+            },
+        );
+    }
+
+    /// The same, but for its dense lists.
+    pub fn add_sparse_rows(&self, term: TermId, bits: &mut [Block]) {
+        wide(
+            #[inline(always)]
+            || {
+                for (_, blocks) in self.blocks(term) {
+                    join::scatter(blocks, bits);
+                }
+                self.strays_of(term).iter().for_each(|stray| join::insert(bits, stray.row));
+            },
+        );
+    }
+
+    /// Leaves in `found` the postings that a sparse list has of the rows in `bits`. If those are listed, `bits` may
+    /// have others, which may be found too.
+    pub fn join(&self, place: usize, rows: Option<&[u32]>, bits: &[Block], found: &mut Vec<Found>) {
+        found.clear();
+        let Rows::Sparse(blocks) = &self.all[place].rows else { unreachable!("the list is sparse") };
+        wide(
+            #[inline(always)]
+            || match (self.joined.get(place).cloned().flatten(), rows) {
+                (Some(known), _) => {
+                    found.extend_from_slice(&self.found[known]);
+                    join::retain(found, |_, it| join::has(bits, it.row));
+                }
+                (None, Some(rows)) if join::is_worth_seeking(blocks, rows.len()) => {
+                    join::seek(blocks, rows, found)
+                }
+                (None, _) => join::scan(blocks, bits, found),
+            },
+        );
+    }
+
+    /// Spares later joins of a list the decoding, if there is room. They must be with no rows but this one's.
+    pub fn keep_joined(&mut self, place: usize, found: &[Found], segment_rows: usize) {
+        if self.found.len() + found.len() <= segment_rows / 2 {
+            self.joined.resize(self.all.len(), None);
+            self.joined[place] = Some(self.found.len()..self.found.len() + found.len());
+            self.found.extend_from_slice(found);
+        }
+    }
+
+    /// Frees what only finding and scoring the candidates needed. `strays` are those that hits name.
+    pub fn keep_only(&mut self, strays: Vec<Stray>) {
+        (self.strays, self.joined, self.found) = (strays, Vec::new(), Vec::new());
+        self.terms.iter_mut().for_each(|term| term.strays = 0..0);
     }
 
     /// A term's dense lists, each with its place.

@@ -16,6 +16,7 @@ mod narrow;
 mod need;
 mod part;
 mod rank;
+mod row_set;
 mod sieve;
 mod tester;
 mod wide;
@@ -80,10 +81,12 @@ impl<'a> Matches<'a> {
             estimate: 0,
         };
         let (steps, damping) = (matches.steps(), Damping::new(statistics.documents, statistics.total_length));
+        let most_rows = sources.iter().map(|source| source.segment.rows()).max().unwrap_or(0);
+        let before = &mut vec![0; most_rows.div_ceil(64) as usize];
         // A root's lists are scored while they are in the cache, and its positions cannot be found before.
         let has_roots = query.terms().iter().any(|term| term.root);
         matches.find_candidates(sources, Need::of(condition), stop, |part, stop| {
-            if has_roots { part.score(&steps, damping, stop) } else { Ok(()) }
+            if has_roots { part.score(&steps, damping, before, stop) } else { Ok(()) }
         })?;
         matches.estimate = matches.sample(stop)?;
         if matches.estimate < FEW_MATCHES {
@@ -91,7 +94,7 @@ impl<'a> Matches<'a> {
         }
         matches.are_scores_exact &= has_roots || matches.candidate_count() <= MOST_SCORED;
         if matches.are_scores_exact && !has_roots {
-            matches.parts.iter_mut().try_for_each(|part| part.score(&steps, damping, stop))?;
+            matches.parts.iter_mut().try_for_each(|part| part.score(&steps, damping, before, stop))?;
         }
         Ok(matches)
     }
@@ -133,10 +136,9 @@ impl<'a> Matches<'a> {
             if let Some(tester) = self.tester.as_mut().filter(|_| segment.rows() == most_rows) {
                 tester.sieve.put_strictest_first(&postings);
             }
-            let rows = segment.rows() as usize;
-            let marks = &mut marks[..rows.div_ceil(64)];
-            let candidates = Narrowing { lists: &lists, rows, marks, stop }.candidates(&need, filter)?;
-            if candidates.count == 0 {
+            let candidates =
+                Narrowing::new(&mut lists, segment.rows(), &mut marks, stop).candidates(&need, filter)?;
+            if candidates.count() == 0 {
                 continue;
             }
             for mark in Mark::ALL {
@@ -191,15 +193,14 @@ impl<'a> Matches<'a> {
             return Ok(());
         };
         for at in 0..self.parts.len() {
-            let (rows, mut kept) = (std::mem::take(self.parts[at].candidates.list()), Vec::new());
+            let (rows, mut kept) = (self.parts[at].candidates.list().to_vec(), Vec::new());
             for (first, some) in (0..).step_by(SIFTED_AT_ONCE).zip(rows.chunks(SIFTED_AT_ONCE)) {
                 let some = Vec::from_iter(some.iter().map(|&row| (at as u32, row)));
                 tester.sift(&self.parts, &some, stop, |place| kept.push(first + place))?;
             }
             let part = &mut self.parts[at];
             part.scores = kept.iter().filter_map(|&place| part.scores.get(place)).copied().collect();
-            part.candidates.listed = Some(kept.iter().map(|&place| rows[place]).collect());
-            part.candidates.settle();
+            part.candidates.replace(kept.iter().map(|&place| rows[place]).collect());
         }
         self.estimate = self.candidate_count();
         Ok(())
@@ -207,7 +208,7 @@ impl<'a> Matches<'a> {
 
     /// No more rows than this match.
     pub fn candidate_count(&self) -> usize {
-        self.parts.iter().map(|part| part.candidates.count).sum()
+        self.parts.iter().map(|part| part.candidates.count()).sum()
     }
 
     /// About how many do.
@@ -225,7 +226,7 @@ impl<'a> Matches<'a> {
 
     fn candidate(&self, source: usize, row: u32) -> Option<Row> {
         let part = (*self.part_of.get(source)?)?;
-        self.parts[part as usize].candidates.bits.contains(row as usize).then_some((part, row))
+        self.parts[part as usize].candidates.bits().contains(row as usize).then_some((part, row))
     }
 
     /// Tests these rows together, which is several times quicker than when [`Self::has`] tests each.
@@ -269,7 +270,7 @@ fn every_nth(parts: &[Part<'_>], stride: usize) -> Vec<Row> {
     const RUN: usize = 64;
     let (mut sample, mut to_skip) = (Vec::new(), stride / 2);
     for (at, Part { candidates, .. }) in (0..).zip(parts) {
-        if let Some(rows) = &candidates.listed {
+        if let Some(rows) = candidates.listed() {
             sample.extend(rows.iter().skip(to_skip).step_by(stride).map(|&row| (at, row)));
             to_skip = (to_skip + stride - rows.len() % stride) % stride;
             continue;
@@ -277,7 +278,7 @@ fn every_nth(parts: &[Part<'_>], stride: usize) -> Vec<Row> {
         wide(
             #[inline(always)]
             || {
-                for (first, run) in (0..).step_by(64 * RUN).zip(candidates.bits.as_slice().chunks(RUN)) {
+                for (first, run) in (0..).step_by(64 * RUN).zip(candidates.bits().as_slice().chunks(RUN)) {
                     let count = join::count(run);
                     if to_skip < count {
                         let rows = join::list(run, count).into_iter().skip(to_skip).step_by(stride);

@@ -8,212 +8,172 @@ use tidemark_segment::{RowFilter, Stopped};
 use tidemark_text::{Term, TermId};
 
 use super::{
-    join::{self, has, insert},
+    join::{self, Found, has, insert},
     lists::Lists,
     need::Need,
+    row_set::RowSet,
     wide::wide,
 };
 use crate::{KeywordSegment, Stop};
 
-/// Probing a bitmap for one row in this many takes as long as reading it all.
-const LISTED_ONE_IN: usize = 128;
-
-/// Some of a segment's rows.
-#[derive(Clone)]
-pub(super) struct RowSet {
-    /// If the rows are listed, this may have others too, until [`Self::settle`].
-    pub bits: FixedBitSet,
-    pub count: usize,
-    pub listed: Option<Vec<u32>>,
-}
-
-impl RowSet {
-    fn of_bits(bits: FixedBitSet) -> Self {
-        let count = wide(
-            #[inline(always)]
-            || join::count(bits.as_slice()),
-        );
-        Self { bits, count, listed: None }
-    }
-
-    fn of_rows(rows: Vec<u32>, segment_rows: usize) -> Self {
-        let mut bits = FixedBitSet::with_capacity(segment_rows);
-        let words = bits.as_mut_slice();
-        rows.iter().for_each(|&row| insert(words, row));
-        Self { bits, count: rows.len(), listed: Some(rows) }
-    }
-
-    /// Ascending.
-    pub fn list(&mut self) -> &mut Vec<u32> {
-        let (bits, count) = (self.bits.as_slice(), self.count);
-        self.listed.get_or_insert_with(|| {
-            wide(
-                #[inline(always)]
-                || join::list(bits, count),
-            )
-        })
-    }
-
-    /// Makes the bits and the count agree with a list that has lost rows.
-    pub fn settle(&mut self) {
-        if let Some(rows) = self.listed.as_ref().filter(|rows| rows.len() < self.count) {
-            let words = self.bits.as_mut_slice();
-            words.fill(0);
-            rows.iter().for_each(|&row| insert(words, row));
-            self.count = rows.len();
-        }
-    }
-
-    fn apply(&mut self, filter: &dyn RowFilter) {
-        let rows = self.list();
-        let mut passed = vec![true; rows.len()];
-        filter.test(rows, &mut passed);
-        join::retain(rows, |place, _| passed[place]);
-    }
-}
+/// Listing a row that passes a filter takes as long as reading this many postings.
+const FILTERED_ROW_COST: f32 = 4.0;
 
 pub(super) struct Narrowing<'s, 'a> {
-    pub lists: &'s Lists<'a>,
-    pub rows: usize,
+    lists: &'s mut Lists<'a>,
+    rows: usize,
     /// A bit for each row, clear between uses.
-    pub marks: &'s mut [Block],
-    pub stop: Stop<'s>,
+    marks: &'s mut [Block],
+    /// The set being narrowed has every row that will be a candidate, so what is found in it serves for scoring.
+    is_outermost: bool,
+    stop: Stop<'s>,
 }
 
-impl Narrowing<'_, '_> {
+impl<'s, 'a> Narrowing<'s, 'a> {
+    /// `marks` is clear, has a bit for each row at least, and is left so.
+    pub fn new(lists: &'s mut Lists<'a>, rows: u32, marks: &'s mut [Block], stop: Stop<'s>) -> Self {
+        let marks = &mut marks[..rows.div_ceil(Block::BITS) as usize];
+        Self { lists, rows: rows as usize, marks, is_outermost: true, stop }
+    }
+
     /// The rows that have what is needed and pass the filter.
     pub fn candidates(&mut self, need: &Need, filter: Option<&dyn RowFilter>) -> Result<RowSet, Stopped> {
         let at_most = need.at_most(&|term| self.lists.terms[term].postings).min(self.rows) as f32;
-        let rarer =
-            |filter: &&dyn RowFilter| (filter.share() + filter.listing_cost()) * (self.rows as f32) < at_most;
-        let mut set;
-        if let Some(filter) = filter.filter(rarer) {
-            let mut rows = Vec::new();
+        let cost = |filter: &dyn RowFilter| FILTERED_ROW_COST * filter.share() + filter.listing_cost();
+        if let Some(filter) = filter.filter(|&filter| cost(filter) * (self.rows as f32) < at_most) {
+            let (mut set, mut rows) = (RowSet::empty(self.rows), Vec::new());
             filter.list(0..self.rows as u32, &mut rows);
-            set = RowSet::of_rows(rows, self.rows);
-            set.listed.take_if(|rows| rows.len() * LISTED_ONE_IN > self.rows);
+            set.replace(rows);
             self.narrow(need, &mut set)?;
-        } else {
-            set = self.all_with(need)?;
-            filter.inspect(|&filter| set.apply(filter));
+            return Ok(set);
         }
-        set.settle();
+        let mut set = self.all_with(need)?;
+        filter.inspect(|&filter| set.apply(filter));
         Ok(set)
     }
 
     fn all_with(&mut self, need: &Need) -> Result<RowSet, Stopped> {
+        if let Need::All(parts) = need
+            && let Some((first, others)) = parts.split_first()
+        {
+            let mut set = self.all_with(first)?;
+            others.iter().try_for_each(|part| self.narrow(part, &mut set))?;
+            return Ok(set);
+        }
         let mut bits = FixedBitSet::with_capacity(self.rows);
         match need {
             Need::Terms(terms) => {
-                let mut count = 0;
-                self.drain_union(
-                    terms,
-                    #[inline(always)]
-                    |first, union| {
-                        bits.as_mut_slice()[first..][..union.len()].copy_from_slice(union);
-                        count += join::count(union);
-                    },
-                )?;
-                Ok(RowSet { bits, count, listed: None })
-            }
-            Need::All(parts) if !parts.is_empty() => {
-                drop(bits);
-                let mut set = self.all_with(&parts[0])?;
-                parts[1..].iter().try_for_each(|part| self.narrow(part, &mut set))?;
-                Ok(set)
+                for &term in terms {
+                    (self.stop)()?;
+                    self.lists.add_rows(term, bits.as_mut_slice());
+                }
             }
             Need::Any(parts) => {
                 for part in parts {
-                    let mut own = self.all_with(part)?;
-                    own.settle();
-                    bits.union_with(&own.bits);
+                    bits.union_with(self.apart(|this| this.all_with(part))?.bits());
                 }
-                Ok(RowSet::of_bits(bits))
             }
             Need::All(_) | Need::Not(_) => {
                 bits.insert_range(..);
-                let mut set = RowSet { bits, count: self.rows, listed: None };
+                let mut set = RowSet::of_bits(bits);
                 self.narrow(need, &mut set)?;
-                Ok(set)
+                return Ok(set);
             }
         }
+        Ok(RowSet::of_bits(bits))
+    }
+
+    fn apart<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let was_outermost = std::mem::take(&mut self.is_outermost);
+        let result = work(self);
+        self.is_outermost = was_outermost;
+        result
     }
 
     fn narrow(&mut self, need: &Need, set: &mut RowSet) -> Result<(), Stopped> {
-        if set.count * LISTED_ONE_IN <= self.rows {
-            set.list();
-        }
-        if let Some(rows) = &mut set.listed {
-            return self.retain(need, true, rows, set.bits.as_slice());
-        }
         match need {
-            Need::Terms(terms) => self.combine(terms, 0, set),
-            Need::All(parts) => parts.iter().try_for_each(|part| self.narrow(part, set)),
+            _ if set.count() == 0 => {}
+            Need::Terms(terms) => self.narrow_by_terms(terms, true, set)?,
+            Need::Not(inner) if let Need::Terms(terms) = &**inner => {
+                self.narrow_by_terms(terms, false, set)?
+            }
+            Need::All(parts) => parts.iter().try_for_each(|part| self.narrow(part, set))?,
+            _ if set.is_few() => {
+                let mut rows = set.list().to_vec();
+                self.apart(|this| this.retain(need, true, &mut rows, set.bits().as_slice()))?;
+                set.replace(rows);
+            }
             Need::Any(parts) => {
                 let mut bits = FixedBitSet::with_capacity(self.rows);
                 for part in parts {
-                    bits.union_with(&self.narrowed(part, set)?);
+                    bits.union_with(self.narrowed(part, set)?.bits());
                 }
                 *set = RowSet::of_bits(bits);
-                Ok(())
             }
             Need::Not(inner) => {
-                if let Need::Terms(terms) = &**inner {
-                    return self.combine(terms, Block::MAX, set);
-                }
                 let excluded = self.narrowed(inner, set)?;
-                set.bits.difference_with(&excluded);
-                *set = RowSet::of_bits(std::mem::take(&mut set.bits));
-                Ok(())
+                set.edit(|bits| bits.difference_with(excluded.bits()));
             }
         }
-    }
-
-    fn narrowed(&mut self, need: &Need, set: &RowSet) -> Result<FixedBitSet, Stopped> {
-        let mut own = set.clone();
-        self.narrow(need, &mut own)?;
-        own.settle();
-        Ok(own.bits)
-    }
-
-    /// Keeps the rows that have one of the terms, or with all bits of `flip` set, those that have none.
-    fn combine(&mut self, terms: &[TermId], flip: Block, set: &mut RowSet) -> Result<(), Stopped> {
-        let (bits, mut count) = (set.bits.as_mut_slice(), 0);
-        self.drain_union(
-            terms,
-            #[inline(always)]
-            |first, union| {
-                let own = &mut bits[first..][..union.len()];
-                own.iter_mut().zip(union).for_each(|(own, union)| *own &= union ^ flip);
-                count += join::count(own);
-            },
-        )?;
-        set.count = count;
         Ok(())
     }
 
-    /// As [`join::drain_union`], for all the lists of the terms.
-    #[inline(always)]
-    fn drain_union(&mut self, terms: &[TermId], take: impl FnMut(usize, &[Block])) -> Result<(), Stopped> {
-        let (lists, marks, mut bitmaps) = (self.lists, &mut *self.marks, Vec::new());
+    fn narrowed(&mut self, need: &Need, set: &RowSet) -> Result<RowSet, Stopped> {
+        let mut own = set.clone();
+        self.apart(|this| this.narrow(need, &mut own))?;
+        Ok(own)
+    }
+
+    /// Keeps the rows that have one of the terms, or if not `wanted`, those that have none.
+    fn narrow_by_terms(&mut self, terms: &[TermId], wanted: bool, set: &mut RowSet) -> Result<(), Stopped> {
+        let has_bitmaps = terms.iter().any(|&term| !self.lists.terms[term].dense.is_empty());
+        let sparse = terms.iter().flat_map(|&term| self.lists.blocks(term));
+        let is_worth_listing = { sparse }.any(|(_, blocks)| join::is_worth_seeking(blocks, set.count()));
+        if is_worth_listing || has_bitmaps && set.is_few() {
+            set.list();
+        }
+        let mut found = self.join(terms, wanted, set.listed(), set.bits().as_slice())?;
+        if wanted && !has_bitmaps && found.len() <= set.count() / 4 {
+            found.sort();
+            found.dedup();
+            set.replace(found);
+        } else if set.is_few() {
+            let mut rows = set.list().to_vec();
+            self.retain_found(terms, wanted, &found, &mut rows);
+            set.replace(rows);
+        } else {
+            found.iter().for_each(|&row| insert(self.marks, row));
+            let bitmaps =
+                Vec::from_iter(terms.iter().flat_map(|&term| self.lists.bitmaps(term)).map(|it| it.1));
+            set.edit(|bits| join::keep_union(bits.as_mut_slice(), wanted, self.marks, &bitmaps));
+        }
+        Ok(())
+    }
+
+    /// Those of some rows that are in the terms' sparse lists, in ascending runs. `bits` has the rows, and may
+    /// have others if they are also listed.
+    fn join(
+        &mut self,
+        terms: &[TermId],
+        will_score: bool,
+        rows: Option<&[u32]>,
+        bits: &[Block],
+    ) -> Result<Vec<u32>, Stopped> {
+        let (mut found, mut postings) = (Vec::new(), Vec::<Found>::new());
         for &term in terms {
             (self.stop)()?;
-            wide(
-                #[inline(always)]
-                || {
-                    for (_, blocks) in lists.blocks(term) {
-                        join::scatter(blocks, marks);
-                    }
-                    lists.strays_of(term).iter().for_each(|stray| insert(marks, stray.row));
-                },
+            for place in self.lists.terms[term].sparse.clone() {
+                self.lists.join(place, rows, bits, &mut postings);
+                found.extend(postings.iter().map(|it| it.row));
+                if self.is_outermost && will_score {
+                    self.lists.keep_joined(place, &postings, self.rows);
+                }
+            }
+            found.extend(
+                self.lists.strays_of(term).iter().map(|stray| stray.row).filter(|&row| has(bits, row)),
             );
-            bitmaps.extend(lists.bitmaps(term).map(|(_, bitmap)| bitmap));
         }
-        wide(
-            #[inline(always)]
-            || join::drain_union(marks, &bitmaps, take),
-        );
-        Ok(())
+        Ok(found)
     }
 
     /// Keeps the rows that have what is needed, or if not `wanted`, those that lack it. All are among `bits`.
@@ -227,11 +187,8 @@ impl Narrowing<'_, '_> {
         match (need, wanted) {
             _ if rows.is_empty() => {}
             (Need::Terms(terms), _) => {
-                (self.stop)()?;
-                wide(
-                    #[inline(always)]
-                    || self.retain_terms(terms, wanted, rows, bits),
-                );
+                let found = self.join(terms, false, Some(rows), bits)?;
+                self.retain_found(terms, wanted, &found, rows);
             }
             (Need::Not(inner), _) => self.retain(inner, !wanted, rows, bits)?,
             (Need::All(parts), true) | (Need::Any(parts), false) => {
@@ -240,33 +197,34 @@ impl Narrowing<'_, '_> {
             _ => {
                 let mut others = rows.clone();
                 self.retain(need, !wanted, &mut others, bits)?;
-                others.iter().for_each(|&row| insert(self.marks, row));
-                join::retain(rows, |_, row| !has(self.marks, row));
-                others.iter().for_each(|&row| self.marks[row as usize / 64] = 0);
+                self.retain_found(&[], false, &others, rows);
             }
         }
         Ok(())
     }
 
-    #[inline(always)]
-    fn retain_terms(&mut self, terms: &[TermId], wanted: bool, rows: &mut Vec<u32>, bits: &[Block]) {
-        let (lists, mut found, mut marked) = (self.lists, vec![false; rows.len()], Vec::new());
-        for &term in terms {
-            for (_, bitmap) in lists.bitmaps(term) {
-                join::probe(bitmap, rows, |place, is_there| found[place] |= is_there);
-            }
-            for (_, blocks) in lists.blocks(term) {
-                join::join_blocks(blocks, rows, bits, |row, _| marked.push(row));
-            }
-            marked.extend(lists.strays_of(term).iter().map(|stray| stray.row).filter(|&row| has(bits, row)));
-        }
-        marked.iter().for_each(|&row| insert(self.marks, row));
-        if marked.is_empty() {
-            join::retain(rows, |place, _| found[place] == wanted);
-        } else {
-            join::retain(rows, |place, row| (found[place] | has(self.marks, row)) == wanted);
-        }
-        marked.iter().for_each(|&row| self.marks[row as usize / 64] = 0);
+    /// Keeps the rows that were found or are in the terms' dense lists, or if not `wanted`, the others.
+    fn retain_found(&mut self, terms: &[TermId], wanted: bool, found: &[u32], rows: &mut Vec<u32>) {
+        wide(
+            #[inline(always)]
+            || {
+                let mut are_there = vec![false; rows.len()];
+                if !found.is_empty() {
+                    found.iter().for_each(|&row| insert(self.marks, row));
+                    are_there
+                        .iter_mut()
+                        .zip(&*rows)
+                        .for_each(|(is_there, &row)| *is_there = has(self.marks, row));
+                    found.iter().for_each(|&row| self.marks[row as usize / 64] = 0);
+                }
+                for &term in terms {
+                    for (_, bitmap) in self.lists.bitmaps(term) {
+                        join::probe(bitmap, rows, |place, is_there| are_there[place] |= is_there);
+                    }
+                }
+                join::retain(rows, |place, _| are_there[place] == wanted);
+            },
+        );
     }
 }
 
@@ -277,16 +235,9 @@ pub(crate) fn count_root(
     visible: &FixedBitSet,
     stop: Stop<'_>,
 ) -> Result<u64, Stopped> {
-    let (mut lists, visible, mut count) = (Lists::default(), visible.as_slice(), 0);
+    let mut lists = Lists::default();
     lists.push_root(segment, root, stop)?;
-    let marks = &mut vec![0; visible.len()];
-    Narrowing { lists: &lists, rows: segment.rows() as usize, marks, stop }.drain_union(
-        &[0],
-        #[inline(always)]
-        |first, union| {
-            let both = union.iter().zip(&visible[first..][..union.len()]);
-            count += both.map(|(union, visible)| u64::from((union & visible).count_ones())).sum::<u64>();
-        },
-    )?;
-    Ok(count)
+    let mut bits = vec![0; visible.as_slice().len()];
+    lists.add_sparse_rows(0, &mut bits);
+    Ok(join::count_union(&bits, &Vec::from_iter(lists.bitmaps(0).map(|it| it.1)), visible.as_slice()) as u64)
 }

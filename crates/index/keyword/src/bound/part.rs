@@ -4,9 +4,9 @@ use tidemark_segment::Stopped;
 use tidemark_text::TermId;
 
 use super::{
-    join::{self, has},
+    join::{self, Found, has},
     lists::{Lists, Stray},
-    narrow::RowSet,
+    row_set::RowSet,
     wide::wide,
 };
 use crate::{
@@ -68,7 +68,7 @@ impl Hits {
         Self {
             buckets: vec![0; (segment.rows() >> shift) as usize + 1],
             shift,
-            all: Vec::new(),
+            all: Vec::with_capacity(2 * candidates.min(SPARE_HITS)),
             room: (segment.lengths.total() / WORDS_A_HIT) as usize + SPARE_HITS,
             have_overflowed: false,
         }
@@ -106,19 +106,24 @@ pub(super) struct Step {
 }
 
 impl Part<'_> {
-    /// Gives each candidate the sum of its terms' scores, in the order of the steps.
-    pub fn score(&mut self, steps: &[Step], damping: Damping, stop: Stop<'_>) -> Result<(), Stopped> {
+    /// Gives each candidate the sum of its terms' scores, in the order of the steps. `before` is room for a
+    /// number for every 64 rows.
+    pub fn score(
+        &mut self,
+        steps: &[Step],
+        damping: Damping,
+        before: &mut [u32],
+        stop: Stop<'_>,
+    ) -> Result<(), Stopped> {
         let count = self.candidates.list().len();
         if steps.iter().any(|step| step.keeps_hits) {
             self.hits = Hits::new(self.segment, count);
         }
-        let (rows, bits) =
-            (self.candidates.listed.as_deref().unwrap_or_default(), self.candidates.bits.as_slice());
+        let (rows, bits) = (self.candidates.listed().unwrap_or_default(), self.candidates.bits().as_slice());
         let lengths = &self.segment.lengths;
         let dampings = Vec::from_iter(rows.iter().map(|&row| damping.of(lengths.of(row))));
-        let mut before = vec![0; bits.len()];
         rows.iter().enumerate().rev().for_each(|(place, &row)| before[row as usize / 64] = place as u32);
-        let (mut tfs, mut kept_strays) = (vec![0; count], Vec::new());
+        let (mut tfs, mut found, mut kept_strays) = (vec![0; count], Vec::new(), Vec::new());
         self.scores = vec![0.0; count];
         for &Step { term, weight, keeps_hits } in steps {
             stop()?;
@@ -129,20 +134,16 @@ impl Part<'_> {
                         let word = row as usize / 64;
                         (before[word] + (bits[word] & ((1 << (row % 64)) - 1)).count_ones()) as usize
                     };
-                    for (place, blocks) in self.lists.blocks(term) {
+                    for place in self.lists.terms[term].sparse.clone() {
                         let list = &self.lists.all[place];
-                        join::join_blocks(
-                            blocks,
-                            rows,
-                            bits,
-                            #[inline(always)]
-                            |row, posting| {
-                                tfs[place_of(row)] += list.tf(posting);
-                                if keeps_hits {
-                                    self.hits.add(row, term, place as u32, posting);
-                                }
-                            },
-                        );
+                        self.lists.join(place, Some(rows), bits, &mut found);
+                        found.iter().for_each(|it| prefetch(list.small_tfs, it.posting as usize));
+                        for &Found { row, posting } in &found {
+                            tfs[place_of(row)] += list.tf(posting as usize);
+                            if keeps_hits {
+                                self.hits.add(row, term, place as u32, posting as usize);
+                            }
+                        }
                     }
                     for &stray @ Stray { row, tf, .. } in self.lists.strays_of(term) {
                         if has(bits, row) {
@@ -164,8 +165,7 @@ impl Part<'_> {
                 },
             );
         }
-        self.lists.strays = kept_strays;
-        self.lists.terms.iter_mut().for_each(|term| term.strays = 0..0);
+        self.lists.keep_only(kept_strays);
         Ok(())
     }
 }

@@ -34,12 +34,12 @@ impl Matches<'_> {
             return testing.best_first(only);
         }
         let narrowed = |only: &[FixedBitSet]| {
-            Vec::from_iter(self.parts.iter().map(|part| &part.candidates.bits & &only[part.place]))
+            Vec::from_iter(self.parts.iter().map(|part| part.candidates.bits() & &only[part.place]))
         };
         let narrowed = only.map(narrowed);
         let sources = self.parts.iter().enumerate().map(|(at, part)| Source {
             segment: part.segment,
-            filter: Some(narrowed.as_ref().map_or(&part.candidates.bits, |narrowed| &narrowed[at])),
+            filter: Some(narrowed.as_ref().map_or(part.candidates.bits(), |narrowed| &narrowed[at])),
         });
         let query = self.query.without_condition();
         search_with(instructions, &Vec::from_iter(sources), &query, self.statistics, &mut testing)?;
@@ -79,7 +79,7 @@ impl Testing<'_, '_> {
             let least = if step == 0 { 0.0 } else { step as f32 / scale }.max(f32::from_bits(1));
             band.clear();
             for (at, part) in (0..).zip(self.parts) {
-                let rows = part.candidates.listed.as_deref().unwrap_or_default();
+                let rows = part.candidates.listed().unwrap_or_default();
                 scores_within(&part.scores, least.max(self.ranking.threshold())..above, |place| {
                     if only.is_none_or(|only| only[part.place].contains(rows[place] as usize)) {
                         band.push(((at, rows[place]), part.scores[place]));

@@ -17,7 +17,8 @@ impl Guide {
     /// [`super::Entry::start`] of every [`SPACING`]th word.
     pub fn around(&self, prefix: &[u8], starts: impl FnOnce() -> Box<[u64]>) -> std::ops::Range<usize> {
         let starts = self.0.get_or_init(starts);
-        let padded = |filler| u64::from_be_bytes(std::array::from_fn(|at| *prefix.get(at).unwrap_or(&filler)));
+        let padded =
+            |filler| u64::from_be_bytes(std::array::from_fn(|at| *prefix.get(at).unwrap_or(&filler)));
         let (least, most) = (padded(0), padded(u8::MAX));
         let first = starts.partition_point(|&start| start < least);
         let count = starts[first..].iter().take_while(|&&start| start <= most).count();

@@ -88,7 +88,10 @@ impl KeywordSegment {
     }
 
     /// The list of a word, or the lists of all the words that a root stands for.
-    pub(crate) fn lists<'a, 't>(&'a self, term: &'t Term) -> impl Iterator<Item = Postings<'a>> + use<'a, 't> {
+    pub(crate) fn lists<'a, 't>(
+        &'a self,
+        term: &'t Term,
+    ) -> impl Iterator<Item = Postings<'a>> + use<'a, 't> {
         let text = term.text.as_bytes();
         let expansions = term.root.then(|| self.dictionary.of_root(text)).into_iter().flatten();
         let word = if term.root { None } else { self.find(text) };

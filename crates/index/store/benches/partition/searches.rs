@@ -16,6 +16,7 @@ use tidemark_workload::{Query, QueryKind};
 use crate::Bench;
 
 const PAGE: usize = 10;
+const SEARCHES_A_COMMIT: u64 = 64;
 
 impl Bench {
     /// The workload's searches of these numbers, but for those that the options leave out.
@@ -78,8 +79,6 @@ impl Bench {
 
     /// The same searches every time, with digests that tell whether two builds gave the same candidates.
     pub fn search_at_rest(&self) {
-        // Searches trail by a commit, and statistics from before the store opened are counted the slow way.
-        self.commit(Index::Keyword, Vec::new(), Default::default());
         for index in Index::ALL {
             while self.store.maintain(index, Tier::Disk).unwrap() {}
         }
@@ -90,7 +89,11 @@ impl Bench {
         let texts = self.options.texts.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
         let mut texts =
             texts.iter().flat_map(|all| all.lines().filter_map(|line| line.split_once('\t'))).cycle();
-        for mut query in self.queries(0..).take(self.options.searches as usize) {
+        for (number, mut query) in (0..self.options.searches).zip(self.queries(0..)) {
+            // Statistics are remembered for each commit, and those from before the store opened are slow to count.
+            if number % SEARCHES_A_COMMIT == 0 {
+                self.commit(Index::Keyword, Vec::new(), Default::default());
+            }
             let mut kind = query.kind.to_string();
             if let Some((own_kind, text)) = texts.next() {
                 (kind, query.wording.text, query.wording.is_plain) = (own_kind.into(), text.into(), false);
