@@ -42,7 +42,9 @@ pub(super) fn scatter(blocks: &Blocks<'_>, bits: &mut [Block]) {
         }
         // Neighbours often share a word, and each would wait for the one before.
         for at in 0..BLOCK / 8 {
-            (0..8).for_each(|part| insert(bits, rows[part * BLOCK / 8 + at]));
+            for part in 0..8 {
+                insert(bits, rows[part * BLOCK / 8 + at]);
+            }
         }
     }
 }
@@ -84,14 +86,16 @@ pub(super) fn scan(blocks: &Blocks<'_>, bits: &[Block], found: &mut Vec<Found>) 
     for block in 0..blocks.blocks() {
         blocks.prefetch_block(block + BLOCKS_AHEAD);
         let (count, mut kept) = (blocks.unpack(block, &mut rows), 0_u8);
-        let mut test = |place: usize| {
-            places[usize::from(kept)] = place as u8;
-            kept = kept.wrapping_add(u8::from(has(bits, rows[place % BLOCK])));
-        };
-        if count == BLOCK {
-            (0..BLOCK / 16).for_each(|group| (0..16).for_each(|at| test(16 * group + at)));
-        } else {
-            (0..count).for_each(test);
+        let (groups, rest) = rows[..count].as_chunks::<16>();
+        for (number, group) in groups.iter().enumerate() {
+            for (at, &row) in group.iter().enumerate() {
+                places[usize::from(kept)] = (16 * number + at) as u8;
+                kept += u8::from(has(bits, row));
+            }
+        }
+        for (place, &row) in (16 * groups.len() as u8..).zip(rest) {
+            places[usize::from(kept)] = place;
+            kept += u8::from(has(bits, row));
         }
         let first = (block * BLOCK) as u32;
         let own =
@@ -179,7 +183,15 @@ pub(super) fn list(bits: &[Block], count: usize) -> Vec<u32> {
     const USUAL: usize = 2;
     let (mut rows, mut length) = (vec![0; count + USUAL], 0);
     for (group, words) in bits.chunks(64).enumerate() {
-        let used = words.iter().enumerate().fold(0, |used, (at, &word)| used | u64::from(word != 0) << at);
+        let mut used = 0;
+        match <&[Block; 64]>::try_from(words) {
+            Ok(words) => {
+                for (at, &word) in words.iter().enumerate() {
+                    used |= u64::from(word != 0) << at;
+                }
+            }
+            Err(_) => used = (1 << words.len()) - 1,
+        }
         for at in crate::encoding::ones(used) {
             let (mut word, first) = (words[at as usize], (group as u32 * 64 + at) * 64);
             while word != 0 {

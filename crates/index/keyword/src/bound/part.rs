@@ -121,6 +121,7 @@ impl Part<'_> {
         }
         let (rows, bits) = (self.candidates.listed().unwrap_or_default(), self.candidates.bits().as_slice());
         let lengths = &self.segment.lengths;
+        rows.iter().for_each(|&row| lengths.prefetch(row));
         let dampings = Vec::from_iter(rows.iter().map(|&row| damping.of(lengths.of(row))));
         rows.iter().enumerate().rev().for_each(|(place, &row)| before[row as usize / 64] = place as u32);
         let (mut tfs, mut found, mut kept_strays) = (vec![0; count], Vec::new(), Vec::new());

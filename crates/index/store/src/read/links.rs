@@ -25,9 +25,10 @@ use crate::{
 /// A link is a dense row's number in a space where each segment starts a new page. The first page means "none".
 const PAGE_ROWS: u32 = 1 << 20;
 const PAGES: usize = (u32::MAX / PAGE_ROWS) as usize + 1;
-/// Rows are followed this many at a time, with their cache misses overlapped.
-const BATCH: usize = 128;
-const BATCHES_BETWEEN_CHECKS: usize = 32;
+/// Rows are looked up this many at a time, with their cache misses overlapped.
+const BATCH: usize = 64;
+const AHEAD: usize = 32;
+const ROWS_BETWEEN_CHECKS: usize = 4096;
 /// Copying this many bits of a segment's visible rows takes as long as asking about one row.
 const BITS_A_ROW: usize = 2048;
 
@@ -129,45 +130,48 @@ pub(super) struct Follower<'a> {
 impl Follower<'_> {
     /// Adds the visible dense row of each visible row of a keyword segment, and perhaps of the others.
     pub fn follow(&mut self, place: usize, rows: &[u32], stop: &dyn Fn() -> bool) -> Result<(), Stopped> {
-        let (table, dense) = (self.tables[place].clone(), &self.reader.dense.snapshot.segments);
-        let (mut linked, mut unlinked) = (Vec::with_capacity(BATCH), Vec::new());
-        for (number, batch) in rows.chunks(BATCH).enumerate() {
-            if number % BATCHES_BETWEEN_CHECKS == 0 {
-                check(stop)?;
+        let table = self.tables[place].clone();
+        let mut unlinked = Vec::new();
+        for some in rows.chunks(ROWS_BETWEEN_CHECKS) {
+            check(stop)?;
+            match &table {
+                Some(table) => self.follow_links(table, some, &mut unlinked),
+                None => unlinked.extend(some),
             }
-            let Some(table) = &table else {
-                self.look_up(place, batch);
-                continue;
-            };
-            let next = rows[number * BATCH + batch.len()..].iter().take(BATCH);
-            next.for_each(|&row| prefetch_far(table.as_ptr().wrapping_add(row as usize)));
-            for &row in batch {
+            unlinked.chunks(BATCH).for_each(|batch| self.look_up(place, batch));
+            unlinked.clear();
+        }
+        Ok(())
+    }
+
+    /// A row's link is asked for, read, and tested for visibility in three steps, each [`AHEAD`] rows after the last.
+    fn follow_links(&mut self, table: &[AtomicU32], rows: &[u32], unlinked: &mut Vec<u32>) {
+        let (dense, at) = (&self.reader.dense.snapshot.segments, self.reader.view.at.dense);
+        let mut read = [(usize::MAX, 0); AHEAD];
+        for step in 0..rows.len() + 2 * AHEAD {
+            rows.get(step).inspect(|&&row| prefetch_far(table.as_ptr().wrapping_add(row as usize)));
+            if let Some(&row) = rows.get(step.wrapping_sub(2 * AHEAD)) {
+                let (owner, dense_row) = read[step % AHEAD];
+                let is_visible = self.targets.get(owner).is_some_and(|target| match &target.visible {
+                    Some(bits) => bits.contains(dense_row as usize),
+                    None => dense[owner].is_visible(dense_row, at),
+                });
+                if is_visible { self.found[owner].push(dense_row) } else { unlinked.push(row) }
+            }
+            if let Some(&row) = rows.get(step.wrapping_sub(AHEAD)) {
                 let link = table[row as usize].load(Relaxed);
                 let owner = usize::from(self.owners[(link / PAGE_ROWS) as usize]);
                 let Some(Target { first_link: Some(first), visible }) = self.targets.get(owner) else {
-                    unlinked.push(row);
+                    read[step % AHEAD] = (usize::MAX, 0);
                     continue;
                 };
+                read[step % AHEAD] = (owner, link - first);
                 match visible {
                     Some(bits) => prefetch_far(&bits.as_slice()[(link - first) as usize / 64]),
                     None => dense[owner].prefetch_row(link - first),
                 }
-                linked.push((row, owner, link - first));
-            }
-            for (row, owner, dense_row) in linked.drain(..) {
-                let is_visible = match &self.targets[owner].visible {
-                    Some(bits) => bits.contains(dense_row as usize),
-                    None => dense[owner].is_visible(dense_row, self.reader.view.at.dense),
-                };
-                if is_visible { self.found[owner].push(dense_row) } else { unlinked.push(row) }
-            }
-            if unlinked.len() >= BATCH / 2 {
-                self.look_up(place, &unlinked);
-                unlinked.clear();
             }
         }
-        self.look_up(place, &unlinked);
-        Ok(())
     }
 
     /// Goes through the document table, and leaves links to the rows that are still alive.
