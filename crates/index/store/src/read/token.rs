@@ -1,6 +1,6 @@
 //! The token stage.
 
-use hashbrown::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use tidemark_vector::{MaxSim, Vectors};
 
 use super::{Halt, Reader, check, collector::Ranked};
