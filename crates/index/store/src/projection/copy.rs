@@ -100,7 +100,7 @@ impl FieldsCopy {
         let passing = (!rest.0.is_empty()).then(|| self.fields.matcher(&rest));
         let swept = if among.is_none() && passing.is_some() { at_most } else { 0 };
         at_most = passing.as_ref().map_or(at_most, |matcher| matcher.at_most().min(at_most));
-        Projected { matching: Matching { among, passing, besides: Vec::new() }, at_most, swept }
+        Projected { matching: Matching { among, passing, ..Matching::default() }, at_most, swept }
     }
 
     /// Nothing, if there is no room to keep them.

@@ -87,13 +87,19 @@ impl<'a> Conditions<'a> {
 
     /// Says that these documents are about to be tested, so that their positions can be read together.
     pub fn expect(&mut self, documents: impl Iterator<Item = Ordinal>) -> Result<(), Stopped> {
-        let Test::Words(matches) = &mut self.test else { return Ok(()) };
         let (table, at) = (&self.reader.documents.table, self.reader.view.at.keyword);
         let held = |ordinal| Some((ordinal, table.born_at(ordinal, Index::Keyword, at)?));
         let versions = Vec::from_iter(documents.filter_map(held));
         let rows =
             segment::locate_all(&self.reader.keyword.snapshot.segments, &versions).into_iter().flatten();
-        matches.expect(rows.map(|Location { segment, row }| (segment, row)), &mut || check(self.stop))
+        let rows = rows.map(|Location { segment, row }| (segment, row));
+        match &mut self.test {
+            Test::Words(matches) => matches.expect(rows, &mut || check(self.stop)),
+            Test::Filter(filters) => {
+                rows.for_each(|(segment, row)| filters.matchers[segment].prefetch(row..row));
+                Ok(())
+            }
+        }
     }
 
     /// No more keyword rows than this pass.

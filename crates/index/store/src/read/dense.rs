@@ -25,6 +25,8 @@ const CELL_COST: usize = 1;
 const TEST_COST: usize = 120;
 /// About how many rows pass that test in a scan.
 const USUAL_PASSES: usize = 300;
+/// So few are looked up at once. A rare value is seldom asked for twice, and a copy would be swept for it.
+const FEW_MATCHES: usize = 2048;
 /// Some tens of microseconds of comparing keys.
 const KEYS_AT_ONCE: usize = 8192;
 
@@ -51,9 +53,7 @@ pub fn search(
         && let Some(rare) = scarcity.rare_rows(collector.reader, collector.segments)
     {
         collector.pass = Pass::Rare(scarcity.lacks_plenty);
-        let rare = segments.iter().zip(rare).map(|(segment, rows)| {
-            Matching::only(Subset::new(segment, rows.ones().map(|row| row as u32).collect()))
-        });
+        let rare = rare.iter().map(|rows| Matching::only(rows.ones().map(|row| row as u32).collect()));
         let listing = Listing { cost: 0, known: Some(rare.collect()), look_up_after: None };
         Dense::new(store, collector, Some(listing)).run(&search, &segments)?;
         collector.pass = Pass::Plentiful(scarcity.lacks_plenty);
@@ -71,6 +71,9 @@ pub fn search(
             let listing = Some(Listing::by_look_up(0));
             return Dense::new(store, collector, listing).run(&search, &segments);
         }
+    }
+    if matches <= FEW_MATCHES {
+        return Dense::new(store, collector, Some(Listing::by_look_up(0))).run(&search, &segments);
     }
     let projections = store.projector.at(at.dense);
     let (mut known, mut named, mut sweep_cost) = (Vec::new(), 0, 0);
@@ -194,8 +197,9 @@ impl DenseCollector for Dense<'_, '_> {
         self.listing.as_ref().map(|listing| listing.cost)
     }
 
-    fn few_visible(&self, segment: usize, rows: Range<u32>) -> Option<Vec<u32>> {
-        self.collector.segments[segment].few_visible(rows, self.collector.reader.view.at.dense)
+    fn live_strays(&self, segment: usize, strays: Range<u32>) -> Option<Arc<[u32]>> {
+        let (segment, at) = (&self.collector.segments[segment], self.collector.reader.view.at.dense);
+        segment.gone.live_strays(at, || segment.few_visible(strays, at))
     }
 
     fn gone(&self, segment: usize) -> Option<Arc<FixedBitSet>> {
@@ -231,8 +235,8 @@ impl DenseCollector for Dense<'_, '_> {
                 Err(Stopped) => self.collector.is_stopped = true,
             }
         }
+        let Some(mut known) = known else { return found.into_iter().map(Matching::only).collect() };
         let found = segments.iter().zip(found).map(|(segment, rows)| Subset::new(&segment.format, rows));
-        let Some(mut known) = known else { return found.map(Matching::only).collect() };
         known.iter_mut().zip(found).for_each(|(known, found)| known.add(found));
         known
     }

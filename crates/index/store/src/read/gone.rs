@@ -19,27 +19,50 @@ const LEAST_KEPT: usize = 256;
 /// Each row's life, and then its document, is asked for this many rows early.
 const AHEAD: usize = 32;
 
-/// Some rows of a segment that are dead or sealed in every view from certain commits on.
+/// A list of live strays serves this many commits. It only has too many rows as they die.
+const STRAYS_KEPT_COMMITS: u64 = 32;
+
+/// What searches have learnt of a segment's dead and sealed rows.
 #[derive(Default)]
-pub struct Gone(ArcSwapOption<(PerIndex<Commit>, Arc<FixedBitSet>)>);
+pub struct Gone {
+    /// Some rows that are dead or sealed in every view from these commits on.
+    rows: ArcSwapOption<(PerIndex<Commit>, Arc<FixedBitSet>)>,
+    /// The strays that had not died by this commit, if those are few.
+    live_strays: ArcSwapOption<(Commit, Option<Arc<[u32]>>)>,
+}
 
 impl Gone {
+    /// `list` must give the rows that had not died by `at`.
+    pub fn live_strays(&self, at: Commit, list: impl FnOnce() -> Option<Vec<u32>>) -> Option<Arc<[u32]>> {
+        let known = self.live_strays.load();
+        match known.as_deref() {
+            Some((from, rows)) if (from.0..from.0 + STRAYS_KEPT_COMMITS).contains(&at.0) => rows.clone(),
+            known => {
+                let rows = list().map(Arc::from);
+                if known.is_none_or(|(from, _)| *from < at) {
+                    self.live_strays.store(Some(Arc::new((at, rows.clone()))));
+                }
+                rows
+            }
+        }
+    }
+
     pub fn at(&self, at: PerIndex<Commit>) -> Option<Arc<FixedBitSet>> {
-        let known = self.0.load();
+        let known = self.rows.load();
         let (from, rows) = known.as_deref()?;
         Index::ALL.into_iter().all(|index| from[index] <= at[index]).then(|| rows.clone())
     }
 
     /// Of two searches that add at once, one may lose its rows, and a later search will find them again.
     fn add(&self, at: PerIndex<Commit>, found: &[u32]) {
-        let known = self.0.load_full();
+        let known = self.rows.load_full();
         let (from, mut rows) = known.map_or((at, FixedBitSet::new()), |known| (known.0, (*known.1).clone()));
         let before = rows.count_ones(..);
         rows.extend(found.iter().map(|&row| row as usize));
         // Rows that were known must not put the commits forward, or searches that trail could never use the set.
         if rows.count_ones(..) >= before + LEAST_KEPT {
             let from = PerIndex::from_fn(|index| from[index].max(at[index]));
-            self.0.store(Some(Arc::new((from, Arc::new(rows)))));
+            self.rows.store(Some(Arc::new((from, Arc::new(rows)))));
         }
     }
 }

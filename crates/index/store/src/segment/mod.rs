@@ -234,7 +234,7 @@ impl<F> Segment<F> {
         rows.filter(move |&row| self.is_visible(row, commit))
     }
 
-    /// Includes those of these rows that the index holds at `commit`. Nothing, unless that is under a third of them.
+    /// Those of these rows that have not died by `commit`. Nothing, unless that is under a third of them.
     pub fn few_visible(&self, rows: Range<u32>, commit: Commit) -> Option<Vec<u32>> {
         const WORD: u32 = Block::BITS;
         /// So few rows are scanned sooner than their lives are looked at.

@@ -45,6 +45,7 @@ impl Moved {
     }
 
     /// Whether such a row moves.
+    #[inline]
     pub fn contains(&self, key: DocKey) -> bool {
         self.shares.contains(&share(key))
     }
@@ -56,6 +57,7 @@ impl Moved {
 }
 
 /// The last byte has no bearing on the slot, so each step of a move falls evenly on all partitions.
+#[inline]
 fn share(key: DocKey) -> u16 {
     key.0[15].into()
 }

@@ -117,7 +117,7 @@ impl Directory {
     }
 
     #[inline(always)]
-    fn cell_of(&self, row: u32) -> u16 {
+    pub fn cell_of(&self, row: u32) -> u16 {
         self.cells[self.first_rows.count_through(row) - 1]
     }
 
@@ -125,6 +125,11 @@ impl Directory {
         let shelf =
             self.shelves.iter().find(|shelf| row < self.bounds[shelf.runs.end]).expect("the row exists");
         Place::new(shelf.generation, self.cell_of(row))
+    }
+
+    pub fn rows_of(&self, generation: Generation) -> Range<u32> {
+        let shelf = self.shelves.iter().find(|shelf| shelf.generation == generation);
+        shelf.map_or(0..0, |shelf| self.bounds[shelf.runs.start]..self.bounds[shelf.runs.end])
     }
 
     pub fn rows(&self) -> u32 {

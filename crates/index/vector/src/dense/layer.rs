@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{DenseSearch, leaders::Leaders};
+use super::{DenseSearch, leaders::Leaders, loose::ByLevel};
 use crate::{
     Codebook, Generation, Probes, Reach,
     cells::{InUse, LEVELS, count_levels, stopping},
@@ -31,6 +31,8 @@ pub(super) struct Layer<'a> {
     /// How many cells have each level, from the given one up.
     counts: Option<(u16, [u32; LEVELS])>,
     level_error: Option<f64>,
+    /// The segments that have loose rows, each with its place. They are dealt out when they are first needed.
+    pub loose: Option<Vec<(usize, ByLevel)>>,
     /// The cells at this level and above have been scanned.
     scanned: u16,
     /// How many those are, and were before the last round. Only the yield rule counts them.
@@ -61,6 +63,7 @@ impl<'a> Layer<'a> {
             levels,
             counts: None,
             level_error: None,
+            loose: None,
         }
     }
 
@@ -139,7 +142,7 @@ impl<'a> Layer<'a> {
         words
     }
 
-    fn levels(&mut self) -> &[u8] {
+    pub fn levels(&mut self) -> &[u8] {
         self.levels.get_or_insert_with(|| {
             self.codebook.expect("generation 0 has its level").levels(self.search.query).1
         })

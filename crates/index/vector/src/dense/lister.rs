@@ -22,7 +22,7 @@ const BATCH_ROWS: usize = 16_384;
 /// A long run is taken this many rows at a time.
 const PIECE_ROWS: usize = 4096;
 /// Blocks are also passed on after this many rows have been looked at, which keeps the checks for a stop coming.
-const MOST_LOOKED_AT: usize = 64 * PIECE_ROWS;
+const MOST_LOOKED_AT: usize = 32 * PIECE_ROWS;
 
 /// Some rows of one segment, with their directory of cells.
 #[derive(Clone, Copy)]
@@ -58,6 +58,7 @@ impl<'m> Source<'m> {
     }
 
     /// How many ranges early [`Self::prefetch`] is called.
+    #[inline(always)]
     fn ranges_ahead(&self) -> usize {
         if self.list.is_some() { 48 } else { 10 }
     }
@@ -66,9 +67,11 @@ impl<'m> Source<'m> {
     fn prefetch(&self, range: &Range<u32>) {
         match (self.list, self.passing) {
             (Some(list), _) => {
-                let [start, last] =
-                    [range.start, range.end - 1].map(|place| list.as_ptr().wrapping_add(place as usize));
-                [start, start.wrapping_add(16).min(last), last].into_iter().for_each(prefetch_far);
+                let start = list.as_ptr().wrapping_add(range.start as usize);
+                let last = start.wrapping_add(range.len() - 1);
+                prefetch_far(start);
+                prefetch_far(start.wrapping_add(16).min(last));
+                prefetch_far(last);
             }
             (None, Some(matcher)) => matcher.prefetch(range.clone()),
             (None, None) => {}
@@ -82,6 +85,7 @@ pub(super) struct Lister {
     ranges: Vec<Range<u32>>,
     blocks: Blocks,
     looked_at: usize,
+    marks: Marks,
     passed: Vec<bool>,
 }
 
@@ -110,7 +114,9 @@ impl Lister {
                 source.directory.runs_to_rows(ranges);
             }
             if source.list.is_some() || source.passing.is_some() {
-                ranges.iter().take(source.ranges_ahead()).for_each(|range| source.prefetch(range));
+                for range in ranges.iter().take(source.ranges_ahead()) {
+                    source.prefetch(range);
+                }
             }
         }
         for (source, mut own) in found {
@@ -120,6 +126,7 @@ impl Lister {
                     #[inline(always)]
                     || self.expand(source, &mut own),
                 );
+                self.marks.move_to(&mut self.blocks.rows);
                 if let (Some(_), Some(matcher)) = (source.list, source.passing) {
                     self.keep_passing(matcher, first_listed);
                 }
@@ -132,12 +139,31 @@ impl Lister {
         self.flush(&mut take)
     }
 
+    /// Passes on these rows, each list with its segment.
+    pub fn list_loose<'r, E>(
+        &mut self,
+        lists: impl Iterator<Item = (usize, &'r [u32])>,
+        mut take: impl FnMut(&Blocks) -> Result<(), E>,
+    ) -> Result<(), E> {
+        for (segment, rows) in lists {
+            for piece in rows.chunks(PIECE_ROWS) {
+                self.blocks.add_list(segment as u32, piece);
+                if self.blocks.size() >= BATCH_ROWS {
+                    self.flush(&mut take)?;
+                }
+            }
+        }
+        self.flush(&mut take)
+    }
+
     /// Takes ranges off the front of `own`, until the batch is full.
     #[inline(always)]
     fn expand(&mut self, source: Source<'_>, own: &mut Range<usize>) {
         let ranges = &mut self.ranges[..own.end];
         while own.start < own.end && self.blocks.size() < BATCH_ROWS && self.looked_at < MOST_LOOKED_AT {
-            ranges.get(own.start + source.ranges_ahead()).inspect(|range| source.prefetch(range));
+            if let Some(ahead) = ranges.get(own.start + source.ranges_ahead()) {
+                source.prefetch(ahead);
+            }
             let range = &mut ranges[own.start];
             let end = range.end.min(range.start.saturating_add(PIECE_ROWS as u32));
             let piece = std::mem::replace(&mut range.start, end)..end;
@@ -145,7 +171,7 @@ impl Lister {
             self.looked_at += piece.len();
             match (source.list, source.passing) {
                 (None, None) => self.blocks.add_run(source.segment, piece),
-                (None, Some(matcher)) => list_passing(matcher, piece, &mut self.blocks.rows),
+                (None, Some(matcher)) => self.marks.add(matcher, piece),
                 (Some(list), _) => copy(&list[piece.start as usize..], piece.len(), &mut self.blocks.rows),
             }
         }
@@ -166,7 +192,7 @@ impl Lister {
     }
 
     fn flush<E>(&mut self, take: &mut impl FnMut(&Blocks) -> Result<(), E>) -> Result<(), E> {
-        let result = take(&self.blocks);
+        let result = if self.blocks.size() > 0 { take(&self.blocks) } else { Ok(()) };
         self.blocks.clear();
         self.looked_at = 0;
         result
@@ -176,38 +202,55 @@ impl Lister {
 /// Adds the first `count` of these rows.
 #[inline(always)]
 fn copy(rows: &[u32], count: usize, list: &mut Vec<u32>) {
-    match rows.first_chunk::<8>() {
+    const STEP: usize = 32;
+    match rows.first_chunk::<STEP>() {
         // Most runs are short, and one copy of fixed length takes no wrong branch.
-        Some(first) if count <= first.len() => {
+        Some(first) if count <= 8 => {
+            list.extend_from_slice(&first[..8]);
+            list.truncate(list.len() - 8 + count);
+        }
+        Some(first) if count <= STEP => {
             list.extend_from_slice(first);
-            list.truncate(list.len() - first.len() + count);
+            list.truncate(list.len() - STEP + count);
         }
         _ => list.extend_from_slice(&rows[..count]),
     }
 }
 
-/// Adds the rows of a range, of at most [`PIECE_ROWS`], that pass a filter.
-#[inline(always)]
-fn list_passing(matcher: &Matcher<'_>, range: Range<u32>, list: &mut Vec<u32>) {
-    const STEP: usize = 8;
-    let blocks = &mut [0; PIECE_ROWS / Bits::BITS as usize][..range.len().div_ceil(Bits::BITS as usize)];
-    matcher.mark(range.start, blocks);
-    blocks[blocks.len() - 1] &= Bits::MAX >> (blocks.len() * Bits::BITS as usize - range.len());
-    let mut length = list.len();
-    let count: u32 = blocks.iter().map(|bits| bits.count_ones()).sum();
-    list.resize(length + count as usize + STEP, 0);
-    for (first, &mut mut bits) in range.step_by(Bits::BITS as usize).zip(blocks) {
-        // Writing several rows at a time, and then over those that weren't there, spares most wrong branches.
-        loop {
-            for row in &mut list[length..length + STEP] {
-                *row = first.wrapping_add(bits.trailing_zeros());
-                length += usize::from(bits != 0);
-                bits &= bits.wrapping_sub(1);
-            }
-            if bits == 0 {
-                break;
-            }
+/// The rows of some ranges that pass a filter, as words of bits, each with its first row.
+#[derive(Default)]
+struct Marks {
+    firsts: Vec<u32>,
+    words: Vec<Bits>,
+    count: usize,
+}
+
+impl Marks {
+    /// Takes a range of at most [`PIECE_ROWS`].
+    #[inline(always)]
+    fn add(&mut self, matcher: &Matcher<'_>, range: Range<u32>) {
+        const WORD: usize = Bits::BITS as usize;
+        const PIECE_WORDS: usize = PIECE_ROWS / WORD;
+        if self.words.len() < self.count + PIECE_WORDS {
+            self.words.resize(2 * self.count + PIECE_WORDS, 0);
+            self.firsts.resize(self.words.len(), 0);
+        }
+        let words = &mut self.words[self.count..][..range.len().div_ceil(WORD)];
+        matcher.mark(range.start, words);
+        words[words.len() - 1] &= Bits::MAX >> (words.len() * WORD - range.len());
+        // Steps of a fixed length, whose excess is overwritten, spare most wrong branches.
+        let steps = self.firsts[self.count..].as_chunks_mut::<8>().0.iter_mut().take(words.len().div_ceil(8));
+        for (step, firsts) in (0..).zip(steps) {
+            *firsts =
+                std::array::from_fn(|word| range.start.wrapping_add((8 * step + word as u32) * Bits::BITS));
+        }
+        self.count += words.len();
+    }
+
+    fn move_to(&mut self, rows: &mut Vec<u32>) {
+        let count = std::mem::take(&mut self.count);
+        if count > 0 {
+            Kernel::best().list_bits(&self.firsts[..count], &self.words[..count], rows);
         }
     }
-    list.truncate(length);
 }

@@ -34,13 +34,19 @@ pub struct Matching<'a> {
     pub among: Option<Vec<Arc<Subset>>>,
     /// that also pass this, which is numbered like the segment,
     pub passing: Option<Matcher<'a>>,
-    /// and these rows too.
+    /// and the rows in these,
     pub besides: Vec<Arc<Subset>>,
+    /// and these, which are in no order.
+    pub loose: Vec<u32>,
 }
 
 impl Matching<'_> {
-    pub fn only(subset: Arc<Subset>) -> Self {
-        Self { among: Some(vec![subset]), ..Self::default() }
+    pub fn only(rows: Vec<u32>) -> Self {
+        Self { among: Some(Vec::new()), loose: rows, ..Self::default() }
+    }
+
+    pub(super) fn is_only_loose(&self) -> bool {
+        self.among.as_ref().is_some_and(Vec::is_empty) && self.besides.is_empty()
     }
 
     pub fn add(&mut self, subset: Arc<Subset>) {
@@ -55,6 +61,7 @@ impl Matching<'_> {
 
     pub fn to_set(&self, segment: &DenseSegment) -> FixedBitSet {
         let mut set = FixedBitSet::with_capacity(segment.rows() as usize);
+        set.extend(self.loose.iter().map(|&row| row as usize));
         let Ok(()) = Lister::default().list([(0, segment, self)].into_iter(), None, |blocks| {
             blocks
                 .runs

@@ -71,6 +71,8 @@ pub(super) struct Scan<'a, C> {
     screen: Option<Screen>,
     bar: Option<f32>,
     unchecked_bytes: usize,
+    /// The segments and rows that one call of the kernel passed.
+    screened: Vec<(u32, u32)>,
     /// By segment.
     passed: Vec<Vec<u32>>,
     hopeful: Vec<Hopeful>,
@@ -101,6 +103,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             screen: None,
             bar: None,
             unchecked_bytes: 0,
+            screened: Vec::with_capacity(MOST_PASSED),
             passed: vec![Vec::new(); segments.len()],
             hopeful: Vec::with_capacity(MOST_HOPEFUL + BLOCK_ROWS),
         }
@@ -122,17 +125,18 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     /// Takes some rows. They may wait until [`Self::finish`].
     pub fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
         if let (Some(screen), Some(bar)) = (&self.screen, self.bar) {
-            let (segments, passed, is_narrow) = (self.segments, &mut self.passed, self.query.len() <= 128);
+            let screened = &mut self.screened;
             self.kernel.screen(&screen.query, (&self.sketches, blocks), bar, |place, row| {
-                if self.gone[place as usize].as_ref().is_some_and(|gone| gone.contains(row as usize)) {
-                    return;
-                }
-                let (segment, passed) = (segments[place as usize], &mut passed[place as usize]);
-                if is_narrow && passed.len() < MOST_PASSED {
-                    segment.prefetch_coarse(row);
-                }
-                passed.push(row);
+                screened.push((place, row))
             });
+            for (place, row) in screened.drain(..).map(|(place, row)| (place as usize, row)) {
+                if self.gone[place].as_ref().is_none_or(|gone| !gone.contains(row as usize)) {
+                    if self.query.len() <= 128 && self.passed[place].len() < MOST_PASSED {
+                        self.segments[place].prefetch_coarse(row);
+                    }
+                    self.passed[place].push(row);
+                }
+            }
             self.note_sketches(blocks);
             self.unchecked_bytes += blocks.size() * sketch_bytes(self.query.len());
         } else {

@@ -21,19 +21,16 @@ use tidemark_core::{SLOTS, SlotRange};
 use tidemark_segment::{Collector, Stopped};
 
 use super::{
-    DenseSegment, Hopeful, Matching, Place,
-    directory::{CellSet, STRAYS},
+    DenseSegment, Hopeful, Matching,
     layer::Layer,
-    leaders::{Found, Leaders, PROMISED_CANDIDATES, trusted_rows},
-    lister::Lister,
+    leaders::{Leaders, PROMISED_CANDIDATES, trusted_rows},
+    rounds::Rounds,
     scan::{ALL_SCORES, Scan},
 };
-use crate::{Assignment, Codebooks, Generation, Probes, Vectors, kernel::Blocks};
+use crate::{Assignment, Codebooks, Probes, Vectors};
 
 /// A filtered search scans about one row in this many, so a listing that costs less is made at once.
 const USUAL_SCAN: usize = 24;
-/// Testing a row against a filter takes about as long as scanning this many.
-const TEST_COST: usize = 24;
 
 /// Each band's search is for this many times as many rows as the last.
 const BAND_GROWTH: usize = 4;
@@ -54,8 +51,8 @@ pub trait DenseCollector: Collector {
     /// Forgets the rows that this search has offered.
     fn start_over(&mut self);
 
-    /// Those of these rows that the pinned dense commit holds, if they are few. It affects only speed.
-    fn few_visible(&self, _segment: usize, _rows: Range<u32>) -> Option<Vec<u32>> {
+    /// Includes those of these strays that the pinned dense commit holds, if they are few. It affects only speed.
+    fn live_strays(&self, _segment: usize, _strays: Range<u32>) -> Option<Arc<[u32]>> {
         None
     }
 
@@ -111,14 +108,8 @@ impl DenseSearch<'_> {
         let listing_cost = collector.listing_cost();
         let lists_at_once = listing_cost
             .is_some_and(|cost| if self.exact { cost < rows / 2 } else { cost * USUAL_SCAN < rows });
-        let mut rounds = Rounds {
-            scan: Scan::new(self.query, width, segments, collector),
-            segments,
-            rows_before_listing: listing_cost.filter(|_| !self.exact),
-            matching: segments.iter().map(|_| Matching::default()).collect(),
-            lister: Lister::default(),
-            strays_are_due: false,
-        };
+        let scan = Scan::new(self.query, width, segments, collector);
+        let mut rounds = Rounds::new(scan, segments, listing_cost.filter(|_| !self.exact));
         if lists_at_once {
             rounds.list_matches();
         }
@@ -187,120 +178,6 @@ impl DenseSearch<'_> {
         band: Range<f32>,
     ) -> Result<(), Stopped> {
         rounds.scan.begin(leaders, band);
-        rounds.strays_are_due = self.stops_by_yield();
-        rounds.probe(&mut self.assignment.in_use().map(|used| Layer::new(self, used)).collect::<Vec<_>>())
-    }
-}
-
-struct Rounds<'a, C> {
-    scan: Scan<'a, C>,
-    segments: &'a [&'a DenseSegment],
-    /// Under a filter, how many more rows of whole cells may be scanned before listing would have been cheaper.
-    rows_before_listing: Option<usize>,
-    /// By segment: every row, until those that may pass the filter have been listed.
-    matching: Vec<Matching<'a>>,
-    lister: Lister,
-    strays_are_due: bool,
-}
-
-impl<C: DenseCollector> Rounds<'_, C> {
-    fn is_full(&self) -> bool {
-        self.scan.collector.threshold() > f32::NEG_INFINITY
-    }
-
-    /// It ends with `candidates` eligible rows or all of them, so the cluster's list cannot be short even if no
-    /// other partition has any.
-    fn probe(&mut self, layers: &mut [Layer<'_>]) -> Result<(), Stopped> {
-        loop {
-            while self.advance(layers, false)? {}
-            if self.scan.leaders.lacking() == 0 || !self.advance(layers, true)? {
-                return self.scan_strays();
-            }
-        }
-    }
-
-    /// Scans a round of each layer that the best rows call for, or of all if `must`. Says whether any did.
-    fn advance(&mut self, layers: &mut [Layer<'_>], must: bool) -> Result<bool, Stopped> {
-        // Strays may be the best rows, and end the search early. They wait only for a bar to screen them by.
-        if self.scan.leaders.lacking() == 0 {
-            self.scan_strays()?;
-        }
-        let mut advanced = false;
-        for layer in layers {
-            if let Some(levels) = layer.next_round(&self.scan.leaders, must) {
-                self.scan_levels(layer, &levels)?;
-                advanced = true;
-            }
-        }
-        Ok(advanced)
-    }
-
-    fn scan_strays(&mut self) -> Result<(), Stopped> {
-        if !std::mem::take(&mut self.strays_are_due) {
-            return Ok(());
-        }
-        let leaders = &mut self.scan.leaders;
-        leaders.found = Found::default();
-        let gap = (leaders.lacking() == 0).then(|| leaders.least().into());
-        self.scan.screen_for(gap);
-        // Strays that have settled stay behind as dead rows until a merge, and may be most of them.
-        let (mut whole, mut live) = (Vec::new(), Blocks::default());
-        for (place, segment) in self.segments.iter().enumerate() {
-            let strays = Some(segment.strays()).filter(|strays| !strays.is_empty());
-            match strays.map(|strays| self.scan.collector.few_visible(place, strays)) {
-                Some(Some(rows)) if rows.is_empty() || self.matching[place].is_every_row() => {
-                    let first = live.rows.len();
-                    live.rows.extend(rows);
-                    live.end_list(place as u32, first);
-                }
-                Some(_) => whole.push(place),
-                None => {}
-            }
-        }
-        self.scan.take(&live)?;
-        self.scan(whole.into_iter(), Some((Place::STRAY.generation(), STRAYS)))
-    }
-
-    fn scan_levels(&mut self, layer: &mut Layer<'_>, levels: &Range<u16>) -> Result<(), Stopped> {
-        self.scan.leaders.found = Found { generation: layer.generation, after_cells: layer.found_after() };
-        let (cells, leaders) = (layer.cells(levels), &self.scan.leaders);
-        if cells.is_empty() {
-            return Ok(());
-        }
-        // No row is skipped until there are enough.
-        let centres = layer.sketched_centres_at_most(levels).filter(|_| leaders.lacking() == 0);
-        self.scan.screen_for(centres.map(|centres| f64::from(leaders.least()) - centres));
-        self.scan(0..self.segments.len(), Some((layer.generation, &cells)))
-    }
-
-    fn scan_all(&mut self, band: Range<f32>) -> Result<(), Stopped> {
-        self.scan.begin(Leaders::none(), band);
-        self.scan(0..self.segments.len(), None)
-    }
-
-    /// Scans these cells, or all, of these segments.
-    fn scan(
-        &mut self,
-        places: impl Iterator<Item = usize>,
-        cells: Option<(Generation, &CellSet)>,
-    ) -> Result<(), Stopped> {
-        if let (Some(left), Some((generation, cells))) = (self.rows_before_listing, cells) {
-            let rows: usize = self.segments.iter().map(|it| it.directory.rows_in(generation, cells)).sum();
-            // Until there are enough eligible rows, every row scanned may be tested too.
-            let coming_tests = if self.scan.leaders.lacking() > 0 { rows } else { 0 };
-            let rows = rows + std::mem::take(&mut self.scan.tested) * TEST_COST;
-            self.rows_before_listing = Some(left.saturating_sub(rows));
-            if left <= rows + coming_tests * TEST_COST {
-                self.list_matches();
-            }
-        }
-        let segments = places.map(|place| (place, self.segments[place], &self.matching[place]));
-        self.lister.list(segments, cells, |blocks| self.scan.take(blocks))?;
-        self.scan.finish()
-    }
-
-    fn list_matches(&mut self) {
-        (self.matching, self.rows_before_listing) = (self.scan.collector.matching_rows(), None);
-        self.scan.seen = Some(Default::default());
+        rounds.probe(self.assignment.in_use().map(|used| Layer::new(self, used)), self.stops_by_yield())
     }
 }

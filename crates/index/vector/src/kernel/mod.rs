@@ -69,7 +69,7 @@ impl Kernel {
             && is_x86_feature_detected!("popcnt")
             && is_x86_feature_detected!("bmi1")
         {
-            let vnni = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vnni");
+            let vnni = is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512vnni");
             return Self(if vnni { Level::Vnni } else { Level::Avx2 });
         }
         Self(Level::Portable)
@@ -114,6 +114,19 @@ impl Kernel {
             // SAFETY: the processor has AVX-512 with VNNI.
             #[cfg(target_arch = "x86_64")]
             Level::Vnni => unsafe { x86_screen::vnni(query, planes, blocks, bar, pass) },
+        }
+    }
+
+    /// Adds `first + n` to `rows` for each bit `n` of each word that is set.
+    pub fn list_bits(self, firsts: &[u32], words: &[usize], rows: &mut Vec<u32>) {
+        match self.0 {
+            // SAFETY: the processor has AVX-512.
+            #[cfg(target_arch = "x86_64")]
+            Level::Vnni => unsafe { x86::list_bits(firsts, words, rows) },
+            _ => self.run(
+                #[inline(always)]
+                || portable::list_bits(firsts, words, rows),
+            ),
         }
     }
 

@@ -40,6 +40,27 @@ pub fn screen(
     }
 }
 
+#[inline(always)]
+pub fn list_bits(firsts: &[u32], words: &[usize], rows: &mut Vec<u32>) {
+    const STEP: usize = 8;
+    let mut length = rows.len();
+    rows.resize(length + words.iter().map(|bits| bits.count_ones() as usize).sum::<usize>() + STEP, 0);
+    for (first, &(mut bits)) in firsts.iter().zip(words) {
+        // Writing several rows at a time, and then over those that weren't there, spares most wrong branches.
+        loop {
+            for row in &mut rows[length..length + STEP] {
+                *row = first.wrapping_add(bits.trailing_zeros());
+                length += usize::from(bits != 0);
+                bits &= bits.wrapping_sub(1);
+            }
+            if bits == 0 {
+                break;
+            }
+        }
+    }
+    rows.truncate(length);
+}
+
 pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32], out: &mut [f32]) {
     for (row, out) in out.chunks_mut(scales.len()).enumerate() {
         let blocks = cells.chunks(rows.quads.len()).zip(scales.chunks(BLOCK_CELLS));

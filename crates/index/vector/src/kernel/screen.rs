@@ -42,11 +42,18 @@ impl Blocks {
         split(segment, rows, &mut self.runs);
     }
 
+    pub fn add_list(&mut self, segment: u32, rows: &[u32]) {
+        let first = self.rows.len();
+        self.rows.extend_from_slice(rows);
+        self.end_list(segment, first);
+    }
+
     /// Says that the entries of `rows` from `first` on are of this segment.
     pub fn end_list(&mut self, segment: u32, first: usize) {
         split(segment, first as u32..self.rows.len() as u32, &mut self.lists);
     }
 
+    #[inline(always)]
     pub fn listed(&self, block: Block) -> &[u32] {
         &self.rows[block.first as usize..][..block.count as usize]
     }
@@ -93,15 +100,23 @@ fn split(segment: u32, rows: std::ops::Range<u32>, blocks: &mut Vec<Block>) {
     }
 }
 
-/// Goes through the blocks for a SIMD kernel. `reached` gets where each row's sketch starts, with the last row
-/// repeated to fill the block, and returns a bit for each that reaches the bar. The sketches lie within their planes.
+/// Where each of these sketches starts, with the last repeated to fill a block.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(super) fn starts_of(sketches: &[u8], width: usize) -> [*const u8; BLOCK_ROWS] {
+    let last = sketches.len().checked_sub(width).expect("a block has rows");
+    std::array::from_fn(|row| sketches.as_ptr().wrapping_add((row * width).min(last)))
+}
+
+/// Goes through the blocks for a SIMD kernel, whose two halves return a bit for each row that reaches the bar. One gets
+/// a run's sketches. The other gets where each listed row's sketch starts, which is within its plane.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 pub(super) fn drive(
     width: usize,
     planes: &[&[u8]],
     blocks: &Blocks,
-    reached: impl Fn([*const u8; BLOCK_ROWS]) -> u32,
+    (run_reached, reached): (impl Fn(&[u8]) -> u32, impl Fn([*const u8; BLOCK_ROWS]) -> u32),
     mut pass: impl FnMut(u32, u32),
 ) {
     use tidemark_segment::prefetch_far;
@@ -131,9 +146,7 @@ pub(super) fn drive(
             continue;
         };
         let sketches = &planes[segment as usize][first as usize * width..][..count as usize * width];
-        let last = sketches.len().checked_sub(width).expect("a block has rows");
-        let starts = std::array::from_fn(|row| sketches.as_ptr().wrapping_add((row * width).min(last)));
-        each_bit(reached(starts), count).for_each(|row| pass(segment, first + row));
+        each_bit(run_reached(sketches), count).for_each(|row| pass(segment, first + row));
     }
 
     let ahead = LINES_AHEAD.div_ceil(BLOCK_ROWS * width.div_ceil(CACHE_LINE));

@@ -75,6 +75,18 @@ proptest! {
     }
 
     #[test]
+    fn lists_of_bits_agree(words in prop::collection::vec(prop_oneof![Just(0), Just(usize::MAX), any::<usize>()], 0..9)) {
+        let firsts: Vec<u32> = (5..).step_by(70).take(words.len()).collect();
+        let bits = (0..64 * words.len()).filter(|bit| words[bit / 64] >> (bit % 64) & 1 == 1);
+        let expected: Vec<u32> = [1].into_iter().chain(bits.map(|bit| firsts[bit / 64] + bit as u32 % 64)).collect();
+        for kernel in kernels().into_iter().chain([PLAIN]) {
+            let mut rows = vec![1];
+            kernel.list_bits(&firsts, &words, &mut rows);
+            assert_eq!(rows, expected, "{kernel:?}");
+        }
+    }
+
+    #[test]
     fn cell_scores_agree(seed: u64, steps in 1_usize..=256, blocks in 1_usize..4) {
         let (random, width) = (&mut StdRng::seed_from_u64(seed), steps * ROW_STEP);
         let rows: [Vec<u8>; 3] = std::array::from_fn(|_| bytes(random, width));

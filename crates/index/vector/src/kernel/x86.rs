@@ -59,6 +59,25 @@ fn row_dots_of<const WIDTH: usize>(query: &[i16], plane: &[u8], rows: &[u32], do
     portable::row_dots(query, plane, &rows[fours.len() * 4..], rest);
 }
 
+#[target_feature(enable = "avx512f,popcnt")]
+pub fn list_bits(firsts: &[u32], words: &[usize], rows: &mut Vec<u32>) {
+    const LANES: usize = 16;
+    let mut length = rows.len();
+    rows.resize(length + words.iter().map(|bits| bits.count_ones() as usize).sum::<usize>() + LANES, 0);
+    let lanes: __m512i = transmute!(std::array::from_fn::<u32, LANES, _>(|lane| lane as u32));
+    for (&first, &word) in firsts.iter().zip(words) {
+        let mut numbers = _mm512_add_epi32(lanes, _mm512_set1_epi32(first as i32));
+        for shift in (0..usize::BITS).step_by(LANES) {
+            let bits = (word >> shift) as u16;
+            let listed: [u32; LANES] = transmute!(_mm512_maskz_compress_epi32(bits, numbers));
+            rows[length..][..LANES].copy_from_slice(&listed);
+            length += bits.count_ones() as usize;
+            numbers = _mm512_add_epi32(numbers, _mm512_set1_epi32(LANES as i32));
+        }
+    }
+    rows.truncate(length);
+}
+
 #[target_feature(enable = "avx2")]
 pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32], out: &mut [f32]) {
     const HALF: usize = BLOCK_CELLS / 2;

@@ -6,37 +6,42 @@ use zerocopy::transmute;
 
 use super::{
     Blocks, SKETCH_DIMS, SketchQuery,
-    screen::{BLOCK_ROWS, drive},
+    screen::{BLOCK_ROWS, drive, starts_of},
 };
 
 type Starts = [*const u8; BLOCK_ROWS];
 
-/// Calls [`drive`] with a kernel, whose loops vanish for the commonest width.
-macro_rules! drive_with {
-    ($reached:ident, $query:ident, $planes:ident, $blocks:ident, $bar:ident, $pass:ident) => {
-        match &$query.values[..] {
-            &[step] => {
-                // SAFETY: the caller has the instructions, and `drive` gives the starts of sketches of this width.
-                let reached = |starts| unsafe { $reached(&[step], $query.offset, starts, $bar) };
-                drive(SKETCH_DIMS / 4 + 2, $planes, $blocks, reached, $pass)
-            }
-            steps => {
-                // SAFETY: as above.
-                let reached = |starts| unsafe { $reached(steps, $query.offset, starts, $bar) };
-                drive($query.sketch_bytes(), $planes, $blocks, reached, $pass)
-            }
-        }
-    };
-}
+/// The commonest width, for which the kernels' loops vanish.
+const NARROW_BYTES: usize = SKETCH_DIMS / 4 + 2;
 
 #[target_feature(enable = "avx2,popcnt,bmi1")]
 pub fn avx2(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, bar: f32, pass: impl FnMut(u32, u32)) {
-    drive_with!(reached_avx2, query, planes, blocks, bar, pass)
+    if let &[step] = &query.values[..] {
+        // SAFETY: this function has AVX2, and the starts are those of sketches of this width.
+        let reached = |starts| unsafe { reached_avx2(&[step], query.offset, starts, bar) };
+        drive(NARROW_BYTES, planes, blocks, (|run: &_| reached(starts_of(run, NARROW_BYTES)), reached), pass)
+    } else {
+        // SAFETY: as above.
+        let reached = |starts| unsafe { reached_avx2(&query.values, query.offset, starts, bar) };
+        let width = query.sketch_bytes();
+        drive(width, planes, blocks, (|run: &_| reached(starts_of(run, width)), reached), pass)
+    }
 }
 
-#[target_feature(enable = "avx512f,avx512vnni,popcnt,bmi1")]
+#[target_feature(enable = "avx512bw,avx512vnni,popcnt,bmi1")]
 pub fn vnni(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, bar: f32, pass: impl FnMut(u32, u32)) {
-    drive_with!(reached_vnni, query, planes, blocks, bar, pass)
+    if let &[step] = &query.values[..] {
+        // SAFETY: this function has the instructions.
+        let run_reached = |run: &_| unsafe { narrow_run_reached(&step, query.offset, run, bar) };
+        // SAFETY: the same, and the starts are those of sketches of this width.
+        let reached = |starts| unsafe { reached_vnni(&[step], query.offset, starts, bar) };
+        drive(NARROW_BYTES, planes, blocks, (run_reached, reached), pass)
+    } else {
+        // SAFETY: as above.
+        let reached = |starts| unsafe { reached_vnni(&query.values, query.offset, starts, bar) };
+        let width = query.sketch_bytes();
+        drive(width, planes, blocks, (|run: &_| reached(starts_of(run, width)), reached), pass)
+    }
 }
 
 /// # Safety
@@ -97,31 +102,101 @@ unsafe fn four_rows(starts: &Starts, first: usize, offset: usize) -> __m512i {
 unsafe fn reached_vnni(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts, bar: f32) -> u32 {
     // SAFETY: the caller vouches for the instructions, and every load is within a sketch.
     unsafe {
-        let (threes, mut sums) = (_mm512_set1_epi8(3), [_mm512_setzero_si512(); 4]);
+        let mut sums = [_mm512_setzero_si512(); 4];
         for (step, values) in steps.iter().enumerate() {
-            let quarters: [__m128i; 4] = transmute!(*values);
             for (first, sum) in sums.iter_mut().enumerate() {
-                let mut codes = four_rows(&starts, first, 16 * step);
-                for quarter in quarters {
-                    *sum = _mm512_dpbusd_epi32(
-                        *sum,
-                        _mm512_and_si512(codes, threes),
-                        _mm512_broadcast_i32x4(quarter),
-                    );
-                    codes = _mm512_srli_epi32::<2>(codes);
-                }
+                *sum = add_products(*sum, four_rows(&starts, first, 16 * step), values);
             }
         }
-        // Adding up each row's four lanes leaves the rows in order.
-        let [a, b, c, d] = sums;
-        let ab = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
-        let cd = _mm512_add_epi32(_mm512_unpacklo_epi32(c, d), _mm512_unpackhi_epi32(c, d));
-        let dots = _mm512_add_epi32(_mm512_unpacklo_epi64(ab, cd), _mm512_unpackhi_epi64(ab, cd));
         // The factors are the upper halves of the sketches' last four bytes.
         let end = 16 * steps.len() - 14;
         let ab = _mm512_unpackhi_epi32(four_rows(&starts, 0, end), four_rows(&starts, 1, end));
         let cd = _mm512_unpackhi_epi32(four_rows(&starts, 2, end), four_rows(&starts, 3, end));
         let factors = _mm512_and_si512(_mm512_unpackhi_epi64(ab, cd), _mm512_set1_epi32(-1 << 16));
+        compare(row_sums(sums), offset, factors, bar)
+    }
+}
+
+/// For up to a block of consecutive sketches of 64 dimensions. They are nine 16-bit words each, so five loads take
+/// them all, and shuffles part the codes from the factors.
+///
+/// # Safety
+/// The processor must have AVX-512 with VNNI.
+#[inline(always)]
+unsafe fn narrow_run_reached(values: &[i8; SKETCH_DIMS], offset: i32, sketches: &[u8], bar: f32) -> u32 {
+    const WORDS: usize = NARROW_BYTES / 2;
+    /// By the number of rows: the words of each load that are theirs.
+    const LOADED: [[u32; 5]; BLOCK_ROWS + 1] = {
+        let (mut masks, mut word) = ([[0; 5]; BLOCK_ROWS + 1], 0);
+        while word < BLOCK_ROWS * WORDS {
+            let mut rows = word / WORDS + 1;
+            while rows <= BLOCK_ROWS {
+                masks[rows][word / 32] |= 1 << (word % 32);
+                rows += 1;
+            }
+            word += 1;
+        }
+        masks
+    };
+    let masks = &LOADED[sketches.len() / NARROW_BYTES];
+    // SAFETY: the caller vouches for the instructions, and the masks keep the loads within `sketches`.
+    unsafe {
+        let (mut loads, mut sums) = ([_mm512_setzero_si512(); 5], [_mm512_setzero_si512(); 4]);
+        for (place, load) in loads.iter_mut().enumerate() {
+            *load = _mm512_maskz_loadu_epi16(masks[place], sketches.as_ptr().wrapping_add(64 * place).cast());
+        }
+        for (quad, sum) in sums.iter_mut().enumerate() {
+            let words: [u16; 32] =
+                std::array::from_fn(|word| (4 * quad + word / 8 * WORDS + word % 8) as u16);
+            let codes = _mm512_permutex2var_epi16(loads[quad], transmute!(words), loads[quad + 1]);
+            *sum = add_products(*sum, codes, values);
+        }
+        let order: [u32; BLOCK_ROWS] = std::array::from_fn(|row| (row % 4 * 4 + row / 4) as u32);
+        let dots = _mm512_permutexvar_epi32(transmute!(order), row_sums(sums));
+        // Each factor goes to the upper half of its row's lane. Seven rows end in each pair of loads.
+        let ends: [u16; 32] = std::array::from_fn(|word| (word / 2 * WORDS + WORDS - 1) as u16);
+        let ends: __m512i = transmute!(ends);
+        let first = _mm512_maskz_permutex2var_epi16(0x0000_2aaa, loads[0], ends, loads[1]);
+        let second = _mm512_maskz_permutex2var_epi16(0x0aaa_8000, loads[2], ends, loads[3]);
+        let factors =
+            _mm512_mask_permutexvar_epi16(_mm512_or_si512(first, second), 0xa000_0000, ends, loads[4]);
+        compare(dots, offset, factors, bar)
+    }
+}
+
+/// Adds the products of four rows' codes, each in four lanes.
+///
+/// # Safety
+/// The processor must have AVX-512 with VNNI, as for the next two.
+#[inline(always)]
+unsafe fn add_products(mut sum: __m512i, mut codes: __m512i, values: &[i8; SKETCH_DIMS]) -> __m512i {
+    let quarters: [__m128i; 4] = transmute!(*values);
+    for quarter in quarters {
+        // SAFETY: the caller vouches for the instructions.
+        unsafe {
+            let own = _mm512_and_si512(codes, _mm512_set1_epi8(3));
+            sum = _mm512_dpbusd_epi32(sum, own, _mm512_broadcast_i32x4(quarter));
+            codes = _mm512_srli_epi32::<2>(codes);
+        }
+    }
+    sum
+}
+
+/// Adds up each row's four lanes. The first rows of the four registers come first, then their second, and so on.
+#[inline(always)]
+unsafe fn row_sums([a, b, c, d]: [__m512i; 4]) -> __m512i {
+    // SAFETY: the caller vouches for the instructions.
+    unsafe {
+        let ab = _mm512_add_epi32(_mm512_unpacklo_epi32(a, b), _mm512_unpackhi_epi32(a, b));
+        let cd = _mm512_add_epi32(_mm512_unpacklo_epi32(c, d), _mm512_unpackhi_epi32(c, d));
+        _mm512_add_epi32(_mm512_unpacklo_epi64(ab, cd), _mm512_unpackhi_epi64(ab, cd))
+    }
+}
+
+#[inline(always)]
+unsafe fn compare(dots: __m512i, offset: i32, factors: __m512i, bar: f32) -> u32 {
+    // SAFETY: the caller vouches for the instructions.
+    unsafe {
         let dots = _mm512_cvtepi32_ps(_mm512_add_epi32(dots, _mm512_set1_epi32(offset)));
         _mm512_cmp_ps_mask::<_CMP_GE_OQ>(
             _mm512_mul_ps(dots, _mm512_castsi512_ps(factors)),

@@ -7,12 +7,12 @@ use crate::{cells::Centroids, kernel::BLOCK_CELLS, quantize::narrowed};
 
 /// For each round, whether it takes only half of the rows.
 pub(super) type Rounds = &'static [bool];
-/// For a large sample. Ten rounds on all of it gave no better cells.
-pub(super) const QUICK: Rounds = &[true, true, false];
+/// For a large sample. Three rounds left searches of real text a sixth more rows to scan, and more gained nothing.
+pub(super) const QUICK: Rounds = &[true, true, true, true, false, false];
 pub(super) const THOROUGH: Rounds = &[false; 4];
 const SEEDING_STAGES: usize = 16;
 /// Each seed is the worst served of this many random rows.
-const SEED_CHOICES: usize = 8;
+const SEED_CHOICES: usize = 3;
 /// A cell with fewer rows than this is started again elsewhere, while there are rounds left to settle it.
 const LEAST_ROWS: u32 = 3;
 const SETTLING_ROUNDS: usize = 2;

@@ -46,13 +46,14 @@ enum Kind {
 
 impl Kind {
     /// The promise is 0.95. The margin covers sampling error, rows that sketches hide, and queries unlike the
-    /// made-up ones. Those least like a document are the dearest and already the worst case, so they need least.
+    /// made-up ones. Those least like a document are the dearest and already the worst case, so they need least. So do
+    /// the newest rows, among which are the strays that have just settled.
     /// Each half point more costs about a sixth more rows.
     fn target_recall(self) -> f32 {
         match self {
-            Self::Document | Self::Fresh => 0.97,
+            Self::Document => 0.97,
             Self::Noisy | Self::Blend => 0.967,
-            Self::Difference | Self::Random => 0.962,
+            Self::Difference | Self::Random | Self::Fresh => 0.962,
         }
     }
 }

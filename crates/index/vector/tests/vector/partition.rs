@@ -329,10 +329,18 @@ impl DenseCollector for Top<'_> {
             let (segment, row) = self.partition.homes[document];
             lists[segment as usize].push(row);
         }
-        // Every fifth row is named twice, as the store may do.
-        let matching = |((segment, _), rows): (&(DenseSegment, _), Vec<u32>)| Matching {
-            besides: vec![Subset::new(segment, rows.iter().copied().step_by(5).collect())],
-            ..Matching::only(Subset::new(segment, rows))
+        // Every fifth row is named twice, as the store may do. The cost chooses between the two forms of list.
+        let is_loose = self.search.listing_cost.is_some_and(|cost| cost % 2 == 1 || cost == 600);
+        let matching = |((segment, _), rows): (&(DenseSegment, _), Vec<u32>)| {
+            let again: Vec<u32> = rows.iter().copied().step_by(5).collect();
+            match is_loose {
+                true => Matching::only([rows, again].concat()),
+                false => Matching {
+                    among: Some(vec![Subset::new(segment, rows)]),
+                    besides: vec![Subset::new(segment, again)],
+                    ..Matching::default()
+                },
+            }
         };
         self.partition.segments.iter().zip(lists).map(matching).collect()
     }

@@ -74,9 +74,14 @@ fn layout_hints_depth_and_strategy_change_nothing() {
             approximate += usize::from(expected != merged.search(Search { exact: true, ..search }));
 
             let hints = merged.hints(query);
-            for (depth, listing_cost) in
-                [(400, None), (1, None), (30, Some(0)), (5, Some(set.count_ones(..))), (60, Some(600))]
-            {
+            for (depth, listing_cost) in [
+                (400, None),
+                (1, None),
+                (30, Some(0)),
+                (400, Some(1)),
+                (5, Some(set.count_ones(..))),
+                (60, Some(600)),
+            ] {
                 for (replica, probes) in [(&scattered, &hints[..]), (&scattered, &[]), (&merged, &hints[..])]
                 {
                     let found = replica.search(Search { depth, listing_cost, probes, ..search });

@@ -1,0 +1,188 @@
+//! One pass of a search, round by round, and the choice of how to find each round's rows.
+
+use std::ops::Range;
+
+use tidemark_segment::Stopped;
+
+use super::{
+    DenseCollector, DenseSegment, Matching, Place,
+    directory::{CellSet, STRAYS},
+    layer::Layer,
+    leaders::{Found, Leaders},
+    lister::Lister,
+    loose::{self, ByLevel},
+    scan::Scan,
+};
+use crate::Generation;
+
+/// Testing a row against a filter takes about as long as scanning this many.
+const TEST_COST: usize = 150;
+
+pub(super) struct Rounds<'a, C> {
+    pub scan: Scan<'a, C>,
+    segments: &'a [&'a DenseSegment],
+    /// Under a filter, how many more rows of whole cells may be scanned before listing would have been cheaper.
+    rows_before_listing: Option<usize>,
+    /// By segment: every row, until those that may pass the filter have been listed.
+    matching: Vec<Matching<'a>>,
+    lister: Lister,
+    strays_are_due: bool,
+}
+
+impl<'a, C: DenseCollector> Rounds<'a, C> {
+    pub fn new(scan: Scan<'a, C>, segments: &'a [&'a DenseSegment], listing_cost: Option<usize>) -> Self {
+        Self {
+            scan,
+            segments,
+            rows_before_listing: listing_cost,
+            matching: segments.iter().map(|_| Matching::default()).collect(),
+            lister: Lister::default(),
+            strays_are_due: false,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.scan.collector.threshold() > f32::NEG_INFINITY
+    }
+
+    pub fn list_matches(&mut self) {
+        (self.matching, self.rows_before_listing) = (self.scan.collector.matching_rows(), None);
+        self.scan.seen = Some(Default::default());
+    }
+
+    /// It ends with `candidates` eligible rows or all of them, so the cluster's list cannot be short even if no
+    /// other partition has any.
+    pub fn probe<'l>(
+        &mut self,
+        layers: impl Iterator<Item = Layer<'l>>,
+        has_strays: bool,
+    ) -> Result<(), Stopped> {
+        // With so few matches it would go through every cell, and skip no row.
+        let loose_rows: usize = self.matching.iter().map(|matching| matching.loose.len()).sum();
+        if self.is_only_loose() && loose_rows < self.scan.leaders.lacking() {
+            return self.scan_everything();
+        }
+        self.strays_are_due = has_strays;
+        let layers = &mut layers.collect::<Vec<_>>();
+        loop {
+            while self.advance(layers, false)? {}
+            if self.scan.leaders.lacking() == 0 || !self.advance(layers, true)? {
+                return self.scan_strays();
+            }
+        }
+    }
+
+    fn is_only_loose(&self) -> bool {
+        self.matching.iter().all(Matching::is_only_loose)
+    }
+
+    /// Scans a round of each layer that the best rows call for, or of all if `must`. Says whether any did.
+    fn advance(&mut self, layers: &mut [Layer<'_>], must: bool) -> Result<bool, Stopped> {
+        // Strays may be the best rows, and end the search early. They wait only for a bar to screen them by.
+        if self.scan.leaders.lacking() == 0 {
+            self.scan_strays()?;
+        }
+        let mut advanced = false;
+        for layer in layers {
+            if let Some(levels) = layer.next_round(&self.scan.leaders, must) {
+                self.scan_levels(layer, &levels)?;
+                advanced = true;
+            }
+        }
+        Ok(advanced)
+    }
+
+    fn scan_strays(&mut self) -> Result<(), Stopped> {
+        if !std::mem::take(&mut self.strays_are_due) {
+            return Ok(());
+        }
+        let leaders = &mut self.scan.leaders;
+        leaders.found = Found::default();
+        let gap = (leaders.lacking() == 0).then(|| leaders.least().into());
+        self.scan.screen_for(gap);
+        let cells = (Place::STRAY.generation(), STRAYS);
+        self.list_if_cheaper(cells);
+
+        // Strays that have settled stay behind as dead rows until a merge, and may be most of them.
+        let (mut whole, mut live) = (Vec::new(), Vec::new());
+        for (place, (segment, matching)) in self.segments.iter().zip(&self.matching).enumerate() {
+            let strays = segment.strays();
+            if strays.is_empty() {
+                continue;
+            } else if !matching.loose.is_empty() {
+                live.push((place, loose::strays(segment, &matching.loose).into()));
+            }
+            match self.scan.collector.live_strays(place, strays) {
+                Some(rows) if rows.is_empty() || matching.is_every_row() => live.push((place, rows)),
+                _ => whole.push(place),
+            }
+        }
+        self.lister.list_loose(live.iter().map(|(place, rows)| (*place, &rows[..])), |blocks| {
+            self.scan.take(blocks)
+        })?;
+        self.scan_cells(whole.into_iter(), Some(cells))?;
+        self.scan.finish()
+    }
+
+    fn scan_levels(&mut self, layer: &mut Layer<'_>, levels: &Range<u16>) -> Result<(), Stopped> {
+        let leaders = &mut self.scan.leaders;
+        leaders.found = Found { generation: layer.generation, after_cells: layer.found_after() };
+        // No row is skipped until there are enough.
+        let centres = layer.sketched_centres_at_most(levels).filter(|_| leaders.lacking() == 0);
+        let gap = centres.map(|centres| f64::from(leaders.least()) - centres);
+        self.scan.screen_for(gap);
+
+        if !self.is_only_loose() {
+            let cells = (layer.generation, &layer.cells(levels)[..]);
+            self.list_if_cheaper(cells);
+            self.scan_cells(0..self.segments.len(), Some(cells))?;
+        }
+        if layer.loose.is_none() && self.matching.iter().any(|matching| !matching.loose.is_empty()) {
+            let (generation, levels) = (layer.generation, layer.levels());
+            let segments = self.segments.iter().zip(&self.matching).enumerate();
+            let dealt = (segments.filter(|(_, (_, matching))| !matching.loose.is_empty())).map(
+                |(place, (segment, own))| (place, ByLevel::new(segment, &own.loose, generation, levels)),
+            );
+            layer.loose = Some(dealt.collect());
+        }
+        let loose = layer.loose.iter().flatten().map(|(place, rows)| (*place, rows.at(levels)));
+        self.lister.list_loose(loose, |blocks| self.scan.take(blocks))?;
+        self.scan.finish()
+    }
+
+    /// Offers every row whose score is in the band.
+    pub fn scan_all(&mut self, band: Range<f32>) -> Result<(), Stopped> {
+        self.scan.begin(Leaders::none(), band);
+        self.scan_everything()
+    }
+
+    fn scan_everything(&mut self) -> Result<(), Stopped> {
+        self.scan_cells(0..self.segments.len(), None)?;
+        let loose = self.matching.iter().map(|matching| &matching.loose[..]).enumerate();
+        self.lister.list_loose(loose, |blocks| self.scan.take(blocks))?;
+        self.scan.finish()
+    }
+
+    /// Lists the matches, if scanning whole cells up to these would have cost more.
+    fn list_if_cheaper(&mut self, (generation, cells): (Generation, &CellSet)) {
+        let Some(left) = self.rows_before_listing else { return };
+        let rows: usize = self.segments.iter().map(|it| it.directory.rows_in(generation, cells)).sum();
+        // Until there are enough eligible rows, every row scanned may be tested too.
+        let coming_tests = if self.scan.leaders.lacking() > 0 { rows } else { 0 };
+        let rows = rows + std::mem::take(&mut self.scan.tested) * TEST_COST;
+        self.rows_before_listing = Some(left.saturating_sub(rows));
+        if left <= rows + coming_tests * TEST_COST {
+            self.list_matches();
+        }
+    }
+
+    /// Takes the matching rows of these segments in these cells, or in all, but for the loose ones.
+    fn scan_cells(
+        &mut self,
+        places: impl Iterator<Item = usize>,
+        cells: Option<(Generation, &CellSet)>,
+    ) -> Result<(), Stopped> {
+        let segments = places.map(|place| (place, self.segments[place], &self.matching[place]));
+        self.lister.list(segments, cells, |blocks| self.scan.take(blocks))
+    }
+}
