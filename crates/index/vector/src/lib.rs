@@ -15,6 +15,7 @@ mod train;
 
 pub use cells::{
     Assignment, Codebook, CodebookVersion, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach,
+    Tolerance,
 };
 pub use dense::{DenseCollector, DenseSearch, DenseSegment, Hopeful, Matching, Subset, encode_dense};
 pub use quantize::{InvalidVector, Vectors, check};

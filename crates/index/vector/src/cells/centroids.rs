@@ -38,6 +38,12 @@ impl Centroids {
         (dot(row, row) as f32).sqrt()
     }
 
+    /// An int8 row at unit length, or zeros.
+    pub fn direction(row: &[u8]) -> impl Iterator<Item = f32> {
+        let inverse = 1.0 / Self::length(row).max(1.0);
+        row.iter().map(move |&value| f32::from(value as i8) * inverse)
+    }
+
     pub fn cells(&self) -> usize {
         self.unit_scales.len()
     }

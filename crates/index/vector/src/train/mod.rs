@@ -1,5 +1,6 @@
 //! Training codebooks, measuring their recall, adding cells for strays, and deciding when to do each.
 
+mod fit;
 mod k_means;
 mod sample;
 mod settler;

@@ -80,8 +80,7 @@ impl Sample {
 
     /// A row at unit length, or zeros.
     pub(super) fn direction(&self, row: usize) -> impl Iterator<Item = f32> {
-        let inverse = 1.0 / Centroids::length(self.row(row)).max(1.0);
-        self.row(row).iter().map(move |&value| f32::from(value as i8) * inverse)
+        Centroids::direction(self.row(row))
     }
 
     pub(super) fn sum_of_directions(&self, rows: &[usize]) -> Vec<f32> {

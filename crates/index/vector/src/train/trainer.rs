@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng};
 
-use super::{Corpus, DOUBTED_SHARE, DRIFT, MOVE_BYTES, Sample, Stop, k_means, mean, quantile, trial::Trial};
+use super::{
+    Corpus, DOUBTED_SHARE, DRIFT, MOVE_BYTES, Sample, Stop, fit::WORTHWHILE_SAVING, k_means, mean, quantile,
+    trial::Trial,
+};
 use crate::{
-    Assignment, Codebook, Directive, Generation, Reach,
+    Assignment, Codebook, Directive, Generation, Reach, Tolerance,
     cells::{Centroids, Rules},
     dense::row_width,
     kernel::BLOCK_CELLS,
@@ -37,7 +40,7 @@ const LONGEST_STEP: usize = 6;
 /// hold that up.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 /// A first codebook's tolerance, until its first audit.
-const FIRST_TOLERANCE: f32 = 0.04;
+const FIRST_TOLERANCE: Tolerance = Tolerance::flat(0.04);
 /// Rows that fit worse than this share of the trained ones are strays. In a small index the share is larger,
 /// up to this many rows' worth, since there few rows fit well and a new subject does not stand out.
 const DOUBTED: (f64, f64) = (DOUBTED_SHARE, 32_768.0);
@@ -45,8 +48,6 @@ const DOUBTED: (f64, f64) = (DOUBTED_SHARE, 32_768.0);
 const MOST_ADDED: (usize, u32) = (2, 2048);
 /// An audit lowers the tolerance when any kind of query falls this far below its target.
 const ALARM_SHORTFALL: f32 = 0.004;
-/// It raises the tolerance when that can be this many times as high.
-const WORTHWHILE_RISE: f32 = 1.1;
 /// The newest rows are watched closely once they lie this much further from their centroids than trained ones.
 const SLIGHT_DRIFT: f32 = 1.03;
 /// Recall is measured again at once when the index has grown or shrunk by this factor.
@@ -162,7 +163,7 @@ impl Trainer {
         &mut self,
         corpus: &dyn Corpus,
         last: Generation,
-        tolerance: f32,
+        tolerance: Tolerance,
         now: Duration,
         stop: Stop<'_>,
     ) -> Option<Directive> {
@@ -232,16 +233,18 @@ impl Trainer {
         (self.measured, self.unmeasured) = (Some((generation, now, documents)), false);
         let tolerance = trial.fit();
         let is_off = trial.worst_shortfall(rules.tolerance) > ALARM_SHORTFALL
-            || tolerance > WORTHWHILE_RISE * rules.tolerance;
+            || trial.cost(tolerance) < (1.0 - WORTHWHILE_SAVING) * trial.cost(rules.tolerance);
         is_off.then_some(Directive::Tolerate { generation, tolerance })
     }
 }
 
 /// The directive that has a small index scanned whole, unless it is already.
 fn scan_everything(assignment: &Assignment, rules: Option<Rules>) -> Option<Directive> {
-    let (generation, reach) = (assignment.newest(), Reach::EVERYTHING);
+    let (generation, reach, tolerance) = (assignment.newest(), Reach::EVERYTHING, Tolerance::flat(0.0));
     match rules {
-        Some(rules) => (rules.tolerance > 0.0).then_some(Directive::Tolerate { generation, tolerance: 0.0 }),
+        Some(rules) => {
+            (rules.tolerance != tolerance).then_some(Directive::Tolerate { generation, tolerance })
+        }
         None => assignment
             .in_use()
             .any(|used| used.reach != reach)
@@ -268,7 +271,7 @@ fn install(
     generation: Generation,
     sample: Sample,
     cells: usize,
-    (documents, tolerance): (usize, f32),
+    (documents, tolerance): (usize, Tolerance),
     random: &mut StdRng,
     stop: Stop<'_>,
 ) -> Option<Directive> {

@@ -1,4 +1,4 @@
-//! Measuring recall by brute force, and fitting a codebook's tolerance to the measurements.
+//! Measuring recall by brute force, for [`super::fit`].
 //!
 //! The trainer never sees real queries, so it makes up several kinds. It finds the best rows of each among all the
 //! partition's rows, and among fewer, which stands for a filter. Where those rows are filed then says what a search
@@ -7,12 +7,12 @@
 use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
 use zerocopy::IntoBytes;
 
-use super::{Corpus, Sample, Stop, mean, sample::may_train};
+use super::{Corpus, Sample, Stop, sample::may_train};
 use crate::{
     Codebook, DenseSegment, Vectors,
-    cells::{Centroids, LEVELS, count_levels, stopping},
+    cells::{Centroids, LEVELS, Ruler, count_levels, stopping},
     dense::{Leaders, Place},
-    quantize::narrowed,
+    quantize::{length, narrowed},
 };
 
 const QUERIES_OF_A_KIND: usize = 192;
@@ -22,9 +22,6 @@ const FILTERS: [usize; 3] = [1, 8, 64];
 const LIST_DEPTH: usize = 3;
 /// Recall is measured on at least this many of a list's best rows.
 const LEAST_MEASURED: usize = 16;
-/// The tolerances tried. The greatest keeps some care for queries and rows unlike any in the trial.
-const TOLERANCES: std::ops::RangeInclusive<u32> = 0..=50;
-const TOLERANCE_STEP: f32 = 0.002;
 /// A cell is crowded if it has this many times the mean number of rows.
 const CROWDED: f64 = 3.0;
 
@@ -38,6 +35,8 @@ enum Kind {
     Blend,
     /// Like one document and unlike another.
     Difference,
+    /// What sets a document apart from the others in its cell, as a few words of it may.
+    Detail,
     /// Like no document.
     Random,
     /// Near one of the newest documents.
@@ -49,24 +48,36 @@ impl Kind {
     /// made-up ones. Those least like a document are the dearest and already the worst case, so they need least. So do
     /// the newest rows, among which are the strays that have just settled.
     /// Each half point more costs about a sixth more rows.
-    fn target_recall(self) -> f32 {
+    fn target_recall(self, dims: usize) -> f32 {
         match self {
             Self::Document => 0.97,
             Self::Noisy | Self::Blend => 0.967,
             Self::Difference | Self::Random | Self::Fresh => 0.962,
+            // Real queries of a few words were easier than these at 64 dimensions, and as hard at 384.
+            Self::Detail => 0.956 + 0.016 * (dims.clamp(64, 384) - 64) as f32 / 320.0,
         }
     }
 }
 
-const KINDS: [Kind; 6] =
-    [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Difference, Kind::Random, Kind::Fresh];
+const KINDS: [Kind; 7] =
+    [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Difference, Kind::Detail, Kind::Random, Kind::Fresh];
 
-/// A search after each of its rounds: its late yield, and its recall.
-type Course = Vec<(f32, f32)>;
+/// A search after one of its rounds.
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    pub late_yield: f32,
+    /// That of its best rows, as a list.
+    pub level: u8,
+    pub recall: f32,
+    /// The share of the cells that it has scanned.
+    pub scanned: f32,
+}
+
+pub(super) type Course = Vec<Step>;
 
 pub(super) struct Trial {
-    /// Each kind of query under each filter.
-    classes: Vec<(Kind, Vec<Course>)>,
+    /// Each kind of query under each filter, with its target recall.
+    pub classes: Vec<(f32, Vec<Course>)>,
 }
 
 impl Trial {
@@ -83,7 +94,7 @@ impl Trial {
         let weights = source_weights(sources, codebook.cells());
         let kinds = KINDS.into_iter().flat_map(|kind| [kind; QUERIES_OF_A_KIND]);
         let queries: Vec<Query> =
-            kinds.map(|kind| Query::new(kind, sources, fresh, &weights, random)).collect();
+            kinds.map(|kind| Query::new(kind, codebook, sources, fresh, &weights, random)).collect();
         let (measured, followed) = Leaders::promised(corpus.slots());
         let mut lists = Lists::new(&queries, sources, LIST_DEPTH * followed);
         let mut is_stopped = false;
@@ -98,10 +109,12 @@ impl Trial {
             return None;
         }
 
-        let mut classes: Vec<_> =
-            KINDS.into_iter().flat_map(|kind| FILTERS.map(|_| (kind, Vec::new()))).collect();
+        let mut classes: Vec<_> = KINDS
+            .into_iter()
+            .flat_map(|kind| FILTERS.map(|_| (kind.target_recall(sources.dims), Vec::new())))
+            .collect();
         for (number, query) in queries.iter().enumerate() {
-            let levels = codebook.levels(&query.vector).1;
+            let (ruler, levels) = codebook.levels(&query.vector);
             let counts = count_levels(levels.iter().copied());
             for (filter, lists) in lists.best.iter_mut().enumerate() {
                 let best = &mut lists[number];
@@ -112,9 +125,10 @@ impl Trial {
                     let is_own = place.generation() == codebook.generation().trained();
                     levels.get(usize::from(place.cell())).copied().filter(|_| is_own)
                 };
-                let filed: Vec<_> = best.iter().map(|&(_, place)| level(place)).collect();
+                let filed: Vec<_> =
+                    best.iter().map(|&(score, place)| (score * query.unit, level(place))).collect();
                 if filed.len() >= followed {
-                    let course = course(&filed, &counts, measured.max(LEAST_MEASURED), followed);
+                    let course = course(&filed, ruler, &counts, (measured, followed));
                     classes[number / QUERIES_OF_A_KIND * FILTERS.len() + filter].1.push(course);
                 }
             }
@@ -122,44 +136,34 @@ impl Trial {
         classes.retain(|(_, courses)| !courses.is_empty());
         Some(Self { classes })
     }
-
-    /// How far the class that fares worst falls below its target.
-    pub fn worst_shortfall(&self, tolerance: f32) -> f32 {
-        let recall = |course: &Course| {
-            course.iter().find(|&&(late_yield, _)| late_yield <= tolerance).map_or(1.0, |&(_, recall)| recall)
-        };
-        let shortfalls = self
-            .classes
-            .iter()
-            .map(|(kind, courses)| kind.target_recall() - mean(courses.iter().map(recall)));
-        shortfalls.fold(0.0, f32::max)
-    }
-
-    /// The greatest tolerance at which every class meets its target.
-    pub fn fit(&self) -> f32 {
-        let mut tolerances = TOLERANCES.rev().map(|steps| steps as f32 * TOLERANCE_STEP);
-        tolerances.find(|&tolerance| self.worst_shortfall(tolerance) == 0.0).unwrap_or(0.0)
-    }
 }
 
-/// Follows a search whose best rows are in cells at these levels, or are strays. `counts` has the cells at each level.
-fn course(filed: &[Option<u8>], counts: &[u32; LEVELS], measured: usize, followed: usize) -> Course {
+/// Follows a search whose best rows have these scores, and are in cells at these levels or are strays. `counts` has
+/// the cells at each level.
+fn course(
+    filed: &[(f32, Option<u8>)],
+    ruler: Ruler,
+    counts: &[u32; LEVELS],
+    (share, followed): (usize, usize),
+) -> Course {
     let (mut course, mut found_after) = (Vec::new(), [0.0; LEVELS]);
-    let (mut lowest, mut cells) = (LEVELS, 0);
+    let (mut lowest, mut cells, all_cells) = (LEVELS as u16, 0, counts.iter().sum::<u32>());
     while lowest > 0 {
-        let (before, levels);
-        (before, (levels, cells)) = (
-            cells,
-            stopping::next_round(lowest as u16, cells, false, |level| counts[usize::from(level)] as usize),
-        );
-        lowest = levels.start.into();
-        found_after[lowest..levels.end.into()].fill(stopping::found_after(before, cells));
-        let is_found = |level: &&Option<u8>| level.is_none_or(|level| usize::from(level) >= lowest);
-        let found = filed.iter().filter(is_found).take(followed);
-        if found.clone().count() == followed {
-            let found = found.flatten().map(|&level| found_after[usize::from(level)]);
-            let recall = filed[..measured].iter().filter(is_found).count() as f32 / measured as f32;
-            course.push((stopping::late_yield(found, followed as f32, cells), recall));
+        let (levels, after) =
+            stopping::next_round(lowest, cells, false, |level| counts[usize::from(level)] as usize);
+        found_after[levels.start.into()..levels.end.into()].fill(stopping::found_after(cells, after));
+        (lowest, cells) = (levels.start, after);
+        let is_found = |(_, level): &&(f32, Option<u8>)| level.is_none_or(|level| u16::from(level) >= lowest);
+        let found: Vec<_> = filed.iter().filter(is_found).take(followed).collect();
+        if found.len() == followed {
+            let lateness = found.iter().filter_map(|&&(_, level)| Some(found_after[usize::from(level?)]));
+            let measured = &filed[..share.max(LEAST_MEASURED)];
+            course.push(Step {
+                late_yield: stopping::late_yield(lateness, followed as f32, cells),
+                level: ruler.list_level(found[share / 2].0, found[share - 1].0),
+                recall: measured.iter().filter(is_found).count() as f32 / measured.len() as f32,
+                scanned: cells as f32 / all_cells as f32,
+            });
         }
     }
     course
@@ -178,6 +182,8 @@ fn source_weights(sample: &Sample, cells: usize) -> WeightedIndex<f64> {
 struct Query {
     vector: Vectors,
     narrow: Vec<i8>,
+    /// Turns what [`Lists`] keeps into a score.
+    unit: f32,
     /// The rows that it was made from, which would be too easy to find.
     sources: [usize; 2],
 }
@@ -185,6 +191,7 @@ struct Query {
 impl Query {
     fn new(
         kind: Kind,
+        codebook: &Codebook,
         sample: &Sample,
         fresh: usize,
         weights: &WeightedIndex<f64>,
@@ -201,18 +208,23 @@ impl Query {
             Kind::Noisy => (0.0, 1.0),
             Kind::Blend => (1.0, 0.0),
             Kind::Difference => (-1.0, 0.0),
+            Kind::Detail => (-codebook.centroids().cosine(sample.row(first), sample.cells[first]), 0.0),
             Kind::Random => (0.0, 1e3),
             Kind::Fresh => (0.0, 0.4),
         };
+        let other: Vec<f32> = match kind {
+            Kind::Detail => Centroids::direction(codebook.centroids().row(sample.cells[first])).collect(),
+            _ => sample.direction(second).collect(),
+        };
         // Uniform values up to this size make a vector of length `noise`.
         let noise = noise * (3.0 / sample.dims as f32).sqrt();
-        let values: Vec<f32> = (sample.direction(first).zip(sample.direction(second)).take(sample.dims))
+        let values: Vec<f32> = (sample.direction(first).zip(other).take(sample.dims))
             .map(|(a, b)| a + second_weight * b + noise * random.random_range(-1.0..1.0_f32))
             .collect();
         let mut narrow: Vec<i8> = narrowed(&values).0.collect();
         narrow.resize(sample.width(), 0);
         let vector = Vectors::quantize(&values, sample.dims).expect("it is short and finite");
-        Self { vector, narrow, sources: [first, second] }
+        Self { vector, narrow, unit: 256.0 * length(&values) as f32, sources: [first, second] }
     }
 }
 
