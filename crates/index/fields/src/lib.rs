@@ -4,8 +4,8 @@
 //! dictionary places. A field that most rows have once, with few distinct values, is a column of one or
 //! two bytes a row. Any other field lists its rows by value, and so costs nothing in the rows that lack it.
 
+mod column_index;
 mod dictionary;
-mod known;
 mod matcher;
 mod segment;
 mod sweep;

@@ -1,25 +1,28 @@
 //! A filter compiled against one segment.
 
-use std::{cell::OnceCell, ops::Range, sync::Arc};
+use std::{cell::OnceCell, ops::Range};
 
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::Filter;
-use tidemark_segment::{RowFilter, list_bits, prefetch_far};
+use tidemark_segment::{RowFilter, prefetch, prefetch_far};
 
 use crate::{
     FieldsSegment,
-    known::Rows,
-    segment::Layout,
+    column_index::Recipe,
+    segment::{Field, Layout},
     sweep::{self, Code, CodeRange},
 };
 
 /// Up to this many ranges of terms, a pass over the column for each beats a table look-up for each row.
 const MOST_RANGE_PASSES: usize = 12;
-/// A condition on up to this many values of a column is answered from the rows kept for each.
-const MOST_KNOWN_VALUES: usize = 8;
 const TESTED_AT_ONCE: usize = 256;
-/// About how long sweeping a column from memory takes.
-const SWEPT_ROW_NANOS: f32 = 0.1;
+/// About how long a pass over a bit for every row takes, for each row. A [`Recipe`] counts its cost in these.
+const PASS_NANOS: f32 = 0.005;
+const COLUMN_SWEEP_PASSES: f32 = 20.0;
+/// Sifting by a condition spares a search about this many passes, divided by the share of rows that meet it.
+const PASSES_SPARED: f32 = 0.7;
+/// A condition that takes more passes than this is widened to the index's cuts for sifting.
+const MOST_EXACT_PASSES: f32 = 4.0;
 
 /// Says which rows of one segment pass a filter.
 pub struct Matcher<'a> {
@@ -29,18 +32,27 @@ pub struct Matcher<'a> {
     tests: Vec<Test<'a>>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly every test is of a column")]
 enum Test<'a> {
     Column(ColumnTest<'a>),
     Rows(FixedBitSet),
 }
 
 struct ColumnTest<'a> {
-    segment: &'a FieldsSegment,
-    field: usize,
+    field: Field<'a>,
     column: Column<'a>,
+    terms: Vec<Range<usize>>,
     codes: Codes,
-    /// The rows of each of the codes, if those are few.
-    known: OnceCell<Vec<Arc<Rows>>>,
+    recipe: OnceCell<Recipe>,
+    sieve: OnceCell<Option<Sieve>>,
+}
+
+/// Has every row that meets a condition.
+struct Sieve {
+    recipe: Recipe,
+    runs: Option<FixedBitSet>,
+    /// It has no others.
+    is_exact: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -67,11 +79,8 @@ impl FieldsSegment {
             };
             let at_most: usize = terms.iter().map(|terms| field.span(terms).len()).sum();
             let test = |column| {
-                let (codes, known) = (Codes::new(&terms), OnceCell::new());
-                (
-                    at_most,
-                    Test::Column(ColumnTest { segment: self, field: field.place, column, codes, known }),
-                )
+                let (codes, terms, (recipe, sieve)) = (Codes::new(&terms), terms.clone(), Default::default());
+                (at_most, Test::Column(ColumnTest { field, column, terms, codes, recipe, sieve }))
             };
             match field.layout {
                 Layout::Narrow(column) => tests.push(test(Column::Narrow(column))),
@@ -140,11 +149,7 @@ impl Matcher<'_> {
         }
         let all = self.tests.iter().map(|test| match test {
             Test::Rows(listed) => listed.clone(),
-            Test::Column(test) => {
-                let mut found = None;
-                test.known().iter().for_each(|known| known.add_to(&mut found, self.rows));
-                found.unwrap_or_else(|| test.column.sweep(&test.codes, 0..self.rows))
-            }
+            Test::Column(test) => test.rows(),
         });
         let both = |mut rows: FixedBitSet, others: FixedBitSet| {
             rows.intersect_with(&others);
@@ -163,8 +168,8 @@ impl RowFilter for Matcher<'_> {
     fn listing_cost(&self) -> f32 {
         match self.tests.first() {
             Some(Test::Rows(rows)) => rows.listing_cost(),
-            Some(Test::Column(test)) if test.codes.few().is_empty() => SWEPT_ROW_NANOS,
-            _ => 0.0,
+            Some(Test::Column(test)) => test.recipe().cost(&test.field).min(COLUMN_SWEEP_PASSES) * PASS_NANOS,
+            None => 0.0,
         }
     }
 
@@ -173,15 +178,10 @@ impl RowFilter for Matcher<'_> {
         let start = passing.len();
         match first {
             Test::Rows(listed) => listed.list(rows, passing),
-            Test::Column(test) if test.known().is_empty() => {
-                let found = test.column.sweep(&test.codes, rows.start as usize..rows.end as usize);
-                list_bits(found.as_slice(), rows, passing);
-            }
-            Test::Column(test) => {
-                test.known().iter().for_each(|known| known.list(rows.clone(), passing));
-                // The stable sort merges the values' runs.
-                passing[start..].sort();
-            }
+            Test::Column(test) => match test.recipe().listed(&test.field) {
+                Some(listed) => passing.extend(listed.into_iter().filter(|row| rows.contains(row))),
+                None => test.rows().list(rows, passing),
+            },
         }
         if !others.is_empty() {
             let fails = |row: &mut u32| !others.iter().all(|test| test.matches(*row as usize));
@@ -189,16 +189,29 @@ impl RowFilter for Matcher<'_> {
         }
     }
 
+    fn sift(&self, first_row: u32, blocks: &mut [Block]) -> bool {
+        let mut is_sifted = true;
+        for test in &self.tests {
+            is_sifted &= match test {
+                Test::Rows(rows) => rows.sift(first_row, blocks),
+                Test::Column(test) => {
+                    test.sieve().is_some_and(|sieve| sieve.sift(&test.field, first_row, blocks))
+                }
+            };
+        }
+        is_sifted
+    }
+
     fn test(&self, rows: &[u32], passed: &mut [bool]) {
         for test in &self.tests {
             match test {
                 Test::Rows(listed) => listed.test(rows, passed),
-                Test::Column(test) => match (test.known(), test.column) {
-                    // A bit for each row is likelier to be in the cache than a code is.
-                    ([only], _) if let Rows::Many(set) = &**only => set.test(rows, passed),
-                    (_, Column::Narrow(column)) => test.codes.test(column, rows, passed),
-                    (_, Column::Wide(column)) => test.codes.test(column, rows, passed),
-                },
+                Test::Column(ColumnTest { column: Column::Narrow(column), codes, .. }) => {
+                    codes.test(column, rows, passed)
+                }
+                Test::Column(ColumnTest { column: Column::Wide(column), codes, .. }) => {
+                    codes.test(column, rows, passed)
+                }
             }
         }
     }
@@ -236,47 +249,71 @@ impl Test<'_> {
 }
 
 impl ColumnTest<'_> {
-    fn known(&self) -> &[Arc<Rows>] {
-        let rows = self.segment.rows();
-        let rows_of = |code| {
-            let sweep =
-                || self.column.sweep(&Codes::Ranges(vec![CodeRange { first: code, extent: 0 }]), 0..rows);
-            self.segment.known.get((self.field, code), rows, sweep)
+    fn recipe(&self) -> &Recipe {
+        self.recipe.get_or_init(|| self.field.index().recipe(&self.field, &self.terms))
+    }
+
+    fn rows(&self) -> FixedBitSet {
+        match self.column {
+            _ if self.recipe().cost(&self.field) <= COLUMN_SWEEP_PASSES => self.recipe().rows(&self.field),
+            Column::Narrow(column) => self.codes.sweep(column),
+            Column::Wide(column) => self.codes.sweep(column),
+        }
+    }
+
+    /// Nothing, if sifting would cost more than it spares.
+    fn sieve(&self) -> Option<&Sieve> {
+        let field = &self.field;
+        let sieve = |terms: &[Range<usize>], is_exact| {
+            let rows: usize = terms.iter().map(|terms| field.span(terms).len()).sum();
+            let recipe = field.index().recipe(field, terms);
+            (recipe.cost(field) * rows as f32 <= PASSES_SPARED * field.rows() as f32).then(|| Sieve {
+                runs: recipe.runs(field),
+                recipe,
+                is_exact,
+            })
         };
-        self.known.get_or_init(|| self.codes.few().into_iter().map(rows_of).collect())
+        let choose = || {
+            let is_dear = self.recipe().cost(field) > MOST_EXACT_PASSES;
+            let wide = is_dear.then(|| sieve(&field.index().widen(&self.terms), false)).flatten();
+            wide.or_else(|| sieve(&self.terms, true))
+        };
+        self.sieve.get_or_init(choose).as_ref()
     }
 }
 
-impl Column<'_> {
-    /// A bit for each of these rows.
-    fn sweep(self, codes: &Codes, rows: Range<usize>) -> FixedBitSet {
-        match self {
-            Self::Narrow(column) => codes.sweep(&column[rows]),
-            Self::Wide(column) => codes.sweep(&column[rows]),
+impl Sieve {
+    fn sift(&self, field: &Field<'_>, first_row: u32, blocks: &mut [Block]) -> bool {
+        /// Two cache lines of each set at a time, which SIMD steps take whole.
+        const STEP: usize = 16;
+        const AHEAD: usize = 256;
+        let sets = Vec::from_iter(self.runs.iter().chain(self.recipe.sets(field)));
+        let first = (first_row / Block::BITS) as usize;
+        let (steps, rest) = blocks.as_chunks_mut::<STEP>();
+        for (first, blocks) in (first..).step_by(STEP).zip(steps.iter_mut()) {
+            let mut own = [0; STEP];
+            for set in &sets {
+                let more: &[Block; STEP] = set.as_slice()[first..].first_chunk().expect("it has every row");
+                prefetch(more.as_ptr().wrapping_add(AHEAD));
+                prefetch(more.as_ptr().wrapping_add(AHEAD + STEP / 2));
+                own = std::array::from_fn(|at| own[at] ^ more[at]);
+            }
+            *blocks = std::array::from_fn(|at| blocks[at] & own[at]);
         }
+        for (place, block) in (first + steps.len() * STEP..).zip(rest) {
+            *block &= sets.iter().fold(0, |own, set| own ^ set.as_slice()[place]);
+        }
+        self.is_exact
     }
 }
 
 impl Codes {
     fn new(terms: &[Range<usize>]) -> Self {
         if terms.len() <= MOST_RANGE_PASSES {
-            let range = |terms: &Range<usize>| CodeRange {
-                first: terms.start as u16,
-                extent: (terms.len() - 1) as u16,
-            };
-            Self::Ranges(terms.iter().map(range).collect())
+            Self::Ranges(terms.iter().map(CodeRange::of).collect())
         } else {
             Self::Set(terms.iter().cloned().flatten().collect())
         }
-    }
-
-    /// Each of the codes, unless there are too many to keep the rows of.
-    fn few(&self) -> Vec<u16> {
-        let Self::Ranges(ranges) = self else { return Vec::new() };
-        let codes = ranges.iter().flat_map(|range| range.first..=range.first + range.extent);
-        Some(codes.take(MOST_KNOWN_VALUES + 1).collect::<Vec<_>>())
-            .filter(|codes| codes.len() <= MOST_KNOWN_VALUES)
-            .unwrap_or_default()
     }
 
     fn sweep(&self, column: &[impl Code]) -> FixedBitSet {

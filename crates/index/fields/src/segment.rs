@@ -1,6 +1,6 @@
 //! The stored form of a segment's fields, read in place.
 
-use std::ops::Range;
+use std::{ops::Range, sync::OnceLock};
 
 use bytes::Bytes;
 use tidemark_segment::{Damaged, Paged, Sections};
@@ -9,7 +9,10 @@ use zerocopy::{
     little_endian::{U16, U32, U64},
 };
 
-use crate::{dictionary::KnownShapes, known::KnownRows};
+use crate::{
+    column_index::{ColumnIndex, shared},
+    dictionary::KnownShapes,
+};
 
 pub(crate) const ROWS: &str = "f.rows";
 /// One [`FieldEntry`] a field, sorted by name.
@@ -48,7 +51,8 @@ pub struct FieldsSegment {
     terms: Paged,
     term_bytes: Paged,
     data: Paged,
-    pub(crate) known: KnownRows,
+    /// By the field's place, for the columns that filters have named.
+    indexes: Box<[OnceLock<Box<ColumnIndex>>]>,
     pub(crate) shapes: KnownShapes,
 }
 
@@ -78,14 +82,15 @@ fn entries<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] {
 
 impl FieldsSegment {
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {
+        let fields = sections.get(FIELDS)?;
         let segment = Self {
             rows: U32::read_from_bytes(&sections.get(ROWS)?).map_err(|_| Damaged::Malformed(ROWS))?.get(),
-            fields: sections.get(FIELDS)?,
             names: sections.get(NAMES)?,
             terms: sections.paged(TERMS)?,
             term_bytes: sections.paged(TERM_BYTES)?,
             data: sections.paged(DATA)?,
-            known: KnownRows::default(),
+            indexes: entries::<FieldEntry>(&fields).iter().map(|_| OnceLock::new()).collect(),
+            fields,
             shapes: KnownShapes::default(),
         };
         let last = entries::<FieldEntry>(&segment.fields).last().copied().unwrap_or_default();
@@ -154,6 +159,16 @@ impl FieldsSegment {
 }
 
 impl<'a> Field<'a> {
+    /// Those of its segment.
+    pub fn rows(&self) -> usize {
+        self.segment.rows()
+    }
+
+    /// It must be a column.
+    pub fn index(&self) -> &'a ColumnIndex {
+        shared::<Box<_>>(&self.segment.indexes[self.place], || Box::new(ColumnIndex::new(self)))
+    }
+
     pub fn term_count(&self) -> usize {
         self.term_count
     }

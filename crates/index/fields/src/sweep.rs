@@ -1,5 +1,7 @@
 //! Testing a whole column against ranges of codes, a block of rows at a time.
 
+use std::ops::Range;
+
 use fixedbitset::{Block, FixedBitSet};
 
 const BLOCK_ROWS: usize = Block::BITS as usize;
@@ -12,6 +14,11 @@ pub(crate) struct CodeRange {
 }
 
 impl CodeRange {
+    /// The places of some terms, of which there is one at least.
+    pub fn of(terms: &Range<usize>) -> Self {
+        Self { first: terms.start as u16, extent: (terms.len() - 1) as u16 }
+    }
+
     #[inline]
     pub fn contains(self, code: u16) -> bool {
         code.wrapping_sub(self.first) <= self.extent

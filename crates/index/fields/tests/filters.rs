@@ -38,8 +38,18 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
         }
     }
 
+    for first in (0..rows.len()).step_by(64 * 21) {
+        let mut blocks = vec![usize::MAX; (rows.len() - first).div_ceil(64).min(21)];
+        let is_exact = matcher.sift(first as u32, &mut blocks);
+        for (bit, row) in rows[first..].iter().take(64 * 21).enumerate() {
+            let is_kept = blocks[bit / 64] >> (bit % 64) & 1 == 1;
+            assert!(is_kept == passes(row) || (is_kept && !is_exact), "{filter:?} from {first}");
+        }
+    }
+
     let (end, mut listed) = (rows.len() as u32, Vec::new());
-    (0..end).step_by(128).for_each(|start| matcher.list(start..end.min(start + 128), &mut listed));
+    let step = (end / 3).max(1).next_multiple_of(128);
+    (0..end).step_by(step as usize).for_each(|start| matcher.list(start..end.min(start + step), &mut listed));
     assert!(listed.iter().map(|&row| row as usize).eq(expected), "{filter:?}");
     let (backwards, mut passed) = (Vec::from_iter((0..end).rev()), vec![true; rows.len()]);
     matcher.test(&backwards, &mut passed);
@@ -124,6 +134,23 @@ fn every_width_of_column_tells_its_last_value_from_an_absent_one() {
         let from = |least| Condition::Range(Bound::Included(Scalar::Integer(least)), Bound::Unbounded);
         let odd = Condition::AnyOf((distinct - 41..=distinct).step_by(2).map(Scalar::Integer).collect());
         for condition in [from(0), from(133), from(distinct - 3), odd] {
+            assert_agrees(&segment, &rows, &Filter(vec![("n".into(), condition)]));
+        }
+    }
+}
+
+/// A few values are frequent and most are rare, so that every kind of piece of a column's index is used.
+#[test]
+fn ranges_and_values_of_every_share_are_found_in_a_skewed_column() {
+    let value = |row: usize| (3000_f64.powf((row * 7919 % 9000) as f64 / 9000.0) as i128) * 37 % 3001;
+    let rows =
+        Vec::from_iter((0..9000).map(|row| if row % 9 == 0 { json!({}) } else { json!({"n": value(row)}) }));
+    let segment = built(&rows).0;
+    for case in 0..60 {
+        let (low, width) = (value(case * 131), 1 << (case % 12));
+        let [low, high] = [low, low + width].map(|end| Bound::Included(Scalar::Integer(end)));
+        let values = (0..1 << (case % 6)).map(|more| Scalar::Integer(value(case + 17 * more)));
+        for condition in [Condition::Range(low, high), Condition::AnyOf(values.collect())] {
             assert_agrees(&segment, &rows, &Filter(vec![("n".into(), condition)]));
         }
     }

@@ -1,4 +1,4 @@
-//! The score, and the bounds on it that hold under any statistics.
+//! The score.
 //!
 //! A term adds `weight * tf / (tf + damping)`, with `damping = 0.3 + 0.9 * length / mean_length`. A row's
 //! score is the f32 sum of these in the order of [`weigh`], which depends on the query and the cluster-wide
@@ -25,19 +25,6 @@ impl Damping {
     #[inline(always)]
     pub fn of(self, length: u32) -> f32 {
         K1 * (1.0 - B) + self.per_word * length as i32 as f32
-    }
-
-    /// What a posting would score with a weight of 255, rounded up. Segments store the greatest of these.
-    #[inline]
-    pub fn impact(self, tf: u32, length: u32) -> u8 {
-        (score(255.0, tf, self.of(length)) + 1.0) as u8
-    }
-
-    /// The most that a posting scores under `self`, for each unit of weight and of its impact under `stored`.
-    ///
-    /// Raising the mean length by some factor raises no score by more than that, and lowering it raises none.
-    pub fn per_impact(self, stored: Self) -> f32 {
-        (stored.per_word / self.per_word).max(1.0) / 255.0
     }
 }
 

@@ -14,7 +14,6 @@ mod segment;
 mod tally;
 mod word_key;
 
-pub use binding::Binding;
 pub use bound::Matches;
 pub use content::{encode, encode_under, fields_of, text_bytes};
 pub use search::{Instructions, Ranking, Source, search, search_with};

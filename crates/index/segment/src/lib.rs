@@ -13,5 +13,5 @@ pub use format::{Format, Origin};
 pub use guard::{Guard, GuardedFile, checked, undecodable, verify_reads};
 pub use paged::Paged;
 pub use prefetch::{prefetch, prefetch_far};
-pub use row_filter::{RowFilter, list_bits};
+pub use row_filter::RowFilter;
 pub use sections::{Damaged, SectionWriter, Sections};

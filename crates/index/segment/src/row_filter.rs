@@ -11,7 +11,7 @@ const BLOCK_ROWS: usize = Block::BITS as usize;
 /// Some of one segment's rows. A search tests its few candidates if many rows pass, and otherwise starts from
 /// those that do. The estimates guide that choice, and never change an answer.
 pub trait RowFilter {
-    /// About what share of the rows pass.
+    /// About what share of the rows pass. It is 0 only if none does.
     fn share(&self) -> f32;
 
     /// About how many nanoseconds [`Self::list`] takes for each row of its range.
@@ -22,16 +22,17 @@ pub trait RowFilter {
 
     /// Clears the flag of each row that does not pass. Rows may come in any order.
     fn test(&self, rows: &[u32], passed: &mut [bool]);
-}
 
-/// Appends the rows whose bits are set, where the first bit is for `rows.start`.
-pub fn list_bits(blocks: &[Block], rows: Range<u32>, passing: &mut Vec<u32>) {
-    for (first, &block) in rows.clone().step_by(BLOCK_ROWS).zip(blocks) {
-        let mut bits = block;
-        while bits != 0 && first + bits.trailing_zeros() < rows.end {
-            passing.push(first + bits.trailing_zeros());
-            bits &= bits - 1;
-        }
+    /// Clears the bits of rows that do not pass, as far as that is cheap, and returns whether it cleared them all.
+    /// The first bit is for `first_row`, a multiple of 64, and the last block has one of the segment's rows.
+    fn sift(&self, first_row: u32, blocks: &mut [Block]) -> bool;
+
+    /// Keeps the rows that pass.
+    fn retain(&self, rows: &mut Vec<u32>) {
+        let mut passed = vec![true; rows.len()];
+        self.test(rows, &mut passed);
+        let mut passed = passed.into_iter();
+        rows.retain(|_| passed.next() == Some(true));
     }
 }
 
@@ -48,7 +49,22 @@ impl RowFilter for FixedBitSet {
     }
 
     fn list(&self, rows: Range<u32>, passing: &mut Vec<u32>) {
-        list_bits(self.as_slice().get(rows.start as usize / BLOCK_ROWS..).unwrap_or_default(), rows, passing);
+        let blocks = self.as_slice().get(rows.start as usize / BLOCK_ROWS..).unwrap_or_default();
+        for (first, &block) in rows.clone().step_by(BLOCK_ROWS).zip(blocks) {
+            let mut bits = block;
+            while bits != 0 && first + bits.trailing_zeros() < rows.end {
+                passing.push(first + bits.trailing_zeros());
+                bits &= bits - 1;
+            }
+        }
+    }
+
+    fn sift(&self, first_row: u32, blocks: &mut [Block]) -> bool {
+        let own = self.as_slice().get(first_row as usize / BLOCK_ROWS..).unwrap_or_default();
+        let (within, beyond) = blocks.split_at_mut(own.len().min(blocks.len()));
+        within.iter_mut().zip(own).for_each(|(block, own)| *block &= own);
+        beyond.fill(0);
+        true
     }
 
     fn test(&self, rows: &[u32], passed: &mut [bool]) {

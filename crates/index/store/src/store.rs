@@ -208,7 +208,10 @@ impl Store {
                 // Without its copy of the fields, a large segment makes filtered searches several times dearer.
                 self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))
             }
-            (_, Tier::Disk) => with_index!(self, index, |store| store.merge_on_disk(self.bytes(), |_| ())),
+            (Index::Keyword, Tier::Disk) => {
+                self.keyword.merge_on_disk(self.bytes(), |merged| merged.format.text.warm())
+            }
+            (Index::Token, Tier::Disk) => self.token.merge_on_disk(self.bytes(), |_| ()),
         })?
     }
 

@@ -1,14 +1,15 @@
-//! Times the keyword index on the stand-in corpus, in CPU time of one thread.
+//! Times the keyword index on either workload, in CPU time of one thread.
 //!
 //! ```text
 //! cargo bench -p tidemark-keyword -- writes
-//! cargo bench -p tidemark-keyword -- searches --folder DIR
+//! cargo bench -p tidemark-keyword -- searches --folder DIR [--opinions FOLDER]
 //! ```
 
+mod kinds;
 mod searches;
 mod writes;
 
-use std::{io::Write, ops::Range, time::Duration};
+use std::{io::Write, ops::Range, path::PathBuf, time::Duration};
 
 use bytes::Bytes;
 use clap::{Parser, Subcommand};
@@ -29,6 +30,9 @@ struct Options {
     documents: u64,
     #[arg(long, global = true, default_value_t = 80)]
     median_words: u32,
+    /// Use the real-text workload, from the folder that benchmarks/opinions.py makes
+    #[arg(long, global = true, value_name = "FOLDER")]
+    opinions: Option<PathBuf>,
     /// Cargo passes this.
     #[arg(long, global = true, hide = true)]
     bench: bool,
@@ -36,15 +40,16 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Part {
-    /// Queries of several kinds, on twelve mapped segments
+    /// Queries of several kinds, on 22 mapped segments
     Searches(searches::Options),
     /// Small commits with their merges and statistics
     Writes,
 }
 
 fn main() {
-    let Options { part, documents, median_words, .. } = Options::parse();
-    let corpus = Corpus::new(CorpusShape { documents, median_words, ..CorpusShape::default() });
+    let Options { part, documents, median_words, opinions, .. } = Options::parse();
+    let shape = CorpusShape { documents, median_words, ..CorpusShape::default() };
+    let corpus = Corpus::open(shape, opinions.as_deref()).expect("the opinions can be read");
     match part {
         Part::Searches(options) => searches::run(&corpus, &options),
         Part::Writes => writes::run(&corpus),

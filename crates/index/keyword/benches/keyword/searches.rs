@@ -13,14 +13,14 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
-use tidemark_core::{Commit, Filter};
+use tidemark_core::Commit;
 use tidemark_fields::FieldsSegment;
 use tidemark_keyword::{Instructions, KeywordSegment, Ranking, Source, Tally, search_with};
-use tidemark_segment::{Collector, Scored, Sections, Stopped};
-use tidemark_text::{Query, Statistics, Syntax};
-use tidemark_workload::{Corpus, QueryShape, spell};
+use tidemark_segment::{Collector, RowFilter, Scored, Sections, Stopped};
+use tidemark_text::Statistics;
+use tidemark_workload::Corpus;
 
-use crate::{open, timed, write_documents, write_to};
+use crate::{kinds, open, timed, write_documents, write_to};
 
 /// Each segment's share of 10,000 rows: files near the cap, those still growing, and the latest commits.
 const SEGMENTS: [u64; 22] =
@@ -43,68 +43,9 @@ pub struct Options {
     step_down: usize,
     #[arg(long, default_value_t = 4000)]
     queries: u64,
-}
-
-/// Each kind of query, with how many times fewer of it are run.
-const KINDS: &[(&str, u64)] = &[
-    ("standard", 1),
-    ("2-8", 2),
-    ("9-24", 8),
-    ("50", 32),
-    ("200", 80),
-    ("1024", 400),
-    ("common", 32),
-    ("court", 4),
-    ("filed-50%", 4),
-    ("filed-10%", 4),
-    ("filed-1%", 4),
-    ("filed-0.01%", 4),
-    ("phrase", 4),
-    ("near", 4),
-    ("and-not", 4),
-    ("root", 32),
-    ("root-near", 32),
-];
-
-fn query_filter(corpus: &Corpus, kind: &str, number: u64) -> Filter {
-    let percent = kind.strip_prefix("filed-").and_then(|share| share.trim_end_matches('%').parse().ok());
-    let shape =
-        QueryShape { selectivity: percent.map(|percent: f64| percent / 100.0), ..QueryShape::default() };
-    let restriction = |number| corpus.query(&shape, number).restriction;
-    let chosen = match kind {
-        "court" => (100 * number..).filter_map(restriction).find(|one| !one.courts.is_empty()),
-        _ if kind == "standard" || percent.is_some() => restriction(number),
-        _ => None,
-    };
-    chosen.map(|restriction| restriction.filter()).unwrap_or_default()
-}
-
-fn query_text(corpus: &Corpus, kind: &str, number: u64) -> String {
-    let random = &mut StdRng::seed_from_u64(number);
-    let mut shape = QueryShape::default();
-    match kind {
-        "2-8" => shape.query_words = Some(random.random_range(2..=8)),
-        "9-24" => shape.query_words = Some(random.random_range(9..=24)),
-        "phrase" => shape.phrases = 1.0,
-        "near" | "root-near" => shape.proximity = 1.0,
-        "and-not" => shape.query_words = Some(3),
-        "common" => return spell(&Vec::from_iter((0..7).map(|_| random.random_range(0..50)))),
-        // A long query is pasted text: one filing's words, and then another's.
-        "50" | "200" | "1024" => {
-            let texts =
-                (0..).map(|next| corpus.text(tidemark_workload::Version::loaded(number * 100 + next)));
-            let words = texts.flat_map(|text| tidemark_text::words(&text));
-            return Vec::from_iter(words.take(kind.parse().expect("it is a number"))).join(" ");
-        }
-        _ => {}
-    }
-    let text = corpus.query(&shape, number).wording.text;
-    let words: Vec<&str> = text.split(' ').collect();
-    match kind {
-        "and-not" => format!("{} AND {} NOT {}", words[0], words[1], words[2]),
-        "root" | "root-near" => format!("{}! {}", &words[0][..words[0].len().min(4)], words[1..].join(" ")),
-        _ => text,
-    }
+    /// Chooses the queries
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
 }
 
 /// Maps a file of the folder, which is written first if it is missing.
@@ -125,6 +66,7 @@ fn load(corpus: &Corpus, options: &Options) -> Vec<(KeywordSegment, FieldsSegmen
             write_documents(corpus, start(place)..start(place + 1), file)
         });
         let segment = open(file);
+        segment.warm();
         let fields = mapped(options.folder.join(format!("{place}.fields")), |file| {
             write_to(file, |out| {
                 FieldsSegment::build((0..segment.rows()).map(|row| segment.fields(row)), out)
@@ -201,28 +143,34 @@ pub fn run(corpus: &Corpus, options: &Options) {
     println!("statistics rebuilt in {rebuilding:.2?}; {instructions:?}; times in µs");
     println!("kind           mean     p50     p99     max  offered  statistics  recounted  score sum");
 
-    for &(kind, fewer) in
-        KINDS.iter().filter(|kind| options.only.is_empty() || options.only.contains(&kind.0.into()))
+    for &(kind, fewer) in kinds::of(corpus)
+        .iter()
+        .filter(|kind| options.only.is_empty() || options.only.contains(&kind.0.into()))
     {
-        let parse =
-            |number| Query::parse(&query_text(corpus, kind, number), Syntax::Legal).expect("it parses");
-        let queries = Vec::from_iter((0..options.queries.div_ceil(fewer)).map(parse));
+        let numbers = (options.seed * options.queries..).take(options.queries.div_ceil(fewer) as usize);
+        let (queries, filters): (Vec<_>, Vec<_>) =
+            numbers.map(|number| kinds::search(corpus, kind, number)).unzip();
+        // Makes the parts of the columns' indexes that these filters need.
+        for (filter, (_, fields)) in
+            filters.iter().flat_map(|filter| loaded.iter().map(move |own| (filter, own)))
+        {
+            fields.matcher(filter).sift(0, &mut [0]);
+        }
         let [mut counting, mut recounting] = [Duration::ZERO; 2];
         let share_at = |query, at| {
             tally.statistics(query, at, &segments, visible, &mut || Ok(())).expect("nothing stops it")
         };
         let (mut times, mut offered, mut score_sum) = (vec![Duration::ZERO; queries.len()], 0, 0.0);
-        for ((number, query), time) in (0..).zip(&queries).zip(&mut times) {
+        for ((query, filter), time) in queries.iter().zip(&filters).zip(&mut times) {
             let (share, mut statistics) =
                 (timed(&mut counting, || share_at(query, COMMIT)), Statistics::default());
             (0..2).for_each(|_| statistics.add(&share));
             statistics.total_length += statistics.total_length / 50;
             let mut best =
                 Best { hidden: &hidden, depth: options.depth, scores: BinaryHeap::new(), offered: 0 };
-            let filter = query_filter(corpus, kind, number);
             let search = || {
                 let matchers =
-                    loaded.iter().map(|(_, fields)| (!filter.0.is_empty()).then(|| fields.matcher(&filter)));
+                    loaded.iter().map(|(_, fields)| (!filter.0.is_empty()).then(|| fields.matcher(filter)));
                 let matchers = Vec::from_iter(matchers);
                 let sources = segments.iter().zip(&matchers).map(|(segment, matcher)| Source {
                     segment,

@@ -47,12 +47,6 @@ impl Decoded {
         self.block * BLOCK
     }
 
-    /// The last of every 16 rows.
-    #[inline(always)]
-    pub fn pivots(&self) -> [u32; 8] {
-        std::array::from_fn(|group| self.rows[16 * group + 15])
-    }
-
     /// Whether `row` could be in no other block.
     #[inline(always)]
     pub fn covers(&self, row: u32) -> bool {
@@ -68,13 +62,9 @@ pub(crate) fn rank_in_block(rows: &[u32; BLOCK], row: u32) -> usize {
 }
 
 impl<'a> Blocks<'a> {
-    /// `impacts` gives each block's greatest.
-    pub(super) fn write(rows: &[u32], impacts: impl Iterator<Item = u8>, out: &mut Vec<u8>) {
+    pub(super) fn write(rows: &[u32], out: &mut Vec<u8>) {
         let (table, entries) = (out.len(), (rows.len() - 1) / BLOCK);
-        if entries > 0 {
-            out.resize(table + entries * 8, 0);
-            out.extend(impacts);
-        }
+        out.resize(table + entries * 8, 0);
         let (packed, mut previous) = (out.len(), 0);
         for (index, block) in rows.chunks(BLOCK).enumerate() {
             if block.len() == BLOCK {
@@ -98,11 +88,11 @@ impl<'a> Blocks<'a> {
 
     /// Leaves `reader` at the end of the list, or a little past it.
     #[inline]
-    pub(super) fn read(reader: &mut Reader<'a>, count: usize) -> Self {
+    pub(super) fn read(reader: &mut Reader<'a>, count: usize, has_bounds: bool) -> Self {
         let entries = (count - 1) / BLOCK;
         let (last_rows, ends): (_, &[U32]) = (reader.array(entries), reader.array(entries));
-        // Each block's greatest impact. Searches go by those of the zones.
-        reader.array::<u8>(if entries > 0 { entries + 1 } else { 0 });
+        // A bound for each block, which no search reads.
+        reader.array::<u8>(if has_bounds && entries > 0 { entries + 1 } else { 0 });
         let packed = reader.0;
         let last_block = ends.last().map_or(0, |end| end.get() as usize);
         let at_most = last_block + 1 + (count - entries * BLOCK) * size_of::<u32>();

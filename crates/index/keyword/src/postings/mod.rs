@@ -5,9 +5,9 @@
 //! | Part | Form |
 //! | --- | --- |
 //! | postings, and whether dense | varint: `count << 1 \| dense` |
-//! | greatest impact | byte |
+//! | whether it has bounds | byte: 0, unless release 2dc3b9e or an earlier one wrote it |
 //! | large tfs; where the positions are; how many take 1 byte; how many take 2 | 4 varints |
-//! | greatest impact in each zone | bytes, only with more than one block |
+//! | bounds, which no search reads | a byte for each of [`Lengths::stored_bounds`], only with more than one block |
 //! | positions before every 64th posting | 5 bytes each |
 //! | tfs | a byte each; 255 means "see the large tfs" |
 //! | large tfs | posting and tf, 4 bytes each |
@@ -19,6 +19,7 @@
 mod bitmap;
 mod blocks;
 mod positions;
+mod sketch;
 mod writer;
 #[cfg(target_arch = "x86_64")]
 mod x86;
@@ -30,6 +31,7 @@ use zerocopy::little_endian::U32;
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
 pub(crate) use positions::append_positions;
+pub(crate) use sketch::{CLASS_TFS, QUAD, STRETCH, STRIP_ROWS, Sketch, Sketches, Stretch, Strip};
 pub(crate) use writer::{NewList, PADDING};
 
 use crate::{
@@ -52,9 +54,6 @@ pub(crate) enum Rows<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Postings<'a> {
     pub rows: Rows<'a>,
-    impact: u8,
-    /// Empty for a list of one block. Otherwise it runs on past its own, as the tfs do.
-    zone_impacts: &'a [u8],
     count: usize,
     /// Capped at 255. Runs on for at least 64 bytes past the list's own.
     pub small_tfs: &'a [u8],
@@ -73,25 +72,22 @@ impl<'a> Postings<'a> {
         let mut reader = Reader(record);
         let head = reader.varint();
         let (count, dense) = (head >> 1, head & 1 == 1);
-        let impact = reader.byte();
+        let has_bounds = reader.byte() != 0;
         let large = reader.varint();
         let positions_at = reader.varint();
         let (one_byte_positions, two_byte_positions) = (reader.varint(), reader.varint());
-        let zone_impacts = if count > BLOCK { reader.0 } else { &[] };
-        reader.array::<u8>(if count > BLOCK { lengths.zones() } else { 0 });
+        reader.array::<u8>(if has_bounds && count > BLOCK { lengths.stored_bounds() } else { 0 });
         let marks = reader.array((count - 1) / MARK_SPACING);
         let small_tfs = reader.0;
         reader.array::<u8>(count);
         let large_tfs = reader.array(large);
         let rows = match dense {
             true => Rows::Dense(Bitmap::read(&mut reader, lengths.rows())),
-            false => Rows::Sparse(Blocks::read(&mut reader, count)),
+            false => Rows::Sparse(Blocks::read(&mut reader, count, has_bounds)),
         };
         section.note(&record[..record.len() - reader.0.len()]);
         Self {
             rows,
-            impact,
-            zone_impacts,
             count,
             small_tfs,
             large_tfs,
@@ -105,7 +101,6 @@ impl<'a> Postings<'a> {
 
     /// Starts loading the places where a search enters the list.
     pub fn prefetch(&self) {
-        prefetch(self.zone_impacts, 64);
         prefetch(self.small_tfs, 0);
         prefetch(self.small_tfs, 64.min(self.count));
         match &self.rows {
@@ -124,12 +119,13 @@ impl<'a> Postings<'a> {
         prefetch(self.small_tfs, (block + 1) * BLOCK + 64);
     }
 
-    /// The greatest impact in each zone from `first` on.
+    /// Starts loading what finding a row's posting in a bitmap reads.
     #[inline(always)]
-    pub fn zone_impacts<const N: usize>(&self, first: usize) -> [u8; N] {
-        match self.zone_impacts {
-            [] => [self.impact; N],
-            impacts => *impacts[first..].first_chunk().expect("the record goes on"),
+    pub fn prefetch_row(&self, row: u32) {
+        if let Rows::Dense(bitmap) = &self.rows {
+            prefetch(bitmap.words, row as usize / 128 * 2);
+            prefetch(bitmap.words, row as usize / 64);
+            prefetch(bitmap.ranks, row as usize / 128);
         }
     }
 

@@ -43,18 +43,9 @@ impl NewList<'_> {
             middling += tf as usize * usize::from(width == 2);
         }
         push_varint(out, rows.len() << 1 | usize::from(dense));
-        out.push(self.greatest_impact(lengths));
+        out.push(0);
         for number in [large, positions_at, narrow, middling] {
             push_varint(out, number);
-        }
-        if rows.len() > BLOCK {
-            let mut rest = self;
-            out.extend((0..lengths.zones()).map(|zone| {
-                let within;
-                (within, rest) =
-                    rest.split_at(rest.rows.partition_point(|&row| lengths.zone_of(row) <= zone));
-                within.greatest_impact(lengths)
-            }));
         }
         let mut before = 0;
         for run in tfs[..tfs.len() - 1].as_chunks::<MARK_SPACING>().0 {
@@ -69,34 +60,15 @@ impl NewList<'_> {
         if dense {
             Bitmap::write(rows, lengths.rows(), out);
         } else {
-            let blocks = rows.chunks(BLOCK).zip(tfs.chunks(BLOCK));
-            Blocks::write(rows, blocks.map(|(rows, tfs)| Self { rows, tfs }.greatest_impact(lengths)), out);
+            Blocks::write(rows, out);
         }
-    }
-
-    fn split_at(self, posting: usize) -> (Self, Self) {
-        let (rows, tfs) = (self.rows.split_at(posting), self.tfs.split_at(posting));
-        (Self { rows: rows.0, tfs: tfs.0 }, Self { rows: rows.1, tfs: tfs.1 })
-    }
-
-    /// Later rows are no shorter, so only a posting with a higher tf than all before it can have a higher impact.
-    #[inline]
-    fn greatest_impact(self, lengths: &Lengths) -> u8 {
-        let (mut highest_tf, mut impact) = (0, 0);
-        for (&row, &tf) in self.rows.iter().zip(self.tfs) {
-            if tf > highest_tf {
-                highest_tf = tf;
-                impact = impact.max(lengths.damping().impact(tf, lengths.of(row)));
-            }
-        }
-        impact
     }
 }
 
 /// The same bytes with no loop, for most of a small segment's words. `tf` fits one byte of a varint.
 #[inline(always)]
 fn write_single(row: u32, tf: u32, lengths: &Lengths, positions_at: usize, out: &mut Vec<u8>) {
-    out.extend_from_slice(&[1 << 1, lengths.damping().impact(tf, lengths.of(row)), 0]);
+    out.extend_from_slice(&[1 << 1, 0, 0]);
     push_varint(out, positions_at);
     let (width, bits) = (lengths.position_width(row), (u32::BITS - row.leading_zeros()) as u8);
     let (tf, [a, b, c, d]) = (tf as u8, row.to_le_bytes());

@@ -1,24 +1,18 @@
 //! Finds the rows with the best BM25 scores, skipping only what provably scores below the collector's threshold.
 //!
-//! A segment is searched a [window] of rows at a time. There, the longest lists together cannot lift a row to
-//! the threshold, so a row needs one of the others. A row goes through three steps, each dearer than the last
-//! and taken by far fewer:
+//! A segment is searched a [window] of rows at a time, in two steps:
 //!
-//! 1. The [sweep] adds up the shorter lists, as a one-byte bound for each row that has a posting.
-//! 2. The [candidates], which could reach the threshold if they had all the longer lists, are looked up in those.
-//! 3. The [finalists], which are still in reach after that, get their exact scores.
+//! 1. The [sweep] adds up a one-byte bound for each row, and leaves out whatever cannot lift a row to the threshold.
+//! 2. The [finalists], whose bounds reach it, get their exact scores.
 //!
 //! All of it is cheaper the higher the threshold is, so segments are searched under a [guess] of where it will
 //! end. One whose guess turns out too high is searched again. The guess comes from the smallest segments, which
 //! are the newest; if the ranking takes none of their rows, as when the other indexes lag, the largest go first.
 
-mod candidates;
 mod finalists;
 mod guess;
 mod kernels;
 mod plan;
-mod probe;
-mod strategy;
 mod stream;
 mod sweep;
 mod window;
@@ -33,7 +27,6 @@ use guess::Guess;
 pub use kernels::Instructions;
 use kernels::Kernels;
 use plan::Plan;
-use probe::Probes;
 use sweep::Sweep;
 use window::Window;
 
@@ -47,7 +40,7 @@ const MAX_SPARE_BYTES: usize = 2 << 20;
 
 thread_local! {
     /// The last search's, so that the next need not grow and clear buffers of its own.
-    static SPARE_SWEEP: Cell<Option<Sweep>> = const { Cell::new(None) };
+    static SPARE: Cell<Option<(Window, Sweep)>> = const { Cell::new(None) };
 }
 
 /// A segment to search.
@@ -92,22 +85,26 @@ pub fn search_with(
     let damping = Damping::new(statistics.documents, statistics.total_length);
     let stop = &mut || ranking.check();
     let roots = plan::merge_roots(sources, query, &weights, stop)?;
-    let mut plans = plan::plan(sources, query, &weights, damping, &roots, stop)?;
+    let mut plans = plan::plan(sources, query, &weights, &roots, stop)?;
+    let (mut window, mut sweep) = SPARE.take().unwrap_or_default();
+    window.begin_search();
+    sweep.begin_search();
     let mut run = Run {
         damping,
         // Each addition, in a score or in a sum of bounds, may be off by half an epsilon.
         safety: 1.0 - (weights.len() + 32) as f32 * f32::EPSILON,
         guess: Guess::new(&plans, weights.len(), ranking.places()),
         ranking,
-        window: Window::first(),
-        sweep: SPARE_SWEEP.take().unwrap_or_default(),
-        candidates: Vec::with_capacity(1024),
-        probes: Probes::new(weights.len()),
+        window,
+        sweep,
         finalists: Finalists::default(),
         work: 0,
     };
     let result = instructions.run(&mut run, &mut plans);
-    SPARE_SWEEP.set(Some(run.sweep).filter(|sweep| sweep.bytes() <= MAX_SPARE_BYTES));
+    SPARE.set(
+        Some((run.window, run.sweep))
+            .filter(|(window, sweep)| window.bytes() + sweep.bytes() <= MAX_SPARE_BYTES),
+    );
     result
 }
 
@@ -119,8 +116,6 @@ struct Run<'a> {
     guess: Guess,
     window: Window,
     sweep: Sweep,
-    candidates: Vec<candidates::Candidate>,
-    probes: Probes,
     finalists: Finalists,
     /// Roughly the nanoseconds spent since the ranking was last asked whether to stop.
     work: usize,
@@ -153,33 +148,26 @@ impl Run<'_> {
     /// Returns false if it gives up, because the small segments are no way to a threshold.
     #[inline(always)]
     fn segment(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<bool, Stopped> {
-        self.sweep.forget(plan.lists.len());
-        self.probes.forget(plan.lists.len());
+        self.sweep.begin_segment(plan);
         plan.offered_before = plan.offered.len();
-        let mut next_row = 0;
-        loop {
+        let (mut next_row, mut reaching) = (0, Vec::new());
+        while next_row < plan.lengths.rows() {
             let threshold = self.threshold();
             // Whatever has a computed bound below this has a score below the threshold, rounding included.
-            let cut = threshold * self.safety;
-            if !self.window.advance(plan, next_row, self.damping, cut) {
-                self.score_finalists(kernels, plan)?;
-                return Ok(true);
-            }
+            self.window.advance(kernels, plan, next_row, self.damping, threshold * self.safety);
             next_row = self.window.rows.end;
-            let work = self.sweep.run(kernels, plan, &self.window, &mut self.candidates);
+            reaching.clear();
+            let work = self.sweep.run(kernels, plan, &self.window, &mut reaching);
             self.spend(work)?;
-            self.narrow(kernels, plan)?;
-            let finalists = self.candidates.len();
-            self.finalists.take(&mut self.candidates, &self.window, plan.lengths);
-            if self.finalists.are_due(&self.window) {
-                self.score_finalists(kernels, plan)?;
-            }
-            self.window.adapt(finalists, self.threshold() > threshold);
+            self.take_finalists(plan, &reaching)?;
+            self.window.adapt(reaching.len(), self.threshold() > threshold);
             if self.threshold() == 0.0 && self.guess.gives_up() {
-                self.score_finalists(kernels, plan)?;
+                self.score_finalists(plan)?;
                 return Ok(false);
             }
         }
+        self.score_finalists(plan)?;
+        Ok(true)
     }
 
     /// A row that scores less is passed over.

@@ -1,4 +1,4 @@
-//! A sparse list's postings in one window, decoded into arrays.
+//! A rare list's postings in one window, decoded into arrays.
 
 use std::ops::Range;
 
@@ -21,8 +21,8 @@ pub(super) struct Stream {
     own: Range<usize>,
     /// A bound on each of their scores, with the same padding.
     bounds: Vec<u8>,
-    /// How many of them have been added up.
-    done: usize,
+    /// Those that were added up last.
+    done: Range<usize>,
 }
 
 /// Sets a buffer's length without touching what it has.
@@ -57,7 +57,8 @@ impl Stream {
         self.blocks = first..last + 1;
         let end = (last - first) * BLOCK + rank_in_block(&decoded[last - first], window.rows.end);
         let start = rank_in_block(&decoded[0], window.rows.start);
-        self.begin(start..end);
+        (self.own, self.done) = (start..end, 0..0);
+        grow(&mut self.bounds, self.own.len() + LANES);
         self.rows[self.blocks.len() * BLOCK..][..LANES].fill(u32::MAX);
         let tfs = &list.postings.small_tfs[first * BLOCK + self.own.start..];
         let groups = self.rows[self.own.start..].as_chunks().0.iter().zip(tfs.as_chunks().0);
@@ -65,22 +66,6 @@ impl Stream {
         for (bounds, (rows, tfs)) in bounds.iter_mut().zip(groups) {
             *bounds = kernels.bounds(rows, tfs, list.weight * window.scale, window);
         }
-    }
-
-    /// Takes the rows that `list` appends, as if each had the least score.
-    #[inline(always)]
-    pub fn load_rows(&mut self, list: impl FnOnce(&mut Vec<u32>)) {
-        self.rows.clear();
-        list(&mut self.rows);
-        self.begin(0..self.rows.len());
-        self.bounds[self.own.clone()].fill(1);
-        self.rows.extend([u32::MAX; LANES]);
-    }
-
-    #[inline(always)]
-    fn begin(&mut self, own: Range<usize>) {
-        grow(&mut self.bounds, own.len() + LANES);
-        (self.own, self.done) = (own, 0);
     }
 
     pub fn bytes(&self) -> usize {
@@ -91,17 +76,18 @@ impl Stream {
         self.own.len()
     }
 
-    /// All the rows and their bounds, with the padding.
+    /// The posting of one of the window's rows, if the list has it.
     #[inline(always)]
-    pub fn padded(&self) -> (&[u32], &[u8]) {
-        (&self.rows[self.own.start..], &self.bounds)
+    pub fn find(&self, row: u32) -> Option<usize> {
+        let place = self.rows[self.own.clone()].binary_search(&row).ok()?;
+        Some(self.blocks.start * BLOCK + self.own.start + place)
     }
 
-    /// Visits the next rows, up to `end`, each with its bound, and returns their places. It also visits a few more
+    /// Visits the next rows, up to `end`, each with its bound. It also visits a few more
     /// with bounds of 0, which spares a branch that could not be foreseen. `end` must be within the window.
     #[inline(always)]
-    pub fn advance(&mut self, end: u32, mut visit: impl FnMut(u32, u8)) -> Range<usize> {
-        let (start, mut done) = (self.done, self.done);
+    pub fn advance(&mut self, end: u32, mut visit: impl FnMut(u32, u8)) {
+        let (start, mut done) = (self.done.end, self.done.end);
         let rows = self.rows[self.own.start + start..].as_chunks::<GROUP>().0;
         for (rows, bounds) in rows.iter().zip(self.bounds[start..].as_chunks::<GROUP>().0) {
             if rows[GROUP - 1] >= end {
@@ -114,14 +100,12 @@ impl Stream {
             (0..GROUP).for_each(|at| visit(rows[at], bounds[at]));
             done += GROUP;
         }
-        self.done = done;
-        start..done
+        self.done = start..done;
     }
 
-    /// Gives new bounds to the rows at these places.
+    /// The rows of the last [`Self::advance`].
     #[inline(always)]
-    pub fn replace(&mut self, places: Range<usize>, mut bound: impl FnMut(u32) -> u8) {
-        let rows = &self.rows[self.own.start..][places.clone()];
-        rows.iter().zip(&mut self.bounds[places]).for_each(|(&row, own)| *own = bound(row));
+    pub fn last_rows(&self) -> &[u32] {
+        &self.rows[self.own.start..][self.done.clone()]
     }
 }

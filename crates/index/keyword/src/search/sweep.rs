@@ -1,217 +1,298 @@
-//! Adds up a window's first lists, and makes candidates of the rows whose sums are high enough.
+//! Adds up the bounds of a window's rows, and finds those that reach the threshold.
 //!
-//! Each row has a byte, and each posting adds its score to it, rounded up. The rows of a zone have nearly one
-//! length, so the score follows from the tf. If all the lists are sparse, only the bytes of their own rows are
-//! visited. A dense list is added 64 rows at a time, and then every byte is read. Either way the cost is linear
-//! in the postings, however many terms there are.
+//! Each row has a byte. The rare lists are added to those posting by posting, and the sketches a strip of 256 rows
+//! at a time, heaviest first. A strip is *alive* while one of its rows that passes the filter could still reach the
+//! threshold with all the sketches that are left.
+//!
+//! The first few sketches are *swept*: each strip goes through them all with its sums in registers, and they are
+//! read from end to end. The others are *probed* one after another, only in the strips that are still alive. How many
+//! are swept follows from how many strips stayed alive in the last window. It changes the time, never the answer.
 
-use std::ops::Range;
+use fixedbitset::Block;
 
 use super::{
-    candidates::Candidate,
-    kernels::{Dense, Kernels, Table},
-    plan::{List, Plan},
+    kernels::{Kernels, Sums},
+    plan::Plan,
     stream::Stream,
     window::Window,
 };
-use crate::{bm25, encoding::ones, postings::Rows, segment::MAX_ZONE_ROWS};
+use crate::{
+    encoding::ones,
+    postings::{QUAD, STRETCH, STRIP_ROWS, Stretch},
+};
 
-/// The rows that are added up at a time. Their sums fit the first-level cache.
-const STEP: usize = 2 * MAX_ZONE_ROWS;
+/// Probing a strip costs about as much as sweeping this many.
+const PROBE_COST: usize = 6;
+/// One sketch fewer is swept once fewer than one strip in this many stays alive.
+const FEW_ALIVE: usize = 32;
+/// Up to this many probes are prefetched at once, though most will turn out needless, to wait for memory only twice.
+const FEW_PROBES: usize = 96;
 
-/// A byte for each row of a step, at the row's remainder. Sparse lists alone leave them all 0 again.
-#[repr(C, align(64))]
-struct Sums([[u8; 64]; STEP / 64]);
+/// The strips that are on their way from memory, over all the sketches that are swept.
+const STRIPS_AHEAD: usize = 512;
+/// The same for each one, however many there are.
+const FEWEST_STRIPS_AHEAD: usize = 16;
+/// The heads that are on their way from memory before the cells of the first are asked for.
+const HEADS_AHEAD: usize = 16;
 
-impl Default for Sums {
-    fn default() -> Self {
-        Self([[0; 64]; _])
-    }
-}
+const FIRST_OF_QUADS: u64 = 0x1111_1111_1111_1111;
 
-impl Sums {
-    #[inline(always)]
-    fn of(&mut self, row: u32) -> &mut u8 {
-        &mut self.0.as_flattened_mut()[row as usize % STEP]
-    }
+/// A bit for each row of a strip.
+type Bits = [Block; 4];
 
-    #[inline(always)]
-    fn add(&mut self, row: u32, bound: u8) {
-        let sum = self.of(row);
-        *sum = sum.saturating_add(bound);
-    }
+#[derive(Clone, Copy)]
+struct Alive {
+    strip: u16,
+    /// Its place in [`Sweep::kept`].
+    slot: u16,
 }
 
 #[derive(Default)]
 pub(super) struct Sweep {
-    sums: Box<Sums>,
-    /// Dense lists have left their sums behind.
-    is_dirty: bool,
-    /// The filter's, and then one for each sparse list.
-    streams: Vec<Stream>,
-    /// The places in each stream that the current step covers.
-    places: Vec<Range<usize>>,
-}
-
-/// For each tf, at least its score on the window's scale.
-#[inline(always)]
-fn table<K: Kernels>(list: &List<'_>, zone: usize, window: &Window) -> Table {
-    let (most, damping) = (list.zone_bound(zone), window.dampings[zone - window.zones.start]);
-    let mut table = [0; 64];
-    for (tf, entry) in (0..).zip(&mut table[..=usize::from(K::TOP_TF)]) {
-        let score = if tf == u32::from(K::TOP_TF) { most } else { bm25::score(list.weight, tf, damping) };
-        *entry = Candidate::bound_of(score * window.scale);
-    }
-    table
+    /// The rare lists' sums in one zone. Between zones they are 0.
+    scattered: Vec<Sums>,
+    /// One for each rare list.
+    pub streams: Vec<Stream>,
+    /// For each strip of the window, the rows that may pass the filter.
+    passing: Vec<Bits>,
+    /// `passing` has every row.
+    is_unfiltered: bool,
+    alive: Vec<Alive>,
+    kept: Vec<Sums>,
+    swept: usize,
 }
 
 impl Sweep {
-    /// Readies it for a segment with this many lists.
-    pub fn forget(&mut self, lists: usize) {
-        self.streams.resize_with(self.streams.len().max(lists + 1), Stream::default);
-        self.places.resize(self.streams.len(), 0..0);
-        self.streams[..=lists].iter_mut().for_each(Stream::forget);
+    pub fn begin_search(&mut self) {
+        self.scattered.resize(STRETCH, Sums::ZERO);
+        self.swept = 1;
+    }
+
+    pub fn begin_segment(&mut self, plan: &Plan<'_>) {
+        self.streams.resize_with(self.streams.len().max(plan.rare.len()), Stream::default);
+        self.streams[..plan.rare.len()].iter_mut().for_each(Stream::forget);
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Sums>() + self.streams.iter().map(Stream::bytes).sum::<usize>()
+        size_of_val(&*self.kept) + self.streams.iter().map(Stream::bytes).sum::<usize>()
     }
 
-    /// Returns roughly the nanoseconds that it took.
+    /// Appends the rows that reach the threshold and pass the filter, ascending. Returns roughly the nanoseconds
+    /// that it took.
     #[inline(always)]
     pub fn run(
         &mut self,
         kernels: impl Kernels,
         plan: &Plan<'_>,
         window: &Window,
-        candidates: &mut Vec<Candidate>,
+        finalists: &mut Vec<u32>,
     ) -> usize {
-        let sparse = window.strategy.added.min(plan.sparse);
-        for (list, stream) in plan.lists[..sparse].iter().zip(&mut self.streams[1..]) {
-            let Rows::Sparse(blocks) = &list.postings.rows else { unreachable!("sparse lists come first") };
-            stream.load(kernels, list, blocks, window);
+        let is_sifted = self.sift(plan, window);
+        let mut work = 100 * plan.lists.len();
+        for (&(index, blocks), stream) in plan.rare.iter().zip(&mut self.streams) {
+            stream.load(kernels, &plan.lists[index], &blocks, window);
+            work += stream.len();
         }
-        if let Some(filter) = plan.filters().next().filter(|_| window.strategy.starts_from_filter) {
-            self.streams[0].load_rows(|rows| filter.list(window.rows.clone(), rows));
+        let swept = self.swept.min(plan.sketches.len());
+        match self.is_unfiltered {
+            true => self.sweep::<false>(kernels, plan, window, swept),
+            false => self.sweep::<true>(kernels, plan, window, swept),
         }
-        let streams = usize::from(!window.strategy.starts_from_filter)..sparse + 1;
-        let postings: usize = self.streams[streams.clone()].iter().map(Stream::len).sum();
-        if window.strategy.added > sparse {
-            self.add_with_bitmaps(kernels, plan, window, candidates);
-        } else {
-            let essential = streams.start..window.strategy.essential + 1;
-            self.add_sparse(window, streams, essential.len());
-            let needs = window.needs(&window.rest(window.strategy.added)).map(|need| need.max(1));
-            for stream in &self.streams[essential] {
-                let (rows, bounds) = stream.padded();
-                kernels.choose_rows(rows, bounds, stream.len(), &needs, window, candidates);
+        work += (swept + 1) * window.strips();
+
+        if self.alive.len() * FEW_ALIVE < window.strips() {
+            self.swept = swept.saturating_sub(1);
+        }
+        let mut is_prefetched = false;
+        for sketch in swept..plan.sketches.len() {
+            if self.alive.is_empty() {
+                break;
+            }
+            if self.alive.len() * PROBE_COST > window.strips() {
+                self.swept = sketch + 1;
+            }
+            if !is_prefetched && sketch > swept {
+                is_prefetched = self.alive.len() * (plan.sketches.len() - sketch) <= FEW_PROBES;
+                let end = if is_prefetched { plan.sketches.len() } else { sketch + 1 };
+                self.prefetch(plan, window, sketch..end);
+            }
+            work += PROBE_COST * self.alive.len();
+            self.probe(kernels, plan, window, sketch);
+        }
+
+        for &Alive { strip, slot } in &self.alive {
+            let (strip, sums) = (usize::from(strip), &self.kept[usize::from(slot)]);
+            let words = reaching(kernels, sums, u8::MAX, &self.passing[strip]);
+            for (first, word) in (window.rows.start + strip as u32 * STRIP_ROWS..).step_by(64).zip(words) {
+                finalists.extend(ones(word).map(|bit| first + bit));
             }
         }
-        100 * plan.lists.len() + postings + (window.strategy.added - sparse) * window.rows.len() / 32
+        if !is_sifted {
+            plan.filter.inspect(|filter| filter.retain(finalists));
+        }
+        work
     }
 
-    /// Leaves each row's sum as its bound in the first essential stream that has it.
+    /// Sets `passing`, and returns whether all its rows do pass.
     #[inline(always)]
-    fn add_sparse(&mut self, window: &Window, streams: Range<usize>, essential: usize) {
-        // The last stream's own bounds are the sums of the rows that it alone has, so it need not leave any.
-        let leaving = essential.min(streams.len() - 1);
-        if leaving == 0 {
-            return;
+    fn sift(&mut self, plan: &Plan<'_>, window: &Window) -> bool {
+        let strips = window.strips();
+        self.passing.resize(self.passing.len().max(strips + STRETCH), [Block::MAX; 4]);
+        if !std::mem::replace(&mut self.is_unfiltered, plan.filter.is_none()) {
+            let stale = if self.is_unfiltered { self.passing.len() } else { strips };
+            self.passing[..stale].fill([Block::MAX; 4]);
         }
-        if std::mem::take(&mut self.is_dirty) {
-            self.sums.0[..MAX_ZONE_ROWS / 64].fill([0; 64]);
-        }
-        let (leaving, others) = self.streams[streams].split_at_mut(leaving);
-        for start in window.rows.clone().step_by(STEP) {
-            let end = window.rows.end.min(start + STEP as u32);
-            for (stream, places) in leaving.iter_mut().zip(&mut self.places) {
-                *places = stream.advance(end, |row, bound| self.sums.add(row, bound));
-            }
-            for stream in others.iter_mut() {
-                stream.advance(end, |row, bound| {
-                    if *self.sums.of(row) != 0 {
-                        std::hint::cold_path();
-                        self.sums.add(row, bound);
-                    }
-                });
-            }
-            for (stream, places) in leaving.iter_mut().zip(&self.places) {
-                stream.replace(places.clone(), |row| std::mem::take(self.sums.of(row)));
-            }
-        }
+        let blocks = &mut self.passing.as_flattened_mut()[..window.rows.len().div_ceil(64)];
+        plan.filter.is_none_or(|filter| filter.sift(window.rows.start, blocks))
     }
 
+    /// Adds up the rare lists and the first sketches, and keeps the strips that are then alive.
     #[inline(always)]
-    fn add_with_bitmaps<K: Kernels>(
+    fn sweep<const IS_FILTERED: bool>(
         &mut self,
-        kernels: K,
+        kernels: impl Kernels,
         plan: &Plan<'_>,
         window: &Window,
-        candidates: &mut Vec<Candidate>,
+        swept: usize,
     ) {
-        let needs = window.needs(&window.rest(window.strategy.added));
-        let lists = &plan.lists[plan.sparse..window.strategy.added];
-        let mut dense = Vec::with_capacity(lists.len());
-        for list in lists {
-            let Rows::Dense(bitmap) = list.postings.rows else { unreachable!("dense lists come last") };
-            let (tfs, posting) = (list.postings.small_tfs, bitmap.rank(window.rows.start));
-            dense.push(Dense { bitmap, tfs, table: [0; _], posting });
-        }
-        // Each zone's sums overwrite the last one's.
-        let sums = &mut self.sums.0[..MAX_ZONE_ROWS / 64];
-        self.is_dirty = true;
-        for (zone, need) in window.zones.clone().zip(needs) {
-            let rows = plan.lengths.zone_rows(zone);
-            let rows = rows.start.max(window.rows.start)..rows.end.min(window.rows.end);
-            for (dense, list) in dense.iter_mut().zip(lists) {
-                dense.table = table::<K>(list, zone, window);
-            }
-            let words = rows.len().div_ceil(64);
-            kernels.sum_dense(&mut sums[..words], &mut dense, rows.start as usize / 64);
-            let sums_by_row = &mut sums.as_flattened_mut()[..MAX_ZONE_ROWS];
-            for stream in &mut self.streams[1..=plan.sparse] {
-                stream.advance(rows.end, |row, bound| {
-                    let sum = &mut sums_by_row[row.wrapping_sub(rows.start) as usize % MAX_ZONE_ROWS];
+        self.alive.clear();
+        self.kept.resize(self.kept.len().max(window.strips() + STRETCH), Sums::ZERO);
+        let scattered: &mut [Sums; STRETCH] = self.scattered.first_chunk_mut().expect("a search has begun");
+        let streams = &mut self.streams[..plan.rare.len()];
+        let (mut full, mut packed) = (Vec::with_capacity(swept), Vec::with_capacity(swept));
+        let (next, mut prefetched) = (plan.sketches.get(swept).map(|&(sketch, _)| sketch), 0);
+        let ahead = (STRIPS_AHEAD / (swept + 1)).max(FEWEST_STRIPS_AHEAD);
+        for (zone, strips) in window.strips_by_zone().enumerate() {
+            let first_row = window.rows.start + strips.start as u32 * STRIP_ROWS;
+            let end = window.rows.end.min(window.rows.start + strips.end as u32 * STRIP_ROWS);
+            let mut wanted = 0_u64;
+            for stream in streams.iter_mut() {
+                stream.advance(end, |row, bound| {
+                    let sum = sum_of(scattered, row.wrapping_sub(first_row));
                     *sum = sum.saturating_add(bound);
+                    wanted |= 1 << (row.wrapping_sub(first_row) / STRIP_ROWS % STRETCH as u32);
                 });
             }
-            for (offset, sums) in
-                (rows.start - window.base()..).step_by(64 * 64).zip(sums[..words].chunks(64))
-            {
-                choose(kernels, sums, need.max(1) as u8, offset, candidates);
+            let of_zone = |rest| *<[u8]>::first_chunk::<STRETCH>(rest).expect("the rests are padded");
+            let passing: &[Bits; STRETCH] = self.passing[strips.start..].first_chunk().expect("it is padded");
+            wanted |= kernels.at_least(&of_zone(&window.rest(0)[strips.start..]), u8::MAX);
+            let own = u64::MAX >> (STRETCH - strips.len());
+            wanted &= own;
+            if IS_FILTERED {
+                wanted &= kernels.occupied(passing);
+            }
+            let rest = of_zone(&window.rest(swept)[strips.start..]);
+
+            full.clear();
+            packed.clear();
+            for (place, (sketch, _)) in plan.sketches[..swept].iter().enumerate() {
+                match sketch.stretch(window.first_strip() + strips.start, ahead) {
+                    Stretch::Full(stretch) => full.push((stretch, window.tables(place)[zone])),
+                    Stretch::Packed(stretch) => packed.push((stretch, window.tables(place)[zone])),
+                }
+            }
+            let first_slot = self.alive.len();
+            let kept: &mut [Sums; STRETCH] = self.kept[first_slot..].first_chunk_mut().expect("it has room");
+            let (mut alive, mut count) = ([0; STRETCH], 0);
+            let quads = (wanted | wanted >> 1 | wanted >> 2 | wanted >> 3) & FIRST_OF_QUADS;
+            // A quad that is passed over must still start loading a later one.
+            for first in ones(!quads & FIRST_OF_QUADS & own).filter(|_| swept > 0) {
+                packed.iter().for_each(|(stretch, _)| _ = stretch.quad(first as usize / QUAD));
+                full.iter().for_each(|(stretch, _)| _ = stretch.quad(first as usize / QUAD));
+            }
+            for first in ones(quads) {
+                let quad = first as usize % STRETCH / QUAD;
+                let mut sums: [Sums; QUAD] = scattered.as_chunks().0[quad];
+                for (stretch, table) in &packed {
+                    for (sums, strip) in sums.iter_mut().zip(stretch.quad(quad)) {
+                        kernels.add(sums, &kernels.spread(strip), table);
+                    }
+                }
+                for (stretch, table) in &full {
+                    for (sums, cells) in sums.iter_mut().zip(stretch.quad(quad)) {
+                        kernels.add(sums, cells, table);
+                    }
+                }
+                for (at, sums) in sums.iter().enumerate() {
+                    let place = QUAD * quad + at;
+                    let reaches =
+                        kernels.any_reaches(sums, !rest[place], IS_FILTERED.then(|| &passing[place]));
+                    (kept[count % STRETCH], alive[count % STRETCH]) = (*sums, place as u8);
+                    count += usize::from(reaches) & (wanted >> place) as usize;
+                }
+            }
+            for stream in streams.iter() {
+                for row in stream.last_rows() {
+                    *sum_of(scattered, row - first_row) = 0;
+                }
+            }
+
+            // The first sketch to be probed comes from memory while the next zones are swept.
+            let strip_of = |alive: &Alive| window.first_strip() + usize::from(alive.strip);
+            let arrived = first_slot.saturating_sub(HEADS_AHEAD);
+            next.inspect(|next| {
+                self.alive[prefetched..arrived].iter().for_each(|alive| next.prefetch_cells(strip_of(alive)))
+            });
+            prefetched = arrived;
+            for (slot, &place) in (first_slot as u16..).zip(&alive[..count]) {
+                let alive = Alive { strip: strips.start as u16 + u16::from(place), slot };
+                next.inspect(|next| next.prefetch_head(strip_of(&alive)));
+                self.alive.push(alive);
             }
         }
+        for alive in &self.alive[prefetched..] {
+            next.inspect(|next| next.prefetch_cells(window.first_strip() + usize::from(alive.strip)));
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, plan: &Plan<'_>, window: &Window, sketches: std::ops::Range<usize>) {
+        let strips = || self.alive.iter().map(|alive| window.first_strip() + usize::from(alive.strip));
+        for (sketch, _) in &plan.sketches[sketches.clone()] {
+            strips().for_each(|strip| sketch.prefetch_head(strip));
+        }
+        for (sketch, _) in &plan.sketches[sketches] {
+            strips().for_each(|strip| sketch.prefetch_cells(strip));
+        }
+    }
+
+    /// Adds one sketch to the strips that are alive, and drops those that then are not.
+    #[inline(always)]
+    fn probe(&mut self, kernels: impl Kernels, plan: &Plan<'_>, window: &Window, place: usize) {
+        let (sketch, tables, rest) = (plan.sketches[place].0, window.tables(place), window.rest(place + 1));
+        let mut count = 0;
+        for at in 0..self.alive.len() {
+            let alive = self.alive[at];
+            let (strip, kept) = (usize::from(alive.strip), &mut self.kept[usize::from(alive.slot)]);
+            let mut sums = *kept;
+            kernels.add(
+                &mut sums,
+                &kernels.spread(sketch.strip(window.first_strip() + strip)),
+                &tables[window.zone_of(strip)],
+            );
+            *kept = sums;
+            self.alive[count] = alive;
+            count += usize::from(kernels.any_reaches(
+                &sums,
+                !rest[strip],
+                (!self.is_unfiltered).then(|| &self.passing[strip]),
+            ));
+        }
+        self.alive.truncate(count);
     }
 }
 
-/// Makes candidates of those among at most 64 words of rows whose sums reach `need`. The first is at `offset`.
+/// A row's sum, by its place in the zone.
 #[inline(always)]
-fn choose(kernels: impl Kernels, sums: &[[u8; 64]], need: u8, offset: u32, candidates: &mut Vec<Candidate>) {
-    let mut chosen = [0; 64];
-    chosen.iter_mut().zip(sums).for_each(|(chosen, sums)| *chosen = kernels.at_least(sums, need));
-    let mut occupied = (0..64).fold(0_u64, |bits, word| bits | u64::from(chosen[word] != 0) << word);
-    if 2 * occupied.count_ones() as usize > sums.len() {
-        // So many are likely to be finalists, which have to be in order.
-        for (first, (&bits, sums)) in (offset..).step_by(64).zip(chosen.iter().zip(sums)) {
-            for bit in ones(bits) {
-                candidates.push(Candidate::new(first + bit, sums[bit as usize % 64]));
-            }
-        }
-        return;
+fn sum_of(zone: &mut [Sums; STRETCH], row: u32) -> &mut u8 {
+    &mut zone[(row / STRIP_ROWS) as usize % STRETCH].0.as_flattened_mut()[(row % STRIP_ROWS) as usize]
+}
+
+#[inline(always)]
+fn reaching(kernels: impl Kernels, sums: &Sums, need: u8, passing: &Bits) -> [u64; 4] {
+    let mut words = [0; 4];
+    for (word, (sums, &passing)) in words.iter_mut().zip(sums.0.iter().zip(passing)) {
+        *word = kernels.at_least(sums, need) & passing as u64;
     }
-    // Each round takes one row from each word that has any left, so that only the rounds' ends are unforeseen.
-    while occupied != 0 {
-        let (mut round, mut count) = ([Candidate::default(); 64], 0);
-        for word in ones(occupied) {
-            let (bits, word) = (&mut chosen[word as usize % 64], word % 64);
-            let bit = bits.trailing_zeros() % 64;
-            round[count % 64] = Candidate::new(offset + 64 * word + bit, sums[word as usize][bit as usize]);
-            count += 1;
-            *bits &= bits.wrapping_sub(1);
-            occupied ^= u64::from(*bits == 0) << word;
-        }
-        // A copy of a fixed size needs no call.
-        candidates.extend_from_slice(&round);
-        candidates.truncate(candidates.len() - round.len() + count);
-    }
+    words
 }

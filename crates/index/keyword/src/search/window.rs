@@ -1,35 +1,39 @@
-//! Chooses the next rows of a segment to search together, and bounds what the lists can add to them.
+//! Chooses the next rows of a segment to search together, and bounds what each list can add to them.
 //!
-//! Each window costs about a microsecond, mostly in waits for memory, so they are as large as they can be.
+//! A bound is a byte, rounded up, on a scale where the threshold is 255. Sums saturate there.
 
 use std::{array, ops::Range};
 
-use super::{kernels::LINE_ROWS, plan::Plan, strategy::Strategy};
+use super::{kernels::Kernels, plan::Plan};
 use crate::{
-    bm25::Damping,
+    bm25::{self, Damping},
+    postings::{CLASS_TFS, STRETCH, STRIP_ROWS},
     segment::{MAX_ZONE_ROWS, ZONES_AT_ONCE},
 };
 
-/// The most zones in a window.
+/// The most zones in a window. Each window costs some waits for memory, so they are as large as they can be.
 pub(super) const ZONES: usize = ZONES_AT_ONCE;
-pub(super) type ByZone<T> = [T; ZONES];
 const MAX_ROWS: u32 = (ZONES * MAX_ZONE_ROWS) as u32;
+const MIN_ROWS: u32 = STRIP_ROWS;
+const _: () = assert!(MAX_ZONE_ROWS == STRETCH * STRIP_ROWS as usize);
 
-/// The threshold on the scale of one-byte bounds. Near the top, for precision; sums saturate at 255.
-const MARK: f32 = 250.0;
-/// With no threshold yet, any posting reaches the mark at this scale, and none overflows.
+/// With no threshold yet, any posting reaches 255 at this scale, and none overflows.
 const MAX_SCALE: f32 = 1e30;
 
-/// A window is cut short at about this many postings of sparse lists, to keep them in the cache.
-const POSTINGS: f32 = 32_768.0;
-/// It may always have this many for each list, since a list costs something in each window.
-const POSTINGS_PER_LIST: f32 = 768.0;
-/// Passing over a zone that is out of reach ends a window, which is worth it to spare this many postings.
-const POSTINGS_WORTH_SKIPPING: f32 = 256.0;
 /// Windows may grow while they yield fewer finalists than this, and shrink at four times as many.
 const FINALISTS: usize = 16;
 /// The same, if those did not raise the threshold: they tie, or lack a phrase, and a smaller window won't help.
 const VAIN_FINALISTS: usize = 1024;
+
+/// What a posting adds to its row's sum, by the class of its tf.
+pub(super) type Table = [u8; 16];
+
+/// The least whole number above a scaled score, or 255.
+#[inline(always)]
+pub(super) fn bound_of(scaled: f32) -> u8 {
+    // Adding 2^23 rounds to the nearest whole number, and leaves it in the low bits.
+    (if scaled < 254.0 { scaled + 0.501 } else { 255.0 } + 8_388_608.0).to_bits() as u8
+}
 
 #[derive(Default)]
 pub(super) struct Window {
@@ -37,21 +41,25 @@ pub(super) struct Window {
     /// The zones that the rows lie in.
     pub zones: Range<usize>,
     pub zone_shift: u32,
-    /// From scores to one-byte bounds.
+    /// From scores to bounds.
     pub scale: f32,
     /// The least of each zone.
-    pub dampings: ByZone<f32>,
-    /// For each list, the most that it and the later ones of its kind add to a row; and a last entry of zeros.
-    rest: Vec<ByZone<f32>>,
-    sparse: usize,
-    pub strategy: Strategy,
+    pub dampings: [f32; ZONES],
+    /// For each sketch and zone.
+    tables: Vec<[Table; ZONES]>,
+    /// For each sketch and strip, the most that this sketch and the later ones add to a row; and a last run of zeros.
+    rests: Vec<u8>,
     /// The threshold is read before each window, so while it is rising fast, windows have to be small.
     most_rows: u32,
 }
 
 impl Window {
-    pub fn first() -> Self {
-        Self { most_rows: LINE_ROWS, ..Self::default() }
+    pub fn begin_search(&mut self) {
+        self.most_rows = MIN_ROWS;
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.tables) + self.rests.len()
     }
 
     /// The first row of the first zone, which may be before the window's own.
@@ -60,28 +68,41 @@ impl Window {
         (self.zones.start as u32) << self.zone_shift
     }
 
-    /// The most that the lists from `first` on add to a row.
+    /// The segment's strip that is the window's first. All other strips here are counted from it.
     #[inline(always)]
-    pub fn rest(&self, first: usize) -> ByZone<f32> {
-        self.rest_from(first, first.max(self.sparse))
+    pub fn first_strip(&self) -> usize {
+        (self.rows.start / STRIP_ROWS) as usize
     }
 
-    /// The same for the sparse lists from one place on, and the dense lists from another.
     #[inline(always)]
-    pub fn rest_from(&self, sparse: usize, dense: usize) -> ByZone<f32> {
-        let sparse = &self.rest[if sparse < self.sparse { sparse } else { self.rest.len() - 1 }];
-        let dense = &self.rest[dense];
-        array::from_fn(|zone| sparse[zone] + dense[zone])
+    pub fn strips(&self) -> usize {
+        self.rows.len().div_ceil(STRIP_ROWS as usize)
     }
 
-    /// The least bound with which a row could reach the threshold, if it gained all of `rest`.
+    /// The strips that the window has of each of its zones.
     #[inline(always)]
-    pub fn needs(&self, rest: &ByZone<f32>) -> ByZone<u32> {
-        rest.map(|rest| {
-            let need = MARK - rest * self.scale;
-            // Adding 2^23 rounds to the nearest whole number, and leaves it in the low bits.
-            (if need > 0.0 { need } else { 0.0 } + 8_388_608.0).to_bits() & 0xff
-        })
+    pub fn strips_by_zone(&self) -> impl Iterator<Item = Range<usize>> + use<> {
+        let (before, strips) = (((self.rows.start - self.base()) / STRIP_ROWS) as usize, self.strips());
+        let each = (1 << self.zone_shift) / STRIP_ROWS as usize;
+        (0..self.zones.len())
+            .map(move |zone| (zone * each).saturating_sub(before)..((zone + 1) * each - before).min(strips))
+    }
+
+    #[inline(always)]
+    pub fn zone_of(&self, strip: usize) -> usize {
+        ((self.rows.start - self.base() + strip as u32 * STRIP_ROWS) >> self.zone_shift) as usize % ZONES
+    }
+
+    #[inline(always)]
+    pub fn tables(&self, sketch: usize) -> &[Table; ZONES] {
+        &self.tables[sketch]
+    }
+
+    /// For each strip, the most that the sketches from `first` on add to a row. It goes on for a stretch more.
+    #[inline(always)]
+    pub fn rest(&self, first: usize) -> &[u8] {
+        let run = self.strips() + STRETCH;
+        &self.rests[first * run..][..run]
     }
 
     pub fn is_growing(&self) -> bool {
@@ -95,70 +116,40 @@ impl Window {
         if finalists < wanted {
             self.most_rows = self.most_rows.max(4 * rows).min(MAX_ROWS);
         } else if finalists > 4 * wanted {
-            self.most_rows = (rows / 2).max(LINE_ROWS);
+            self.most_rows = (rows / 2).max(MIN_ROWS);
         }
     }
 
-    /// Moves to the first rows from `row` on that could reach `cut`, if there are any.
+    /// Moves to the rows from `row` on, where a score of `cut` is what a row needs.
     #[inline(always)]
-    pub fn advance(&mut self, plan: &Plan<'_>, mut row: u32, damping: Damping, cut: f32) -> bool {
-        let lengths = plan.lengths;
+    pub fn advance(&mut self, kernels: impl Kernels, plan: &Plan<'_>, row: u32, damping: Damping, cut: f32) {
+        let (lengths, first) = (plan.lengths, plan.lengths.zone_of(row));
+        self.rows = row..lengths.zone_rows(first + ZONES - 1).end.min(row + self.most_rows);
+        self.zones = first..lengths.zone_of(self.rows.end - 1) + 1;
         self.zone_shift = lengths.zone_shift();
-        loop {
-            if row >= lengths.rows() {
-                return false;
-            }
-            let first = lengths.zone_of(row);
-            self.zones = first..lengths.zones().min(first + ZONES);
-            self.add_bounds(plan);
-            match self.zones_reaching(0, cut).trailing_zeros() as usize {
-                0 => break,
-                passed => row = lengths.zone_rows(first + passed.min(self.zones.len()) - 1).end,
-            }
+        for (own, length) in self.dampings.iter_mut().zip(lengths.shortest_from(first)) {
+            *own = damping.of(length);
         }
-        // Sweeping bitmaps costs far more than sparse lists do, so zones that need it are kept apart.
-        let need_bitmaps = self.zones_reaching(plan.sparse, cut);
-        self.keep_zones(if need_bitmaps & 1 == 1 { need_bitmaps } else { !need_bitmaps }.trailing_ones());
-        self.keep_zones((row - self.base() + self.most_rows).div_ceil(1 << self.zone_shift));
-        self.dampings = lengths.shortest_from(self.zones.start).map(|length| damping.of(length));
-        self.scale = (MARK / cut).min(MAX_SCALE);
+        self.scale = (255.0 / cut).min(MAX_SCALE);
 
-        self.strategy = Strategy::choose(plan, self, cut);
-        let postings_per_zone = self.strategy.postings_per_row * (1 << self.zone_shift) as f32;
-        if postings_per_zone >= POSTINGS_WORTH_SKIPPING {
-            self.keep_zones(self.zones_reaching(0, cut).trailing_ones());
-        }
-        let postings = POSTINGS.max(POSTINGS_PER_LIST * self.strategy.added as f32);
-        self.keep_zones(((postings / postings_per_zone) as u32).max(1));
-        self.rows = row..lengths.zone_rows(self.zones.end - 1).end.min(row + self.most_rows);
-        true
-    }
-
-    #[inline(always)]
-    fn keep_zones(&mut self, most: u32) {
-        self.zones.end = self.zones.end.min(self.zones.start + most as usize);
-    }
-
-    #[inline(always)]
-    fn add_bounds(&mut self, plan: &Plan<'_>) {
-        self.sparse = plan.sparse;
-        self.rest.resize(plan.lists.len() + 1, [0.0; ZONES]);
-        self.rest[plan.lists.len()] = [0.0; ZONES];
-        for kind in [0..plan.sparse, plan.sparse..plan.lists.len()] {
-            let mut sum = [0.0; ZONES];
-            for (list, rest) in plan.lists[kind.clone()].iter().zip(&mut self.rest[kind]).rev() {
-                let own = list.bounds(self.zones.start);
-                sum = array::from_fn(|zone| sum[zone] + own[zone]);
-                *rest = sum;
+        let (sketches, run) = (plan.sketches.len(), self.strips() + STRETCH);
+        self.tables.resize(self.tables.len().max(sketches), [Table::default(); ZONES]);
+        self.rests.resize(self.rests.len().max((sketches + 1) * run), 0);
+        for (zone, strips) in self.strips_by_zone().enumerate() {
+            let (mut shares, damping) = ([0.0; 16], self.dampings[zone]);
+            for (share, tf) in shares.iter_mut().zip(CLASS_TFS) {
+                *share = bm25::score(1.0, tf, damping) * self.scale;
+            }
+            let mut rest = [0; STRETCH];
+            // A zone of fewer strips writes past them, where the next zone then writes.
+            self.rests[sketches * run + strips.start..][..STRETCH].copy_from_slice(&rest);
+            for (place, &(sketch, weight)) in plan.sketches.iter().enumerate().rev() {
+                let table = kernels.table(&shares, weight);
+                let own = kernels.look_up(sketch.peaks(self.first_strip() + strips.start), &table);
+                rest = array::from_fn(|strip| rest[strip].saturating_add(own[strip]));
+                self.tables[place][zone] = table;
+                self.rests[place * run + strips.start..][..STRETCH].copy_from_slice(&rest);
             }
         }
-    }
-
-    /// A bit for each zone in which the lists from `first` on could lift a row to `cut` by themselves.
-    #[inline(always)]
-    pub fn zones_reaching(&self, first: usize, cut: f32) -> u32 {
-        let (rest, cut) = (self.rest(first), cut.max(f32::MIN_POSITIVE));
-        let bits = (0..ZONES).fold(0, |bits, zone| bits | u32::from(rest[zone] >= cut) << zone);
-        bits & u32::MAX >> (ZONES - self.zones.len())
     }
 }

@@ -39,7 +39,7 @@ impl WordHash {
         (self.0 as u8).max(1)
     }
 
-    fn first_slot(self, slots: usize) -> usize {
+    pub fn first_slot(self, slots: usize) -> usize {
         ((u128::from(self.0) * slots as u128) >> 64) as usize
     }
 

@@ -8,17 +8,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use zerocopy::little_endian::U32;
 
-use crate::{
-    bm25::Damping,
-    encoding::{array, prefetch},
-};
+use crate::encoding::{array, prefetch};
 
 /// The most rows in a zone: a byte for each fits the first-level cache.
 pub(crate) const MAX_ZONE_ROWS: usize = 1 << 14;
-/// Zones start at whole pairs of bitmap words, and are large enough to be worth their bookkeeping.
-const MIN_ZONE_ROWS: u32 = 1 << 9;
+/// A zone has at least the strips that are swept together.
+const MIN_ZONE_ROWS: u32 = 1 << 10;
 /// A segment has at least this many zones if it can, to keep each zone's lengths alike.
-const WANTED_ZONES: u32 = 16;
+const WANTED_ZONES: u32 = 4;
 /// A value for each of this many zones fills two vector registers, which one instruction can look up in.
 pub(crate) const ZONES_AT_ONCE: usize = 32;
 /// Rows for each entry of the small table.
@@ -46,7 +43,6 @@ pub(crate) struct Lengths {
     /// The first rows whose positions need more than one byte, and more than two.
     wide_from: [u32; 2],
     total: u64,
-    damping: Damping,
 }
 
 impl Lengths {
@@ -66,7 +62,6 @@ impl Lengths {
             wide_from: [1 << 8, 1 << 16]
                 .map(|most| all.partition_point(|length| length.get() <= most) as u32),
             total,
-            damping: Damping::new(all.len() as u64, total),
             stored,
         }
     }
@@ -88,10 +83,10 @@ impl Lengths {
         self.total
     }
 
-    /// Under the segment's own mean length, as its stored impacts are.
+    /// How many bounds a long list has, if it has any: one for each run of some 1/16 of the rows.
     #[inline(always)]
-    pub fn damping(&self) -> Damping {
-        self.damping
+    pub fn stored_bounds(&self) -> usize {
+        self.rows().div_ceil(1 << (self.rows() / 16).clamp(1 << 9, 1 << 14).ilog2()) as usize
     }
 
     #[inline(always)]
@@ -118,7 +113,7 @@ impl Lengths {
     #[inline(always)]
     pub fn prefetch(&self, row: u32) {
         prefetch(&self.runs, row as usize / RUN);
-        if self.zone_shift < MAX_ZONE_ROWS.ilog2() - 2 {
+        if self.rows() < 1 << 16 {
             prefetch(&self.stored, row as usize * size_of::<u32>());
         }
     }
@@ -134,11 +129,6 @@ impl Lengths {
     #[inline(always)]
     pub fn read(&self, row: u32) -> u32 {
         u32::from_le_bytes(self.stored.as_chunks().0[row as usize])
-    }
-
-    #[inline(always)]
-    pub fn zones(&self) -> usize {
-        self.shortest.len() - ZONES_AT_ONCE
     }
 
     #[inline(always)]

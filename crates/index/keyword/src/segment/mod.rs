@@ -19,7 +19,13 @@ use column::{Column, Names};
 pub(crate) use dictionary::{Dictionary, Entry, WordHash};
 pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
 
-use crate::{content, encoding::prefetch, postings::Postings, tally::VisibleRows, word_key::WordKey};
+use crate::{
+    content,
+    encoding::prefetch,
+    postings::{Postings, Sketch, Sketches},
+    tally::VisibleRows,
+    word_key::WordKey,
+};
 
 const LENGTHS: &str = "k.length";
 const FIELDS: Names = ["k.fields", "k.f.ends"];
@@ -40,6 +46,7 @@ fn mark_word(mark: Mark) -> &'static [u8] {
 pub struct KeywordSegment {
     pub(crate) lengths: Lengths,
     pub(crate) dictionary: Dictionary,
+    pub(crate) sketches: Sketches,
     fields: Column,
     texts: Column,
     pub(crate) visible_rows: VisibleRows,
@@ -76,6 +83,16 @@ impl KeywordSegment {
     pub(crate) fn prefetch_text(&self, row: u32) {
         let frame = self.texts.get(row);
         (0..frame.len().min(1024)).step_by(64).for_each(|at| prefetch(frame, at));
+    }
+
+    /// Makes the sketches of all its common words, which the first searches for them would otherwise wait for.
+    pub fn warm(&self) {
+        for entry in self.dictionary.starting_with(b"").filter(|entry| entry.word[0] != b'.') {
+            let list = self.postings(entry);
+            if Sketch::suits(&list, self.rows()) {
+                self.sketches.get(WordHash::of(entry.word), &list, self.rows());
+            }
+        }
     }
 
     #[inline]
@@ -122,6 +139,7 @@ impl Format for KeywordSegment {
         let lengths = Lengths::new(sections.get(LENGTHS)?);
         Ok(Self {
             dictionary: Dictionary::open(sections)?,
+            sketches: Sketches::new(&lengths),
             fields: Column::open(FIELDS, sections, lengths.rows())?,
             texts: Column::open(TEXTS, sections, lengths.rows())?,
             visible_rows: VisibleRows::default(),

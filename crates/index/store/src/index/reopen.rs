@@ -5,7 +5,7 @@
 //!
 //! 1. Each file is verified, and its rows are sorted by the part of the table that they belong to.
 //! 2. Each part, which fits the caches, [joins](super::join) its rows by key, and packs each entry once.
-//! 3. Each segment gets its rows' lives, and counts its words.
+//! 3. Each segment gets its rows' lives, counts its words, and makes the sketches of the common ones.
 
 use std::{cmp::Reverse, sync::Arc, thread};
 
@@ -111,6 +111,7 @@ impl File {
     fn into_any_segment(self, commit: Commit) -> Result<AnySegment, StoreError> {
         match self.sorted.index {
             Index::Keyword => self.into_segment::<KeywordFormat>().map(|segment| {
+                segment.format.text.warm();
                 let share = Tally::share(&segment.format.text, &segment.visible_set(commit));
                 AnySegment::Keyword(segment, share)
             }),

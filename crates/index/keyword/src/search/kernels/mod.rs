@@ -12,40 +12,28 @@ use tidemark_segment::Stopped;
 
 use super::{
     Run,
-    candidates::Candidate,
     plan::Plan,
-    window::{ByZone, Window, ZONES},
+    window::{Table, Window, ZONES, bound_of},
 };
 use crate::{
     bm25,
-    postings::{BLOCK, Bitmap, LARGE_TF},
+    encoding::ones,
+    postings::{LARGE_TF, Strip},
 };
 
-/// The rows that are dealt with at a time.
+/// The postings that are dealt with at a time.
 pub(super) const LANES: usize = 16;
 
-/// What a posting adds to its row's sum, by its tf. Entries past [`Kernels::TOP_TF`] are not used.
-pub(super) type Table = [u8; 64];
+/// A bound on the score of each row of a strip.
+#[derive(Clone, Copy)]
+#[repr(C, align(64))]
+pub(super) struct Sums(pub [[u8; 64]; 4]);
 
-/// The words that AVX-512 takes through all the lists at once, with their sums in registers.
-const LINE: usize = 8;
-/// Windows start at a multiple of this.
-pub(super) const LINE_ROWS: u32 = 64 * LINE as u32;
-
-/// A dense list's part in the sweep of one window.
-pub(super) struct Dense<'a> {
-    pub bitmap: Bitmap<'a>,
-    pub tfs: &'a [u8],
-    /// For the current zone.
-    pub table: Table,
-    /// Its first posting in the window, which a kernel that reads it moves on through the zones.
-    pub posting: usize,
+impl Sums {
+    pub const ZERO: Self = Self([[0; 64]; 4]);
 }
 
 pub(super) trait Kernels: Copy {
-    /// The last entry of a [`Table`], which stands for all higher tfs too. Long texts need the finer bounds.
-    const TOP_TF: u8 = 15;
-
     /// Bounds the scores of some postings in a window, for a weight on its scale.
     #[inline(always)]
     fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
@@ -53,78 +41,71 @@ pub(super) trait Kernels: Copy {
         let dampings = zones.map(|zone| window.dampings[zone]);
         array::from_fn(|lane| {
             let damping = if tfs[lane] == LARGE_TF { 0.0 } else { dampings[lane] };
-            Candidate::bound_of(bm25::score(weight, tfs[lane].into(), damping))
+            bound_of(bm25::score(weight, tfs[lane].into(), damping))
         })
     }
 
-    /// Makes candidates of those among the first `count` rows whose bounds are what their zones need. Both
-    /// slices go on for [`LANES`] more.
+    /// Bounds each class's score, from what it scores for a weight of 1 on the window's scale.
     #[inline(always)]
-    fn choose_rows(
-        self,
-        rows: &[u32],
-        bounds: &[u8],
-        count: usize,
-        needs: &ByZone<u32>,
-        window: &Window,
-        candidates: &mut Vec<Candidate>,
-    ) {
-        let start = candidates.len();
-        let all = rows[..count].iter().zip(bounds);
-        candidates.extend(all.map(|(&row, &bound)| Candidate::new(row - window.base(), bound)));
-        retain_from(start, candidates, needs, window.zone_shift);
+    fn table(self, shares: &[f32; 16], weight: f32) -> Table {
+        let mut table = [0; 16];
+        table.iter_mut().zip(shares).for_each(|(bound, share)| *bound = bound_of(share * weight));
+        table[0] = 0;
+        table
     }
 
-    /// Keeps the candidates whose bounds are what their zones need.
+    /// The table's entry for the low four bits of each byte.
     #[inline(always)]
-    fn retain(self, candidates: &mut Vec<Candidate>, needs: &ByZone<u32>, zone_shift: u32) {
-        retain_from(0, candidates, needs, zone_shift);
+    fn look_up(self, classes: &[u8; 64], table: &Table) -> [u8; 64] {
+        classes.map(|class| table[usize::from(class % 16)])
     }
 
-    /// Sets the sums of the rows from word `first` on to what the lists add to them.
+    /// All of a strip's cells, with 0 for the empty ones.
     #[inline(always)]
-    fn sum_dense(self, sums: &mut [[u8; 64]], lists: &mut [Dense<'_>], first: usize) {
-        sums.fill([0; 64]);
-        for list in lists {
-            self.add_dense(sums, list, first);
+    fn spread(self, strip: Strip<'_>) -> [u8; 64] {
+        if strip.kept == u64::MAX {
+            return *strip.cells;
+        }
+        let mut cells = [0; 64];
+        ones(strip.kept).zip(strip.cells).for_each(|(place, &cell)| cells[place as usize % 64] = cell);
+        cells
+    }
+
+    /// Adds to each row that a strip's cells have the table's entry for its cell.
+    #[inline(always)]
+    fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Table) {
+        let bounds = self.look_up(cells, table);
+        for (quarter, sums) in sums.0.iter_mut().enumerate() {
+            for (sum, (cell, bound)) in sums.iter_mut().zip(cells.iter().zip(bounds)) {
+                *sum = sum.saturating_add(if cell & 0x10 << quarter != 0 { bound } else { 0 });
+            }
         }
     }
 
-    /// Adds a list's postings in the words from `first` on.
+    /// A bit for each sum of at least `need`.
     #[inline(always)]
-    fn add_dense(self, sums: &mut [[u8; 64]], list: &Dense<'_>, first: usize) {
-        list.bitmap.for_each(first..first + sums.len(), |posting, row| {
-            let sum = &mut sums.as_flattened_mut()[row as usize - 64 * first];
-            *sum = sum.saturating_add(list.table[usize::from(list.tfs[posting].min(Self::TOP_TF))]);
-        });
-    }
-
-    /// A bit for each sum of at least `mark`.
-    #[inline(always)]
-    fn at_least(self, sums: &[u8; 64], mark: u8) -> u64 {
-        if sums.iter().fold(0, |most, &sum| sum.max(most)) < mark {
+    fn at_least(self, sums: &[u8; 64], need: u8) -> u64 {
+        if sums.iter().fold(0, |most, &sum| sum.max(most)) < need {
             return 0;
         }
-        (0..64).fold(0, |bits, row| bits | u64::from(sums[row] >= mark) << row)
+        (0..64).fold(0, |bits, row| bits | u64::from(sums[row] >= need) << row)
     }
 
-    /// Whether a block has `row`, and if so where. `pivots` are the last of every 16 of its rows.
+    /// A bit for each strip that has one for some row.
     #[inline(always)]
-    fn find(self, rows: &[u32; BLOCK], _pivots: &[u32; 8], row: u32) -> (usize, bool) {
-        let found = rows.binary_search(&row);
-        (found.unwrap_or(0), found.is_ok())
+    fn occupied(self, strips: &[[usize; 4]; 64]) -> u64 {
+        strips.iter().rfold(0, |bits, [a, b, c, d]| bits << 1 | u64::from(a | b | c | d != 0))
     }
-}
 
-#[inline(always)]
-fn retain_from(start: usize, candidates: &mut Vec<Candidate>, needs: &ByZone<u32>, zone_shift: u32) {
-    let mut kept = start;
-    for at in start..candidates.len() {
-        let candidate = candidates[at];
-        candidates[kept] = candidate;
-        kept += usize::from(u32::from(candidate.bound()) >= needs[candidate.zone(zone_shift)]);
+    /// Whether a row has a sum of at least `need`. Where `rows` has no bit for one, its sum counts as 0.
+    #[inline(always)]
+    fn any_reaches(self, sums: &Sums, need: u8, rows: Option<&[usize; 4]>) -> bool {
+        let mut found = 0;
+        for (quarter, sums) in sums.0.iter().enumerate() {
+            found |= self.at_least(sums, need) & rows.map_or(u64::MAX, |rows| rows[quarter] as u64);
+        }
+        found != 0 || need == 0
     }
-    candidates.truncate(kept);
 }
 
 #[derive(Clone, Copy)]
