@@ -8,7 +8,9 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
+    future::poll_fn,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll},
     time::Duration,
 };
 
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use tidemark_wire::{Address, Link, Refusal};
 use tokio::{
     io::AsyncRead,
-    sync::oneshot,
+    sync::mpsc,
     time::{Instant, timeout_at},
 };
 
@@ -56,9 +58,15 @@ pub(crate) struct Connection {
 #[derive(Default)]
 struct Calls {
     next: u64,
-    waiting: BTreeMap<u64, oneshot::Sender<Result<Bytes, LinkError>>>,
+    waiting: BTreeMap<u64, mpsc::UnboundedSender<Result<Received, LinkError>>>,
     /// Once set, no call is added.
     ended: Option<LinkError>,
+}
+
+/// A reply, or a part of one.
+pub(crate) struct Received {
+    pub message: Bytes,
+    pub is_last: bool,
 }
 
 /// A call that has been queued. Dropping it before the reply cancels it.
@@ -66,7 +74,7 @@ pub(crate) struct Pending {
     connection: Arc<Connection>,
     request: Header,
     deadline: Instant,
-    reply: oneshot::Receiver<Result<Bytes, LinkError>>,
+    reply: mpsc::UnboundedReceiver<Result<Received, LinkError>>,
 }
 
 /// Queues a request on the connection for this peer and link, which is opened if need be.
@@ -78,7 +86,7 @@ pub(crate) fn send(
     frame: Vec<u8>,
     deadline: Instant,
 ) -> Result<Pending, CallError> {
-    let (sender, reply) = oneshot::channel();
+    let (sender, reply) = mpsc::unbounded_channel();
     let register = |connection: &Arc<Connection>| {
         request.call = connection.register(sender)?;
         Ok::<_, CallError>(connection.clone())
@@ -104,7 +112,7 @@ pub(crate) fn send(
 }
 
 impl Connection {
-    fn register(&self, sender: oneshot::Sender<Result<Bytes, LinkError>>) -> Result<u64, CallError> {
+    fn register(&self, sender: mpsc::UnboundedSender<Result<Received, LinkError>>) -> Result<u64, CallError> {
         let mut calls = self.calls.lock();
         if let Some(error) = &calls.ended {
             return Err(error.clone().into());
@@ -132,11 +140,20 @@ impl Connection {
 }
 
 impl Pending {
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<Received, LinkError>> {
+        self.reply.poll_recv(context).map(|received| received.unwrap_or(Err(LinkError::Closed)))
+    }
+
+    /// Passes over any parts before the last.
     pub async fn reply(&mut self) -> Result<Bytes, CallError> {
         let sent = Instant::now();
         loop {
-            if let Ok(reply) = timeout_at(self.deadline, &mut self.reply).await {
-                return Ok(reply.unwrap_or(Err(LinkError::Closed))?);
+            while let Ok(received) =
+                timeout_at(self.deadline, poll_fn(|context| self.poll_next(context))).await
+            {
+                if let Received { message, is_last: true } = received? {
+                    return Ok(message);
+                }
             }
             // A server always answers a transfer, so while it is heard, the request or the reply is on its way.
             let heard = *self.connection.arrivals.last.lock();
@@ -168,8 +185,7 @@ struct Driver {
 impl Driver {
     async fn run(self) {
         let (peer, link) = &self.key;
-        let paced = *link == Link::Search;
-        let stream = match handshake::connect(&self.node, peer, paced).await {
+        let stream = match handshake::connect(&self.node, peer).await {
             Ok(stream) => stream,
             Err(error) => {
                 tracing::debug!(%peer, ?link, %error, "cannot connect");
@@ -182,7 +198,7 @@ impl Driver {
         let Err(error) = tokio::select! {
             biased;
             outcome = self.watch() => outcome,
-            outcome = self.connection.outbox.write_to(writer, paced, &self.node.counters) => outcome,
+            outcome = self.connection.outbox.write_to(writer, &self.node.counters) => outcome,
             outcome = self.read(FrameReader::new(reader, &self.connection.arrivals)) => outcome,
         };
         tracing::debug!(%peer, ?link, %error, "a connection ended");
@@ -200,10 +216,16 @@ impl Driver {
                 _ if header.cluster.conflicts_with(self.node.cluster_tag()) => {
                     return Err(LinkError::OtherCluster);
                 }
-                Kind::Reply => {
-                    let sender = self.connection.calls.lock().waiting.remove(&header.call);
+                Kind::Reply | Kind::Part => {
+                    let (is_last, mut calls) = (header.kind == Kind::Reply, self.connection.calls.lock());
+                    let sender = if is_last {
+                        calls.waiting.remove(&header.call)
+                    } else {
+                        calls.waiting.get(&header.call).cloned()
+                    };
+                    drop(calls);
                     if let Some(sender) = sender {
-                        let _ = sender.send(Ok(message));
+                        let _ = sender.send(Ok(Received { message, is_last }));
                     }
                 }
                 Kind::Alive => {}

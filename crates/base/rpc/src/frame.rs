@@ -44,6 +44,8 @@ pub(crate) enum Kind {
     Alive,
     /// A request whose caller may wait past the deadline, and must be told if the handler has run out of time.
     Transfer,
+    /// The same as a reply, but more will follow.
+    Part,
 }
 
 /// A few bits of the cluster's random id, or zero from a node that has yet to join one.
@@ -87,7 +89,7 @@ impl Header {
     fn take(bytes: &mut impl Buf) -> Option<(Self, usize)> {
         let length = bytes.get_u32_le() as usize;
         let header = Self {
-            kind: *[Kind::Request, Kind::Cancel, Kind::Reply, Kind::Alive, Kind::Transfer]
+            kind: *[Kind::Request, Kind::Cancel, Kind::Reply, Kind::Alive, Kind::Transfer, Kind::Part]
                 .get(usize::from(bytes.get_u8()))?,
             call: bytes.get_u64_le(),
             cluster: ClusterTag(bytes.get_u32_le()),

@@ -17,7 +17,6 @@ use crate::{LinkError, Node};
 
 const MAGIC: [u8; 4] = *b"TDMK";
 const HAS_KEY: u8 = 1;
-const PACED: u8 = 2;
 
 /// A resolver usually gives a silent name server 5 s before it asks the next.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -28,10 +27,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Two round trips and a signature, at a peer that a thousand others may be greeting too.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(crate) async fn connect(node: &Node, address: &str, paced: bool) -> Result<Box<dyn Stream>, LinkError> {
+pub(crate) async fn connect(node: &Node, address: &str) -> Result<Box<dyn Stream>, LinkError> {
     let mut stream = open(&*node.env.network(), address).await?;
     within(HANDSHAKE_TIMEOUT, async {
-        greet(node, &mut stream, paced).await?;
+        greet(node, &mut stream).await?;
         match &node.key {
             Some(key) => Ok(key.connect(stream).await?),
             None => Ok(stream),
@@ -52,16 +51,12 @@ async fn open(network: &dyn Network, address: &str) -> Result<Box<dyn Stream>, L
     Err(failure)
 }
 
-/// Also returns whether the client asked for paced writes.
-pub(crate) async fn accept(
-    node: &Node,
-    mut stream: Box<dyn Stream>,
-) -> Result<(Box<dyn Stream>, bool), LinkError> {
+pub(crate) async fn accept(node: &Node, mut stream: Box<dyn Stream>) -> Result<Box<dyn Stream>, LinkError> {
     within(HANDSHAKE_TIMEOUT, async {
-        let paced = greet(node, &mut stream, false).await?;
+        greet(node, &mut stream).await?;
         match &node.key {
-            Some(key) => Ok((key.accept(stream).await?, paced)),
-            None => Ok((stream, paced)),
+            Some(key) => Ok(key.accept(stream).await?),
+            None => Ok(stream),
         }
     })
     .await
@@ -74,8 +69,8 @@ async fn within<T>(
     timeout(limit, step).await.unwrap_or(Err(LinkError::Silent))
 }
 
-async fn greet(node: &Node, stream: &mut Box<dyn Stream>, paced: bool) -> Result<bool, LinkError> {
-    let flags = if node.key.is_some() { HAS_KEY } else { 0 } | if paced { PACED } else { 0 };
+async fn greet(node: &Node, stream: &mut Box<dyn Stream>) -> Result<(), LinkError> {
+    let flags = if node.key.is_some() { HAS_KEY } else { 0 };
     stream.write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &[flags]].concat()).await?;
 
     let mut greeting = [0; 9];
@@ -87,6 +82,6 @@ async fn greet(node: &Node, stream: &mut Box<dyn Stream>, paced: bool) -> Result
         _ if version != PROTOCOL_VERSION => Err(LinkError::Version(version)),
         (false, true) => Err(LinkError::KeyMissingHere),
         (true, false) => Err(LinkError::KeyMissingThere),
-        _ => Ok(flags & PACED != 0),
+        _ => Ok(()),
     }
 }

@@ -18,6 +18,7 @@ mod usage;
 use std::{
     collections::HashMap,
     sync::{Arc, OnceLock},
+    task::{self, Poll},
     time::Duration,
 };
 
@@ -26,11 +27,11 @@ use tidemark_env::{Env, Listener};
 use tidemark_wire::{Address, Call, Link, Refusal};
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
-use client::Connection;
+use client::{Connection, Pending};
 pub use error::{CallError, LinkError, ListenError};
 pub use frame::MAX_MESSAGE_BYTES;
 use frame::{ClusterTag, Header, Kind};
-pub use router::{Context, Router};
+pub use router::{Context, PartSender, Router};
 pub use tls::ClusterKey;
 use traffic::Counters;
 pub use traffic::{MethodTraffic, Traffic};
@@ -95,6 +96,17 @@ impl Rpc {
         self.exchange(Kind::Transfer, to, request, deadline).await
     }
 
+    /// Sends a request whose reply may come in parts. The peer stops at the deadline, and nothing more then arrives.
+    pub fn call_in_parts<C: Call>(
+        &self,
+        to: &Address,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<Parts<C::Reply>, CallError> {
+        let pending = self.send(Kind::Request, to, request, deadline)?;
+        Ok(Parts { node: self.0.clone(), pending, decode: decode::<C> })
+    }
+
     /// Whether a reply is arriving from this peer just now. If so, a late call may only be waiting for
     /// this node's own link, and asking another peer as well would slow it further.
     pub fn is_receiving(&self, peer: &Address, link: Link) -> bool {
@@ -109,6 +121,17 @@ impl Rpc {
         request: &C,
         deadline: Instant,
     ) -> Result<C::Reply, CallError> {
+        let reply = self.send(kind, to, request, deadline)?.reply().await?;
+        decode::<C>(&self.0, &reply)
+    }
+
+    fn send<C: Call>(
+        &self,
+        kind: Kind,
+        to: &Address,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<Pending, CallError> {
         let remaining = deadline.saturating_duration_since(Instant::now());
         if remaining.is_zero() {
             return Err(CallError::Timeout);
@@ -116,16 +139,12 @@ impl Rpc {
         let frame = frame::encode(request)?;
         let sent_bytes = frame.len();
         let header = Header { method: C::METHOD, remaining, ..self.0.header(kind, 0) };
-        let mut pending = client::send(&self.0, to, request.link(), header, frame, deadline)?;
+        let pending = client::send(&self.0, to, request.link(), header, frame, deadline)?;
         self.0.counters.count::<C>(|method| {
             method.calls_made += 1;
             method.bytes_sent += sent_bytes as u64;
         });
-        let reply = pending.reply().await?;
-        self.0.counters.count::<C>(|method| method.bytes_received += frame::size_with_header(&reply));
-        let reply: Result<C::Reply, Refusal> =
-            postcard::from_bytes(&reply).map_err(|_| LinkError::Malformed)?;
-        Ok(reply?)
+        Ok(pending)
     }
 
     /// Answers the calls that arrive at `listener`, in the background, until the environment is stopped.
@@ -149,6 +168,26 @@ impl Rpc {
     pub fn traffic(&self) -> Traffic {
         self.0.counters.snapshot()
     }
+}
+
+/// The parts of one reply. Dropping it cancels the peer's handler.
+pub struct Parts<R> {
+    node: Arc<Node>,
+    pending: Pending,
+    decode: fn(&Node, &[u8]) -> Result<R, CallError>,
+}
+
+impl<R> Parts<R> {
+    /// After the last part, the connection is reported as closed.
+    pub fn poll_next(&mut self, context: &mut task::Context<'_>) -> Poll<Result<R, CallError>> {
+        self.pending.poll_next(context).map(|received| (self.decode)(&self.node, &received?.message))
+    }
+}
+
+fn decode<C: Call>(node: &Node, message: &[u8]) -> Result<C::Reply, CallError> {
+    node.counters.count::<C>(|method| method.bytes_received += frame::size_with_header(message));
+    let reply: Result<C::Reply, Refusal> = postcard::from_bytes(message).map_err(|_| LinkError::Malformed)?;
+    Ok(reply?)
 }
 
 impl Node {

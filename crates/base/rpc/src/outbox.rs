@@ -1,19 +1,16 @@
 //! The frames waiting to be written to one connection.
 //!
 //! A write to a socket costs far more than the bytes in it, so all the frames that are waiting go out in one.
-//! A paced connection also waits a little for more, but only when it is busy.
 
 use std::{
     convert::Infallible,
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::Notify,
-    time::{Instant, sleep_until},
 };
 
 use crate::{LinkError, MAX_MESSAGE_BYTES, frame::Header, traffic::Counters};
@@ -24,12 +21,6 @@ const FULL_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
 /// Frames are joined up to this size. Larger ones are written from where they were encoded.
 const CHUNK_BYTES: usize = 64 << 10;
-
-/// The mean time between the writes of a busy, paced connection.
-const PACE: Duration = Duration::from_millis(3);
-
-/// The writes that a quiet connection may make without waiting: all the steps of two searches.
-const BURST: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -81,21 +72,11 @@ impl Outbox {
     pub async fn write_to(
         &self,
         mut stream: impl AsyncWrite + Unpin,
-        paced: bool,
         counters: &Counters,
     ) -> Result<Infallible, LinkError> {
-        let mut pacer = paced.then(|| Pacer::new(Instant::now()));
         loop {
             self.filled.notified().await;
-            let turn = pacer.as_mut().and_then(|pacer| pacer.next_turn(Instant::now()));
-            if let Some(turn) = turn {
-                sleep_until(turn).await;
-            }
             let Queue { chunks, frames } = std::mem::take(&mut *self.queue.lock());
-            if let Some(pacer) = pacer.as_mut().filter(|_| turn.is_some() && frames == 1) {
-                // Waiting gathered nothing: this is one caller making calls in a row, not a crowd.
-                *pacer = Pacer::new(Instant::now());
-            }
             for chunk in chunks {
                 stream.write_all(&chunk).await?;
                 self.unwritten_bytes.fetch_sub(chunk.len(), Relaxed);
@@ -104,24 +85,5 @@ impl Outbox {
             stream.flush().await?;
             counters.count_flush(frames);
         }
-    }
-}
-
-/// A token bucket of [`BURST`] writes that gains one every [`PACE`].
-struct Pacer {
-    /// When the bucket will be full again.
-    full_at: Instant,
-}
-
-impl Pacer {
-    fn new(now: Instant) -> Self {
-        Self { full_at: now }
-    }
-
-    /// Takes a token. Returns when it may be used, unless that is now.
-    fn next_turn(&mut self, now: Instant) -> Option<Instant> {
-        self.full_at = self.full_at.max(now) + PACE;
-        let wait = (self.full_at - now).saturating_sub(PACE * BURST);
-        (!wait.is_zero()).then(|| now + wait)
     }
 }

@@ -1,6 +1,6 @@
 //! Which handler answers which method.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -8,7 +8,11 @@ use parking_lot::RwLock;
 use tidemark_wire::{Call, Refusal};
 use tokio::time::Instant;
 
-use crate::{Node, frame};
+use crate::{
+    Node,
+    frame::{self, Kind},
+    outbox::Outbox,
+};
 
 /// What a handler knows about its call, apart from the request.
 #[derive(Clone, Copy, Debug)]
@@ -18,8 +22,36 @@ pub struct Context {
     pub deadline: Instant,
 }
 
+/// The way back to whoever made a call.
+#[derive(Clone, Copy)]
+pub(crate) struct Caller<'a> {
+    pub node: &'a Arc<Node>,
+    pub outbox: &'a Arc<Outbox>,
+    pub call: u64,
+}
+
+/// Lets a handler send parts of its reply before it returns the last.
+pub struct PartSender<C> {
+    node: Arc<Node>,
+    outbox: Arc<Outbox>,
+    call: u64,
+    kind: PhantomData<C>,
+}
+
+impl<C: Call> PartSender<C> {
+    pub fn send(&self, part: C::Reply) {
+        self.outbox.push(self.node.header(Kind::Part, self.call), reply_frame::<C>(&self.node, Ok(part)));
+    }
+}
+
+fn reply_frame<C: Call>(node: &Node, reply: Result<C::Reply, Refusal>) -> Vec<u8> {
+    let frame = frame::encode(&reply).unwrap_or_else(refusal_frame);
+    node.counters.count::<C>(|method| method.bytes_sent += frame.len() as u64);
+    frame
+}
+
 /// Takes a request's message, and gives the frame of its reply.
-type Handler = Arc<dyn for<'a> Fn(&'a Node, Bytes, Context) -> BoxFuture<'a, Vec<u8>> + Send + Sync>;
+type Handler = Arc<dyn for<'a> Fn(Caller<'a>, Bytes, Context) -> BoxFuture<'a, Vec<u8>> + Send + Sync>;
 
 /// Clones share their routes, and routes may be added while serving. Until a method has one, its calls are
 /// refused as not ready.
@@ -37,12 +69,25 @@ impl Router {
         C: Call,
         F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
     {
-        let erased: Handler = Arc::new(move |node, message, context| {
+        self.route_in_parts(move |request, context, _| handler(request, context))
+    }
+
+    /// The same for a handler that has some of its answer before the rest.
+    pub fn route_in_parts<C, F>(
+        &self,
+        handler: impl Fn(C, Context, PartSender<C>) -> F + Send + Sync + 'static,
+    ) -> &Self
+    where
+        C: Call,
+        F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+    {
+        let erased: Handler = Arc::new(move |Caller { node, outbox, call }, message, context| {
             node.counters.count::<C>(|method| {
                 method.calls_served += 1;
                 method.bytes_received += frame::size_with_header(&message);
             });
-            let work = postcard::from_bytes(&message).map(|request| handler(request, context));
+            let parts = PartSender { node: node.clone(), outbox: outbox.clone(), call, kind: PhantomData };
+            let work = postcard::from_bytes(&message).map(|request| handler(request, context, parts));
             Box::pin(async move {
                 let reply = match work {
                     Ok(work) => work.await,
@@ -51,19 +96,23 @@ impl Router {
                         C::METHOD
                     ))),
                 };
-                let frame = frame::encode(&reply).unwrap_or_else(refusal_frame);
-                node.counters.count::<C>(|method| method.bytes_sent += frame.len() as u64);
-                frame
+                reply_frame::<C>(node, reply)
             })
         });
         self.0.write().insert(C::METHOD, erased);
         self
     }
 
-    pub(crate) async fn answer(&self, node: &Node, method: u16, message: Bytes, context: Context) -> Vec<u8> {
+    pub(crate) async fn answer(
+        &self,
+        caller: Caller<'_>,
+        method: u16,
+        message: Bytes,
+        context: Context,
+    ) -> Vec<u8> {
         let handler = self.0.read().get(&method).cloned();
         match handler {
-            Some(handler) => handler(node, message, context).await,
+            Some(handler) => handler(caller, message, context).await,
             None => refusal_frame(Refusal::NotReady(format!(
                 "the node is starting, or has another role (method {method})"
             ))),

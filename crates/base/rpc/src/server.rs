@@ -24,7 +24,7 @@ use crate::{
     frame::{self, Arrivals, FrameReader, Header, Kind},
     handshake,
     outbox::Outbox,
-    router::refusal_frame,
+    router::{Caller, refusal_frame},
     ticks, ticks_in,
 };
 
@@ -42,7 +42,7 @@ pub(crate) async fn accept(node: Arc<Node>, mut listener: Box<dyn Listener>, rou
                 let session = Session {
                     node: node.clone(),
                     router: router.clone(),
-                    outbox: Outbox::default(),
+                    outbox: Arc::default(),
                     running: Mutex::default(),
                 };
                 node.env.spawn(async move {
@@ -62,13 +62,13 @@ pub(crate) async fn accept(node: Arc<Node>, mut listener: Box<dyn Listener>, rou
 struct Session {
     node: Arc<Node>,
     router: Router,
-    outbox: Outbox,
+    outbox: Arc<Outbox>,
     running: Mutex<BTreeMap<u64, AbortHandle>>,
 }
 
 impl Session {
     async fn run(self: Arc<Self>, stream: Box<dyn Stream>) -> Result<Infallible, LinkError> {
-        let (stream, paced) = handshake::accept(&self.node, stream).await?;
+        let stream = handshake::accept(&self.node, stream).await?;
         let _open = self.node.counters.count_connection(|traffic| &mut traffic.incoming_connections);
         let _cancel = CancelAll(&self);
         let (reader, writer) = tokio::io::split(stream);
@@ -76,7 +76,7 @@ impl Session {
         tokio::select! {
             biased;
             outcome = self.reassure(&arrivals) => outcome,
-            outcome = self.outbox.write_to(writer, paced, &self.node.counters) => outcome,
+            outcome = self.outbox.write_to(writer, &self.node.counters) => outcome,
             outcome = self.read(FrameReader::new(reader, &arrivals)) => outcome,
         }
     }
@@ -97,7 +97,7 @@ impl Session {
                         handler.abort();
                     }
                 }
-                Kind::Reply | Kind::Alive => return Err(LinkError::Malformed),
+                Kind::Reply | Kind::Part | Kind::Alive => return Err(LinkError::Malformed),
             }
         }
     }
@@ -114,7 +114,8 @@ impl Session {
         let session = self.clone();
         let context = Context { deadline: Instant::now() + request.remaining };
         let answer = async move {
-            let work = session.router.answer(&session.node, request.method, message, context);
+            let caller = Caller { node: &session.node, outbox: &session.outbox, call: request.call };
+            let work = session.router.answer(caller, request.method, message, context);
             match timeout_at(context.deadline, work).await {
                 Ok(frame) => session.reply(request.call, frame),
                 Err(_) if request.kind == Kind::Transfer => {

@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, join_all};
 use serde::{Deserialize, Serialize};
 use tidemark_env::{Env, Listener, MemoryDisk, Stream, Testbed};
 use tidemark_rpc::{CallError, ClusterKey, LinkError, ListenError, MAX_MESSAGE_BYTES, Router, Rpc, tls};
-use tidemark_wire::{Address, Call, Link, PROTOCOL_VERSION, Refusal};
+use tidemark_wire::{Address, Call, PROTOCOL_VERSION, Refusal};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{Instant, sleep, timeout},
@@ -26,16 +26,11 @@ const CLIENT: &str = "client:1";
 struct Echo {
     payload: Bytes,
     after_ms: u64,
-    is_search: bool,
 }
 
 impl Call for Echo {
     const METHOD: u16 = 1;
     type Reply = Bytes;
-
-    fn link(&self) -> Link {
-        if self.is_search { Link::Search } else { Link::Control }
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -217,25 +212,22 @@ async fn both_ends_close_an_unused_connection_even_across_a_cut() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_search_link_shares_writes_and_a_quiet_one_adds_no_delay() {
-    let pair = Pair::start().await;
-    let search = |after_ms| Echo { is_search: true, ..slow(after_ms) };
-    let started = Instant::now();
-    for _ in 0..3 {
-        pair.call(search(0), 100).await.unwrap();
-    }
-    assert_eq!(started.elapsed(), Duration::ZERO);
-
-    let pair = &pair;
-    let calls = (0..3000).map(|number| async move {
-        sleep(ms(number / 10)).await;
-        pair.call(search(number % 3), 100).await.unwrap();
+async fn parts_arrive_as_they_are_sent_and_a_plain_call_takes_the_last() {
+    let bed = Testbed::new(0);
+    let router = Router::new();
+    router.route_in_parts(|_: RemainingMs, _, parts| async move {
+        parts.send(1);
+        sleep(ms(100)).await;
+        Ok(2)
     });
-    join_all(calls).await;
-    assert!(started.elapsed() < ms(310));
-    for traffic in [pair.client.traffic(), pair.server.traffic()] {
-        assert!(traffic.frames_sent > 3000 && traffic.flushes < 220, "{traffic:?}");
-    }
+    let server = Rpc::new(bed.env(SERVER)).listen(SERVER, router).await.unwrap();
+    let (client, started) = (Rpc::new(bed.env(CLIENT)), Instant::now());
+    let mut parts = client.call_in_parts(&server, &RemainingMs, started + ms(1000)).unwrap();
+    let mut next = async || {
+        (std::future::poll_fn(|context| parts.poll_next(context)).await, started.elapsed() < ms(100))
+    };
+    assert_eq!([next().await, next().await], [(Ok(1), true), (Ok(2), false)]);
+    assert_eq!(client.call(&server, &RemainingMs, started + ms(1000)).await, Ok(2));
 }
 
 #[tokio::test(start_paused = true)]

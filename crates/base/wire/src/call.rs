@@ -11,7 +11,7 @@ pub const PROTOCOL_VERSION: u32 = 2;
 pub enum Link {
     /// Raft, barriers, records and the map: sent at once.
     Control,
-    /// The steps of searches: under load, many share one write to the socket.
+    /// The rounds of searches.
     Search,
     /// One index's batches.
     Batches(Index),

@@ -2,18 +2,28 @@
 //!
 //! A search makes three rounds: [`Prepare`] (beside the barrier), [`Gather`] and [`Fetch`].
 
+use std::{marker::PhantomData, time::Duration};
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{Commit, Commits, PerIndex, SlotRange, record::Put};
 pub use tidemark_requests::*;
 use tidemark_vector::Generation;
 
-use crate::{Call, Link};
+use crate::{Call, Link, Refusal};
 
-/// A [`Call`] with the slots that the caller takes the shard to hold, and the history that it expects.
+/// A shard that owes answers sends a slice at least this often, even an empty one. So its caller can tell slow
+/// work from a lost machine.
+pub const SLICE_EVERY: Duration = Duration::from_millis(25);
+
+/// A call that a shard serves. All calls of one type use the same link.
+pub trait ShardCall: Call {
+    const LINK: Link;
+}
+
+/// A call with the history that the caller expects of the shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Addressed<C> {
-    pub slots: SlotRange,
+pub struct Guarded<C> {
     /// A recent commit of each index with its hash. A shard with another hash there refuses.
     pub history: PerIndex<(Commit, u64)>,
     /// A keyword commit that the shard must have applied, besides those that the call names.
@@ -21,20 +31,57 @@ pub struct Addressed<C> {
     pub call: C,
 }
 
-/// Every reply says how far the shard is, which keeps the gateway's watermarks fresh.
+/// A batch of calls, with the slots that the caller takes the shard to hold. Its reply comes in slices.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Answer<R> {
-    pub applied: Commits,
-    pub reply: R,
+pub struct Addressed<C> {
+    pub slots: SlotRange,
+    /// Each is a [`Guarded<C>`], which its maker could [`encode`] once for all partitions.
+    pub calls: Vec<Bytes>,
+    kind: PhantomData<C>,
 }
 
-impl<C: Call> Call for Addressed<C> {
+impl<C> Addressed<C> {
+    pub fn new(slots: SlotRange, calls: Vec<Bytes>) -> Self {
+        Self { slots, calls, kind: PhantomData }
+    }
+}
+
+impl<C: ShardCall> Call for Addressed<C> {
     const METHOD: u16 = C::METHOD;
-    type Reply = Answer<C::Reply>;
+    type Reply = Slice;
 
     fn link(&self) -> Link {
-        self.call.link()
+        C::LINK
     }
+}
+
+/// Some of a batch's answers. Each call is answered once, and the last slice is never empty.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Slice {
+    pub load: Load,
+    /// Some call of the batch is still waiting for commits.
+    pub is_behind: bool,
+    /// A call's place in the batch, and its encoded reply.
+    pub answers: Vec<(u16, Result<Bytes, Refusal>)>,
+}
+
+/// What a shard says of itself in every reply. Gateways route, hedge and shed on this alone.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub applied: Commits,
+    /// How long a new search would wait for a thread.
+    pub queue_wait: Duration,
+    /// How long the shard has had the request. The rest of the caller's wait was spent on the way.
+    pub held: Duration,
+}
+
+/// One call or reply of a batch.
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_extend(message, Vec::with_capacity(1024)).expect("messages can be encoded").into()
+}
+
+pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Option<T> {
+    postcard::from_bytes(message).ok()
 }
 
 macro_rules! calls {
@@ -46,6 +93,10 @@ macro_rules! calls {
             fn link(&self) -> Link {
                 Link::$link
             }
+        }
+
+        impl ShardCall for $call {
+            const LINK: Link = Link::$link;
         }
     )*};
 }
@@ -70,11 +121,15 @@ calls! {
     420 Control: GetProgress => Progress;
     421 Bulk: GetCodebook => Option<Bytes>;
     422 Control: GetUsage => Usage;
+    423 Control: WatchProgress => (Progress, Load);
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetProgress;
 
 /// Answers at once or, given `beyond`, as soon as any index is applied past it or the deadline nears.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetProgress {
+pub struct WatchProgress {
     pub beyond: Option<Commits>,
 }
 

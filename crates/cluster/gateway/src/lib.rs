@@ -2,27 +2,25 @@
 //!
 //! [`Gateway`] has one typed method for each route, and takes all that it needs from an `Env`, so it also
 //! runs in a simulation. [`http`] puts it on a socket. A gateway keeps nothing on disk.
+//!
+//! Imports run one way: `http`, `routes`, `services`, `ingest`, `ranking`, `view`, `fanout`.
 
 mod audit;
-mod cluster;
+mod encoder;
 mod error;
+mod fanout;
 mod gateway;
-mod holds;
 pub mod http;
+mod ingest;
 pub mod keys;
-mod listing;
 mod metrics;
 mod numbering;
-mod read;
+mod ranking;
 mod receipts;
-mod seals;
-mod search;
-mod shards;
+mod routes;
+mod services;
 mod staleness;
-mod status;
 mod view;
-mod waivers;
-mod write;
 
+pub use encoder::QueryEncoder;
 pub use gateway::Gateway;
-pub use search::encode::QueryEncoder;

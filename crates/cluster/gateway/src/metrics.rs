@@ -1,25 +1,23 @@
-//! Prometheus metrics: what this gateway counts as it works, and what it reads of the cluster at a scrape.
+//! Prometheus metrics: what this gateway counts as it works.
 
-use std::{sync::atomic::AtomicU64, time::Duration};
+use std::time::Duration;
 
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
         counter::{ConstCounter, Counter},
         family::Family,
-        gauge::{ConstGauge, Gauge},
+        gauge::ConstGauge,
         histogram::{Histogram, exponential_buckets},
     },
     registry::Registry,
 };
-use tidemark_api::{ErrorCode, IndexStatus, NodeState, Stages};
-use tidemark_core::{Index, PerIndex};
+use tidemark_api::{ErrorCode, Stages};
+use tidemark_core::Index;
 use tidemark_env::ProcessUsage;
 use tokio::time::Instant;
 
-use crate::status::Readings;
-
-type Labels<const N: usize> = [(&'static str, String); N];
+pub type Labels<const N: usize> = [(&'static str, String); N];
 type FixedLabels<const N: usize> = [(&'static str, &'static str); N];
 type Histograms<L> = Family<L, Histogram, fn() -> Histogram>;
 
@@ -95,7 +93,8 @@ impl Metrics {
         self.extra_calls.get_or_create(&[("reason", reason)]).inc();
     }
 
-    pub fn render(&self, process: &ProcessUsage, readings: Option<&Readings>) -> String {
+    /// In Prometheus's text format.
+    pub fn render(&self, process: &ProcessUsage, add_readings: impl FnOnce(&mut Registry)) -> String {
         let mut root = Registry::default();
         root.register("process_cpu_seconds", "CPU time used", ConstCounter::new(process.cpu.as_secs_f64()));
         root.register(
@@ -122,12 +121,7 @@ impl Metrics {
             "Times that a replica was passed over for lagging or silence",
             self.rotation_exits.clone(),
         );
-        let ready = readings.is_some_and(|readings| readings.ready);
-        registry.register("ready", "Whether searches can be answered", ConstGauge::new(u64::from(ready)));
-        if let Some(readings) = readings {
-            register_indexes(registry, readings);
-            register_nodes(registry, readings);
-        }
+        add_readings(registry);
         let mut text = String::new();
         encode(&mut text, &root).expect("writing to a string cannot fail");
         text
@@ -144,116 +138,4 @@ fn time_steps<const N: usize>(
         let took = now - std::mem::replace(&mut since, now);
         histograms.get_or_create(&labels(step)).observe(took.as_secs_f64());
     }
-}
-
-fn register_gauges<const N: usize>(
-    registry: &mut Registry,
-    (name, help): (&str, &str),
-    values: impl Iterator<Item = (Labels<N>, f64)>,
-) {
-    let family = Family::<Labels<N>, Gauge<f64, AtomicU64>>::default();
-    for (labels, value) in values {
-        family.get_or_create(&labels).inc_by(value);
-    }
-    registry.register(name, help, family);
-}
-
-fn register_indexes(registry: &mut Registry, readings: &Readings) {
-    let Readings { status, sequencers, copies, queued_bytes, .. } = readings;
-    let of_status = |read: fn(&IndexStatus) -> Option<f64>| status.indexes.map(read);
-    let gauges: [(_, _, PerIndex<Option<f64>>); _] = [
-        (
-            "lag_seconds",
-            "How far readable trails saved",
-            of_status(|index| Some(index.lag_ms as f64 / 1000.0)),
-        ),
-        ("saved_commit", "The newest commit", of_status(|index| Some(index.saved_commit.0 as f64))),
-        (
-            "retained_commits",
-            "Commits readable without a hold",
-            of_status(|index| {
-                Some(index.readable_commit.next().0.saturating_sub(index.oldest_commit.0) as f64)
-            }),
-        ),
-        (
-            "source_timestamp_seconds",
-            "The least watermark among the writers",
-            of_status(|index| Some(index.source_time?.0 as f64 / 1000.0)),
-        ),
-        ("documents", "Documents held", of_status(|index| Some(index.documents as f64))),
-        ("throttled", "Whether puts are refused", of_status(|index| Some(index.throttled.into()))),
-        (
-            "has_leader",
-            "Whether the sequencer has a leader",
-            of_status(|index| Some(index.leader.is_some().into())),
-        ),
-        (
-            "log_backlog_bytes",
-            "Batches that the log cannot trim yet",
-            sequencers.map(|status| Some(status.as_ref()?.backlog_bytes as f64)),
-        ),
-        ("log_disk_bytes", "Batches on all log nodes", copies.map(|copies| Some(copies.disk_bytes as f64))),
-        (
-            "under_replicated_batches",
-            "Batches that are short of a copy",
-            copies.map(|copies| Some(copies.under_replicated as f64)),
-        ),
-        (
-            "write_queue_bytes",
-            "Writes that this gateway is saving",
-            queued_bytes.map(|&bytes| Some(bytes as f64)),
-        ),
-    ];
-    for (name, help, values) in gauges {
-        let values =
-            values.iter().filter_map(|(index, value)| Some(([("index", index.to_string())], (*value)?)));
-        register_gauges(registry, (name, help), values);
-    }
-    let lags = status.indexes.iter().flat_map(|(index, status)| {
-        status.partition_lag_ms.iter().enumerate().map(move |(partition, &lag)| {
-            ([("index", index.to_string()), ("partition", partition.to_string())], lag as f64 / 1000.0)
-        })
-    });
-    register_gauges(registry, ("partition_lag_seconds", "How far a partition trails the saved commit"), lags);
-    let followers = sequencers.iter().flat_map(|(index, status)| {
-        status.iter().flat_map(move |status| {
-            status.followers.iter().map(move |(backup, copied)| {
-                let lag = status.saved.commit.0.saturating_sub(copied.0);
-                ([("index", index.to_string()), ("backup", backup.clone())], lag as f64)
-            })
-        })
-    });
-    register_gauges(registry, ("backup_lag_commits", "Commits whose deletes a backup lacks"), followers);
-}
-
-fn register_nodes(registry: &mut Registry, readings: &Readings) {
-    let status = &readings.status;
-    let nodes = status
-        .nodes
-        .iter()
-        .map(|node| ([("role", node.role.to_string()), ("state", node.state.to_string())], 1.0));
-    register_gauges(registry, ("nodes", "Nodes in the cluster's map"), nodes);
-    let ready = |partition| {
-        status
-            .nodes
-            .iter()
-            .filter(|node| node.partition == Some(partition) && node.state == NodeState::Ready)
-            .count()
-    };
-    let short = (0..status.partitions).filter(|&partition| ready(partition) < status.replicas.into()).count();
-    let gauges = [
-        ("under_replicated_partitions", "Partitions that are short of a ready replica", short as u64),
-        (
-            "shard_disk_bytes",
-            "Files of the replicas that this gateway uses",
-            status.nodes.iter().flat_map(|node| node.disk_bytes).sum(),
-        ),
-        ("held_bytes", "What only holds keep, in one copy", readings.held_bytes),
-        ("search_limit", "Searches that may run at once before more are shed", readings.search_limit.into()),
-    ];
-    for (name, help, value) in gauges {
-        registry.register(name, help, ConstGauge::new(value));
-    }
-    let help = "The part of its budget that holds use, on the fullest shard";
-    registry.register("hold_budget_used", help, ConstGauge::new(readings.hold_budget_used));
 }

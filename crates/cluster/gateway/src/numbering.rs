@@ -5,18 +5,11 @@
 //! all of the old cluster's numbers. It is added here to every commit that goes out, and taken off each that comes in.
 //! Everything behind this module counts from 1. A cluster that was never restored has an offset of 0.
 
-use std::time::Duration;
-
 use tidemark_api::{
     ApiError, DocumentQuery, DocumentResponse, ErrorCode, Hold, HoldList, HoldRequest, ReadRequest,
     ReadResponse, SearchRequest, SearchResponse, Session, Stages, Status, WriteResponse,
 };
 use tidemark_core::{Commit, Commits, Index};
-
-use crate::{cluster::Cluster, error::unavailable};
-
-/// How long a gateway that has just started waits for its first barrier, which brings the offset.
-const FIRST_BARRIER_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Numbering {
@@ -150,35 +143,5 @@ impl<T: Outgoing> Outgoing for Result<T, ApiError> {
             error.message +=
                 &format!(". This cluster was restored: add {} to these commits", numbering.offset);
         }
-    }
-}
-
-impl Cluster {
-    /// As of the latest barrier.
-    pub fn numbering(&self) -> Numbering {
-        Numbering { offset: self.waves.seen().map_or(0, |seen| seen.terms.commit_offset) }
-    }
-
-    /// For a call that passes no barrier of its own.
-    pub async fn known_numbering(&self) -> Result<Numbering, ApiError> {
-        if self.waves.seen().is_none() {
-            self.waves.pass_within(FIRST_BARRIER_PATIENCE).await.ok_or_else(|| self.waves.no_barrier())?;
-        }
-        Ok(self.numbering())
-    }
-
-    /// Makes a call with the request's commits counted from 1, and gives its answer the numbers that clients see.
-    pub async fn numbered<R: Incoming, T: Outgoing, F: Future<Output = Result<T, ApiError>>>(
-        &self,
-        request: R,
-        call: impl FnOnce(R) -> F,
-    ) -> Result<T, ApiError> {
-        let numbering = self.numbering();
-        let answer = call(request.inward(numbering)?).await;
-        // The call's own barrier may have been the first to bring the offset.
-        if self.numbering() != numbering {
-            return Err(unavailable("this gateway has just learnt that the cluster was restored; try again"));
-        }
-        numbering.outward(answer)
     }
 }

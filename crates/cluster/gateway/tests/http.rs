@@ -38,7 +38,7 @@ async fn serve(keys: Option<PathBuf>, tls: Option<Tls>) -> SocketAddr {
     let me = Identity { address: "gateway:1".into(), role: map::Role::Gateway, zone: None, spare: false };
     let map = MapClient::join(env.clone(), rpc.clone(), vec!["log:1".into()], me).await.unwrap();
     let address = server.local_addr();
-    tokio::spawn(server.serve(Gateway::start(env, rpc, map), std::future::pending()));
+    tokio::spawn(server.serve(Gateway::start(env, rpc, map), std::future::pending(), Duration::ZERO));
     address
 }
 

@@ -7,13 +7,13 @@ use tidemark_consensus::Barrier;
 use tidemark_core::{Commit, CommitStamp, Index, PerIndex, SlotRange};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Screen};
-use tidemark_rpc::{CallError, Rpc};
+use tidemark_rpc::{CallError, LinkError, Rpc};
 use tidemark_wire::{
-    Address, Call, Refusal,
+    Address, Refusal,
     log::{Rejection, SequencerStatus},
     map::{ClusterMap, NodeState, Role, Settings, WatchMap},
     receipts::ReceiptKey,
-    shard::{Addressed, GetProgress, Progress},
+    shard::{self, Addressed, GetProgress, Guarded, Progress, ShardCall},
 };
 use tokio::{
     sync::watch,
@@ -152,18 +152,24 @@ impl Cluster {
     }
 
     /// Asks any replica of a partition that shares the history of `at`.
-    pub(crate) async fn ask<C: Call>(
+    pub(crate) async fn ask<C: ShardCall>(
         &self,
         partition: u16,
         at: &PerIndex<CommitStamp>,
         call: C,
     ) -> Result<C::Reply> {
         let history = at.map(|stamp| (stamp.commit, stamp.hash));
-        let request = Addressed { slots: self.slots(partition), history, fence: Commit::ZERO, call };
-        let answer = self.on_replicas("read", partition, async |replica, deadline| {
-            self.rpc.call(replica, &request, deadline).await.map_err(|error| Failure::of_call(replica, error))
-        });
-        Ok(answer.await?.reply)
+        let call = shard::encode(&Guarded { history, fence: Commit::ZERO, call });
+        let request = Addressed::<C>::new(self.slots(partition), vec![call]);
+        let ask = async |replica: &Address, deadline| -> Result<C::Reply, CallError> {
+            let answer = self.rpc.call(replica, &request, deadline).await?.answers.pop();
+            let reply = answer.ok_or(LinkError::Malformed)?.1?;
+            Ok(shard::decode(&reply).ok_or(LinkError::Malformed)?)
+        };
+        self.on_replicas("read", partition, async |replica, deadline| {
+            ask(replica, deadline).await.map_err(|error| Failure::of_call(replica, error))
+        })
+        .await
     }
 
     /// Waits until a replica of the partition is ready, and `obstacle` finds nothing in its progress.
@@ -173,7 +179,7 @@ impl Cluster {
         obstacle: impl Fn(&Progress) -> Option<&'static str>,
     ) -> Result<Progress> {
         self.on_replicas("wait for", partition, async |replica, _| {
-            let call = self.rpc.call(replica, &GetProgress { beyond: None }, Instant::now() + GLANCE_TIME);
+            let call = self.rpc.call(replica, &GetProgress, Instant::now() + GLANCE_TIME);
             let progress = call.await.map_err(|error| Failure::of_call(replica, error))?;
             let is_ready = progress.ready && progress.slots == Some(self.slots(partition));
             match if is_ready { obstacle(&progress) } else { Some("it is catching up") } {

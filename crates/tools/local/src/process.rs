@@ -69,6 +69,8 @@ impl Node {
         command.args(["node", "--stop-with-stdin", "--data"]).arg(&self.folder).args(&self.arguments);
         // Those are another cluster's keys. This one stays on loopback, and is called without any.
         command.env_remove("TIDEMARK_CLUSTER_KEY").env_remove("TIDEMARK_API_KEYS");
+        // No load balancer stands in front of it.
+        command.env("TIDEMARK_DRAIN", "0s");
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
         // In a group of its own, Ctrl-C reaches only the parent, which stops the nodes in order.
         command.process_group(0).kill_on_drop(true);

@@ -6,17 +6,17 @@ use axum::{
     Router,
     extract::{Path, Query, Request, State},
     http::header::CONTENT_TYPE,
-    response::{IntoResponse, Response},
+    middleware,
+    response::IntoResponse,
     routing::{delete, get, post},
 };
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
-use tidemark_api::{self as api, ApiError, ErrorBody, parse_request};
-use tidemark_core::{Index, UnknownIndex, limits::MAX_BATCH_BYTES};
+use tidemark_api::{self as api, ApiError, ErrorBody};
+use tidemark_core::{Index, UnknownIndex};
 use tidemark_env::Lane;
 use tidemark_wire::{log::RESTORED_BACKUP, map::NodeAction};
-use tracing::{Instrument, Span};
+use tracing::Instrument;
 use utoipa::{
     OpenApi,
     openapi::{
@@ -25,23 +25,23 @@ use utoipa::{
     },
 };
 
-use super::{Refused, Service, access::as_shown_to, body::refuse, console, seals};
+use super::{
+    access::{Access, as_shown_to},
+    console, seals,
+    service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
+};
 use crate::{
     error::not_found,
+    gateway::Gateway,
     keys::{Key, Role},
 };
 
-/// The largest search has 256 token vectors, of perhaps 1,024 numbers each.
-const MAX_QUERY_BYTES: usize = 8 << 20;
-/// A larger body is parsed off the threads that serve other requests.
-const INLINE_BYTES: usize = 64 << 10;
 /// A read of more ids is a bulk read.
 const FEW_IDS: usize = 2;
 
-pub(super) type Shared = State<Arc<Service>>;
-pub(super) type Answer = Result<Response, Refused>;
-
-pub fn all() -> Router<Arc<Service>> {
+/// All the routes, for a server or for a test to call without a socket.
+pub fn router(gateway: Gateway, access: Access) -> Router {
+    let service = Arc::new(Service::new(gateway, access));
     Router::new()
         .merge(console::routes())
         .merge(seals::routes())
@@ -63,6 +63,9 @@ pub fn all() -> Router<Arc<Service>> {
         .route("/v1/usage", get(usage))
         .route("/v1/nodes/{address}", delete(forget))
         .route("/v1/nodes/{address}/drain", post(drain).delete(undrain))
+        .fallback(async || Refused(not_found("there is no such route; /openapi.json lists them")))
+        .layer(middleware::from_fn_with_state(service.clone(), around))
+        .with_state(service)
 }
 
 #[derive(OpenApi)]
@@ -95,70 +98,11 @@ static SCHEMA: LazyLock<Bytes> = LazyLock::new(|| {
     schema.to_pretty_json().expect("a schema is plain data").into()
 });
 
-fn json_text(body: Bytes) -> Response {
-    ([(CONTENT_TYPE, const { axum::http::HeaderValue::from_static("application/json") })], body)
-        .into_response()
-}
-
-pub(super) fn to_json(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(4 << 10);
-    serde_json::to_writer(&mut bytes, value).expect("an answer is plain data");
-    bytes
-}
-
-/// For a call that has taken effect, which must not turn into a refusal.
-pub(super) fn done(value: &impl Serialize) -> Answer {
-    Ok(json_text(to_json(value).into()))
-}
-
 fn index_named(name: &str) -> Result<Index, ApiError> {
     name.parse().map_err(|error: UnknownIndex| not_found(error.to_string()))
 }
 
-/// Names the caller in the audit log.
-pub(super) fn caller(key: &Key) -> Span {
-    tracing::info_span!(target: "audit", "caller", key = %key.name)
-}
-
 impl Service {
-    pub(super) fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
-        self.access.authorize(request.headers(), roles)
-    }
-
-    /// Checks the key, and only then keeps any of the body.
-    pub(super) async fn body(&self, request: Request, role: Role) -> Result<(Arc<Key>, Bytes), ApiError> {
-        let (budget, limit) = match role {
-            Role::Write(index) => (&self.write_bodies[index], MAX_BATCH_BYTES),
-            _ => (&self.other_bodies, MAX_QUERY_BYTES),
-        };
-        match self.allow(&request, &[role]) {
-            Ok(key) => Ok((key, budget.read(request, limit).await?)),
-            Err(error) => Err(refuse(request, error).await),
-        }
-    }
-
-    async fn query<T: DeserializeOwned + Send + 'static>(
-        &self,
-        request: Request,
-    ) -> Result<(Arc<Key>, T), ApiError> {
-        let (key, body) = self.body(request, Role::Search).await?;
-        Ok((key, self.parse(body).await?))
-    }
-
-    pub(super) async fn parse<T: DeserializeOwned + Send + 'static>(
-        &self,
-        body: Bytes,
-    ) -> Result<T, ApiError> {
-        match body.len() {
-            ..=INLINE_BYTES => parse_request(&body),
-            _ => self.gateway.env().run(Lane::Heavy, move || parse_request(&body)).await,
-        }
-    }
-
-    pub(super) fn answer(&self, json: Vec<u8>) -> Answer {
-        Ok(json_text(self.answers.hold(json)?))
-    }
-
     async fn administer(&self, request: Request, address: &str, action: NodeAction) -> Answer {
         let key = self.allow(&request, &[Role::Admin])?;
         self.gateway.administer(address, action).instrument(caller(&key)).await?;
@@ -188,11 +132,11 @@ async fn metrics(State(service): Shared, request: Request) -> Answer {
 )]
 async fn search(State(service): Shared, request: Request) -> Answer {
     let (_, body) = service.body(request, Role::Search).await?;
-    service.gateway.check_search_room()?;
+    let admitted = service.gateway.admit()?;
     let search: api::SearchRequest = service.parse(body.clone()).await?;
     let for_receipt = search.receipt.then_some(body);
     let sent = if let Some(body) = for_receipt { Some(service.parse(body).await?) } else { None };
-    service.answer(to_json(&service.gateway.search_as_sent(search, sent).await?))
+    service.answer(to_json(&service.gateway.search_as_sent(admitted, search, sent).await?))
 }
 
 /// Returns the answer that a receipt was made of, less the hits that have been sealed.
@@ -247,7 +191,7 @@ impl Service {
         if read.ids.len() <= FEW_IDS {
             return Ok(to_json(&as_shown_to(key, self.gateway.read(index, read).await?)));
         }
-        let _turn = tokio::time::timeout(crate::read::READ_TIMEOUT, self.bulk_reads.acquire())
+        let _turn = tokio::time::timeout(crate::view::READ_TIMEOUT, self.bulk_reads.acquire())
             .await
             .map_err(|_| crate::error::overloaded("too many reads are waiting"))?;
         let has_limit = read.max_staleness_ms.is_some();

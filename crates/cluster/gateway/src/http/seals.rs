@@ -13,10 +13,7 @@ use tidemark_core::Index;
 use tidemark_env::Lane;
 use tracing::Instrument;
 
-use super::{
-    Service,
-    routes::{Answer, Shared, caller, done, to_json},
-};
+use super::service::{Answer, Service, Shared, caller, done, to_json};
 use crate::keys::Role;
 
 pub fn routes() -> Router<Arc<Service>> {

@@ -19,12 +19,12 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    Access,
+    access::Access,
     connection::{self, Handshakes, STOP_GRACE},
-    router,
+    routes::router,
 };
 use crate::{
-    Gateway,
+    gateway::Gateway,
     keys::{KeyFileError, Keys},
 };
 
@@ -107,8 +107,14 @@ impl Server {
         self.listener.local_addr().expect("the socket is bound")
     }
 
-    /// Serves until `stop` completes, and then lets the requests in flight finish.
-    pub async fn serve(self, gateway: Gateway, stop: impl Future<Output = ()>) {
+    /// Serves until `stop` completes, and for `drain` longer while `/readyz` fails, so that a load balancer can turn
+    /// away. Then it lets the requests in flight finish.
+    pub async fn serve(self, gateway: Gateway, stop: impl Future<Output = ()>, drain: Duration) {
+        let stop = async {
+            stop.await;
+            gateway.drain();
+            sleep(drain).await;
+        };
         let (connections, stopping) =
             (Arc::new(Semaphore::new(MAX_CONNECTIONS as usize)), CancellationToken::new());
         let _stop_on_drop = stopping.drop_guard_ref();

@@ -4,20 +4,30 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use tidemark_api::ApiError;
+use tidemark_env::Env;
+use tidemark_map::MapClient;
+use tidemark_rpc::Rpc;
 use tidemark_wire::receipts::ReceiptKey;
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, Semaphore},
     time::{Instant, timeout_at},
 };
 
-use crate::{cluster::Cluster, error::unavailable};
+use crate::error::unavailable;
+
+/// Opening one may take 16 MiB, twice over.
+const MAX_OPEN_RECEIPTS: usize = 32;
 
 /// The cluster's own key is first.
 pub type Keys = Arc<Vec<ReceiptKey>>;
 
 /// A ring only grows, so a copy is renewed only when none of its keys opens a receipt.
-#[derive(Default)]
 pub struct Ring {
+    /// Turns to open a receipt.
+    pub openings: Semaphore,
+    env: Env,
+    rpc: Rpc,
+    keeper: MapClient,
     /// Empty until it is first needed.
     keys: ArcSwap<Vec<ReceiptKey>>,
     /// When the last fetch that worked began. Its lock keeps a gateway to one fetch at a time.
@@ -25,20 +35,24 @@ pub struct Ring {
 }
 
 impl Ring {
-    pub async fn known(&self, cluster: &Cluster, deadline: Instant) -> Result<Keys, ApiError> {
+    pub fn new(env: Env, rpc: Rpc, keeper: MapClient) -> Self {
+        let openings = Semaphore::new(MAX_OPEN_RECEIPTS);
+        Self { openings, env, rpc, keeper, keys: ArcSwap::default(), fetched: Mutex::default() }
+    }
+
+    pub async fn known(&self, deadline: Instant) -> Result<Keys, ApiError> {
         let keys = self.keys.load_full();
-        if keys.is_empty() { self.current(cluster, deadline).await } else { Ok(keys) }
+        if keys.is_empty() { self.current(deadline).await } else { Ok(keys) }
     }
 
     /// Every key that the cluster had when this was called.
-    pub async fn current(&self, cluster: &Cluster, deadline: Instant) -> Result<Keys, ApiError> {
+    pub async fn current(&self, deadline: Instant) -> Result<Keys, ApiError> {
         let asked = Instant::now();
         let fetch = async {
             let mut fetched = self.fetched.lock().await;
             if fetched.is_none_or(|began| began <= asked) {
-                let (began, log_nodes) = (Instant::now(), cluster.keeper.log_nodes());
-                let keys =
-                    tidemark_map::receipt_keys(&cluster.env, &cluster.rpc, &log_nodes, Vec::new(), deadline);
+                let (began, log_nodes) = (Instant::now(), self.keeper.log_nodes());
+                let keys = tidemark_map::receipt_keys(&self.env, &self.rpc, &log_nodes, Vec::new(), deadline);
                 self.keys.store(Arc::new(keys.await.ok()?));
                 *fetched = Some(began);
             }

@@ -1,8 +1,14 @@
 //! What every read shares: pinning commits, passing the seal barrier, and enforcing the staleness limit.
 
+mod barriers;
+mod content;
+mod documents;
 mod pin;
 mod stages;
-mod waves;
+mod views;
+mod wanted;
 
-pub use pin::{Failure, MAX_OPEN_REQUESTS, Pin, Wanted};
-pub use waves::Waves;
+pub use documents::stored_fields;
+pub use pin::{Failure, Pin};
+pub use views::Views;
+pub use wanted::{READ_TIMEOUT, Wanted, session_after};

@@ -1,95 +1,29 @@
-//! Pins a request to three commits, and pins it afresh if nobody can serve them.
+//! One attempt's commits, and its calls to the shards.
 //!
 //! An attempt sees its commits only through its [`Pin`], and nothing but its result outlives it. So no
 //! answer can mix two attempts.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock};
 
-use futures::future::try_join_all;
+use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::{Commit, Commits, DocKey, PerIndex, SlotRange, View};
-use tidemark_rpc::CallError;
+use tidemark_core::{Commit, Commits, DocKey, View};
+use tidemark_rpc::{CallError, LinkError};
 use tidemark_wire::{
-    Call, Refusal,
-    shard::{Addressed, GapsWanted},
+    Refusal,
+    shard::{self, GapsWanted, Guarded, ShardCall},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::timeout_at;
 
-use super::waves::{Seat, Seen};
+use super::{
+    barriers::{Barriers, Seen},
+    content::ContentRoom,
+    wanted::Wanted,
+};
 use crate::{
-    cluster::Cluster,
-    error::{from_shard, overloaded, unavailable},
-    shards::Pace,
+    error::{from_shard, unavailable},
+    fanout::{Errand, Seat},
 };
-
-/// Bounds the memory of requests that are waiting, whatever for.
-pub const MAX_OPEN_REQUESTS: usize = 8192;
-
-/// Shards have often applied one step of a few commits more than this gateway has heard of, so a request for
-/// those goes ahead. One for later commits waits here, where waiting costs the shards nothing.
-const COMMITS_AHEAD: u64 = 6;
-
-/// The pauses between attempts double between these two.
-const FIRST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(320);
-/// The longest pause between two looks at the watermark.
-const LONGEST_WATCH_PAUSE: Duration = Duration::from_millis(50);
-
-/// What a request asks of its commits.
-#[derive(Clone, Copy, Debug)]
-pub struct Wanted {
-    pub session: Commits,
-    /// Exactly these. An index without one gets its watermark.
-    pub at: PerIndex<Option<Commit>>,
-    /// Deletes that an earlier page saw, which must stay seen.
-    pub seals: Commits,
-    pub max_staleness_ms: Option<u64>,
-    pub tolerate_missing: u8,
-    pub arrived: Instant,
-    pub deadline: Instant,
-}
-
-impl Wanted {
-    pub fn within(timeout: Duration) -> Self {
-        let (arrived, none) = (Instant::now(), Commits::default());
-        let deadline = arrived + timeout;
-        Self {
-            session: none,
-            at: PerIndex::default(),
-            seals: none,
-            max_staleness_ms: None,
-            tolerate_missing: 0,
-            arrived,
-            deadline,
-        }
-    }
-
-    fn check(&self) -> Result<(), ApiError> {
-        for (index, at) in self.at.iter().filter_map(|(index, at)| Some((index, (*at)?))) {
-            if at == Commit::ZERO {
-                return Err(ApiError::invalid(format!("`at` names {index} commit 0, but the first is 1")));
-            }
-            if at < self.session[index] {
-                let message = format!(
-                    "`at` or `cursor` names {index} commit {at}, but the session has seen commit {}; to read \
-                     the older one, leave out `session`",
-                    self.session[index]
-                );
-                return Err(ApiError::new(ErrorCode::SessionAhead, message));
-            }
-        }
-        Ok(())
-    }
-
-    fn commits(&self, watermark: Commits) -> Commits {
-        Commits::from_fn(|index| {
-            self.at[index].unwrap_or(watermark[index].max(self.session[index]).max(Commit(1)))
-        })
-    }
-}
 
 /// Why an attempt gave no answer.
 pub enum Failure {
@@ -108,7 +42,8 @@ impl From<ApiError> for Failure {
 
 /// One attempt's commits, and the way to the shards.
 pub struct Pin<'a> {
-    pub cluster: &'a Cluster,
+    pub(super) barriers: &'a Barriers,
+    pub content: &'a ContentRoom,
     pub wanted: &'a Wanted,
     pub at: Commits,
     seat: Seat,
@@ -118,91 +53,20 @@ pub struct Pin<'a> {
     passed: OnceLock<Arc<Seen>>,
 }
 
-impl Cluster {
-    /// Makes attempts until one gives an answer or a final error, or the deadline is near.
-    pub async fn pinned<'a, T, F>(
-        &'a self,
+impl<'a> Pin<'a> {
+    pub(super) fn new(
+        barriers: &'a Barriers,
+        content: &'a ContentRoom,
         wanted: &'a Wanted,
-        attempt: impl Fn(Pin<'a>) -> F,
-    ) -> Result<T, ApiError>
-    where
-        F: Future<Output = Result<T, Failure>>,
-    {
-        wanted.check()?;
-        let _open =
-            self.open_requests.try_acquire().map_err(|_| overloaded("too many requests are waiting"))?;
-        let mut pause = FIRST_PAUSE;
-        loop {
-            match attempt(self.pin(wanted).await?).await {
-                Ok(answer) => return Ok(answer),
-                Err(Failure::Wait) => pause = pause.min((wanted.deadline - Instant::now()) / 4),
-                Err(Failure::Retry(_)) if Instant::now() + 2 * pause < wanted.deadline => {}
-                Err(Failure::Retry(error) | Failure::Final(error)) => return Err(error),
-            }
-            self.metrics.repins.inc();
-            sleep(pause).await;
-            pause = (2 * pause).min(LONGEST_PAUSE);
-        }
+        at: Commits,
+        seat: Seat,
+    ) -> Self {
+        Self { barriers, content, wanted, at, seat, earlier: barriers.seen(), passed: OnceLock::new() }
     }
 
-    async fn pin<'a>(&'a self, wanted: &'a Wanted) -> Result<Pin<'a>, ApiError> {
-        loop {
-            self.waves.check_history()?;
-            let seat = self.waves.join().await;
-            let watermark = seat.wave.survey.watermark;
-            let at = wanted.commits(seat.commits());
-            let Some((index, commit)) =
-                at.iter().find(|(index, at)| at.0 > watermark[*index].0 + COMMITS_AHEAD)
-            else {
-                return Ok(Pin {
-                    cluster: self,
-                    wanted,
-                    at,
-                    seat,
-                    earlier: self.waves.seen(),
-                    passed: OnceLock::new(),
-                });
-            };
-            self.waves.pass(&seat, wanted.deadline).await?.check_exists(at)?;
-            if !watch_pause(wanted.arrived, wanted.deadline).await {
-                return Err(unavailable(format!(
-                    "{index} commit {commit} is saved, but the shards have only applied commit {}; try again, \
-                     or raise `timeout_ms`",
-                    watermark[index]
-                )));
-            }
-        }
-    }
-
-    /// Waits until every partition can serve `commits`, and returns the watermark.
-    pub async fn readable(&self, commits: Commits, deadline: Instant) -> Option<Commits> {
-        let since = Instant::now();
-        loop {
-            let survey = &self.waves.join().await.wave.survey;
-            if survey.complete && survey.watermark.reaches(&commits) {
-                return Some(survey.watermark);
-            }
-            if !watch_pause(since, deadline).await {
-                return None;
-            }
-        }
-    }
-}
-
-/// Pauses before another look at the watermark, for longer as the wait goes on. False if time is up.
-async fn watch_pause(since: Instant, deadline: Instant) -> bool {
-    let pause = (since.elapsed() / 8).min(LONGEST_WATCH_PAUSE);
-    let in_time = Instant::now() + pause + FIRST_PAUSE < deadline;
-    if in_time {
-        sleep(pause).await;
-    }
-    in_time
-}
-
-impl Pin<'_> {
     /// Passes the seal barrier. Shards show and count documents only in a view, and only this makes one.
     pub async fn view(&self) -> Result<View, Failure> {
-        let seen = self.cluster.waves.pass(&self.seat, self.wanted.deadline).await?;
+        let seen = self.barriers.pass(self.seat.wave.number, self.wanted.deadline).await?;
         let seen = self.passed.get_or_init(|| seen);
         let named = self.at.merge(self.wanted.seals);
         // What the watermark names exists, though perhaps only since the barrier began.
@@ -221,24 +85,72 @@ impl Pin<'_> {
     }
 
     pub fn partitions(&self) -> u16 {
-        self.cluster.settings.partitions
+        self.seat.wave.survey.partitions()
     }
 
     /// Calls one partition.
-    pub async fn ask<C: Call>(&self, partition: u16, call: C, pace: Pace) -> Result<C::Reply, Failure> {
+    pub async fn ask<C: ShardCall>(&self, partition: u16, call: &C) -> Result<C::Reply, Failure> {
+        Ok(self.ask_each([partition], call).await?.remove(0))
+    }
+
+    /// Calls every partition. The replies are in their order.
+    pub async fn ask_all<C: ShardCall>(&self, call: &C) -> Result<Vec<C::Reply>, Failure> {
+        self.ask_each(0..self.partitions(), call).await
+    }
+
+    /// Makes the same call to each of these partitions.
+    pub async fn ask_each<C: ShardCall>(
+        &self,
+        partitions: impl IntoIterator<Item = u16>,
+        call: &C,
+    ) -> Result<Vec<C::Reply>, Failure> {
+        let call = self.encode(call);
+        self.round::<C>(partitions.into_iter().map(|partition| (partition, call.clone())).collect()).await
+    }
+
+    /// Asks each partition about its own keys, and puts the replies back in the order of the keys.
+    pub async fn ask_by_key<T, C: ShardCall<Reply = Vec<T>>>(
+        &self,
+        keys: impl Iterator<Item = DocKey>,
+        call: impl Fn(Vec<DocKey>) -> C,
+    ) -> Result<Vec<T>, Failure> {
+        let keys = KeysByPartition::new(keys, self.partitions());
+        let calls = keys.groups().map(|(partition, keys)| (partition, self.encode(&call(keys)))).collect();
+        Ok(keys.in_order(self.round::<C>(calls).await?))
+    }
+
+    fn encode<C: ShardCall>(&self, call: &C) -> Bytes {
         let newest = self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.newest).unwrap_or_default();
         let fence =
             self.passed.get().map_or(Commit::ZERO, |seen| seen.terms.fence.needed_for(self.at.keyword));
-        let request = Addressed {
-            fence,
-            slots: SlotRange::of_partition(partition, self.partitions()),
-            history: newest.map(|stamp| (stamp.commit, stamp.hash)),
-            call,
-        };
-        let first = self.seat.route()[usize::from(partition)].as_ref();
-        let reply =
-            self.cluster.shards.call(partition, first, self.at, &request, pace, self.wanted.deadline).await;
-        reply.map_err(|error| match error {
+        shard::encode(&Guarded { history: newest.map(|stamp| (stamp.commit, stamp.hash)), fence, call })
+    }
+
+    /// Hands the calls to the convoy, and waits for all their replies.
+    async fn round<C: ShardCall>(&self, calls: Vec<(u16, Bytes)>) -> Result<Vec<C::Reply>, Failure> {
+        let deadline = self.wanted.deadline;
+        let (errands, answers): (Vec<_>, Vec<_>) = (calls.into_iter())
+            .map(|(partition, call)| {
+                let (errand, answer) = Errand::new::<C>(partition, self.at, call, deadline);
+                (errand, (partition, answer))
+            })
+            .unzip();
+        self.seat.convoy.ask(errands);
+        let mut replies = Vec::with_capacity(answers.len());
+        for (partition, answer) in answers {
+            let answer = timeout_at(deadline, answer)
+                .await
+                .ok()
+                .and_then(Result::ok)
+                .unwrap_or(Err(CallError::Timeout));
+            let reply = answer.and_then(|reply| Ok(shard::decode(&reply).ok_or(LinkError::Malformed)?));
+            replies.push(reply.map_err(|error| self.failure(partition, error))?);
+        }
+        Ok(replies)
+    }
+
+    fn failure(&self, partition: u16, error: CallError) -> Failure {
+        match error {
             // Only commits that the client named can be too old for good.
             CallError::Refused(Refusal::Expired { index, .. }) if self.wanted.at[index].is_none() => {
                 Failure::Retry(unavailable(format!(
@@ -246,36 +158,31 @@ impl Pin<'_> {
                 )))
             }
             error => from_shard(partition, error).into(),
-        })
+        }
     }
+}
 
-    /// Calls every partition. The replies are in their order.
-    pub async fn ask_all<C: Call + Clone>(&self, call: &C, pace: Pace) -> Result<Vec<C::Reply>, Failure> {
-        let partitions = 0..self.partitions();
-        try_join_all(partitions.map(|partition| self.ask(partition, call.clone(), pace))).await
-    }
+/// Keys, each with its partition and its first place, sorted.
+pub(super) struct KeysByPartition(Vec<(u16, usize, DocKey)>);
 
-    /// Gives each partition its own keys through `ask`, and puts the replies back in the order of the keys.
-    pub async fn ask_by_key<T, F>(
-        &self,
-        keys: impl Iterator<Item = DocKey>,
-        ask: impl Fn(u16, Vec<DocKey>) -> F,
-    ) -> Result<Vec<T>, Failure>
-    where
-        F: Future<Output = Result<Vec<T>, Failure>>,
-    {
-        let partitions = self.partitions();
-        let mut keys: Vec<_> =
-            keys.zip(0..).map(|(key, place)| (key.partition(partitions), place, key)).collect();
+impl KeysByPartition {
+    pub fn new(keys: impl Iterator<Item = DocKey>, partitions: u16) -> Self {
+        let mut keys =
+            Vec::from_iter(keys.zip(0..).map(|(key, place)| (key.partition(partitions), place, key)));
         keys.sort_unstable();
-        let groups = keys.chunk_by(|a, b| a.0 == b.0);
-        let replies =
-            try_join_all(groups.map(|group| ask(group[0].0, group.iter().map(|key| key.2).collect())))
-                .await?;
+        Self(keys)
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = (u16, Vec<DocKey>)> {
+        self.0.chunk_by(|a, b| a.0 == b.0).map(|group| (group[0].0, group.iter().map(|key| key.2).collect()))
+    }
+
+    /// Puts the replies for the groups in the order in which the keys were given.
+    pub fn in_order<T>(&self, replies: Vec<Vec<T>>) -> Vec<T> {
         let mut found: Vec<(usize, T)> =
-            keys.iter().map(|key| key.1).zip(replies.into_iter().flatten()).collect();
-        assert_eq!(found.len(), keys.len(), "a shard answers for every key");
+            self.0.iter().map(|key| key.1).zip(replies.into_iter().flatten()).collect();
+        assert_eq!(found.len(), self.0.len(), "a shard answers for every key");
         found.sort_unstable_by_key(|&(place, _)| place);
-        Ok(found.into_iter().map(|(_, found)| found).collect())
+        found.into_iter().map(|(_, found)| found).collect()
     }
 }

@@ -7,7 +7,7 @@ use tidemark_core::{Index, View};
 use tidemark_wire::shard::GapsWanted;
 use tokio::time::Instant;
 
-use super::{Failure, Pin};
+use super::pin::{Failure, Pin};
 use crate::{
     error::unavailable,
     staleness::{Evidence, Judge, Verdict},
@@ -50,7 +50,7 @@ impl Pin<'_> {
     fn judge<T>(&self, evidence: &Evidence, ask: impl FnOnce(Judge<'_>) -> T) -> T {
         let wanted = self.wanted;
         let patience = FRESHNESS_WAIT.min((wanted.deadline - wanted.arrived) / 2);
-        self.cluster.waves.with_history(|history, now| {
+        self.barriers.with_history(|history, now| {
             ask(Judge {
                 history,
                 now,

@@ -86,7 +86,7 @@ pub(crate) async fn keep_place(shard: &Shard, replica: &Replica) -> Ended {
 
 async fn probe(shard: &Shard, replica: &Replica, peer: Address) -> Option<Address> {
     let deadline = Instant::now() + PROBE_PATIENCE;
-    let progress = shard.rpc.call(&peer, &GetProgress { beyond: None }, deadline).await.ok()?;
+    let progress = shard.rpc.call(&peer, &GetProgress, deadline).await.ok()?;
     (progress.ready && progress.slots == Some(replica.slots)).then_some(peer)
 }
 

@@ -1,5 +1,6 @@
 //! The calls that a shard answers: gateways' reads, and peers' copies and relays.
 
+mod batches;
 mod peers;
 mod reads;
 
@@ -8,11 +9,11 @@ use std::{sync::Arc, time::Duration};
 use tidemark_rpc::Router;
 use tidemark_wire::{
     Refusal,
-    shard::{GetCodebook, GetProgress, GetUsage, Progress},
+    shard::{GetCodebook, GetProgress, GetUsage, Load, Progress, WatchProgress},
 };
 use tokio::time::{Instant, timeout_at};
 
-use crate::shard::Shard;
+use crate::{replica::Replica, shard::Shard};
 
 /// A long poll answers this much before its deadline, so that the answer arrives in time.
 const POLL_MARGIN: Duration = Duration::from_millis(100);
@@ -20,19 +21,28 @@ const POLL_MARGIN: Duration = Duration::from_millis(100);
 pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     reads::add_routes(router, shard);
     peers::add_routes(router, shard);
-    shard.route(router, progress);
+    shard.route(router, watch);
+    shard.route(router, async |shard, _: GetProgress, _| Ok(progress(&*shard.open_replica()?)));
     shard.route(router, async |shard, _: GetUsage, _| Ok(shard.meter.usage()));
     shard.route(router, async |shard, request: GetCodebook, _| {
         Ok(shard.open_replica()?.store.codebook(request.generation))
     });
 }
 
-async fn progress(shard: Arc<Shard>, request: GetProgress, deadline: Instant) -> Result<Progress, Refusal> {
-    let replica = shard.open_replica()?;
+fn progress(replica: &Replica) -> Progress {
+    let state = replica.state();
+    Progress { ready: state.ready, room: state.room, ..replica.store.progress() }
+}
+
+async fn watch(
+    shard: Arc<Shard>,
+    request: WatchProgress,
+    deadline: Instant,
+) -> Result<(Progress, Load), Refusal> {
+    let (replica, arrived) = (shard.open_replica()?, Instant::now());
     if let Some(known) = request.beyond {
         let _ =
             timeout_at(deadline - POLL_MARGIN, replica.until(|state| !known.reaches(&state.applied))).await;
     }
-    let state = replica.state();
-    Ok(Progress { ready: state.ready, room: state.room, ..replica.store.progress() })
+    Ok((progress(&replica), batches::load(&shard, &replica, arrived)))
 }

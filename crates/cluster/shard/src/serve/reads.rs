@@ -1,75 +1,34 @@
-//! Gateways' calls. Each waits until the replica has the commits that it names, then runs on the store.
+//! What each of a gateway's calls needs of the replica, and how it runs on the store.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use tidemark_core::{Commit, Commits, Index, View};
-use tidemark_env::{Kind, Unserved};
+use tidemark_env::Kind;
 use tidemark_rpc::Router;
 use tidemark_store::Store;
-use tidemark_wire::{
-    Call, Refusal,
-    shard::{
-        Addressed, Answer, ExportPuts, Fetch, Gather, GetDocument, GetStandings, HoldCosts, Inventory, List,
-        Missing, Prepare, Read, ReadError,
-    },
+use tidemark_wire::shard::{
+    ExportPuts, Fetch, Gather, GetDocument, GetStandings, HoldCosts, Inventory, List, Missing, Prepare, Read,
+    ReadError,
 };
-use tokio::time::Instant;
 
+use super::batches::{StoreCall, route};
 use crate::{
     shard::Shard,
     usage::{Meter, Work},
 };
 
-/// Gives up waiting this early, so that the caller learns why instead of timing out.
-const REPLY_MARGIN: Duration = Duration::from_millis(10);
-
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
-    shard.route(router, answer::<Prepare>);
-    shard.route(router, answer::<Gather>);
-    shard.route(router, answer::<Fetch>);
-    shard.route(router, answer::<GetDocument>);
-    shard.route(router, answer::<GetStandings>);
-    shard.route(router, answer::<Read>);
-    shard.route(router, answer::<Missing>);
-    shard.route(router, answer::<List>);
-    shard.route(router, answer::<HoldCosts>);
-    shard.route(router, answer::<Inventory>);
-    shard.route(router, answer::<ExportPuts>);
-}
-
-trait StoreCall: Call {
-    const KIND: Kind = Kind::Search;
-
-    /// The commits that must be applied, and those whose deletes must be known.
-    fn needs(&self) -> View;
-
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError>;
-}
-
-async fn answer<C: StoreCall>(
-    shard: Arc<Shard>,
-    request: Addressed<C>,
-    deadline: Instant,
-) -> Result<Answer<C::Reply>, Refusal> {
-    let Addressed { slots, history, fence, call } = request;
-    let replica = shard.holding(slots)?;
-    let mut needs = call.needs();
-    needs.at.keyword = needs.at.keyword.max(fence);
-    replica
-        .reach(needs.at, needs.seals.merge(history.map(|(commit, _)| *commit)), deadline - REPLY_MARGIN)
-        .await?;
-    for (index, &(commit, hash)) in history.iter() {
-        if replica.contradicts(index, commit, hash) {
-            return Err(Refusal::Diverged { index, commit });
-        }
-    }
-    let (store, meter) = (replica.store.clone(), shard.meter.clone());
-    let job = move |stop: &dyn Fn() -> bool| call.run(&store, &meter, stop);
-    let reply = shard.env.schedule(C::KIND, deadline, job).await.map_err(|unserved| match unserved {
-        Unserved::Overloaded => Refusal::Overloaded,
-        Unserved::DeadlinePassed => Refusal::DeadlinePassed,
-    })??;
-    Ok(Answer { applied: replica.state().applied, reply })
+    route::<Prepare>(router, shard);
+    route::<Gather>(router, shard);
+    route::<Fetch>(router, shard);
+    route::<GetDocument>(router, shard);
+    route::<GetStandings>(router, shard);
+    route::<Read>(router, shard);
+    route::<Missing>(router, shard);
+    route::<List>(router, shard);
+    route::<HoldCosts>(router, shard);
+    route::<Inventory>(router, shard);
+    route::<ExportPuts>(router, shard);
 }
 
 impl StoreCall for Prepare {

@@ -101,9 +101,6 @@ pub struct Query {
 }
 
 impl Query {
-    /// More terms than this cost ten times what an ordinary search does. A phrase costs no more than one.
-    const HEAVY_TERMS: usize = 32;
-
     /// A text without any word gives a query that matches nothing.
     pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
         match syntax {
@@ -143,11 +140,6 @@ impl Query {
     /// must match it, from whichever stage it comes.
     pub fn binds(&self) -> bool {
         self.binds
-    }
-
-    /// Whether it may take long enough to hold up ordinary searches that queue behind it.
-    pub fn is_heavy(&self) -> bool {
-        self.terms.len() > Self::HEAVY_TERMS || self.terms.iter().any(|term| term.root)
     }
 
     /// Whether a document with this text matches.

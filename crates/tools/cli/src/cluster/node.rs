@@ -95,6 +95,9 @@ struct GatewayArgs {
     /// Serve plain HTTP beyond loopback, as behind a proxy that ends TLS
     #[arg(long, env = "TIDEMARK_PLAIN_HTTP")]
     plain_http: bool,
+    /// When told to stop, fail /readyz and go on answering for this long, so that a load balancer can turn away
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration, env = "TIDEMARK_DRAIN")]
+    drain: Duration,
     #[command(flatten)]
     models: ModelFolders,
 }
@@ -133,11 +136,11 @@ pub async fn run(args: Args) -> Result<()> {
                 () = stopping => {}
             },
             Role::Gateway => {
-                let folders = args.gateway.models.clone();
+                let (folders, drain) = (args.gateway.models.clone(), args.gateway.drain);
                 let server = http::Server::bind(args.gateway.config()).await?;
                 let gateway = Gateway::start(env, rpc, membership.clone());
                 tokio::select! {
-                    () = server.serve(gateway.clone(), stopping) => {}
+                    () = server.serve(gateway.clone(), stopping, drain) => {}
                     Err(error) = load_models(&gateway, &membership, folders) => return Err(error),
                 }
             }

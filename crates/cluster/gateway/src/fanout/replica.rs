@@ -1,0 +1,147 @@
+//! What a gateway knows of one shard: how far it has come, and how long a call to it would wait.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_core::{Commits, SlotRange};
+use tidemark_rpc::CallError;
+use tidemark_wire::{
+    Address, Refusal,
+    map::NodeState,
+    shard::{Load, Progress},
+};
+use tokio::time::Instant;
+
+/// One slow message must not keep a replica unused for long.
+const LONGEST_TRANSIT: Duration = Duration::from_millis(200);
+
+/// About what one more call adds to a shard's queue. It stands for the calls that the last report does not yet show.
+const WAIT_PER_CALL: Duration = Duration::from_micros(100);
+
+/// The followed replicas of each partition.
+pub type Replicas = Vec<Vec<Arc<Replica>>>;
+
+pub struct Replica {
+    pub address: Address,
+    pub partition: u16,
+    pub slots: SlotRange,
+    state: Mutex<Standing>,
+}
+
+/// One look at a replica.
+#[derive(Clone, Default)]
+pub struct Standing {
+    /// `None` until it is first asked.
+    pub health: Option<NodeState>,
+    /// The last report in which it was ready.
+    pub progress: Option<Arc<Progress>>,
+    /// Newer than `progress`, since every reply brings it up to date.
+    pub applied: Commits,
+    pub queue_wait: Duration,
+    /// A moving mean of the time that a request and its reply spend on the way.
+    pub transit: Duration,
+    /// When it last said anything.
+    pub heard: Option<Instant>,
+    /// It owed answers and said nothing. It is passed over until it speaks.
+    pub silent: bool,
+    pub in_rotation: bool,
+    /// This gateway's calls that it has not answered.
+    owed: u32,
+}
+
+impl Standing {
+    pub fn is_ready(&self) -> bool {
+        self.health == Some(NodeState::Ready)
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.is_ready() && self.in_rotation && !self.silent
+    }
+
+    /// How long one more call would take, apart from its own work.
+    pub fn delay(&self) -> Duration {
+        self.transit + self.queue_wait + WAIT_PER_CALL * self.owed
+    }
+
+    /// `asked` is when the request was sent, if this is the first reply to it.
+    fn hear(&mut self, load: Load, asked: Option<Instant>) {
+        let now = Instant::now();
+        if let Some(asked) = asked {
+            self.transit =
+                (self.transit * 3 + (now - asked).saturating_sub(load.held).min(LONGEST_TRANSIT)) / 4;
+        }
+        self.applied = self.applied.merge(load.applied);
+        (self.queue_wait, self.heard, self.silent) = (load.queue_wait, Some(now), false);
+    }
+}
+
+impl Replica {
+    pub fn new(address: Address, partition: u16, partitions: u16) -> Self {
+        Self {
+            address,
+            partition,
+            slots: SlotRange::of_partition(partition, partitions),
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.state.lock().clone()
+    }
+
+    pub fn set_in_rotation(&self, in_rotation: bool) {
+        self.state.lock().in_rotation = in_rotation;
+    }
+
+    pub fn note_silent(&self) {
+        self.state.lock().silent = true;
+    }
+
+    pub fn note_sent(&self, calls: usize) {
+        self.state.lock().owed += calls as u32;
+    }
+
+    /// These calls were answered, or are no longer wanted.
+    pub fn note_settled(&self, calls: usize) {
+        self.state.lock().owed -= calls as u32;
+    }
+
+    pub fn note_load(&self, load: Load, asked: Option<Instant>) {
+        self.state.lock().hear(load, asked);
+    }
+
+    pub fn note_error(&self, error: &CallError) {
+        let mut state = self.state.lock();
+        match *error {
+            CallError::Unreachable(_) => state.health = Some(NodeState::Down),
+            CallError::Refused(Refusal::NotReady(_) | Refusal::Diverged { .. }) => {
+                state.health = Some(NodeState::CatchingUp)
+            }
+            CallError::Refused(Refusal::Behind { index, reached, .. }) => {
+                state.applied[index] = state.applied[index].min(reached)
+            }
+            CallError::Refused(_) | CallError::Timeout => {}
+        }
+    }
+
+    /// Takes in the reply to a poll that was sent at `asked`, or the lack of one.
+    pub fn note_progress(&self, reply: Result<(Progress, Load), CallError>, asked: Instant) {
+        let mut state = self.state.lock();
+        let health = match reply {
+            Ok((progress, load)) if progress.ready && progress.slots == Some(self.slots) => {
+                // After a restart it may have less than before.
+                if !state.is_ready() {
+                    state.applied = load.applied;
+                }
+                state.hear(load, Some(asked));
+                state.progress = Some(Arc::new(progress));
+                NodeState::Ready
+            }
+            Ok(_) | Err(CallError::Refused(_)) => NodeState::CatchingUp,
+            Err(_) => NodeState::Down,
+        };
+        if state.health.replace(health) != Some(health) {
+            tracing::info!(replica = %self.address, partition = self.partition, ?health, "a replica's state changed");
+        }
+    }
+}

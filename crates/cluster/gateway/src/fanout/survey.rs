@@ -1,0 +1,124 @@
+//! One look at all the followed replicas, shared by the requests of a wave.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_core::{CommitStamp, Commits, Index};
+use tidemark_wire::shard::{Progress, Room};
+use tokio::time::Instant;
+
+use super::{
+    replica::{Replica, Replicas, Standing},
+    rotation::Rotation,
+    shards::Shards,
+};
+
+/// Several times what a gather takes, and well short of where searches are shed.
+const CROWDED_WAIT: Duration = Duration::from_millis(15);
+
+pub struct Survey {
+    /// The newest commits that every partition with a live replica can serve.
+    pub watermark: Commits,
+    /// Every partition has a live replica.
+    pub complete: bool,
+    replicas: Arc<Replicas>,
+    standings: Vec<Vec<Standing>>,
+}
+
+/// The shortest queue among the replicas that take a partition's searches.
+fn shortest_wait(partition: &[Standing]) -> Duration {
+    partition
+        .iter()
+        .filter(|standing| standing.is_sound())
+        .map(|standing| standing.queue_wait)
+        .min()
+        .unwrap_or_default()
+}
+
+/// How far each replica is, if it may take searches. A silent one may while no other speaks.
+fn usable(partition: &[Standing]) -> Vec<Option<Commits>> {
+    let some_speak = partition.iter().any(|standing| standing.is_ready() && !standing.silent);
+    let is_usable = |standing: &Standing| standing.is_ready() && !(standing.silent && some_speak);
+    partition.iter().map(|standing| is_usable(standing).then_some(standing.applied)).collect()
+}
+
+impl Survey {
+    /// Also decides which replicas are in the rotation. `saved` is how far the log has come.
+    pub fn take(shards: &Shards, rotation: &mut Rotation, saved: Commits) -> Self {
+        let (replicas, now) = (shards.replicas(), Instant::now());
+        let mut standings: Vec<Vec<_>> = replicas
+            .iter()
+            .map(|partition| partition.iter().map(|replica| replica.standing()).collect())
+            .collect();
+        let applied: Vec<_> = standings.iter().map(|partition| usable(partition)).collect();
+        for (number, partition) in standings.iter().enumerate() {
+            if shortest_wait(partition) > CROWDED_WAIT {
+                rotation.note_crowded(number, now);
+            }
+        }
+        let decision = rotation.decide(&applied, saved, now);
+        let decided = standings.iter_mut().flatten().zip(decision.in_rotation.into_iter().flatten());
+        for (replica, (standing, in_rotation)) in replicas.iter().flatten().zip(decided) {
+            if std::mem::replace(&mut standing.in_rotation, in_rotation) != in_rotation {
+                replica.set_in_rotation(in_rotation);
+                shards.metrics.rotation_exits.inc_by((!in_rotation).into());
+            }
+        }
+        Self { watermark: decision.watermark, complete: decision.complete, replicas, standings }
+    }
+
+    /// How long a search would wait for a thread in the partition where that is longest.
+    pub fn queue_wait(&self) -> Duration {
+        self.standings.iter().map(|partition| shortest_wait(partition)).max().unwrap_or_default()
+    }
+
+    pub fn partitions(&self) -> u16 {
+        self.replicas.len() as u16
+    }
+
+    /// The first partition that has no live replica.
+    pub fn dead_partition(&self) -> Option<usize> {
+        self.standings.iter().position(|partition| !partition.iter().any(Standing::is_ready))
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = (&Arc<Replica>, &Standing)> {
+        self.replicas.iter().flatten().zip(self.standings.iter().flatten())
+    }
+
+    /// For each partition, the last report of the replica that is furthest in `index`, preferring live ones.
+    pub fn furthest(&self, index: Index) -> impl Iterator<Item = Option<&Progress>> {
+        self.standings.iter().map(move |partition| {
+            let reports =
+                partition.iter().filter_map(|standing| Some((standing, standing.progress.as_deref()?)));
+            let furthest =
+                reports.max_by_key(|(standing, report)| (standing.is_ready(), report.applied[index].commit));
+            furthest.map(|(_, report)| report)
+        })
+    }
+
+    /// How far each partition that has ever reported trails the saved commit.
+    pub fn lags_ms(&self, index: Index, saved: CommitStamp) -> impl Iterator<Item = Option<u64>> {
+        let lag = move |report: &Progress| saved.elapsed_ms.saturating_sub(report.applied[index].elapsed_ms);
+        self.furthest(index).map(move |report| report.map(lag))
+    }
+
+    /// The reports of the live replicas.
+    pub fn reports(&self) -> impl Iterator<Item = &Progress> {
+        self.standings.iter().flat_map(|partition| live_reports(partition))
+    }
+
+    /// Whether enough disks have room for puts: two of each partition, since the log is trimmed only once
+    /// two have the data. One full disk among three holds up nobody.
+    pub fn has_room_for_puts(&self) -> bool {
+        self.standings.iter().all(|partition| {
+            let with_room = live_reports(partition).filter(|report| report.room >= Room::Puts).count();
+            with_room >= live_reports(partition).count().min(2)
+        })
+    }
+}
+
+fn live_reports(partition: &[Standing]) -> impl Iterator<Item = &Progress> {
+    partition
+        .iter()
+        .filter(|standing| standing.is_ready())
+        .filter_map(|standing| standing.progress.as_deref())
+}

@@ -1,0 +1,189 @@
+//! What all handlers share: keys, bounds on bodies, and the shape of answers and refusals.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{MatchedPath, Request, State},
+    http::{HeaderValue, StatusCode, header},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use tidemark_api::{ApiError, ErrorBody, ErrorCode, parse_request};
+use tidemark_core::{PerIndex, limits::MAX_BATCH_BYTES};
+use tidemark_env::Lane;
+use tokio::{sync::Semaphore, time::Instant};
+
+use tracing::Span;
+
+use super::{
+    access::Access,
+    body::{Budget, refuse},
+};
+use crate::{
+    error::overloaded,
+    gateway::Gateway,
+    keys::{Key, Role},
+};
+
+/// Each may gather up to 128 MiB before it can be counted against a budget.
+const MAX_BULK_READS: usize = 16;
+
+/// Two for every connection. HTTP/2 would otherwise allow a thousand.
+const MAX_REQUESTS: usize = 32_768;
+
+/// The largest search has 256 token vectors, of perhaps 1,024 numbers each.
+const MAX_QUERY_BYTES: usize = 8 << 20;
+/// A larger body is parsed off the threads that serve other requests.
+const INLINE_BYTES: usize = 64 << 10;
+
+pub type Shared = State<Arc<Service>>;
+pub type Answer = Result<Response, Refused>;
+
+pub struct Service {
+    pub gateway: Gateway,
+    access: Access,
+    /// One for each index, so that a flood of writes to one holds up no other.
+    write_bodies: PerIndex<Budget>,
+    other_bodies: Budget,
+    answers: Budget,
+    pub bulk_reads: Semaphore,
+    requests: Semaphore,
+}
+
+pub fn json_text(body: Bytes) -> Response {
+    ([(header::CONTENT_TYPE, const { HeaderValue::from_static("application/json") })], body).into_response()
+}
+
+pub fn to_json(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(4 << 10);
+    serde_json::to_writer(&mut bytes, value).expect("an answer is plain data");
+    bytes
+}
+
+/// For a call that has taken effect, which must not turn into a refusal.
+pub fn done(value: &impl Serialize) -> Answer {
+    Ok(json_text(to_json(value).into()))
+}
+
+/// Names the caller in the audit log.
+pub fn caller(key: &Key) -> Span {
+    tracing::info_span!(target: "audit", "caller", key = %key.name)
+}
+
+impl Service {
+    pub fn new(gateway: Gateway, access: Access) -> Self {
+        Self {
+            gateway,
+            access,
+            write_bodies: PerIndex::default(),
+            other_bodies: Budget::default(),
+            answers: Budget::default(),
+            bulk_reads: Semaphore::new(MAX_BULK_READS),
+            requests: Semaphore::new(MAX_REQUESTS),
+        }
+    }
+
+    pub fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
+        self.access.authorize(request.headers(), roles)
+    }
+
+    /// Checks the key, and only then keeps any of the body.
+    pub async fn body(&self, request: Request, role: Role) -> Result<(Arc<Key>, Bytes), ApiError> {
+        let (budget, limit) = match role {
+            Role::Write(index) => (&self.write_bodies[index], MAX_BATCH_BYTES),
+            _ => (&self.other_bodies, MAX_QUERY_BYTES),
+        };
+        match self.allow(&request, &[role]) {
+            Ok(key) => Ok((key, budget.read(request, limit).await?)),
+            Err(error) => Err(refuse(request, error).await),
+        }
+    }
+
+    pub async fn query<T: DeserializeOwned + Send + 'static>(
+        &self,
+        request: Request,
+    ) -> Result<(Arc<Key>, T), ApiError> {
+        let (key, body) = self.body(request, Role::Search).await?;
+        Ok((key, self.parse(body).await?))
+    }
+
+    pub async fn parse<T: DeserializeOwned + Send + 'static>(&self, body: Bytes) -> Result<T, ApiError> {
+        match body.len() {
+            ..=INLINE_BYTES => parse_request(&body),
+            _ => self.gateway.env().run(Lane::Heavy, move || parse_request(&body)).await,
+        }
+    }
+
+    pub fn answer(&self, json: Vec<u8>) -> Answer {
+        Ok(json_text(self.answers.hold(json)?))
+    }
+}
+
+/// An [`ApiError`] as a response.
+pub struct Refused(pub ApiError);
+
+impl From<ApiError> for Refused {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refused {
+    fn into_response(self) -> Response {
+        let code = self.0.code;
+        let status = StatusCode::from_u16(code.http_status()).expect("every code has a valid status");
+        let mut response = (status, Json(ErrorBody { error: self.0 })).into_response();
+        response.extensions_mut().insert(code);
+        let advice = match status {
+            StatusCode::UNAUTHORIZED => Some((header::WWW_AUTHENTICATE, "Bearer")),
+            StatusCode::TOO_MANY_REQUESTS => Some((header::RETRY_AFTER, "1")),
+            _ => None,
+        };
+        response.headers_mut().extend(advice.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response
+    }
+}
+
+/// What every request goes through.
+pub async fn around(State(service): State<Arc<Service>>, request: Request, next: Next) -> Response {
+    let started = Instant::now();
+    let matched = request.extensions().get::<MatchedPath>().cloned();
+    let route = matched.as_ref().map_or("unknown", MatchedPath::as_str);
+    let admitted = (service.access.check_source(request.headers(), request.uri()))
+        .and_then(|()| service.requests.try_acquire().map_err(|_| overloaded("too many requests are open")));
+    let mut response = match admitted {
+        Ok(_permit) => next.run(request).await,
+        Err(error) => Refused(error).into_response(),
+    };
+    if response.status().is_client_error() && response.extensions().get::<ErrorCode>().is_none() {
+        response = in_api_shape(response).await;
+    }
+    // A cached answer could show a filing that has been sealed since.
+    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    service.gateway.counters().note_request(route, response.extensions().get().copied(), started.elapsed());
+    response
+}
+
+/// Rewrites one of axum's own refusals, such as for a wrong method or a bad query string.
+async fn in_api_shape(response: Response) -> Response {
+    let (parts, body): (_, Body) = response.into_parts();
+    let text = axum::body::to_bytes(body, 1024).await.unwrap_or_default();
+    let message = match parts.status {
+        StatusCode::METHOD_NOT_ALLOWED => {
+            "this route does not take that method; see the `Allow` header".into()
+        }
+        _ if text.is_empty() => "the address is malformed".into(),
+        _ => String::from_utf8_lossy(&text),
+    };
+    let mut response = Refused(ApiError::invalid(message)).into_response();
+    *response.status_mut() = parts.status;
+    response
+        .headers_mut()
+        .extend(parts.headers.get(header::ALLOW).map(|allow| (header::ALLOW, allow.clone())));
+    response
+}

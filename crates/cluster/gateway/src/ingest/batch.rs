@@ -1,0 +1,64 @@
+//! A writer's batch, from its arrival until it is ready for the log.
+
+use bytes::Bytes;
+use tidemark_api::{ApiError, OpKind, Session, Wait, WriteRequest, parse_write};
+use tidemark_core::Index;
+use tidemark_env::Lane;
+use tidemark_log::Submission;
+
+use super::prepare::Target;
+use crate::audit::DeleteList;
+
+/// A smaller body takes less time to prepare than to hand to another thread.
+const INLINE_BYTES: usize = 4 << 10;
+
+pub enum Batch {
+    Json(Bytes),
+    Parsed(WriteRequest),
+}
+
+impl Batch {
+    /// Where to prepare it. A guess is enough: it only decides who waits for whom.
+    pub fn lane(&self, index: Index) -> Option<Lane> {
+        match self {
+            Self::Json(body) if body.len() <= INLINE_BYTES => None,
+            // Deletes alone must not queue behind puts.
+            Self::Json(body) if memchr::memmem::find(body, b"\"put\"").is_none() => Some(Lane::Io(index)),
+            _ => Some(Lane::Apply(index)),
+        }
+    }
+
+    pub fn prepare(self, target: &Target, throttle: Option<ApiError>) -> Result<Prepared, ApiError> {
+        let request = match self {
+            Self::Json(body) => parse_write(&body)?,
+            Self::Parsed(request) => request,
+        };
+        target.check(&request)?;
+        if let Some(refusal) = throttle.filter(|_| request.ops.iter().any(|op| op.op == OpKind::Put)) {
+            return Err(refusal);
+        }
+        let (session, wait) = (request.session.unwrap_or_default(), request.wait.unwrap_or_default());
+        let mut deletes = DeleteList::default();
+        request
+            .ops
+            .iter()
+            .filter(|op| op.op == OpKind::Delete)
+            .for_each(|op| deletes.push(&op.id, op.revision));
+        Ok(Prepared {
+            session,
+            wait,
+            land_within: request.land_within,
+            deletes,
+            submission: target.encode(request)?,
+        })
+    }
+}
+
+pub struct Prepared {
+    pub submission: Submission,
+    pub session: Session,
+    pub wait: Wait,
+    pub land_within: Option<u64>,
+    /// For the audit log.
+    pub deletes: DeleteList,
+}

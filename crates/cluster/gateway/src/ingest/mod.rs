@@ -1,0 +1,13 @@
+//! The write path: check, apply the seal rules, encode and queue.
+
+mod batch;
+mod fields;
+mod prepare;
+mod queue;
+mod save;
+mod screen;
+
+pub use batch::{Batch, Prepared};
+pub use prepare::Target;
+pub use queue::SUBMIT_TIMEOUT;
+pub use save::Ingest;

@@ -1,0 +1,9 @@
+//! A search's plan, the merging of partitions' lists, and cursors. Nothing here waits or calls a node.
+
+mod cursor;
+mod merge;
+mod plan;
+
+pub use cursor::{Cursors, Place};
+pub use merge::{Merged, Ranked, first_depth};
+pub use plan::{Plan, check_timeout, checked_filter, parse_query};

@@ -1,0 +1,144 @@
+//! Checks a search, and puts its queries into the form that shards take.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_api::{ApiError, SearchRequest, Syntax};
+use tidemark_core::{
+    Filter,
+    limits::{MAX_CANDIDATES, MAX_HITS, MAX_QUERY_TOKENS, MAX_TIMEOUT_MS, MAX_TOLERATED_MISSING},
+};
+use tidemark_text::Query;
+use tidemark_vector::Vectors;
+use tidemark_wire::map::Settings;
+
+use super::{
+    cursor::{Cursors, Place},
+    merge::Order,
+};
+use crate::{error::check_at_most, view::Wanted};
+
+/// A filter is sent to every partition.
+const MAX_FILTER_BYTES: usize = 1 << 20;
+
+pub struct Plan {
+    pub wanted: Wanted,
+    pub query: Option<Arc<Query>>,
+    pub vector: Option<Arc<Vectors>>,
+    pub tokens: Option<Arc<Vectors>>,
+    pub filter: Arc<Filter>,
+    pub limit: usize,
+    pub candidates: u32,
+    pub same_revision: bool,
+    pub exact: bool,
+    pub snippets: Option<Arc<Query>>,
+    pub cursors: Cursors,
+    /// Where an earlier page ended.
+    pub resume: Option<Place>,
+}
+
+fn check_range(name: &str, value: u64, limit: u64) -> Result<u64, ApiError> {
+    match value {
+        0 => Err(ApiError::invalid(format!("`{name}` is 0; it must be from 1 to {limit}"))),
+        value if value > limit => {
+            Err(ApiError::too_large(format!("`{name}` is {value}; the limit is {limit}")))
+        }
+        value => Ok(value),
+    }
+}
+
+pub fn check_timeout(request: &SearchRequest) -> Result<Duration, ApiError> {
+    check_range("timeout_ms", request.timeout_ms(), MAX_TIMEOUT_MS).map(Duration::from_millis)
+}
+
+pub fn parse_query(text: &str, syntax: Option<Syntax>) -> Result<Arc<Query>, ApiError> {
+    let syntax = match syntax.unwrap_or_default() {
+        Syntax::Legal => tidemark_text::Syntax::Legal,
+        Syntax::Plain => tidemark_text::Syntax::Plain,
+    };
+    Query::parse(text, syntax).map(Arc::new).map_err(|error| match error.is_too_large() {
+        true => ApiError::too_large(format!("`text`: {error}")),
+        false => ApiError::invalid(format!("`text`: {error}")),
+    })
+}
+
+fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, ApiError> {
+    Vectors::quantize(values, dims)
+        .map(Arc::new)
+        .map_err(|error| ApiError::invalid(format!("`{name}`: {error}")))
+}
+
+/// The filter with its fields in order.
+pub fn checked_filter(mut filter: Filter) -> Result<Filter, ApiError> {
+    let bytes = postcard::serialize_with_flavor(&filter, postcard::ser_flavors::Size::default());
+    check_at_most("`filter`", bytes.expect("a filter is plain data"), MAX_FILTER_BYTES, "bytes")?;
+    // A cursor must not depend on the order in which a client writes an object's keys.
+    filter.0.sort_by(|a, b| a.0.cmp(&b.0));
+    Ok(filter)
+}
+
+impl Plan {
+    pub fn new(request: SearchRequest, settings: &Settings, cluster: u128) -> Result<Self, ApiError> {
+        if request.text.is_none() && request.vector.is_none() {
+            return Err(ApiError::invalid("a search needs `text` or `vector`"));
+        }
+        let limit = check_range("limit", request.limit(), MAX_HITS as u64)? as usize;
+        let candidates = check_range("candidates", request.candidates(), MAX_CANDIDATES as u64)? as u32;
+        let timeout = check_timeout(&request)?;
+        let tolerated = request.tolerate_missing.unwrap_or(0);
+        let tolerate_missing = u8::try_from(tolerated)
+            .ok()
+            .filter(|&count| count <= MAX_TOLERATED_MISSING)
+            .ok_or_else(|| {
+            ApiError::too_large(format!(
+                "`tolerate_missing` is {tolerated}; the limit is {MAX_TOLERATED_MISSING}"
+            ))
+        })?;
+        let SearchRequest { same_revision, exact, .. } = request;
+
+        let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
+        let query = request.text.map(|text| parse_query(&text, request.syntax)).transpose()?;
+        let vector = request.vector.map(|vector| quantize("vector", vector.checked(dense_dims)?, dense_dims));
+        let tokens = (request.tokens)
+            .map(|tokens| quantize("tokens", tokens.checked(token_dims, MAX_QUERY_TOKENS)?, token_dims));
+        let (vector, tokens) = (vector.transpose()?, tokens.transpose()?);
+        let filter = checked_filter(request.filter.unwrap_or_default().0)?;
+
+        let cursors =
+            Cursors::new(cluster, &(&query, &vector, &tokens, &filter, candidates, same_revision, exact));
+        let resume = request.cursor.map(|cursor| cursors.read::<Place>(&cursor)).transpose()?;
+        let at = resume.map(|place| place.view.at).or(request.at);
+        if request.at.is_some() && request.at != at {
+            return Err(ApiError::invalid("`at` and `cursor` name different commits; send `cursor` alone"));
+        }
+        let wanted = Wanted {
+            session: request.session.unwrap_or_default().0,
+            at: at.map(|at| at.map(|&commit| Some(commit))).unwrap_or_default(),
+            seals: resume.map(|place| place.view.seals).unwrap_or_default(),
+            max_staleness_ms: request.max_staleness_ms,
+            tolerate_missing,
+            ..Wanted::within(timeout)
+        };
+        Ok(Self {
+            wanted,
+            snippets: request.snippets.then(|| query.clone().unwrap_or_default()),
+            query,
+            vector,
+            tokens,
+            filter: Arc::new(filter),
+            limit,
+            candidates,
+            same_revision,
+            exact,
+            cursors,
+            resume,
+        })
+    }
+
+    pub fn order(&self) -> Order {
+        match (&self.tokens, &self.query, &self.vector) {
+            (Some(_), ..) => Order::Token,
+            (None, Some(_), Some(_)) => Order::Fusion,
+            _ => Order::Stage,
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Holds, which keep three commits readable for longer than the retention window.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::TryFutureExt;
+use tidemark_api::{ApiError, ErrorCode, Hold, HoldList, HoldRequest};
+use tidemark_core::{Commit, Commits};
+use tidemark_log::{LogClient, LogError};
+use tidemark_wire::{
+    Refusal,
+    log::{self, Owner, Rejection},
+    shard::{HoldCosts, Progress, Room},
+};
+use tokio::time::Instant;
+
+use crate::{
+    audit::Audit,
+    error::{check_at_most, from_log, not_found, unavailable},
+    gateway::Gateway,
+    ingest::SUBMIT_TIMEOUT,
+    keys::{Key, Role},
+    services::Services,
+    view::{Views, Wanted},
+};
+
+const MAX_LABEL_BYTES: usize = 1024;
+/// Ten years.
+const MAX_TTL_SECONDS: u64 = 3653 * 24 * 3600;
+/// Holds may keep as many bytes on a shard as all its other files take, or this many if that is more.
+const LEAST_BUDGET_BYTES: u64 = 1 << 30;
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+fn budget_bytes(shard: &Progress) -> u64 {
+    shard.disk_bytes.saturating_sub(shard.held_bytes).max(LEAST_BUDGET_BYTES)
+}
+
+/// Past 1, the keys whose holds keep the most are refused new ones.
+pub fn budget_used(shard: &Progress) -> f64 {
+    shard.held_bytes as f64 / budget_bytes(shard) as f64
+}
+
+fn no_room(cause: &str) -> ApiError {
+    let message = format!("{cause}; end holds that are no longer needed (GET /v1/holds), or add space");
+    ApiError::new(ErrorCode::HoldBudget, message)
+}
+
+/// Whether the holds of `owner` keep an equal share of the held bytes, or more. Some owner's always do.
+fn has_its_share(owner: &Owner, holds: &[(log::Hold, Option<u64>)]) -> bool {
+    let mut bytes = BTreeMap::<_, u64>::new();
+    for (hold, kept) in holds {
+        *bytes.entry(&hold.owner).or_default() += kept.unwrap_or(0);
+    }
+    bytes.get(owner).is_some_and(|own| own.saturating_mul(bytes.len() as u64) >= bytes.values().sum())
+}
+
+/// The owner whose holds a key may see and end, or `None` for everyone.
+fn scope(key: &Key) -> Option<Owner> {
+    (!key.has_any(&[Role::Admin])).then(|| Owner::Key(key.name.clone()))
+}
+
+fn described((hold, bytes): (log::Hold, Option<u64>)) -> Hold {
+    let log::Hold { id, label, at, expires, owner, created } = hold;
+    let owner = if let Owner::Key(name) = owner { Some(name) } else { None };
+    Hold { id, at, expires, label, owner, created, bytes }
+}
+
+impl Gateway {
+    pub async fn place_hold(&self, key: &Key, request: HoldRequest) -> Result<Hold, ApiError> {
+        let audit = Audit::begin("place hold", format!("for {} s", request.ttl_seconds));
+        let Services { log, views, .. } = self.services()?;
+        views.known_numbering().await?;
+        let place = views.numbered(request, |request| place(log, views, key, request));
+        audit.around(place, |hold| format!("hold {} at {}", hold.id, hold.at)).await
+    }
+
+    pub async fn holds(&self, key: &Key) -> Result<HoldList, ApiError> {
+        let Services { log, views, .. } = self.services()?;
+        let numbering = views.known_numbering().await?;
+        let holds = holds_with_bytes(log, views, scope(key)).await;
+        numbering.outward(holds.map(|holds| HoldList { holds: holds.into_iter().map(described).collect() }))
+    }
+
+    pub async fn release_hold(&self, key: &Key, id: &str) -> Result<(), ApiError> {
+        let audit = Audit::begin("end hold", format!("{id:?}"));
+        let release = self.services()?.log.release_hold(id, scope(key), Instant::now() + SUBMIT_TIMEOUT);
+        let release = release.map_err(|error| match error {
+            LogError::Rejected(Rejection::NotFound) => {
+                not_found("no hold that this key may end has this id; it may have expired")
+            }
+            error => from_log(error),
+        });
+        audit.around(release, |()| "done".into()).await
+    }
+}
+
+async fn place(log: &LogClient, views: &Views, key: &Key, request: HoldRequest) -> Result<Hold, ApiError> {
+    check_at_most("`label`", request.label.len(), MAX_LABEL_BYTES, "bytes")?;
+    if !(1..=MAX_TTL_SECONDS).contains(&request.ttl_seconds) {
+        return Err(ApiError::invalid(format!("`ttl_seconds` must be from 1 to {MAX_TTL_SECONDS}")));
+    }
+    let first = Commits::from_fn(|_| Commit(1));
+    let at = match request.at {
+        Some(at) if at.reaches(&first) => at,
+        Some(_) => return Err(ApiError::invalid("`at` names commit 0, but the first is 1")),
+        None => views.readable(first, Instant::now() + TIMEOUT).await.ok_or_else(|| {
+            unavailable("some partition has no replica that answers; name `at`, or see /v1/status")
+        })?,
+    };
+    let owner = Owner::Key(key.name.clone());
+    check_hold_budget(log, views, &owner).await?;
+    let ttl = Duration::from_secs(request.ttl_seconds);
+    let hold = log.place_hold(owner, request.label, at, ttl, Instant::now() + SUBMIT_TIMEOUT).await;
+    let hold = hold.map_err(|error| match error {
+        LogError::NotSaved(Refusal::DiskFull) => ApiError::new(
+            ErrorCode::HoldBudget,
+            "a log node's disk is filling; bring back any shards that are down, or add space",
+        ),
+        error => from_log(error),
+    })?;
+    Ok(described((hold, None)))
+}
+
+async fn check_hold_budget(log: &LogClient, views: &Views, owner: &Owner) -> Result<(), ApiError> {
+    let wave = views.waves.latest();
+    if wave.survey.reports().any(|shard| shard.room < Room::Holds) {
+        return Err(no_room("a shard's disk is filling"));
+    }
+    let over = wave.survey.reports().find(|shard| budget_used(shard) > 1.0);
+    let Some((held, budget)) = over.map(|shard| (shard.held_bytes, budget_bytes(shard))) else {
+        return Ok(());
+    };
+    match has_its_share(owner, &holds_with_bytes(log, views, None).await?) {
+        false => Ok(()),
+        true => Err(no_room(&format!(
+            "holds keep {held} bytes on a shard, over its budget of {budget}, and this key's keep their share"
+        ))),
+    }
+}
+
+/// An operator must be able to find and end holds while shards are down, so `bytes` may be absent.
+async fn holds_with_bytes(
+    log: &LogClient,
+    views: &Views,
+    owner: Option<Owner>,
+) -> Result<Vec<(log::Hold, Option<u64>)>, ApiError> {
+    let holds = log.holds(owner, Instant::now() + TIMEOUT).await.map_err(|refusal| {
+        unavailable(format!("the log could not list the holds ({refusal}); try again, and see /v1/status"))
+    })?;
+    let (call, wanted) =
+        (&HoldCosts { holds: holds.iter().map(|hold| hold.at).collect() }, Wanted::within(TIMEOUT));
+    let costs = match holds.is_empty() {
+        true => None,
+        false => views.pinned(&wanted, |pin| async move { pin.ask_all(call).await }).await.ok(),
+    };
+    let bytes = |place: usize| costs.as_ref().map(|costs| costs.iter().map(|shares| shares[place]).sum());
+    Ok(holds.into_iter().enumerate().map(|(place, hold)| (hold, bytes(place))).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn past_the_budget_only_the_keys_that_keep_their_share_are_refused() {
+        let owner = |name: &str| Owner::Key(name.into());
+        let hold = |(name, bytes)| {
+            let (id, label, at, expires) = Default::default();
+            (log::Hold { id, label, at, expires, owner: owner(name), created: None }, Some(bytes))
+        };
+        let holds = [("greedy", 600), ("greedy", 600), ("modest", 700)].map(hold);
+        let refused = |name, holds| has_its_share(&owner(name), holds);
+        assert_eq!(["greedy", "modest", "new"].map(|name| refused(name, &holds)), [true, false, false]);
+        assert!(refused("modest", &holds[2..]));
+    }
+}

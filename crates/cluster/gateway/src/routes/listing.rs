@@ -1,0 +1,60 @@
+//! Listing the keyword index's documents by filter, so that a whole docket can be sealed.
+//!
+//! A filing that is saved but not yet applied must be listed too, or it would appear after its docket was
+//! sealed. So the first page asks the barrier for the newest commit, and no page is read before that one.
+//! Pages go by key at the newest readable commit, so a long listing never expires, and sealing one page
+//! moves nothing in the next.
+
+use tidemark_api::{ApiError, ListRequest, ListResponse, ListedDocument};
+use tidemark_core::{Commit, DocKey};
+use tidemark_wire::shard::List;
+use tokio::time::Instant;
+
+use crate::{
+    error::from_log,
+    gateway::Gateway,
+    ingest::SUBMIT_TIMEOUT,
+    ranking::{Cursors, checked_filter},
+    services::Services,
+    view::{READ_TIMEOUT, Wanted},
+};
+
+/// Each partition may send this many ids, of up to 512 bytes.
+const PAGE: usize = 2000;
+
+impl Gateway {
+    pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
+        let Services { cluster, log, views, .. } = self.services()?;
+        let filter = checked_filter(request.filter.0)?;
+        let cursors = Cursors::new(*cluster, &("list", &filter, request.past_revisions));
+        let mut wanted = Wanted::within(READ_TIMEOUT);
+        let (least, after) = match request.cursor {
+            Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
+            None => (views.acknowledged().await?.keyword, None),
+        };
+        wanted.session.keyword = least;
+        let (filter, past_revisions) = (&filter, request.past_revisions);
+        let pages = views.pinned(&wanted, |pin| async move {
+            let call = List {
+                view: pin.view().await?,
+                filter: filter.clone(),
+                past_revisions,
+                after,
+                limit: PAGE as u32 + 1,
+            };
+            pin.ask_all(&call).await
+        });
+        let mut found: Vec<_> = pages.await?.into_iter().flatten().collect();
+        found.sort_unstable_by_key(|document| document.key);
+        let cursor = (found.len() > PAGE).then(|| cursors.write(&(least, Some(found[PAGE - 1].key))));
+        if past_revisions && cursor.is_none() {
+            log.place_fence(Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
+        }
+        let documents = found.into_iter().take(PAGE).map(|it| ListedDocument {
+            id: it.id,
+            revision: it.revision,
+            replaced: it.replaced,
+        });
+        Ok(ListResponse { documents: documents.collect(), cursor })
+    }
+}

@@ -1,0 +1,14 @@
+//! The routes, each as a method of [`Gateway`](crate::Gateway) that knows nothing of HTTP.
+
+mod holds;
+mod listing;
+mod metrics;
+mod nodes;
+mod read;
+mod receipts;
+mod seal_rules;
+mod seal_transfer;
+mod search;
+mod status;
+mod waivers;
+mod write;

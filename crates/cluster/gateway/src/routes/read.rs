@@ -1,0 +1,134 @@
+//! Looking documents up by id, and listing those that an index lacks.
+
+use tidemark_api::{
+    ApiError, DocumentQuery, DocumentResponse, HeldDocument, MissingDocument, MissingQuery, MissingResponse,
+    ReadRequest, ReadResponse, Session,
+};
+use tidemark_core::{
+    DocKey, Index, Timestamp,
+    limits::{MAX_ID_BYTES, MAX_READ_IDS},
+};
+use tidemark_wire::shard::{Content, Fetched, Held, Missing, Prepare};
+
+use crate::{
+    error::{check_at_most, not_found},
+    gateway::Gateway,
+    ranking::Cursors,
+    services::Services,
+    view::{READ_TIMEOUT, Views, Wanted, session_after, stored_fields},
+};
+
+const MISSING_PAGE: usize = 1000;
+
+impl Gateway {
+    pub async fn read(&self, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {
+        let views = &self.services()?.views;
+        views.numbered((index, request), |(index, request)| read(views, index, request)).await
+    }
+
+    pub async fn document(&self, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
+        let views = &self.services()?.views;
+        views.numbered(query, |query| document(views, id, query)).await
+    }
+
+    /// Each page is of the newest readable commits, so a long listing never expires.
+    pub async fn missing(&self, index: Index, query: MissingQuery) -> Result<MissingResponse, ApiError> {
+        let Services { cluster, views, .. } = self.services()?;
+        let cursors = Cursors::new(*cluster, &("missing", index));
+        let after = query.cursor.map(|cursor| cursors.read::<(Timestamp, DocKey)>(&cursor)).transpose()?;
+        let wanted = Wanted::within(READ_TIMEOUT);
+        let pages = views.pinned(&wanted, |pin| async move {
+            let (view, waiver) = (pin.view().await?, pin.gaps_wanted().waivers[index]);
+            let call = Missing { view, index, waiver, after, limit: MISSING_PAGE as u32 + 1 };
+            Ok((pin.ask_all(&call).await?, waiver.map(|waiver| waiver.through)))
+        });
+        let (pages, waived_through) = pages.await?;
+        let mut found: Vec<_> = pages.into_iter().flatten().collect();
+        found.sort_unstable_by_key(|document| (document.since, document.key));
+        let has_more = found.len() > MISSING_PAGE;
+        found.truncate(MISSING_PAGE);
+        let cursor = found.last().filter(|_| has_more).map(|last| cursors.write(&(last.since, last.key)));
+        let documents = found.into_iter().map(|document| MissingDocument {
+            id: document.id,
+            since: document.since,
+            waived: document.is_waived,
+        });
+        Ok(MissingResponse { documents: documents.collect(), waived_through, cursor })
+    }
+}
+
+async fn read(views: &Views, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {
+    check_at_most("`ids`", request.ids.len(), MAX_READ_IDS, "ids")?;
+    for (place, id) in request.ids.iter().enumerate().filter(|(_, id)| id.len() > MAX_ID_BYTES) {
+        check_at_most(&format!("`ids[{place}]`"), id.len(), MAX_ID_BYTES, "bytes")?;
+    }
+    let session = request.session.unwrap_or_default().0;
+    // The other indexes' part of the session is passed on, but not waited for.
+    let mut wanted = Wanted { max_staleness_ms: request.max_staleness_ms, ..Wanted::within(READ_TIMEOUT) };
+    (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
+    let keys: &Vec<_> = &request.ids.iter().map(|id| DocKey::of(id)).collect();
+
+    let (stamp, held) = views
+        .pinned(&wanted, |pin| async move {
+            let view = pin.view().await?;
+            let held = pin.read(index, Some(view.seals), keys).await?;
+            let stamp = if pin.wanted.max_staleness_ms.is_some() {
+                let (evidence, _) = pin.get_document(view, None, pin.gaps_wanted()).await?;
+                pin.stages(&evidence, &[index]).await?;
+                evidence.stamps[index]
+            } else {
+                let partition = keys.first().map_or(0, |key| key.partition(pin.partitions()));
+                pin.ask(partition, &Prepare { at: view.at, query: None, gaps: None }).await?.stamps[index]
+            };
+            Ok((stamp, held))
+        })
+        .await?;
+    let documents = request.ids.into_iter().zip(held).map(|(id, held)| held_document(index, id, held));
+    Ok(ReadResponse {
+        commit: stamp.commit,
+        commit_time: stamp.time,
+        session: session_after(session, index, stamp.commit),
+        documents: documents.collect(),
+    })
+}
+
+async fn document(views: &Views, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
+    check_at_most("the id", id.len(), MAX_ID_BYTES, "bytes")?;
+    let wanted = Wanted { session: query.session.unwrap_or_default().0, ..Wanted::within(READ_TIMEOUT) };
+    views
+        .pinned(&wanted, |pin| async move {
+            let view = pin.view().await?;
+            let (evidence, document) =
+                pin.get_document(view, Some(DocKey::of(id)), pin.gaps_wanted()).await?;
+            // The same words whether it is sealed or unknown.
+            let (Fetched { id, revisions, fields, .. }, text) = document.ok_or_else(|| {
+                not_found("no document with this id is available; one shows once all three indexes hold it")
+            })?;
+            let stages = pin.stages(&evidence, &[]).await?;
+            views.note_answered(view.at);
+            Ok(DocumentResponse {
+                id,
+                text,
+                fields: stored_fields(fields),
+                revisions,
+                stages,
+                session: Session(view.at),
+            })
+        })
+        .await
+}
+
+fn held_document(index: Index, id: String, held: Held) -> HeldDocument {
+    let Held { revision, deleted_revision, content } = held;
+    let bare = HeldDocument { id, revision, deleted_revision, ..HeldDocument::default() };
+    match content {
+        None => bare,
+        Some(Content::Keyword { text, fields }) => {
+            HeldDocument { text: Some(text), fields: Some(stored_fields(fields)), ..bare }
+        }
+        Some(Content::Vectors(vectors)) if index == Index::Dense => {
+            HeldDocument { vector: vectors.to_floats().pop(), ..bare }
+        }
+        Some(Content::Vectors(vectors)) => HeldDocument { tokens: Some(vectors.to_floats()), ..bare },
+    }
+}

@@ -1,0 +1,184 @@
+//! One attempt at a search: prepare beside the barrier, gather, merge, and fetch one page.
+//!
+//! A later page gathers under the first page's seals, which gives the same ranking bit for bit. It then
+//! fetches and counts under its own barrier's, which can only remove.
+
+use std::sync::Arc;
+
+use futures::future::try_join;
+use tidemark_api::{Hit, SearchResponse, Session, Snippet};
+use tidemark_core::{Index, View};
+use tidemark_text::Statistics;
+use tidemark_wire::shard::{
+    DenseStage, Fetch, Fetched, GapsWanted, Gather, Gathered, KeywordStage, Prepare, Prepared,
+};
+
+use crate::{
+    fanout::Shards,
+    metrics::Metrics,
+    ranking::{Merged, Place, Plan, Ranked, first_depth},
+    staleness::Evidence,
+    view::{Failure, Pin, stored_fields},
+};
+
+/// A page that mass sealing has emptied asks for ever more keys at once, up to this many.
+const MAX_FETCH_KEYS: usize = 1000;
+
+pub struct Attempt<'a> {
+    pub plan: &'a Plan,
+    pub pin: Pin<'a>,
+    pub shards: &'a Shards,
+    pub metrics: &'a Metrics,
+}
+
+impl Attempt<'_> {
+    pub async fn run(&self) -> Result<SearchResponse, Failure> {
+        let Self { plan, pin, metrics, .. } = self;
+        let mut end_step = metrics.search_steps(plan.wanted.arrived);
+        end_step("pin");
+        let ((prepared, gather), view) = try_join(self.prepare(), pin.view()).await?;
+        end_step("prepare");
+        let mut evidence = Evidence::new(prepared[0].stamps, view.seals, plan.wanted.tolerate_missing);
+        evidence.set_gaps(prepared.iter().map(|reply| &reply.gaps));
+        // Neither a wait nor a refusal needs any gathering.
+        pin.stages(&evidence, &Index::ALL).await?;
+        let gather = Gather { gaps: pin.gaps_wanted(), ..gather };
+
+        let first = plan.resume.unwrap_or(Place { view, offset: 0 });
+        let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
+        let (mut replies, mut merged) = self.gather(Gather { view: first_view, ..gather.clone() }).await?;
+        let (ranking, cut_at) = (merged.rank(plan.order()), merged.is_cut().then_some(plan.candidates));
+        if first_view != view {
+            (replies, merged) = self.gather(Gather { view, tokens: None, ..gather }).await?;
+        }
+        end_step("gather");
+        evidence.left_out = Some(merged.left_out(&replies));
+        evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
+        pin.stages(&evidence, &Index::ALL).await?;
+
+        let (hits, offset) = self.page(view, &ranking, first.offset as usize).await?;
+        end_step("fetch");
+        let next = Place { view: first_view, offset: offset as u32 };
+        let stages = pin.stages(&evidence, &Index::ALL).await?;
+        Ok(SearchResponse {
+            hits,
+            stages,
+            oldest_commit_time: stages.values().map(|stage| stage.commit_time).min().unwrap_or_default(),
+            staleness_ms: stages.values().map(|stage| stage.staleness_ms).max().unwrap_or_default(),
+            session: Session(view.at),
+            cursor: (offset < ranking.len()).then(|| plan.cursors.write(&next)),
+            cut_at,
+            receipt: None,
+        })
+    }
+
+    /// Learns the commits' stamps and statistics, and builds the call that gathers, all but what the barrier tells.
+    async fn prepare(&self) -> Result<(Vec<Prepared>, Gather), Failure> {
+        let Self { plan, pin, shards, .. } = self;
+        let gaps = plan.wanted.max_staleness_ms.map(|_| pin.gaps_wanted());
+        let prepare = Prepare { at: pin.at, query: plan.query.clone(), gaps };
+        let replies = match plan.query {
+            Some(_) => pin.ask_all(&prepare).await?,
+            // There are no statistics to add up, and one partition's gaps show an index that lags.
+            None => {
+                let partition = (pin.at.dense.0 % u64::from(pin.partitions())) as u16;
+                vec![pin.ask(partition, &prepare).await?]
+            }
+        };
+        let keyword = plan.query.clone().map(|query| {
+            let mut statistics = Statistics::default();
+            replies.iter().flat_map(|reply| &reply.statistics).for_each(|share| statistics.add(share));
+            KeywordStage { query, statistics: Arc::new(statistics) }
+        });
+        let dense = plan.vector.clone().map(|vector| {
+            let codebooks = shards.codebooks();
+            // A lone partition would rank the cells no slower itself, and needs more than a hint holds if it is small.
+            let saves_work = !plan.exact && pin.partitions() > 1;
+            let in_use = codebooks
+                .iter()
+                .filter(|book| saves_work && replies[0].generations.contains(&book.generation()));
+            DenseStage {
+                probes: in_use.map(|book| book.probes(&vector)).collect(),
+                vector,
+                exact: plan.exact,
+            }
+        });
+        let gather = Gather {
+            view: View { at: pin.at, seals: pin.at },
+            keyword,
+            dense,
+            tokens: plan.tokens.clone(),
+            filter: plan.filter.clone(),
+            same_revision: plan.same_revision,
+            candidates: plan.candidates,
+            depth: first_depth(plan.candidates, pin.partitions()),
+            gaps: GapsWanted::default(),
+        };
+        Ok((replies, gather))
+    }
+
+    async fn gather(&self, gather: Gather) -> Result<(Vec<Gathered>, Merged), Failure> {
+        let Gather { candidates, depth, .. } = gather;
+        let mut replies = self.pin.ask_all(&gather).await?;
+        let merged = Merged::of(&replies, candidates);
+        let is_short = |&partition: &u16| {
+            depth < candidates && merged.may_hold_more(&replies[usize::from(partition)], depth)
+        };
+        let short = Vec::from_iter((0..self.pin.partitions()).filter(is_short));
+        if short.is_empty() {
+            return Ok((replies, merged));
+        }
+        let in_full = self.pin.ask_each(short.clone(), &Gather { depth: candidates, ..gather }).await?;
+        for (partition, reply) in short.into_iter().zip(in_full) {
+            self.metrics.count_extra_call("deeper");
+            replies[usize::from(partition)] = reply;
+        }
+        let merged = Merged::of(&replies, candidates);
+        Ok((replies, merged))
+    }
+
+    /// The first hits from `offset` on that are still eligible, and the place after the last of them.
+    async fn page(
+        &self,
+        view: View,
+        ranking: &[Ranked],
+        mut offset: usize,
+    ) -> Result<(Vec<Hit>, usize), Failure> {
+        let limit = self.plan.limit;
+        let most = limit.min(ranking.len());
+        let _room = self.pin.content.for_page(most, self.plan.wanted.deadline).await?;
+        let mut hits = Vec::with_capacity(most);
+        let mut count = limit;
+        while hits.len() < limit && offset < ranking.len() {
+            let wanted = &ranking[offset..ranking.len().min(offset + count)];
+            for (ranked, fetched) in wanted.iter().zip(self.fetch(view, wanted).await?) {
+                if hits.len() < limit {
+                    hits.extend(fetched.map(|fetched| hit(ranked, fetched)));
+                    offset += 1;
+                }
+            }
+            count = (2 * count).min(MAX_FETCH_KEYS);
+        }
+        Ok((hits, offset))
+    }
+
+    async fn fetch(&self, view: View, wanted: &[Ranked]) -> Result<Vec<Option<Fetched>>, Failure> {
+        let fetch = |keys| Fetch { view, keys, snippets: self.plan.snippets.clone() };
+        self.pin.ask_by_key(wanted.iter().map(|ranked| ranked.key), fetch).await
+    }
+}
+
+fn hit(ranked: &Ranked, fetched: Fetched) -> Hit {
+    let snippet = fetched.snippet.map(|snippet| Snippet {
+        text: snippet.text,
+        highlights: snippet.highlights.into_iter().map(<(u32, u32)>::from).collect(),
+    });
+    Hit {
+        id: fetched.id,
+        score: ranked.score,
+        scores: ranked.scores,
+        revisions: fetched.revisions,
+        fields: stored_fields(fetched.fields),
+        snippet,
+    }
+}

@@ -1,0 +1,69 @@
+//! Searching: shedding, the query's vectors, the plan, attempts until one has an answer, and the receipt.
+
+mod attempt;
+
+use serde_json::value::{RawValue, to_raw_value};
+use tidemark_api::{ApiError, SearchRequest, SearchResponse};
+use tidemark_env::Lane;
+
+use attempt::Attempt;
+
+use crate::{
+    encoder, fanout::Admitted, gateway::Gateway, ranking::Plan, receipts::Issuer, services::Services,
+};
+
+/// A longer text is parsed off the threads that serve other searches.
+const INLINE_TEXT_BYTES: usize = 16 << 10;
+
+impl Gateway {
+    pub async fn search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
+        let sent = request.receipt.then(|| to_raw_value(&request).expect("a request is plain data"));
+        self.search_as_sent(self.admit()?, request, sent).await
+    }
+
+    /// A search that is shed need not even be parsed.
+    pub(crate) fn admit(&self) -> Result<Admitted, ApiError> {
+        self.services().map_or(Ok(Admitted), |services| services.views.waves.shedding.admit())
+    }
+
+    /// With `sent`, which is the JSON of `request`, the answer has a receipt that quotes it.
+    pub(crate) async fn search_as_sent(
+        &self,
+        _: Admitted,
+        mut request: SearchRequest,
+        sent: Option<Box<RawValue>>,
+    ) -> Result<SearchResponse, ApiError> {
+        let Services { settings, views, ring, .. } = self.services()?;
+        let issuer = match sent {
+            Some(sent) => Some(Box::pin(Issuer::new(ring, &mut request, sent)).await?),
+            None => None,
+        };
+        let request =
+            encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder()).await?;
+        let answer = views.numbered(request, |request| self.plan_and_search(request)).await?;
+        match issuer {
+            Some(issuer) => Box::pin(issuer.issue(self.env(), answer)).await,
+            None => Ok(answer),
+        }
+    }
+
+    async fn plan_and_search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
+        let Services { cluster, settings, shards, views, .. } = self.services()?;
+        let plan = &if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
+            let (settings, cluster) = (settings.clone(), *cluster);
+            Box::pin(self.env().run(Lane::Heavy, move || Plan::new(request, &settings, cluster))).await?
+        } else {
+            Plan::new(request, settings, *cluster)?
+        };
+        let metrics = self.counters();
+        let response = views
+            .pinned(&plan.wanted, |pin| async move { Attempt { plan, pin, shards, metrics }.run().await })
+            .await?;
+        views.note_answered(response.at());
+        // A later page or a cited search is old by choice, which says nothing of the cluster's health.
+        if plan.wanted.at.values().all(Option::is_none) {
+            metrics.note_stages(&response.stages);
+        }
+        Ok(response)
+    }
+}

@@ -1,0 +1,200 @@
+//! Whether this gateway is ready, and the cluster's state.
+//!
+//! These are needed most when parts are down, so each source gets a short time, and what is last known
+//! stands in for one that does not answer.
+
+use std::time::Duration;
+
+use futures::future::{join_all, join3, join4};
+use tidemark_api::{
+    ApiError, IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, Status, WriterStatus, ZoneShortfall,
+};
+use tidemark_core::{Commit, Commits, Index, PerIndex};
+use tidemark_log::LogClient;
+use tidemark_rpc::{CallError, Rpc};
+use tidemark_wire::{
+    Address,
+    log::{IsReady, SequencerStatus},
+    map::{self, ClusterMap, Member, Role},
+};
+use tokio::time::Instant;
+
+use crate::{encoder, error::unavailable, fanout::Survey, gateway::Gateway, services::Services};
+
+pub(super) const PATIENCE: Duration = Duration::from_millis(400);
+/// A gateway whose last barrier is older is not ready.
+const BARRIER_AGE: Duration = Duration::from_secs(1);
+
+pub(super) async fn for_each_index<T, F: Future<Output = T>>(ask: impl Fn(Index) -> F) -> PerIndex<T> {
+    let (keyword, dense, token) = join3(ask(Index::Keyword), ask(Index::Dense), ask(Index::Token)).await;
+    PerIndex { keyword, dense, token }
+}
+
+impl Gateway {
+    /// Succeeds if searches can be answered, and otherwise says why not.
+    pub fn ready(&self) -> Result<(), ApiError> {
+        let Services { settings, views, .. } = self.services()?;
+        if self.is_draining() {
+            return Err(unavailable("this gateway is stopping; use another"));
+        }
+        if settings.models.is_some() {
+            encoder::loaded(self.encoder())?;
+        }
+        views.barriers.check_history()?;
+        if views.barriers.seen().is_none_or(|seen| seen.started.elapsed() > BARRIER_AGE) {
+            return Err(views.barriers.no_barrier());
+        }
+        if !views.barriers.knows_ages() {
+            return Err(unavailable("this gateway has not seen every index commit yet; see /v1/status"));
+        }
+        let survey = &views.waves.latest().survey;
+        if let Some(partition) = survey.dead_partition() {
+            return Err(unavailable(format!("partition {partition} has no ready replica; see /v1/status")));
+        }
+        match survey.watermark.reaches(&Commits::from_fn(|_| Commit(1))) {
+            true => Ok(()),
+            false => Err(unavailable("the shards have not applied the first commits yet; try again")),
+        }
+    }
+
+    pub async fn status(&self) -> Result<Status, ApiError> {
+        let services @ Services { views, .. } = self.services()?;
+        // So that, while the shards keep up, the counts reflect every write acknowledged before this call.
+        if let Ok(seen) = views.pass_within(PATIENCE).await {
+            views.readable(seen.commits(), Instant::now() + PATIENCE).await;
+        }
+        let (status, _) = look(services).await;
+        Ok(views.numbering().outward(status))
+    }
+}
+
+pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<SequencerStatus>>) {
+    let Services { cluster, settings, rpc, map, log, shards, views, .. } = services;
+    let (map, deadline) = (map.borrow().clone(), Instant::now() + PATIENCE);
+    let sequencers = for_each_index(|index| async move { log.status(index, deadline).await.ok() });
+    let (sequencers, drained, logs, ()) = join4(
+        sequencers,
+        drained(log, &map, deadline),
+        log_states(rpc, &map, deadline),
+        shards.refresh(deadline),
+    )
+    .await;
+    let survey = &views.waves.next().await.survey;
+    let status = Status {
+        indexes: PerIndex::from_fn(|index| index_status(services, index, survey, sequencers[index].as_ref())),
+        nodes: map.members.iter().map(|member| node_status(member, survey, &drained, &logs)).collect(),
+        zone_shortfalls: tidemark_map::zone_shortfalls(&map)
+            .into_iter()
+            .map(|it| ZoneShortfall { partition: it.partition, zones: it.zones, wanted: it.wanted })
+            .collect(),
+        partitions: settings.partitions,
+        replicas: settings.replicas,
+        dense_dims: settings.dense_dims.into(),
+        token_dims: settings.token_dims.into(),
+        models: settings.models.clone(),
+        cluster: format!("{cluster:032x}"),
+    };
+    (status, sequencers)
+}
+
+/// What the log nodes say of themselves. The map can show one as ready for a second after it has restarted,
+/// and an operator who then stopped the next would leave no majority. Without a majority, it stands still.
+async fn log_states(rpc: &Rpc, map: &ClusterMap, deadline: Instant) -> Vec<(Address, map::NodeState)> {
+    let logs = map.with_role(Role::Log).filter(|node| node.state != map::NodeState::Down);
+    join_all(logs.map(|node| async move {
+        let state = match rpc.call(&node.address, &IsReady, deadline).await {
+            Ok(true) => node.state,
+            Ok(false) | Err(CallError::Refused(_)) => map::NodeState::CatchingUp,
+            Err(_) => map::NodeState::Down,
+        };
+        (node.address.clone(), state)
+    }))
+    .await
+}
+
+/// The nodes whose drain has ended. A log node's batches may be last copies until they are trimmed.
+async fn drained(log: &LogClient, map: &ClusterMap, deadline: Instant) -> Vec<Address> {
+    let relieved = map.members.iter().filter(|it| it.draining && !it.voter && it.partition.is_none());
+    let drained = relieved.cloned().collect::<Vec<_>>().into_iter().map(|member| async move {
+        (member.role != Role::Log || log.is_empty(&member.address, deadline).await).then_some(member.address)
+    });
+    join_all(drained).await.into_iter().flatten().collect()
+}
+
+fn index_status(
+    Services { views, ingest, .. }: &Services,
+    index: Index,
+    survey: &Survey,
+    sequencer: Option<&SequencerStatus>,
+) -> IndexStatus {
+    let reports = || survey.furthest(index).flatten();
+    let by_barrier = views.barriers.seen().map(|seen| seen.newest[index]);
+    let stamps = reports().map(|report| report.applied[index]).chain(by_barrier);
+    let saved = stamps.chain(sequencer.map(|status| status.saved)).max_by_key(|stamp| stamp.commit);
+    let saved = saved.unwrap_or_default();
+    let partition_lag_ms: Vec<_> =
+        survey.lags_ms(index, saved).map(|lag| lag.unwrap_or(saved.elapsed_ms)).collect();
+    let applied =
+        survey.furthest(index).map(|report| report.map_or(Commit::ZERO, |r| r.applied[index].commit));
+    let writers = sequencer.iter().flat_map(|status| &status.writers);
+    IndexStatus {
+        saved_commit: saved.commit,
+        readable_commit: applied.min().unwrap_or_default(),
+        oldest_commit: reports().map(|report| report.oldest[index]).max().unwrap_or_default().max(Commit(1)),
+        lag_ms: partition_lag_ms.iter().copied().max().unwrap_or_default(),
+        partition_lag_ms,
+        source_time: saved.source_time,
+        documents: reports().map(|report| report.documents[index]).sum(),
+        throttled: ingest.throttle(index).is_some(),
+        leader: sequencer.map(|status| status.leader.to_string()).or_else(|| {
+            let seen = views.barriers.seen().filter(|seen| seen.started.elapsed() <= BARRIER_AGE)?;
+            seen.leaders[index].as_deref().map(String::from)
+        }),
+        writers: writers
+            .map(|(name, time)| WriterStatus { name: name.clone(), complete_through: *time })
+            .collect(),
+        log: sequencer.map(|SequencerStatus { saved, kept, .. }| LogRetention {
+            kept_ms: saved.time.millis_since(kept.since),
+            archived_bytes: kept.archived_bytes,
+            room_bytes: kept.room_bytes,
+        }),
+    }
+}
+
+pub(super) fn node_role(role: Role) -> NodeRole {
+    match role {
+        Role::Log => NodeRole::Log,
+        Role::Shard => NodeRole::Shard,
+        Role::Gateway => NodeRole::Gateway,
+    }
+}
+
+fn node_status(
+    member: &Member,
+    survey: &Survey,
+    drained: &[Address],
+    logs: &[(Address, map::NodeState)],
+) -> NodeStatus {
+    let standing =
+        survey.replicas().find(|(replica, _)| replica.address == member.address).map(|found| found.1);
+    // The map learns of a failure a few seconds after this gateway does.
+    let state = match (member.state, standing.and_then(|standing| standing.health)) {
+        (map::NodeState::Ready, Some(seen)) => seen,
+        (state, _) => logs.iter().find(|(log, _)| *log == member.address).map_or(state, |(_, own)| *own),
+    };
+    NodeStatus {
+        address: member.address.to_string(),
+        role: node_role(member.role),
+        partition: member.partition,
+        state: match state {
+            map::NodeState::Ready => NodeState::Ready,
+            map::NodeState::CatchingUp => NodeState::CatchingUp,
+            map::NodeState::Down => NodeState::Down,
+        },
+        zone: member.zone.clone(),
+        disk_bytes: standing.and_then(|standing| Some(standing.progress.as_ref()?.disk_bytes)),
+        draining: member.draining,
+        drained: member.draining && drained.contains(&member.address),
+        voter: member.voter,
+    }
+}

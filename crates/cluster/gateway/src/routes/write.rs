@@ -1,0 +1,136 @@
+//! Writing a batch, and removing a writer.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, Revision};
+use tidemark_log::LogError;
+use tidemark_wire::log::Rejection;
+use tokio::time::Instant;
+
+use crate::{
+    audit::Audit,
+    error::{from_log, not_found, unavailable},
+    gateway::Gateway,
+    ingest::{Batch, Prepared, SUBMIT_TIMEOUT, Target},
+    services::Services,
+    view::{Views, Wanted, session_after},
+};
+
+/// Several times the usual lag bound, yet within the time for which the commit stays readable.
+const SEARCHABLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A write does not depend on other indexes. If their voters take longer, its session goes unchecked.
+const SESSION_PATIENCE: Duration = Duration::from_millis(250);
+
+fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
+    let session = session_after(session, index, stamp.commit);
+    WriteResponse { commit: stamp.commit, commit_time: stamp.time, session, superseded: None }
+}
+
+impl Gateway {
+    pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
+        self.write_batch(index, Batch::Parsed(request)).await
+    }
+
+    /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
+    pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
+        self.write_batch(index, Batch::Json(body)).await
+    }
+
+    async fn write_batch(&self, index: Index, batch: Batch) -> Result<WriteResponse, ApiError> {
+        let saved = self.save_batch(index, batch).await;
+        self.services()?.views.numbering().outward(saved)
+    }
+
+    async fn save_batch(&self, index: Index, batch: Batch) -> Result<WriteResponse, ApiError> {
+        let Services { settings, shards, views, ingest, .. } = self.services()?;
+        let target = Target {
+            index,
+            now: views.barriers.wall(),
+            dense_dims: settings.dense_dims.into(),
+            token_dims: settings.token_dims.into(),
+            models: settings.models.clone(),
+            codebooks: shards.codebooks(),
+        };
+        let (throttle, mut finished) =
+            (ingest.throttle(index), self.counters().write_steps(index, Instant::now()));
+        let Prepared { mut submission, session, wait, land_within, deletes } = match batch.lane(index) {
+            Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
+            None => batch.prepare(&target, throttle)?,
+        };
+        finished("prepare");
+        let session = views.known_numbering().await?.inner_session(session).0;
+        check_session(views, session).await?;
+        submission.last_commit = land_within.map(|commits| Commit(session[index].0.saturating_add(commits)));
+
+        let counts = (submission.puts.len(), submission.deletes.len());
+        let puts = (wait == Wait::Searchable)
+            .then(|| submission.puts.iter().map(|put| (put.key, put.revision, put.id.clone())).collect());
+        let stamp = if index == Index::Keyword && !submission.puts.is_empty() {
+            ingest.save_screened(submission, deletes).await?
+        } else {
+            ingest.save(index, submission, deletes).await?
+        };
+        self.counters().count_saved(index, counts);
+        let superseded = match puts {
+            // The batch is saved, so whatever goes wrong now must not look like a refusal.
+            Some(puts) => Some(superseded(views, index, stamp, puts).await.map_err(|error| {
+                unavailable(format!(
+                    "the batch is saved in {index} commit {}, but {}",
+                    stamp.commit, error.message
+                ))
+            })?),
+            None => None,
+        };
+        Ok(WriteResponse { superseded, ..saved(index, stamp, session) })
+    }
+
+    pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {
+        let audit = Audit::begin("remove writer", format!("{index}: {name:?}"));
+        let Services { log, views, .. } = self.services()?;
+        let remove = async {
+            let numbering = views.known_numbering().await?;
+            numbering.outward(match log.remove_writer(index, name, Instant::now() + SUBMIT_TIMEOUT).await {
+                Ok(stamp) => Ok(saved(index, stamp, Commits::default())),
+                Err(LogError::Rejected(Rejection::NotFound)) => Err(not_found(format!(
+                    "the {index} index has no writer of that name; /v1/status lists its writers"
+                ))),
+                Err(error) => Err(from_log(error)),
+            })
+        };
+        audit.around(remove, |saved| format!("commit {}", saved.commit)).await
+    }
+}
+
+async fn check_session(views: &Views, session: Commits) -> Result<(), ApiError> {
+    if views.barriers.saved().reaches(&session) {
+        return Ok(());
+    }
+    views.pass_within(SESSION_PATIENCE).await.map_or(Ok(()), |seen| seen.check_exists(session))
+}
+
+/// Waits until the commit is readable, and lists the puts that it does not hold.
+async fn superseded(
+    views: &Views,
+    index: Index,
+    stamp: CommitStamp,
+    puts: Vec<(DocKey, Revision, String)>,
+) -> Result<Vec<String>, ApiError> {
+    let mut wanted = Wanted::within(SEARCHABLE_TIMEOUT);
+    wanted.at[index] = Some(stamp.commit);
+    let commits = session_after(Commits::default(), index, stamp.commit).0;
+    let readable = views.readable(commits, wanted.deadline).await;
+    readable.ok_or_else(|| unavailable("it is not searchable yet; see `lag_ms` in /v1/status"))?;
+    if puts.is_empty() {
+        return Ok(Vec::new());
+    }
+    let keys: &Vec<_> = &puts.iter().map(|put| put.0).collect();
+    let held = views.pinned(&wanted, |pin| async move { pin.read(index, None, keys).await }).await?;
+    let mut listed = BTreeSet::new();
+    let lost = puts
+        .into_iter()
+        .zip(held)
+        .filter(|((key, revision, _), held)| held.revision != Some(*revision) && listed.insert(*key));
+    Ok(lost.map(|((.., id), _)| id).collect())
+}

@@ -1,0 +1,73 @@
+//! What a gateway has once it has joined a cluster. Each route takes the parts that it uses.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_consensus::Barrier;
+use tidemark_env::Env;
+use tidemark_log::LogClient;
+use tidemark_map::{JoinError, MapClient};
+use tidemark_rpc::Rpc;
+use tidemark_wire::map::{ClusterMap, Report, Settings};
+use tokio::{sync::watch, time::sleep};
+
+use crate::{fanout::Shards, ingest::Ingest, metrics::Metrics, receipts::Ring, view::Views};
+
+/// How often a gateway looks whether it can let go of replicas that the map has taken from it.
+const STAND_IN_CHECK: Duration = Duration::from_millis(500);
+
+pub struct Services {
+    pub cluster: u128,
+    pub settings: Settings,
+    pub rpc: Rpc,
+    pub keeper: MapClient,
+    pub map: watch::Receiver<Arc<ClusterMap>>,
+    pub log: LogClient,
+    pub shards: Arc<Shards>,
+    pub views: Arc<Views>,
+    pub ingest: Ingest,
+    pub ring: Ring,
+}
+
+impl Services {
+    /// Waits for the cluster to exist, and starts the tasks that follow it.
+    pub async fn join(
+        env: Env,
+        rpc: Rpc,
+        keeper: MapClient,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self, JoinError> {
+        let map = keeper.map().await?;
+        let first = map.borrow().clone();
+        let (cluster, settings) = (first.cluster, first.settings.clone());
+        let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
+        let barrier = Barrier::start(rpc.clone(), keeper.log_nodes());
+        let shards = Shards::start(env.clone(), rpc.clone(), settings.partitions, metrics.clone());
+        shards.follow(&first, &keeper.identity().address);
+        let views = Views::start(env.clone(), shards.clone(), barrier.clone(), metrics.clone());
+        let ingest = Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, settings.lag_bound_ms);
+        let ring = Ring::new(env.clone(), rpc.clone(), keeper.clone());
+        keeper.set_report(Report { ready: true, ..Report::default() });
+        env.spawn(follow_map(map.clone(), keeper.clone(), shards.clone(), barrier));
+        Ok(Self { cluster, settings, rpc, keeper, map, log, shards, views, ingest, ring })
+    }
+}
+
+async fn follow_map(
+    mut map: watch::Receiver<Arc<ClusterMap>>,
+    keeper: MapClient,
+    shards: Arc<Shards>,
+    barrier: Barrier,
+) {
+    loop {
+        let current = map.borrow_and_update().clone();
+        barrier.set_seeds(keeper.log_nodes());
+        let has_stand_ins = shards.follow(&current, &keeper.identity().address);
+        tokio::select! {
+            biased;
+            changed = map.changed() => if changed.is_err() {
+                return;
+            },
+            () = sleep(STAND_IN_CHECK), if has_stand_ins => {}
+        }
+    }
+}

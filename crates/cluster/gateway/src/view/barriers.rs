@@ -1,0 +1,185 @@
+//! One barrier for each wave, and what they have shown.
+//!
+//! A request waits for the next wave, so the wave's barrier begins after the request arrived and therefore
+//! covers every delete acknowledged before it. The barrier of any later wave would do as well, so one that
+//! is lost or slow delays nobody for long.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_api::ApiError;
+use tidemark_consensus::{Barrier, Passed};
+use tidemark_core::{CommitStamp, Commits, PerIndex, ReadTerms, Timestamp, Waiver};
+use tidemark_env::Env;
+use tidemark_wire::Address;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    error::{no_such_commit, unavailable},
+    staleness::{Diverged, History, Now, Sighting},
+};
+
+/// With the waves' pace, it also bounds the barriers in flight.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct Barriers {
+    env: Env,
+    barrier: Barrier,
+    passed: watch::Sender<Option<Arc<Seen>>>,
+    memory: Mutex<Memory>,
+}
+
+/// What the barriers up to one wave have shown.
+pub struct Seen {
+    number: u64,
+    pub started: Instant,
+    pub newest: PerIndex<CommitStamp>,
+    pub leaders: PerIndex<Option<Address>>,
+    pub terms: ReadTerms,
+    pub waivers: PerIndex<Option<Waiver>>,
+    ceiling: Commits,
+}
+
+#[derive(Default)]
+struct Memory {
+    history: History,
+    /// For good: commit numbers no longer mean what they did when this gateway started.
+    diverged: Option<Diverged>,
+    /// Why the latest barrier failed, if it did.
+    failure: Option<String>,
+}
+
+impl Seen {
+    pub fn commits(&self) -> Commits {
+        self.newest.map(|stamp| stamp.commit)
+    }
+
+    /// Refuses commits that certainly did not exist when the barrier began.
+    pub fn check_exists(&self, wanted: Commits) -> Result<(), ApiError> {
+        match wanted.iter().find(|&(index, &commit)| commit > self.ceiling[index]) {
+            Some((index, &commit)) => Err(no_such_commit(index, commit, self.newest[index].commit)),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Barriers {
+    pub fn new(env: Env, barrier: Barrier) -> Arc<Self> {
+        Arc::new(Self { env, barrier, passed: watch::Sender::new(None), memory: Mutex::default() })
+    }
+
+    /// Begins the barrier of one wave.
+    pub fn begin(self: &Arc<Self>, wave: u64) {
+        let (barriers, deadline) = (self.clone(), Instant::now() + BARRIER_TIMEOUT);
+        self.env.spawn(async move {
+            match barriers.barrier.pass_now(deadline).await {
+                Ok(passed) => barriers.note_passed(wave, &passed),
+                Err(error) => barriers.note_failed(error.to_string()),
+            }
+        });
+    }
+
+    fn note_passed(&self, number: u64, passed: &Passed) {
+        let Passed { started, stamps, ceiling, .. } = *passed;
+        let Passed { clocks, allowances, .. } = passed;
+        let sighting = Sighting { started, newest: stamps, allowances, ceiling, clocks };
+        let mut memory = self.memory.lock();
+        if memory.diverged.is_some() {
+            return;
+        }
+        if let Err(diverged @ Diverged { index, commit }) = memory.history.observe(&sighting, self.now()) {
+            tracing::error!(%index, %commit, "the log has lost or changed a commit; refusing all reads");
+            memory.diverged = Some(diverged);
+            return;
+        }
+        if memory.failure.take().is_some() {
+            tracing::info!("a majority of the log's voters answers again");
+        }
+        let newest = memory.history.newest();
+        let ceiling = ceiling.merge(newest.map(|stamp| stamp.commit));
+        let seen = Arc::new(Seen {
+            number,
+            started,
+            newest,
+            terms: passed.terms,
+            leaders: passed.leaders.clone(),
+            waivers: memory.history.waivers(),
+            ceiling,
+        });
+        drop(memory);
+        self.passed.send_if_modified(|latest| {
+            let is_later = latest.as_ref().is_none_or(|latest| latest.number < number);
+            if is_later {
+                *latest = Some(seen);
+            }
+            is_later
+        });
+    }
+
+    fn note_failed(&self, error: String) {
+        if self.memory.lock().failure.replace(error.clone()).is_none() {
+            tracing::warn!(%error, "a barrier failed");
+        }
+    }
+
+    fn now(&self) -> Now {
+        Now { monotonic: Instant::now(), wall: self.env.now() }
+    }
+
+    /// Waits for the barrier of this wave, or of a later one.
+    pub async fn pass(&self, wave: u64, deadline: Instant) -> Result<Arc<Seen>, ApiError> {
+        self.check_history()?;
+        let mut passed = self.passed.subscribe();
+        let covers = |seen: &Option<Arc<Seen>>| seen.as_ref().is_some_and(|seen| seen.number >= wave);
+        let seen =
+            timeout_at(deadline, passed.wait_for(covers)).await.ok().and_then(|seen| seen.ok()?.clone());
+        seen.ok_or_else(|| self.no_barrier())
+    }
+
+    pub fn no_barrier(&self) -> ApiError {
+        let cause = self.memory.lock().failure.clone().unwrap_or_else(|| "the deadline passed".into());
+        unavailable(format!(
+            "seals could not be checked with a majority of the log's voters ({cause}); try again, and see \
+             /v1/status"
+        ))
+    }
+
+    pub fn check_history(&self) -> Result<(), ApiError> {
+        self.memory.lock().diverged.map_or(Ok(()), |Diverged { index, commit }| {
+            Err(unavailable(format!(
+                "the log no longer has {index} commit {commit} as this gateway saw it: more was lost than the \
+                 copies cover. Restart the gateway to accept the log's history"
+            )))
+        })
+    }
+
+    /// The latest barrier. It began before the caller's request did, so it proves nothing about seals.
+    pub fn seen(&self) -> Option<Arc<Seen>> {
+        self.passed.borrow().clone()
+    }
+
+    /// The newest commits that a barrier has shown.
+    pub fn saved(&self) -> Commits {
+        self.seen().map(|seen| seen.commits()).unwrap_or_default()
+    }
+
+    /// Whether this gateway has watched each index commit, without which it can tell no commit's age.
+    pub fn knows_ages(&self) -> bool {
+        self.with_history(|history, now| {
+            history.newest().iter().all(|(index, stamp)| history.age_ms(index, stamp, now).is_some())
+        })
+    }
+
+    /// The time of day, by the voters' clocks if this machine's is slow.
+    pub fn wall(&self) -> Timestamp {
+        self.with_history(History::wall)
+    }
+
+    pub(super) fn with_history<T>(&self, read: impl FnOnce(&History, Now) -> T) -> T {
+        let memory = self.memory.lock();
+        read(&memory.history, self.now())
+    }
+}

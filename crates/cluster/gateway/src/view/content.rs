@@ -1,0 +1,51 @@
+//! Bounds on the content that is on its way to answers.
+
+use tidemark_api::ApiError;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{Instant, timeout_at},
+};
+
+use crate::error::overloaded;
+
+/// The most content in one answer: sixteen of the largest documents.
+pub const MAX_READ_BYTES: usize = 128 << 20;
+/// The content of all the reads being gathered: three of the largest.
+const MAX_GATHERED_BYTES: usize = 3 * MAX_READ_BYTES;
+/// Calls for content that one partition has at once. Each takes about a millisecond for a usual filing.
+const MAX_CONTENT_CALLS: usize = 8;
+/// The hits that long pages fetch at once: 512 MiB, if each has the largest fields.
+const MAX_FETCHED_HITS: usize = 8192;
+/// A page of no more hits takes no turn. The limit on open requests bounds those.
+const FEW_HITS: usize = 16;
+
+/// Bounds the memory that content takes on its way to an answer. A reply's size is unknown until a shard has
+/// built it, so a rush for one large filing would otherwise fill every replica of its partition.
+pub struct ContentRoom {
+    pub(super) calls: Vec<Semaphore>,
+    pub(super) gathered_bytes: Semaphore,
+    fetched_hits: Semaphore,
+}
+
+impl ContentRoom {
+    pub fn new(partitions: u16) -> Self {
+        Self {
+            calls: (0..partitions).map(|_| Semaphore::new(MAX_CONTENT_CALLS)).collect(),
+            gathered_bytes: Semaphore::new(MAX_GATHERED_BYTES),
+            fetched_hits: Semaphore::new(MAX_FETCHED_HITS),
+        }
+    }
+
+    /// Waits until a page of this many hits may be fetched.
+    pub async fn for_page(
+        &self,
+        hits: usize,
+        deadline: Instant,
+    ) -> Result<Option<SemaphorePermit<'_>>, ApiError> {
+        if hits <= FEW_HITS {
+            return Ok(None);
+        }
+        let room = timeout_at(deadline, self.fetched_hits.acquire_many(hits as u32)).await;
+        Ok(room.map_err(|_| overloaded("too many long pages of hits are waiting"))?.ok())
+    }
+}

@@ -1,0 +1,204 @@
+//! Pins a request to three commits, and pins it afresh if nobody can serve them.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_api::ApiError;
+use tidemark_consensus::Barrier;
+use tidemark_core::Commits;
+use tidemark_env::Env;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{
+    barriers::{Barriers, Seen},
+    content::ContentRoom,
+    pin::{Failure, Pin},
+    wanted::{READ_TIMEOUT, Wanted},
+};
+use crate::{
+    error::{overloaded, unavailable},
+    fanout::{Shards, Waves},
+    metrics::Metrics,
+    numbering::{Incoming, Numbering, Outgoing},
+};
+
+/// Bounds the memory of requests that are waiting, whatever for.
+const MAX_OPEN_REQUESTS: usize = 8192;
+
+/// Shards have often applied one step of a few commits more than this gateway has heard of, so a request for
+/// those goes ahead. One for later commits waits here, where waiting costs the shards nothing.
+const COMMITS_AHEAD: u64 = 6;
+
+/// The pauses between attempts double between these two.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(320);
+/// The pause between two looks at the watermark grows between these two.
+const SHORTEST_WATCH_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_WATCH_PAUSE: Duration = Duration::from_millis(50);
+
+/// A wave with no more requests than this can afford to wait for commits past the watermark.
+const QUIET_WAVE: usize = 4;
+/// By then the watermark has reached what was answered, unless the replicas that had it are gone.
+const ANSWERED_FOR: Duration = Duration::from_millis(300);
+
+/// How long a gateway that has just started waits for its first barrier, which brings the offset.
+const FIRST_BARRIER_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Views {
+    pub waves: Arc<Waves>,
+    pub barriers: Arc<Barriers>,
+    content: ContentRoom,
+    open_requests: Semaphore,
+    /// The newest commits that a search has been answered at, and when they last rose.
+    answered: Mutex<(Commits, Instant)>,
+    metrics: Arc<Metrics>,
+}
+
+impl Views {
+    pub fn start(env: Env, shards: Arc<Shards>, barrier: Barrier, metrics: Arc<Metrics>) -> Arc<Self> {
+        let (barriers, content) = (Barriers::new(env, barrier), ContentRoom::new(shards.partitions()));
+        let of_waves = barriers.clone();
+        let waves = Waves::start(shards, move |wave| {
+            of_waves.begin(wave);
+            of_waves.saved()
+        });
+        let answered = Mutex::new((Commits::default(), Instant::now()));
+        Arc::new(Self {
+            waves,
+            barriers,
+            content,
+            open_requests: Semaphore::new(MAX_OPEN_REQUESTS),
+            answered,
+            metrics,
+        })
+    }
+
+    /// Makes attempts until one gives an answer or a final error, or the deadline is near.
+    pub async fn pinned<'a, T, F>(
+        &'a self,
+        wanted: &'a Wanted,
+        attempt: impl Fn(Pin<'a>) -> F,
+    ) -> Result<T, ApiError>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        wanted.check()?;
+        let _open =
+            self.open_requests.try_acquire().map_err(|_| overloaded("too many requests are waiting"))?;
+        let mut pause = FIRST_PAUSE;
+        loop {
+            match attempt(self.pin(wanted).await?).await {
+                Ok(answer) => return Ok(answer),
+                Err(Failure::Wait) => pause = pause.min((wanted.deadline - Instant::now()) / 4),
+                Err(Failure::Retry(_)) if Instant::now() + 2 * pause < wanted.deadline => {}
+                Err(Failure::Retry(error) | Failure::Final(error)) => return Err(error),
+            }
+            self.metrics.repins.inc();
+            sleep(pause).await;
+            pause = (2 * pause).min(LONGEST_PAUSE);
+        }
+    }
+
+    async fn pin<'a>(&'a self, wanted: &'a Wanted) -> Result<Pin<'a>, ApiError> {
+        loop {
+            self.barriers.check_history()?;
+            // Read before the wave begins, so these commits exist before its barrier.
+            let (answered, rose) = *self.answered.lock();
+            let seat = self.waves.join().await;
+            let (wave, watermark) = (seat.wave.number, seat.wave.survey.watermark);
+            // A session can take one search past the watermark. On a quiet gateway the next request follows it
+            // there, so that a person never sees time step back.
+            let follows = seat.wave.requests <= QUIET_WAVE && rose.elapsed() < ANSWERED_FOR;
+            let at = wanted.commits(if follows { watermark.merge(answered) } else { watermark });
+            let Some((index, commit)) =
+                at.iter().find(|(index, at)| at.0 > watermark[*index].0 + COMMITS_AHEAD)
+            else {
+                return Ok(Pin::new(&self.barriers, &self.content, wanted, at, seat));
+            };
+            drop(seat);
+            self.barriers.pass(wave, wanted.deadline).await?.check_exists(at)?;
+            if !watch_pause(wanted.arrived, wanted.deadline).await {
+                return Err(unavailable(format!(
+                    "{index} commit {commit} is saved, but the shards have only applied commit {}; try again, \
+                     or raise `timeout_ms`",
+                    watermark[index]
+                )));
+            }
+        }
+    }
+
+    /// Waits until every partition can serve `commits`, and returns the watermark.
+    pub async fn readable(&self, commits: Commits, deadline: Instant) -> Option<Commits> {
+        let since = Instant::now();
+        loop {
+            let survey = &self.waves.next().await.survey;
+            if survey.complete && survey.watermark.reaches(&commits) {
+                return Some(survey.watermark);
+            }
+            if !watch_pause(since, deadline).await {
+                return None;
+            }
+        }
+    }
+
+    pub fn note_answered(&self, commits: Commits) {
+        let mut answered = self.answered.lock();
+        if !answered.0.reaches(&commits) {
+            *answered = (answered.0.merge(commits), Instant::now());
+        }
+    }
+
+    /// Joins a wave and passes its barrier.
+    pub async fn pass_within(&self, patience: Duration) -> Result<Arc<Seen>, ApiError> {
+        let deadline = Instant::now() + patience;
+        let wave = timeout(patience, self.waves.next()).await.map_err(|_| self.barriers.no_barrier())?;
+        self.barriers.pass(wave.number, deadline).await
+    }
+
+    /// Commits at or after every write that has been acknowledged.
+    pub async fn acknowledged(&self) -> Result<Commits, ApiError> {
+        let wanted = Wanted::within(READ_TIMEOUT);
+        Ok(self.pinned(&wanted, |pin| async move { pin.view().await }).await?.seals)
+    }
+
+    /// As of the latest barrier.
+    pub fn numbering(&self) -> Numbering {
+        Numbering { offset: self.barriers.seen().map_or(0, |seen| seen.terms.commit_offset) }
+    }
+
+    /// For a call that passes no barrier of its own.
+    pub async fn known_numbering(&self) -> Result<Numbering, ApiError> {
+        if self.barriers.seen().is_none() {
+            self.pass_within(FIRST_BARRIER_PATIENCE).await?;
+        }
+        Ok(self.numbering())
+    }
+
+    /// Makes a call with the request's commits counted from 1, and gives its answer the numbers that clients see.
+    pub async fn numbered<R: Incoming, T: Outgoing, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        request: R,
+        call: impl FnOnce(R) -> F,
+    ) -> Result<T, ApiError> {
+        let numbering = self.numbering();
+        let answer = call(request.inward(numbering)?).await;
+        // The call's own barrier may have been the first to bring the offset.
+        if self.numbering() != numbering {
+            return Err(unavailable("this gateway has just learnt that the cluster was restored; try again"));
+        }
+        numbering.outward(answer)
+    }
+}
+
+/// Pauses before another look at the watermark, for longer as the wait goes on. False if time is up.
+async fn watch_pause(since: Instant, deadline: Instant) -> bool {
+    let pause = (since.elapsed() / 8).clamp(SHORTEST_WATCH_PAUSE, LONGEST_WATCH_PAUSE);
+    let in_time = Instant::now() + pause + FIRST_PAUSE < deadline;
+    if in_time {
+        sleep(pause).await;
+    }
+    in_time
+}

@@ -1,0 +1,67 @@
+//! What a request asks of its commits.
+
+use std::time::Duration;
+
+use tidemark_api::{ApiError, ErrorCode, Session};
+use tidemark_core::{Commit, Commits, Index, PerIndex};
+use tokio::time::Instant;
+
+/// For calls that take no `timeout_ms`, and may move many megabytes.
+pub const READ_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Wanted {
+    pub session: Commits,
+    /// Exactly these. An index without one gets its watermark.
+    pub at: PerIndex<Option<Commit>>,
+    /// Deletes that an earlier page saw, which must stay seen.
+    pub seals: Commits,
+    pub max_staleness_ms: Option<u64>,
+    pub tolerate_missing: u8,
+    pub arrived: Instant,
+    pub deadline: Instant,
+}
+
+impl Wanted {
+    pub fn within(timeout: Duration) -> Self {
+        let (arrived, none) = (Instant::now(), Commits::default());
+        let deadline = arrived + timeout;
+        Self {
+            session: none,
+            at: PerIndex::default(),
+            seals: none,
+            max_staleness_ms: None,
+            tolerate_missing: 0,
+            arrived,
+            deadline,
+        }
+    }
+
+    pub(super) fn check(&self) -> Result<(), ApiError> {
+        for (index, at) in self.at.iter().filter_map(|(index, at)| Some((index, (*at)?))) {
+            if at == Commit::ZERO {
+                return Err(ApiError::invalid(format!("`at` names {index} commit 0, but the first is 1")));
+            }
+            if at < self.session[index] {
+                let message = format!(
+                    "`at` or `cursor` names {index} commit {at}, but the session has seen commit {}; to read \
+                     the older one, leave out `session`",
+                    self.session[index]
+                );
+                return Err(ApiError::new(ErrorCode::SessionAhead, message));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn commits(&self, watermark: Commits) -> Commits {
+        Commits::from_fn(|index| {
+            self.at[index].unwrap_or(watermark[index].max(self.session[index]).max(Commit(1)))
+        })
+    }
+}
+
+/// The session of a client that has also seen one commit of one index.
+pub fn session_after(session: Commits, index: Index, commit: Commit) -> Session {
+    Session(PerIndex::from_fn(|other| if other == index { commit } else { Commit::ZERO }).merge(session))
+}
