@@ -8,9 +8,14 @@ use std::{
 /// How long a job keeps its core while others wait. Nine searches in ten need less, and a search that waits out
 /// one turn in each of its three rounds has lost little.
 pub(super) const TURN: Duration = Duration::from_millis(4);
-/// While jobs are parked, one part in so many of the cores' time goes to the oldest of them, however many
-/// shorter jobs there are. So the longest job ends too.
-const PARTS: f64 = 5.0;
+/// A search that ends this long after it was queued still meets the latency goal of 200 ms.
+const IN_TIME: Duration = Duration::from_millis(150);
+/// Taking the least served first starves a long job among many slightly shorter ones. So while jobs are parked,
+/// these shares of the cores' time go to the oldest of them that is within an age.
+///
+/// The first lets even the longest job end. It is small, since a client that gets a slow answer at once sends
+/// another. The second rescues the dearest ordinary searches. See `journal/one-queue.md` for the alternatives.
+const RESERVES: [(f64, Duration); 2] = [(0.05, Duration::MAX), (0.5, IN_TIME)];
 /// A look-up goes ahead of the searches that came up to this long before it. So a search of three rounds waits
 /// in the queue once, and still a flood of look-ups can't starve the searches.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -35,10 +40,11 @@ pub(super) struct Turn {
     /// Counts up in the order in which jobs start.
     job: u64,
     kind: Kind,
+    arrived: Instant,
     served: Duration,
     pub began: Instant,
-    /// Given for the job's age, out of its order.
-    is_reserved: bool,
+    /// Which of the [`RESERVES`] gave it.
+    reserve: Option<usize>,
 }
 
 pub(super) enum Next<New, Parked> {
@@ -71,8 +77,8 @@ pub(super) struct Queue<New, Parked> {
     parked: Vec<(Turn, Parked)>,
     running: Vec<Turn>,
     started: u64,
-    /// The seconds of a core that the oldest parked jobs are due.
-    reserve: f64,
+    /// The seconds of a core that each of the [`RESERVES`] has to give.
+    due: [f64; RESERVES.len()],
     /// The length of all the turns that have ended.
     pub busy: Duration,
 }
@@ -81,7 +87,7 @@ impl<New, Parked> Queue<New, Parked> {
     pub fn new(cores: usize) -> Self {
         let lines = [(); 2].map(|()| Line { jobs: VecDeque::new(), mean_turn: WORTH_A_THREAD });
         let (parked, running) = (Vec::new(), Vec::new());
-        Self { cores, lines, parked, running, started: 0, reserve: 0.0, busy: Duration::ZERO }
+        Self { cores, lines, parked, running, started: 0, due: Default::default(), busy: Duration::ZERO }
     }
 
     pub fn push(&mut self, kind: Kind, job: New, now: Instant) {
@@ -119,11 +125,13 @@ impl<New, Parked> Queue<New, Parked> {
         if self.cores_in_use(now) >= self.cores || self.running.len() >= 2 * self.cores {
             return None;
         }
-        if self.reserve > 0.0
-            && let Some(oldest) = self.first_parked(|turn| turn.job)
-        {
-            self.reserve -= TURN.as_secs_f64();
-            return Some(self.resume(oldest, true, now));
+        for (reserve, (_, age)) in RESERVES.into_iter().enumerate() {
+            if self.due[reserve] > 0.0
+                && let Some(oldest) = self.first_parked(|turn| (now - turn.arrived < age).then_some(turn.job))
+            {
+                self.due[reserve] -= TURN.as_secs_f64();
+                return Some(self.resume(oldest, Some(reserve), now));
+            }
         }
         let kind = match self.lines.each_ref().map(Line::first_arrival) {
             [Some(lookup), Some(search)] if lookup > search + HEAD_START => Kind::Search,
@@ -132,24 +140,28 @@ impl<New, Parked> Queue<New, Parked> {
             [None, None] => {
                 // Within a factor of two the older goes first, so that equals end one by one and seldom switch.
                 let least_served =
-                    self.first_parked(|turn| (turn.served.as_millis().checked_ilog2(), turn.job))?;
-                return Some(self.resume(least_served, false, now));
+                    self.first_parked(|turn| Some((turn.served.as_millis().checked_ilog2(), turn.job)))?;
+                return Some(self.resume(least_served, None, now));
             }
         };
         let (arrived, job) = self.lines[kind as usize].jobs.pop_front()?;
         self.started += 1;
-        let turn = Turn { job: self.started, kind, served: Duration::ZERO, began: now, is_reserved: false };
+        let turn =
+            Turn { job: self.started, kind, arrived, served: Duration::ZERO, began: now, reserve: None };
         self.running.push(turn);
         Some((turn, Next::Start(job, now - arrived)))
     }
 
-    fn first_parked<K: Ord>(&self, order: impl Fn(&Turn) -> K) -> Option<usize> {
-        (0..self.parked.len()).min_by_key(|&place| order(&self.parked[place].0))
+    /// The place of the parked job with the least rank, of those that have one.
+    fn first_parked<K: Ord>(&self, rank: impl Fn(&Turn) -> Option<K>) -> Option<usize> {
+        let ranked =
+            self.parked.iter().enumerate().filter_map(|(place, (turn, _))| Some((rank(turn)?, place)));
+        ranked.min().map(|(_, place)| place)
     }
 
-    fn resume(&mut self, place: usize, is_reserved: bool, now: Instant) -> (Turn, Next<New, Parked>) {
+    fn resume(&mut self, place: usize, reserve: Option<usize>, now: Instant) -> (Turn, Next<New, Parked>) {
         let (last, job) = self.parked.swap_remove(place);
-        let turn = Turn { began: now, is_reserved, ..last };
+        let turn = Turn { began: now, reserve, ..last };
         self.running.push(turn);
         (turn, Next::Resume(job))
     }
@@ -163,14 +175,15 @@ impl<New, Parked> Queue<New, Parked> {
             let mean = &mut self.lines[turn.kind as usize].mean_turn;
             *mean = (*mean * (REMEMBERED_TURNS - 1) + length.min(TURN)) / REMEMBERED_TURNS;
         }
-        let length_secs = length.as_secs_f64();
-        if turn.is_reserved {
-            self.reserve += TURN.as_secs_f64() - length_secs;
+        if let Some(reserve) = turn.reserve {
+            self.due[reserve] += TURN.as_secs_f64() - length.as_secs_f64();
         }
-        // The bound keeps a long stall from being paid back in one stretch.
-        let most = TURN.as_secs_f64() * self.cores as f64;
-        if turn.is_reserved || !self.parked.is_empty() {
-            self.reserve = (self.reserve + length_secs / PARTS).min(most);
+        if turn.reserve.is_some() || !self.parked.is_empty() {
+            // The bound keeps a reserve that went unused from being paid out in one stretch.
+            let most = TURN.as_secs_f64() * self.cores as f64;
+            for (due, (share, _)) in self.due.iter_mut().zip(RESERVES) {
+                *due = (*due + share * length.as_secs_f64()).min(most);
+            }
         }
         self.parked.extend(parked.map(|job| (Turn { served: turn.served + length, ..turn }, job)));
     }
@@ -183,7 +196,7 @@ impl<New, Parked> Queue<New, Parked> {
     /// Gives a turn to the job that was parked after `last`, free core or not. Nothing, if it has one already.
     pub fn force(&mut self, last: Turn, now: Instant) -> Option<Turn> {
         let place = self.parked.iter().position(|(turn, _)| turn.job == last.job)?;
-        Some(self.resume(place, false, now).0)
+        Some(self.resume(place, None, now).0)
     }
 }
 
@@ -225,25 +238,39 @@ mod tests {
     fn the_least_served_job_goes_first_and_look_ups_before_searches() {
         let mut machine = Machine::new();
         machine.add(Kind::Search, 'L', 1000);
-        assert_eq!(machine.run(10), "LLLLLLLLLL");
-        machine.add(Kind::Search, 'm', 10);
+        assert_eq!(machine.run(50), "L".repeat(50));
+        machine.queue.due = Default::default();
         machine.add(Kind::Search, 's', 1);
+        machine.add(Kind::Search, 'm', 10);
         machine.add(Kind::Lookup, 'f', 1);
-        assert_eq!(machine.run(8), "fLmsmmLL");
+        // The long job's first turn is from its reserve.
+        assert_eq!(machine.run(8), "fLsmmmLL");
     }
 
     #[test]
-    fn the_oldest_job_has_a_fifth_of_the_time_under_any_load() {
+    fn the_oldest_job_has_its_share_under_any_load() {
         for other_millis in [1, 4, 12] {
             let mut machine = Machine::new();
             machine.add(Kind::Search, 'L', 100_000);
-            machine.run(10);
+            machine.run(50);
             (0..2000).for_each(|_| machine.add(Kind::Search, 's', other_millis));
             let began = machine.now;
             let turns = machine.run(1000).matches('L').count();
             let share = (TURN * turns as u32).div_duration_f64(machine.now - began);
-            assert!((0.19..0.21).contains(&share), "{share}");
+            assert!((0.045..0.055).contains(&share), "{share}");
         }
+    }
+
+    #[test]
+    fn a_dear_search_ends_in_time_among_clients_that_send_cheaper_ones_without_pause() {
+        let mut machine = Machine::new();
+        machine.add(Kind::Search, 'D', 40);
+        let (began, mut turns) = (machine.now, 0);
+        while turns < 10 {
+            (machine.queue.waiting()..16).for_each(|_| machine.add(Kind::Search, 's', 8));
+            turns += machine.run(1).matches('D').count();
+        }
+        assert!(machine.now - began < IN_TIME);
     }
 
     #[test]
