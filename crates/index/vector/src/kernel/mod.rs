@@ -4,6 +4,7 @@ mod portable;
 mod screen;
 #[cfg(test)]
 mod tests;
+pub(crate) mod tokens;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 #[cfg(target_arch = "x86_64")]
@@ -17,8 +18,6 @@ pub(crate) use screen::{Blocks, SketchQuery};
 pub(crate) const ROW_STEP: usize = 16;
 /// Centroids are stored in blocks of this many.
 pub(crate) const BLOCK_CELLS: usize = 16;
-/// Query token vectors are scored in blocks of this many.
-pub(crate) const BLOCK_TOKENS: usize = 8;
 /// Sketches are padded to a multiple of this many dimensions. Byte `n` of each step has the codes of dimensions
 /// `n`, `n + 16`, `n + 32` and `n + 48`, from its low bits up.
 pub(crate) const SKETCH_DIMS: usize = 64;
@@ -28,8 +27,6 @@ const CACHE_LINE: usize = 64;
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 pub(crate) struct CellQuads(pub [[i8; 4]; BLOCK_CELLS]);
-/// Two dimensions of each of a block's query vectors.
-pub(crate) type TokenPairs = [[i16; 2]; BLOCK_TOKENS];
 
 /// `N` int8 rows, interleaved four dimensions at a time.
 pub(crate) struct RowBatch<const N: usize> {
@@ -150,16 +147,6 @@ impl Kernel {
             // SAFETY: the processor has AVX-512 with VNNI.
             #[cfg(target_arch = "x86_64")]
             Level::Vnni => unsafe { x86::cell_scores_vnni(rows, cells, scales, out) },
-        }
-    }
-
-    /// For each query vector of a block, its best scaled dot product with any of a document's tokens.
-    pub fn best_dots(self, query: &[TokenPairs], tokens: &[[i16; 2]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
-        match self.0 {
-            Level::Portable => portable::best_dots(query, tokens, scales),
-            // SAFETY: both levels include AVX2.
-            #[cfg(target_arch = "x86_64")]
-            Level::Avx2 | Level::Vnni => unsafe { x86::best_dots(query, tokens, scales) },
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The kernels as plain loops: the fallback, and the reference for the others.
 
-use super::{BLOCK_CELLS, BLOCK_TOKENS, Blocks, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery, TokenPairs};
+use super::{BLOCK_CELLS, Blocks, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery};
 
 pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     for (dot, &row) in dots.iter_mut().zip(rows) {
@@ -77,21 +77,4 @@ pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scal
             }
         }
     }
-}
-
-pub fn best_dots(query: &[TokenPairs], tokens: &[[i16; 2]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
-    let mut best = [f32::NEG_INFINITY; BLOCK_TOKENS];
-    for (token, scale) in tokens.chunks_exact(query.len()).zip(scales) {
-        let mut dots = [0; BLOCK_TOKENS];
-        for (own, pairs) in token.iter().zip(query) {
-            for (dot, pair) in dots.iter_mut().zip(pairs) {
-                *dot += i32::from(own[0]) * i32::from(pair[0]) + i32::from(own[1]) * i32::from(pair[1]);
-            }
-        }
-        for (best, dot) in best.iter_mut().zip(dots) {
-            let score = dot as f32 * scale;
-            *best = if *best > score { *best } else { score };
-        }
-    }
-    best
 }

@@ -3,7 +3,10 @@
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use super::*;
+use super::{
+    tokens::{BLOCK_TOKENS, TokenQuads},
+    *,
+};
 
 const PLAIN: Kernel = Kernel(Level::Portable);
 
@@ -101,12 +104,13 @@ proptest! {
     }
 
     #[test]
-    fn best_dots_agree(seed: u64, pairs in 1_usize..200, count in 1_usize..20) {
-        let (random, limit) = (&mut StdRng::seed_from_u64(seed), (22_000.0 / (pairs as f32).sqrt()) as i16);
-        let (query, tokens) = (values(random, pairs * 2 * BLOCK_TOKENS, limit), values(random, pairs * 2 * count, limit));
+    fn best_dots_agree(seed: u64, quads in 1_usize..100, count in 1_usize..20) {
+        let (random, limit) = (&mut StdRng::seed_from_u64(seed), (15_500.0 / (quads as f32).sqrt()) as i16);
+        let (query, tokens) = (values(random, quads * 4 * BLOCK_TOKENS, limit), values(random, quads * 4 * count, limit));
         let scales = scales(random, count);
+        let query = Vec::from_iter(query.as_chunks().0.as_chunks().0.iter().copied().map(TokenQuads));
         let best = |kernel: Kernel| {
-            kernel.best_dots(query.as_chunks().0.as_chunks().0, tokens.as_chunks().0, &scales).map(f32::to_bits)
+            kernel.best_dots(&query, tokens.as_chunks().0, &scales).map(f32::to_bits)
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(best(kernel), best(PLAIN), "{kernel:?}"));
     }

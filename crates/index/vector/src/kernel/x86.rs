@@ -4,9 +4,7 @@ use std::arch::x86_64::*;
 
 use zerocopy::transmute;
 
-use super::{
-    BLOCK_CELLS, BLOCK_TOKENS, CACHE_LINE, CellQuads, ROW_STEP, RowBatch, TokenPairs, portable, rows_ahead,
-};
+use super::{BLOCK_CELLS, CACHE_LINE, CellQuads, ROW_STEP, RowBatch, portable, rows_ahead};
 
 #[target_feature(enable = "avx2,popcnt,bmi1")]
 pub fn run<T>(work: impl FnOnce() -> T) -> T {
@@ -128,20 +126,4 @@ pub fn cell_scores_vnni<const N: usize>(
             out[row * scales.len() + block * BLOCK_CELLS..][..BLOCK_CELLS].copy_from_slice(&scores);
         }
     }
-}
-
-#[target_feature(enable = "avx2")]
-pub fn best_dots(query: &[TokenPairs], tokens: &[[i16; 2]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
-    let mut best = _mm256_set1_ps(f32::NEG_INFINITY);
-    for (token, &scale) in tokens.chunks_exact(query.len()).zip(scales) {
-        let mut dots = _mm256_setzero_si256();
-        for (&own, &pairs) in token.iter().zip(query) {
-            dots = _mm256_add_epi32(
-                dots,
-                _mm256_madd_epi16(_mm256_set1_epi32(transmute!(own)), transmute!(pairs)),
-            );
-        }
-        best = _mm256_max_ps(best, _mm256_mul_ps(_mm256_cvtepi32_ps(dots), _mm256_set1_ps(scale)));
-    }
-    transmute!(best)
 }

@@ -75,13 +75,17 @@ impl<'a> Document<'a> {
         whole.then_some(Self { header, scales, rows })
     }
 
-    /// Replaces `values` with the vectors in 16 bits, each padded to an even length, and `scales` with theirs.
+    /// Replaces `values` with the vectors in 16 bits, each padded to a multiple of four, and `scales` with theirs.
     #[inline(always)]
     pub fn widen(&self, values: &mut Vec<i16>, scales: &mut Vec<f32>) {
         values.clear();
         match self.header.value_bytes {
             1 => values.extend(self.rows.iter().map(|&value| i16::from(value as i8))),
             _ => values.extend(entries::<I16>(self.rows).iter().map(|value| value.get())),
+        }
+        let stored = usize::from(self.header.dims.get()).next_multiple_of(2);
+        if !stored.is_multiple_of(4) {
+            *values = values.chunks(stored).flat_map(|row| row.iter().copied().chain([0, 0])).collect();
         }
         scales.clear();
         scales.extend(self.scales.iter().map(|scale| scale.get()));
@@ -90,6 +94,6 @@ impl<'a> Document<'a> {
     pub fn vectors(&self) -> Vectors {
         let (mut values, mut scales, dims) = (Vec::new(), Vec::new(), usize::from(self.header.dims.get()));
         self.widen(&mut values, &mut scales);
-        Vectors::new(values.chunks(dims.next_multiple_of(2)).flat_map(|row| &row[..dims]).copied(), scales)
+        Vectors::new(values.chunks(dims.next_multiple_of(4)).flat_map(|row| &row[..dims]).copied(), scales)
     }
 }

@@ -1,9 +1,12 @@
 //! Late interaction: for each query vector its best dot product with a document's vectors, summed.
 
-use super::{TokenSegment, segment::stored};
+use super::segment::{TokenSegment, stored};
 use crate::{
     Vectors,
-    kernel::{BLOCK_TOKENS, Kernel, TokenPairs, prefetch},
+    kernel::{
+        Kernel, prefetch,
+        tokens::{BLOCK_TOKENS, TokenQuads},
+    },
 };
 
 /// Documents are scattered in memory, so the start of each is asked for this many turns early.
@@ -13,22 +16,23 @@ const PREFETCH_BYTES: usize = 1536;
 
 /// A query's token vectors, arranged for scoring.
 pub struct MaxSim {
-    /// Each block of query vectors in turn, two dimensions at a time.
-    blocks: Vec<TokenPairs>,
-    pairs: usize,
+    /// Each block of query vectors in turn, four dimensions at a time.
+    blocks: Vec<TokenQuads>,
+    /// The length of a block.
+    quads: usize,
     scales: Vec<f32>,
 }
 
 impl MaxSim {
     pub fn new(query: &Vectors) -> Self {
-        let pairs = query.dims().div_ceil(2).max(1);
-        let mut blocks = vec![TokenPairs::default(); query.len().div_ceil(BLOCK_TOKENS) * pairs];
+        let quads = query.dims().div_ceil(4).max(1);
+        let mut blocks = vec![TokenQuads::default(); query.len().div_ceil(BLOCK_TOKENS) * quads];
         for (place, (row, _)) in query.rows().enumerate() {
             for (dim, value) in row.iter().enumerate() {
-                blocks[place / BLOCK_TOKENS * pairs + dim / 2][place % BLOCK_TOKENS][dim % 2] = value.get();
+                blocks[place / BLOCK_TOKENS * quads + dim / 4].0[place % BLOCK_TOKENS][dim % 4] = value.get();
             }
         }
-        Self { blocks, pairs, scales: query.rows().map(|(_, scale)| scale).collect() }
+        Self { blocks, quads, scales: query.rows().map(|(_, scale)| scale).collect() }
     }
 
     /// The score of each of these rows. A document with no token vectors scores zero.
@@ -36,6 +40,8 @@ impl MaxSim {
         let kernel = Kernel::best();
         rows.iter().for_each(|&(segment, row)| segment.prefetch_span(row));
         let contents: Vec<&[u8]> = rows.iter().map(|&(segment, row)| segment.bytes_for_later(row)).collect();
+        // Each document is on a page of its own. Asking for one line of each lets the page walks overlap.
+        contents.iter().for_each(|content| tidemark_segment::prefetch_far(content.as_ptr()));
         let mut ahead = contents.iter().map(|content| &content[..content.len().min(PREFETCH_BYTES)]);
         ahead.by_ref().take(DOCUMENTS_AHEAD).for_each(prefetch);
         let (mut values, mut scales) = (Vec::new(), Vec::new());
@@ -45,14 +51,16 @@ impl MaxSim {
                 #[inline(always)]
                 || stored(content).widen(&mut values, &mut scales),
             );
-            if scales.is_empty() {
+            // Only a damaged header gives another width, and the job's result is then thrown away.
+            if scales.is_empty() || values.len() != 4 * self.quads * scales.len() {
                 return 0.0;
             }
-            let best = self
-                .blocks
-                .chunks(self.pairs)
-                .flat_map(|block| kernel.best_dots(block, values.as_chunks().0, &scales));
-            best.zip(&self.scales).fold(0.0, |sum, (best, scale)| sum + best * scale)
+            let mut sum = 0.0;
+            for (block, own_scales) in self.blocks.chunks(self.quads).zip(self.scales.chunks(BLOCK_TOKENS)) {
+                let best = kernel.best_dots(block, values.as_chunks().0, &scales);
+                sum = best.iter().zip(own_scales).fold(sum, |sum, (best, scale)| sum + best * scale);
+            }
+            sum
         };
         contents.iter().map(score).collect()
     }
