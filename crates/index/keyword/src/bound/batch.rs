@@ -5,10 +5,7 @@
 
 use tidemark_text::{Mark, Places, TermId};
 
-use super::{
-    part::{Hit, Part},
-    wide::wide,
-};
+use super::{hits::Hit, part::Part, wide::wide};
 use crate::{
     encoding::{ones, prefetch},
     postings::{Decoded, Postings, append_positions, rank_in_block},
@@ -23,12 +20,18 @@ pub(super) type Row = (u32, u32);
 
 /// One term's positions in the rows, or one mark's.
 struct Column {
-    is_root: bool,
     loaded: Mask,
     /// Each row's first and end in [`Batch::positions`].
     ranges: [(u32, u32); ROWS],
     /// The block that was last read of a word's sparse list, and of which part.
     decoded: (u32, Decoded),
+}
+
+impl Column {
+    #[inline(always)]
+    fn has_decoded(&self, part: u32, row: u32) -> bool {
+        self.decoded.0 == part && self.decoded.1.covers(row)
+    }
 }
 
 /// A posting on its way to its positions.
@@ -50,10 +53,9 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    pub fn new(are_roots: impl Iterator<Item = bool>) -> Self {
-        let column =
-            |is_root| Column { is_root, loaded: 0, ranges: [(0, 0); ROWS], decoded: (0, Decoded::default()) };
-        let columns = are_roots.chain(Mark::ALL.map(|_| false)).map(column).collect();
+    pub fn new(terms: usize) -> Self {
+        let column = || Column { loaded: 0, ranges: [(0, 0); ROWS], decoded: (0, Decoded::default()) };
+        let columns = std::iter::repeat_with(column).take(terms + Mark::ALL.len()).collect();
         Self { rows: Vec::new(), columns, positions: Vec::new() }
     }
 
@@ -114,7 +116,15 @@ impl Batch {
         for &column in columns {
             for slot in ones(rows & !self.columns[column].loaded) {
                 let (part, row) = self.rows[slot as usize];
-                for (_, bitmap) in parts[part as usize].lists.bitmaps(column) {
+                let Part { lists, hits, .. } = &parts[part as usize];
+                if lists.terms[column].has_hits {
+                    hits.prefetch(row);
+                } else if let Some((_, blocks)) = lists.blocks(column).next()
+                    && !self.columns[column].has_decoded(part, row)
+                {
+                    blocks.prefetch_block(blocks.covering(row, 0));
+                }
+                for (_, bitmap) in lists.bitmaps(column) {
                     prefetch(bitmap.words, row as usize / 64);
                     prefetch(bitmap.ranks, row as usize / 128);
                 }
@@ -136,7 +146,7 @@ impl Batch {
                         reads.push(read(list, bitmap.rank(row)));
                     }
                 }
-                if column.is_root {
+                if lists.terms[term].has_hits {
                     for hit in hits.of(row, term) {
                         reads.push(match hit.list {
                             Hit::STRAY => {

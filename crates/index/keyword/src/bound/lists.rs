@@ -35,6 +35,8 @@ pub(super) struct TermLists {
     /// Places in [`Lists::strays`], in no order.
     pub strays: Range<usize>,
     pub postings: usize,
+    /// The part's hits have all that its sparse lists and strays hold of the candidates.
+    pub has_hits: bool,
 }
 
 #[derive(Default)]
@@ -102,6 +104,7 @@ impl<'a> Lists<'a> {
             sparse: first_sparse..self.all.len(),
             postings: self.all[first..].iter().map(Postings::count).sum::<usize>() + strays.len(),
             strays,
+            has_hits: false,
         });
     }
 

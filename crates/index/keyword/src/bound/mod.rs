@@ -10,6 +10,7 @@
 //!    exact test. If matches are so few that the stages would ask about most candidates, all are sifted at once.
 
 mod batch;
+mod hits;
 mod join;
 mod lists;
 mod narrow;
@@ -17,6 +18,7 @@ mod need;
 mod part;
 mod rank;
 mod row_set;
+mod score;
 mod sieve;
 mod tester;
 mod wide;
@@ -29,7 +31,9 @@ use lists::Lists;
 use narrow::Narrowing;
 pub(crate) use narrow::count_root;
 use need::Need;
-use part::{Hits, Part, Step};
+use part::Part;
+use row_set::RowSet;
+use score::{Scorer, Step};
 use tester::Tester;
 use wide::wide;
 
@@ -41,8 +45,6 @@ use crate::{
 
 /// With fewer matches than this, the stages would test most candidates, and that is quicker in their own order.
 const FEW_MATCHES: usize = 800;
-/// The plain search passes over most rows, but takes as long to start as scoring this many candidates does.
-const MOST_SCORED: usize = 60_000;
 /// The matches are estimated from this many candidates, or from more until [`LEAST_SAMPLED_MATCHES`] pass.
 const FIRST_SAMPLE: usize = 32;
 const LEAST_SAMPLED_MATCHES: usize = 5;
@@ -80,36 +82,41 @@ impl<'a> Matches<'a> {
             are_scores_exact: query.groups().iter().all(|group| requires(condition, group)),
             estimate: 0,
         };
-        let (steps, damping) = (matches.steps(), Damping::new(statistics.documents, statistics.total_length));
-        let most_rows = sources.iter().map(|source| source.segment.rows()).max().unwrap_or(0);
-        let before = &mut vec![0; most_rows.div_ceil(64) as usize];
-        // A root's lists are scored while they are in the cache, and its positions cannot be found before.
-        let has_roots = query.terms().iter().any(|term| term.root);
+        let damping = Damping::new(statistics.documents, statistics.total_length);
+        let mut scorer = Scorer::new(matches.steps(), damping, sources.iter().map(|source| source.segment));
+        // A root's positions cannot be found unless it is scored.
+        let (has_roots, mut are_all_scored) = (query.terms().iter().any(|term| term.root), true);
         matches.find_candidates(sources, Need::of(condition), stop, |part, stop| {
-            if has_roots { part.score(&steps, damping, before, stop) } else { Ok(()) }
+            are_all_scored &= has_roots || part.is_worth_scoring();
+            if are_all_scored { scorer.score(part, stop) } else { Ok(()) }
         })?;
         matches.estimate = matches.sample(stop)?;
         if matches.estimate < FEW_MATCHES {
             matches.sift_all(stop)?;
         }
-        matches.are_scores_exact &= has_roots || matches.candidate_count() <= MOST_SCORED;
-        if matches.are_scores_exact && !has_roots {
-            matches.parts.iter_mut().try_for_each(|part| part.score(&steps, damping, before, stop))?;
+        if !are_all_scored && matches.parts.iter().all(Part::is_worth_scoring) {
+            let mut unscored = matches.parts.iter_mut().filter(|part| part.scores.is_empty());
+            unscored.try_for_each(|part| scorer.score(part, stop))?;
+            are_all_scored = true;
         }
+        matches.are_scores_exact &= are_all_scored;
         Ok(matches)
     }
 
-    /// The terms that score, in the order in which they are added, and then the other roots that are tested.
+    /// The terms that score, in the order in which they are added, and then the other terms and marks that are tested.
     fn steps(&self) -> Vec<Step> {
-        let terms = self.query.terms();
-        let is_tested = |term| self.tester.as_ref().is_some_and(|it| it.columns.binary_search(&term).is_ok());
-        let step =
-            |term: usize, weight| Step { term, weight, keeps_hits: terms[term].root && is_tested(term) };
+        let (terms, tested) = (self.query.terms(), self.tester.as_ref().map_or(&[][..], |it| &it.columns));
+        let step = |column: usize, weight| Step {
+            column,
+            weight,
+            is_root: terms.get(column).is_some_and(|term| term.root),
+            is_tested: tested.binary_search(&column).is_ok(),
+        };
         let scoring = bm25::weigh(self.query, self.statistics).into_iter();
-        let others = (0..terms.len()).filter(|&term| terms[term].repeats == 0).map(|term| step(term, None));
+        let others = tested.iter().filter(|&&column| terms.get(column).is_none_or(|term| term.repeats == 0));
         scoring
             .map(|(term, weight)| step(term, Some(weight)))
-            .chain(others.filter(|it| it.keeps_hits))
+            .chain(others.map(|&column| step(column, None)))
             .collect()
     }
 
@@ -145,9 +152,9 @@ impl<'a> Matches<'a> {
                 let is_read = self.tester.as_ref().is_some_and(|tester| tester.reads(mark));
                 lists.push_word(is_read.then(|| segment.marked(mark)).flatten());
             }
-            let mut part =
-                Part { place, segment, lists, candidates, scores: Vec::new(), hits: Hits::default() };
+            let mut part = Part::new(place, segment, lists, candidates);
             then(&mut part, stop)?;
+            part.candidates.pack();
             self.part_of[place] = Some(self.parts.len() as u32);
             self.parts.push(part);
         }
@@ -200,7 +207,8 @@ impl<'a> Matches<'a> {
             }
             let part = &mut self.parts[at];
             part.scores = kept.iter().filter_map(|&place| part.scores.get(place)).copied().collect();
-            part.candidates.replace(kept.iter().map(|&place| rows[place]).collect());
+            part.candidates =
+                RowSet::packed(kept.iter().map(|&place| rows[place]).collect(), part.segment.rows());
         }
         self.estimate = self.candidate_count();
         Ok(())
@@ -226,7 +234,7 @@ impl<'a> Matches<'a> {
 
     fn candidate(&self, source: usize, row: u32) -> Option<Row> {
         let part = (*self.part_of.get(source)?)?;
-        self.parts[part as usize].candidates.bits().contains(row as usize).then_some((part, row))
+        self.parts[part as usize].candidates.contains(row).then_some((part, row))
     }
 
     /// Tests these rows together, which is several times quicker than when [`Self::has`] tests each.

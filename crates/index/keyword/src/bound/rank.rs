@@ -28,6 +28,9 @@ impl Matches<'_> {
         only: Option<&[FixedBitSet]>,
         ranking: &mut dyn Ranking,
     ) -> Result<(), Stopped> {
+        if !self.are_scores_exact {
+            self.parts.iter_mut().for_each(|part| part.candidates.unpack());
+        }
         let mut testing =
             Testing { parts: &self.parts, tester: self.tester.as_mut(), ranking, outcome: Ok(()) };
         if self.are_scores_exact {

@@ -1,4 +1,6 @@
-//! Some of a segment's rows: always as bits, and also as a list once that has been needed.
+//! Some of a segment's rows: as bits, and also as a list once that has been needed.
+//!
+//! A set of few rows can be *packed*, which frees its bits. The next segment then gets memory that is still in the cache.
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::RowFilter;
@@ -15,6 +17,8 @@ const CLEARED_ONE_IN: usize = 512;
 
 #[derive(Clone)]
 pub(super) struct RowSet {
+    segment_rows: usize,
+    /// Empty while it is packed.
     bits: FixedBitSet,
     count: usize,
     listed: Option<Vec<u32>>,
@@ -22,7 +26,43 @@ pub(super) struct RowSet {
 
 impl RowSet {
     pub fn empty(segment_rows: usize) -> Self {
-        Self { bits: FixedBitSet::with_capacity(segment_rows), count: 0, listed: Some(Vec::new()) }
+        Self {
+            segment_rows,
+            bits: FixedBitSet::with_capacity(segment_rows),
+            count: 0,
+            listed: Some(Vec::new()),
+        }
+    }
+
+    /// `rows` ascend.
+    pub fn packed(rows: Vec<u32>, segment_rows: u32) -> Self {
+        Self {
+            segment_rows: segment_rows as usize,
+            bits: FixedBitSet::new(),
+            count: rows.len(),
+            listed: Some(rows),
+        }
+    }
+
+    pub fn pack(&mut self) {
+        if self.count * CLEARED_ONE_IN < self.segment_rows {
+            self.list();
+            self.bits = FixedBitSet::new();
+        }
+    }
+
+    pub fn unpack(&mut self) {
+        if self.bits.is_empty() {
+            self.bits = FixedBitSet::with_capacity(self.segment_rows);
+            self.listed.iter().flatten().for_each(|&row| self.bits.insert(row as usize));
+        }
+    }
+
+    pub fn contains(&self, row: u32) -> bool {
+        match &self.listed {
+            Some(rows) if self.bits.is_empty() => rows.binary_search(&row).is_ok(),
+            _ => self.bits.contains(row as usize),
+        }
     }
 
     pub fn of_bits(bits: FixedBitSet) -> Self {
@@ -30,10 +70,12 @@ impl RowSet {
             #[inline(always)]
             || join::count(bits.as_slice()),
         );
-        Self { bits, count, listed: None }
+        Self { segment_rows: bits.len(), bits, count, listed: None }
     }
 
+    /// It must not be packed.
     pub fn bits(&self) -> &FixedBitSet {
+        assert_eq!(self.bits.len(), self.segment_rows);
         &self.bits
     }
 
@@ -43,7 +85,7 @@ impl RowSet {
 
     /// Whether it is quicker to look its rows up in a bitmap than to combine the bits.
     pub fn is_few(&self) -> bool {
-        self.count * LISTED_ONE_IN <= self.bits.len()
+        self.count * LISTED_ONE_IN <= self.segment_rows
     }
 
     pub fn listed(&self) -> Option<&[u32]> {
@@ -78,10 +120,15 @@ impl RowSet {
     }
 
     pub fn apply(&mut self, filter: &dyn RowFilter) {
+        let mut is_applied = false;
+        if self.count * CLEARED_ONE_IN > self.segment_rows {
+            self.edit(|bits| is_applied = filter.sift(0, bits.as_mut_slice()));
+        }
+        if is_applied {
+            return;
+        }
         let mut rows = self.list().to_vec();
-        let mut passed = vec![true; rows.len()];
-        filter.test(&rows, &mut passed);
-        join::retain(&mut rows, |place, _| passed[place]);
+        filter.retain(&mut rows);
         self.replace(rows);
     }
 }

@@ -69,7 +69,7 @@ impl<'a> Tester<'a> {
             return None;
         }
         open.iter().for_each(|part| add_columns(part, &mut columns, &mut marks));
-        let batch = Batch::new(query.terms().iter().map(|term| term.root));
+        let batch = Batch::new(query.terms().len());
         columns.extend(marks.into_iter().map(|mark| batch.column_of(mark)));
         columns.sort_unstable();
         columns.dedup();
@@ -133,7 +133,7 @@ impl<'a> Tester<'a> {
         let (mut count, mut words, mut by_text) = (0, 0, 0);
         while count < rows.len().min(ROWS) && words < BATCH_WORDS {
             let part = &parts[rows[count].0 as usize];
-            by_text |= Mask::from(part.hits.have_overflowed) << count;
+            by_text |= Mask::from(part.is_tested_by_text) << count;
             words += part.segment.length(rows[count].1);
             count += 1;
         }

@@ -1,0 +1,80 @@
+//! What scoring finds in the sparse lists of the terms that are tested, kept by row.
+//!
+//! Looking a row up in a sparse list means decoding a block, and a root has too many lists to do that in each.
+
+use tidemark_text::TermId;
+
+use crate::{KeywordSegment, encoding::prefetch};
+
+/// A segment keeps a hit for every so many words of its texts, and [`SPARE_HITS`] more: some 7 bytes a short row.
+const WORDS_A_HIT: u64 = 256;
+const SPARE_HITS: usize = 4096;
+
+/// A candidate's posting in a sparse list.
+#[derive(Clone, Copy)]
+pub(super) struct Hit {
+    row: u32,
+    /// The hit before it in its bucket, counted from 1.
+    previous: u32,
+    term: u32,
+    /// A place in [`Lists::all`], or [`Hit::STRAY`].
+    pub list: u32,
+    /// For a stray, its place in [`Lists::strays`].
+    pub posting: u32,
+}
+
+impl Hit {
+    pub const STRAY: u32 = u32::MAX;
+}
+
+#[derive(Default)]
+pub(super) struct Hits {
+    /// The last hit of each bucket of rows, counted from 1.
+    buckets: Vec<u32>,
+    shift: u32,
+    all: Vec<Hit>,
+    room: usize,
+    /// There were too many to keep.
+    pub have_overflowed: bool,
+}
+
+impl Hits {
+    pub fn new(segment: &KeywordSegment, candidates: usize) -> Self {
+        let shift = (segment.rows() as usize / candidates.max(1)).max(1).ilog2();
+        Self {
+            buckets: vec![0; (segment.rows() >> shift) as usize + 1],
+            shift,
+            all: Vec::with_capacity(2 * candidates.min(SPARE_HITS)),
+            room: (segment.lengths.total() / WORDS_A_HIT) as usize + SPARE_HITS,
+            have_overflowed: false,
+        }
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, row: u32, term: TermId, list: u32, posting: usize) {
+        if self.all.len() == self.room {
+            self.have_overflowed = true;
+            return;
+        }
+        let previous =
+            std::mem::replace(&mut self.buckets[(row >> self.shift) as usize], self.all.len() as u32 + 1);
+        self.all.push(Hit { row, previous, term: term as u32, list, posting: posting as u32 });
+    }
+
+    /// Starts loading the row's last hit.
+    #[inline(always)]
+    pub fn prefetch(&self, row: u32) {
+        prefetch(&self.all, (self.buckets[(row >> self.shift) as usize] as usize).wrapping_sub(1));
+    }
+
+    #[inline(always)]
+    pub fn of(&self, row: u32, term: TermId) -> impl Iterator<Item = &Hit> {
+        let hit = |number: u32| self.all.get((number as usize).wrapping_sub(1));
+        let bucket =
+            std::iter::successors(
+                hit(self.buckets[(row >> self.shift) as usize]),
+                move |it| hit(it.previous),
+            );
+        bucket.filter(move |hit| hit.row == row && hit.term == term as u32)
+    }
+}
