@@ -195,6 +195,8 @@ def main() -> None:
         *(analysts.cite, analysts.list_missing, *[analysts.work] * options.analysts),
     ]
     supervise(run, jobs, options.seconds, options.patience)
+    # One index alone gets this document, so that the last lists of missing ones are never empty.
+    writers[0].save(run.source.add_bulk(1))
     read_back(run)
     run.client.close()
 

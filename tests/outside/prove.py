@@ -7,7 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from corpus import INDEXES, Json, name
+from corpus import INDEXES, VOLUMES, Json, name
 from history import load
 from judge import assess, default_processes
 
@@ -71,6 +71,11 @@ def rule_more(record: Json) -> None:
     record["docs"] += [random.randrange(1, 900)] * (record["kind"] == "rule")
 
 
+def cite_another_page(record: Json) -> None:
+    volume, page = record["request"]["text"].split(" U.S. ")
+    record["request"]["text"] = f"{volume} U.S. {int(page) % VOLUMES + 1}"
+
+
 def lower_dense_staleness(record: Json) -> None:
     record["answer"]["stages"]["dense"]["staleness_ms"] -= 200
 
@@ -124,7 +129,7 @@ LIES: dict[str, Lie] = {
     "full.cut_at": in_answer("search", cut_at=None),
     "full.filter": lambda record: record["request"]["filter"].update(court=["c999"]),
     "full.legal_syntax": in_text(" AND ", " +2 "),
-    "full.citation": in_text("U.S. 1", "U.S. 2"),
+    "full.citation": cite_another_page,
     "full.found": refused("doc", 404, "not_found"),
     "full.order": in_hits(list.reverse),
     "full.tie_order": in_hits(list.reverse, "repeats"),
@@ -135,7 +140,7 @@ LIES: dict[str, Lie] = {
     "repeatable.bits": scaled("dense", 1 + 1e-7, "repeats"),
     "repeatable.less_sealed": in_hits(list.pop, "repeats"),
     "repeatable.pages": in_hits(list.pop, "whole"),
-    "repeatable.hold": refused("hold", 410, "view_expired"),
+    "repeatable.hold": lambda record: "repeats" in record and refused("hold", 410, "view_expired")(record),
     "repeatable.retention": refused("repeats", 410, "view_expired"),
     "citable.hits": in_hits(list.pop, "cites"),
     "citable.request": in_answer("receipt", request={}),
