@@ -1,33 +1,108 @@
-//! What the three indexes share: the document table, and the gaps that are kept in step with it.
+//! What the three indexes share: the document table, the gaps that are kept in step with it, and the
+//! [tombstones](crate::tombstones) that stand in for the entries which it frees.
 
+use parking_lot::{Mutex, RwLock};
 use tidemark_core::{
-    Commit, CommitStamp, Index, Revision, SlotRange,
+    Commit, CommitStamp, DocKey, Index, Revision, SlotRange,
     record::{Delete, Record},
 };
 
 use crate::{
     gaps::{Gaps, OpenGaps},
-    table::{Born, Ordinal, Table},
+    table::{Born, Document, Ordinal, Table},
+    tombstones::SavedTombstones,
 };
+
+/// Keys that are looked up, or entries that are freed, under one taking of the lock: about 0.1 ms of work.
+const BATCH: usize = 256;
+/// Each step of applying looks at this many entries for ones to free, and at this many more for each of its
+/// tombstones. With one in each index, a steady stream of deletes leaves about one entry in 24 waiting.
+const SWEPT_A_STEP: usize = 2048;
+const SWEPT_A_TOMBSTONE: usize = 8;
 
 #[derive(Default)]
 pub struct Documents {
     pub table: Table,
     pub gaps: Gaps,
+    pub tombstones: SavedTombstones,
+    /// Shared from the finding of an entry until it has been changed, and exclusive while entries are freed.
+    freeing: RwLock<()>,
+    /// Where the sweep for entries to free has got to.
+    swept: Mutex<Ordinal>,
 }
 
 impl Documents {
+    /// Calls `change` with the entry of each item's key, which is made if there is none. The ordinal stays the
+    /// document's during that call, and then for as long as it has a version or a tombstone that is not in a file.
+    pub fn with_entries<T>(
+        &self,
+        items: &[T],
+        key: impl Fn(&T) -> DocKey + Copy,
+        mut change: impl FnMut(&T, Ordinal),
+    ) {
+        for batch in items.chunks(BATCH) {
+            let (_not_freeing, keys) = (self.freeing.read(), batch.iter().map(key));
+            let found = self.table.find_all(keys.clone());
+            let absent = keys.zip(&found).filter(|(_, found)| found.is_none()).map(|(key, _)| key);
+            // Other threads will rely on the new entries, so what they are made from is verified first.
+            let mut absent = tidemark_segment::checked(|| self.tombstones.documents(absent)).into_iter();
+            for (item, found) in batch.iter().zip(found) {
+                let add = || self.table.find_or_add(absent.next().expect("each absent key has a document"));
+                change(item, found.unwrap_or_else(add));
+            }
+        }
+    }
+
+    /// Shows all that is known of a key, with its ordinal if it has an entry.
+    pub fn look_up<T>(&self, key: DocKey, show: impl FnOnce(&Document, Option<Ordinal>) -> T) -> T {
+        if let Some(ordinal) = self.table.find(key) {
+            let document = self.table.lock(ordinal);
+            // It may have been freed since it was found.
+            if document.key == key && !document.is_blank() {
+                return show(&document, Some(ordinal));
+            }
+        }
+        show(&self.tombstones.documents(std::iter::once(key))[0], None)
+    }
+
+    /// Goes on round the table, and frees the entries that have nothing but tombstones which are in files.
+    pub fn free_deleted(&self, new_tombstones: usize) {
+        if self.tombstones.is_empty() {
+            return;
+        }
+        let (through, length) = (self.tombstones.through(), self.table.length());
+        let count = (SWEPT_A_STEP + SWEPT_A_TOMBSTONE * new_tombstones).min(length as usize) as u32;
+        let ordinals = {
+            let mut swept = self.swept.lock();
+            let (start, end) = (swept.0, swept.0.saturating_add(count).min(length));
+            swept.0 = if end == length { 0 } else { end };
+            (start..end).map(Ordinal)
+        };
+        let deleted = Vec::from_iter(ordinals.filter(|&ordinal| self.table.has_only_tombstones(ordinal)));
+        let is_saved = |document: &Document| {
+            document.tombstones().iter().all(|tombstone| tombstone.commit.get() <= through[tombstone.index])
+        };
+        for batch in deleted.chunks(BATCH) {
+            let _freeing = self.freeing.write();
+            for &ordinal in batch {
+                if self.table.has_only_tombstones(ordinal) && is_saved(&self.table.lock(ordinal)) {
+                    self.table.free(ordinal);
+                }
+            }
+        }
+    }
+
     /// Notes one commit's deletes, as [`own_deletes`] gives them.
     pub fn delete(&self, index: Index, commit: Commit, deletes: &[Delete]) {
-        let ordinals = self.table.find_or_add_all(deletes.iter().map(|delete| delete.key));
-        for (&Delete { revision, .. }, ordinal) in deletes.iter().zip(ordinals) {
+        let key = |delete: &Delete| delete.key;
+        self.with_entries(deletes, key, |&Delete { revision, .. }, ordinal| {
             let mut document = self.table.lock(ordinal);
             if revision > document.deleted(index, commit) {
                 let before = OpenGaps::of(&document);
                 document.insert_tombstone(index, commit, revision);
                 self.gaps.after_delete(ordinal, &document, &before, (index, commit), revision);
             }
-        }
+        });
     }
 
     /// Applies a put. Returns nothing if it lost.

@@ -5,6 +5,7 @@
 //! alone. `docs/internals/store.md` describes the design and the files.
 //!
 //! - `table` knows each document's versions and tombstones, and so decides eligibility.
+//! - `tombstones` finds those of deleted documents that the table has let go of.
 //! - `segment` is a run of commits' rows and deletes, in any index's format.
 //! - `index` makes, merges, saves and reopens one index's segments.
 //! - `gaps` finds the documents that one index has and another lacks.
@@ -27,6 +28,7 @@ mod shelf;
 mod store;
 mod table;
 mod timeline;
+mod tombstones;
 mod write;
 
 pub use config::{Shape, StoreConfig};

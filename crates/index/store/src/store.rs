@@ -166,10 +166,15 @@ impl Store {
             Layout {
                 segments: segments().len(),
                 rows: segments().map(|segment| u64::from(segment.rows())).sum(),
-                tombstones: segments().map(|segment| segment.catalog.tombstone_count() as u64).sum(),
+                tombstones: segments().map(|segment| segment.catalog.tombstones.count() as u64).sum(),
                 bytes: snapshot.bytes(),
             }
         })
+    }
+
+    /// The size of the document table, in entries that are in use or wait to be used again.
+    pub fn table_entries(&self) -> u32 {
+        self.documents.table.length()
     }
 
     fn bytes(&self) -> u64 {

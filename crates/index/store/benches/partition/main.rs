@@ -7,6 +7,7 @@
 mod dense;
 mod options;
 mod searches;
+mod turnover;
 
 use std::{
     collections::BTreeMap,
@@ -289,6 +290,9 @@ fn main() {
         };
         bench.with_upkeep(train, || ());
         bench.report("Trained", documents);
+    }
+    if bench.options.turnover > 0 {
+        return bench.turn_over(bench.options.turnover);
     }
     if evicted > 0 {
         bench.store.maintain(Index::Dense, Tier::Disk).unwrap();

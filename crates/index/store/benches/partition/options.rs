@@ -31,6 +31,9 @@ pub struct Options {
     /// Threads that search under writes
     #[arg(long, default_value_t = 1)]
     pub searchers: u64,
+    /// Make no searches, but replace every document with a new one this many times, and print the memory in use
+    #[arg(long, default_value_t = 0)]
+    pub turnover: u64,
     /// Threads that open the files
     #[arg(long, default_value_t = 8)]
     pub opening_threads: usize,

@@ -12,7 +12,7 @@ const REVISIONS: u64 = 5;
 /// Seals run ahead of applies, and commits often share a time.
 fn random_history(random: &mut StdRng) -> (Documents, Ordinal) {
     let (documents, key) = (Documents::default(), DocKey::default());
-    let ordinal = documents.table.find_or_add(key);
+    let ordinal = documents.table.find_or_add(Document::new(key));
     let (mut sealed, mut applied) = (Commits::default(), PerIndex::<CommitStamp>::default());
     while applied.values().any(|stamp| stamp.commit.0 < COMMITS) {
         let index = Index::ALL[random.random_range(0..3)];

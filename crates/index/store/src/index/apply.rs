@@ -16,7 +16,7 @@ use std::{
 
 use tidemark_core::{
     Commit,
-    record::{Put, Record},
+    record::{Delete, Put, Record},
 };
 
 use super::{IndexStore, Snapshot};
@@ -24,8 +24,9 @@ use crate::{
     assignments::Assignments,
     documents::own_deletes,
     formats::IndexFormat,
-    segment::{self, NewRow, Segment, Span, StoredTombstone},
+    segment::{self, NewRow, Segment, Span},
     table::{Ordinal, Version},
+    tombstones::StoredTombstone,
 };
 
 /// One commit, with its puts in order.
@@ -109,11 +110,11 @@ impl<F: IndexFormat> IndexStore<F> {
     fn decide_deletes(&self, record: &Record, outcome: &mut Outcome) {
         let (commit, previous) = (record.stamp.commit, Commit(record.stamp.commit.0 - 1));
         let deletes = own_deletes(record, self.config.shape.slots);
-        let ordinals = self.documents.table.find_or_add_all(deletes.iter().map(|delete| delete.key));
-        for (delete, ordinal) in deletes.iter().zip(ordinals) {
+        let key = |delete: &Delete| delete.key;
+        self.documents.with_entries(&deletes, key, |delete, ordinal| {
             let document = self.documents.table.lock(ordinal);
             if document.deleted(F::INDEX, previous) >= delete.revision {
-                continue;
+                return;
             }
             let (key, revision) = (delete.key.0, delete.revision.into());
             outcome.tombstones.push(StoredTombstone { key, commit: commit.into(), revision });
@@ -123,7 +124,7 @@ impl<F: IndexFormat> IndexStore<F> {
             {
                 outcome.end(ordinal, held.born(), commit);
             }
-        }
+        });
     }
 
     fn decide_puts(&self, record: &Record, puts: &[Put], outcome: &mut Outcome) {
@@ -134,10 +135,10 @@ impl<F: IndexFormat> IndexStore<F> {
         });
         best.dedup_by_key(|(_, put)| put.key);
 
-        let ordinals = self.documents.table.find_or_add_all(best.iter().map(|(_, put)| put.key));
-        for (&(place, put), ordinal) in best.iter().zip(ordinals) {
+        let key = |(_, put): &(usize, &Put)| put.key;
+        self.documents.with_entries(&best, key, |&(place, put), ordinal| {
             let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put.revision) else {
-                continue;
+                return;
             };
             outcome.winners.push(Winner { ordinal, version: born.version, put: place });
             if let Some(replaced) = born.replaced {
@@ -146,7 +147,7 @@ impl<F: IndexFormat> IndexStore<F> {
             if born.has_predecessor {
                 outcome.superseded.push((record.stamp.commit, ordinal));
             }
-        }
+        });
     }
 
     /// `observe` sees the segments, the new one among them, before any search can name the commits.
@@ -191,5 +192,7 @@ impl<F: IndexFormat> IndexStore<F> {
         self.timeline.write().prune(&retention);
         outcome.superseded.iter().for_each(|&(commit, ordinal)| pruner.note(commit, ordinal));
         pruner.prune(&self.documents.table, F::INDEX, &retention);
+        drop(pruner);
+        self.documents.free_deleted(outcome.tombstones.len());
     }
 }

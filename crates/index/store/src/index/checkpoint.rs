@@ -149,6 +149,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let path = files::manifest_path(F::INDEX);
         state_file::save(&*self.disk, &path, files::VERSION, &manifest).map_err(StoreError::io(&path))?;
         (saved.manifest, saved.is_outdated) = (manifest, false);
+        self.documents.tombstones.publish(F::INDEX, commit, segments);
 
         // Files that a checkpoint has written for a later manifest are still in use.
         let in_use = snapshot.segments.iter().filter_map(|segment| segment.file);

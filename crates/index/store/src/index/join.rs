@@ -1,4 +1,8 @@
 //! Filling the document table from the rows and tombstones of all of a store's files, one part of it at a time.
+//!
+//! A key that has no row gets no entry. Its [tombstones](crate::tombstones) stay in their files.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use smallvec::SmallVec;
 use tidemark_core::{Commit, DocKey, Index, PerIndex};
@@ -7,8 +11,9 @@ use tidemark_segment::{Damaged, Sections, prefetch};
 use crate::{
     documents::Documents,
     retention::Retention,
-    segment::{Catalog, StoredTombstone},
+    segment::Catalog,
     table::{Document, Ordinal, PARTS, Version, part_of, tag},
+    tombstones::{StoredTombstone, TombstoneSection},
 };
 
 /// How many rows ahead a join prefetches.
@@ -30,7 +35,45 @@ pub struct SortedFile {
     pub index: Index,
     rows: Vec<Row>,
     row_counts: [usize; PARTS],
+    section: TombstoneSection,
+    /// Those of the section that may belong to a row.
     tombstones: Vec<Vec<StoredTombstone>>,
+}
+
+/// A bit for the key of each row of any file. About one other key in 25 finds its bit set too.
+struct RowKeys(Box<[AtomicU64]>);
+
+impl RowKeys {
+    fn bit(&self, key: DocKey) -> (&AtomicU64, u64) {
+        (&self.0[((u64::from(tag(key)) * self.0.len() as u64) >> 32) as usize], 1 << (key.0[12] % 64))
+    }
+}
+
+/// Sorts those of the files' tombstones that may belong to a row. `each` must call its function on every file.
+pub fn sort_tombstones(
+    files: &mut [&mut SortedFile],
+    each: impl Fn(&mut [&mut SortedFile], &(dyn Fn(&mut SortedFile) + Sync)),
+) {
+    if files.iter().all(|file| file.section.count() == 0) {
+        return;
+    }
+    let rows: usize = files.iter().map(|file| file.rows()).sum();
+    let keys = RowKeys((0..=rows / 8).map(|_| AtomicU64::new(0)).collect());
+    each(files, &|file| {
+        for (word, bit) in file.rows.iter().map(|row| keys.bit(row.key)) {
+            if word.load(Relaxed) & bit == 0 {
+                word.fetch_or(bit, Relaxed);
+            }
+        }
+    });
+    each(files, &|SortedFile { section, tombstones, .. }| {
+        for &stored in section.all() {
+            let (word, bit) = keys.bit(DocKey(stored.key));
+            if word.load(Relaxed) & bit != 0 {
+                tombstones[part_of(DocKey(stored.key))].push(stored);
+            }
+        }
+    });
 }
 
 impl SortedFile {
@@ -49,9 +92,7 @@ impl SortedFile {
             rows[*place] = Row { key, version, number, ordinal: Ordinal::default(), died: Commit::NEVER };
             *place += 1;
         }
-        let mut tombstones = vec![Vec::new(); PARTS];
-        catalog.tombstones().iter().for_each(|&stored| tombstones[part_of(DocKey(stored.key))].push(stored));
-        Ok(Self { index, rows, row_counts, tombstones })
+        Ok(Self { index, rows, row_counts, section: catalog.tombstones, tombstones: vec![Vec::new(); PARTS] })
     }
 
     pub fn rows(&self) -> usize {
@@ -91,7 +132,7 @@ pub struct Part<'a> {
 
 pub fn parts<'a>(files: impl Iterator<Item = &'a mut SortedFile>) -> Vec<Part<'a>> {
     let mut parts = Vec::from_iter((0..PARTS).map(|number| Part { number, shares: Vec::new() }));
-    for SortedFile { index, rows, row_counts, tombstones } in files {
+    for SortedFile { index, rows, row_counts, tombstones, .. } in files {
         let mut rest = &mut rows[..];
         for ((part, &count), tombstones) in parts.iter_mut().zip(&*row_counts).zip(&*tombstones) {
             let rows = rest.split_off_mut(..count).expect("the rows were counted");
@@ -110,12 +151,16 @@ impl Part<'_> {
         retentions: &PerIndex<Retention>,
     ) -> PerIndex<Vec<(Commit, Ordinal)>> {
         let mentions = self.mentions();
-        let documents = || mentions.chunk_by(|one, next| one.key == next.key);
-        let first = table.add_part(self.number, &Vec::from_iter(documents().map(|own| own[0].key)));
+        let is_row =
+            |mention: &Mention| (mention.place as usize) < self.shares[mention.share as usize].rows.len();
+        let by_key = mentions.chunk_by(|one, next| one.key == next.key);
+        let documents = Vec::from_iter(by_key.filter(|own| own.iter().any(is_row)));
+        let first = table.add_part(self.number, &Vec::from_iter(documents.iter().map(|own| own[0].key)));
 
         let oldest = retentions.map(Retention::oldest);
-        let (mut successions, mut ahead) = (PerIndex::<Vec<_>>::default(), mentions.iter().skip(AHEAD));
-        for (ordinal, own) in (first.0..).map(Ordinal).zip(documents()) {
+        let mut ahead = documents.iter().copied().flatten().skip(AHEAD);
+        let mut successions = PerIndex::<Vec<_>>::default();
+        for (ordinal, &own) in (first.0..).map(Ordinal).zip(&documents) {
             for mention in ahead.by_ref().take(own.len()) {
                 self.shares[mention.share as usize]
                     .rows

@@ -52,6 +52,7 @@ impl<F: IndexFormat> IndexStore<F> {
         pruner.prune(&documents.table, F::INDEX, &manifest.retention);
 
         let applied = manifest.timeline.newest();
+        documents.tombstones.publish(F::INDEX, applied.commit, &segments);
         let snapshot = Snapshot {
             applied,
             retention: manifest.retention.clone(),

@@ -64,7 +64,11 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
 
     let retentions = manifests.map(|manifest| manifest.retention.clone());
     documents.gaps.prune(retentions.map(|retention| retention.oldest()));
-    let parts = join::parts(files.iter_mut().map(|file| &mut file.sorted));
+    let mut sorted = Vec::from_iter(files.iter_mut().map(|file| &mut file.sorted));
+    join::sort_tombstones(&mut sorted, |files, work| {
+        _ = spread(threads, files, |file| file.rows() as u64, |file| work(file))
+    });
+    let parts = join::parts(sorted.into_iter());
     let successions = spread(threads, parts, |_| 0, |part| part.enter(documents, &retentions));
     let pruner = |index: Index| {
         let mut all = Vec::from_iter(successions.iter().flat_map(|part| &part[index]).copied());

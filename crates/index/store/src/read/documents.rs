@@ -14,7 +14,7 @@ use crate::{
     index::IndexStore,
     segment::{self, Location, Segment},
     store::with_index,
-    table::{Ordinal, Version},
+    table::{Document, Ordinal, Version},
 };
 
 /// A read ends with the document that takes its content past this. The caller asks again for the rest.
@@ -111,13 +111,11 @@ impl Store {
 
     pub fn standings(&self, request: &GetStandings) -> Result<Vec<Standing>, ReadError> {
         self.with_view(request.view, |Reader { view, documents, .. }| {
-            let standing = |ordinal| {
-                let document = documents.table.lock(ordinal);
+            let standing = |document: &Document, _| {
                 let held = |index| document.held(index, view.at[index]).map(|version| version.revision());
                 Standing { sealed: document.sealed(&view.seals), held: PerIndex::from_fn(held) }
             };
-            let found = request.keys.iter().map(|&key| documents.table.find(key));
-            Ok(found.map(|ordinal| ordinal.map(standing).unwrap_or_default()).collect())
+            Ok(request.keys.iter().map(|&key| documents.look_up(key, standing)).collect())
         })
     }
 
@@ -169,16 +167,14 @@ impl Store {
         key: DocKey,
         seals: Option<&Commits>,
     ) -> Result<Held, Halt> {
-        let Some(ordinal) = self.documents.table.find(key) else {
-            return Ok(Held { revision: None, deleted_revision: None, content: None });
-        };
-        let document = self.documents.table.lock(ordinal);
-        let held = document.held(F::INDEX, pinned.stamp.commit).copied();
-        let deleted =
-            document.tombstone_at(F::INDEX, pinned.stamp.commit).map(|tombstone| tombstone.revision.get());
-        let shown = held.filter(|held| seals.is_some_and(|seals| held.revision() > document.sealed(seals)));
-        drop(document);
-        let row = shown.map(|version| pinned.row(ordinal, version.born())).transpose()?;
+        let (held, deleted, shown) = self.documents.look_up(key, |document, ordinal| {
+            let held = document.held(F::INDEX, pinned.stamp.commit).copied();
+            let tombstone = document.tombstone_at(F::INDEX, pinned.stamp.commit);
+            let shown =
+                held.filter(|held| seals.is_some_and(|seals| held.revision() > document.sealed(seals)));
+            (held, tombstone.map(|tombstone| tombstone.revision.get()), ordinal.zip(shown))
+        });
+        let row = shown.map(|(ordinal, version)| pinned.row(ordinal, version.born())).transpose()?;
         Ok(Held {
             revision: held.map(|held| held.revision()),
             deleted_revision: deleted,

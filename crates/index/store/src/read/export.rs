@@ -1,48 +1,97 @@
 //! One index at one commit, in pages for a backup. They go by key, so any replica can serve the next one.
 
+use std::collections::BTreeMap;
+
 use tidemark_core::{Commit, DocKey, Index, record::Put};
 use tidemark_requests::{ExportPuts, Inventory, ReadError, Stocked};
 
 use super::{Halt, Pinned, check};
-use crate::{Store, formats::IndexFormat, index::IndexStore, store::with_index};
+use crate::{Store, formats::IndexFormat, index::IndexStore, store::with_index, table::Ordinal};
 
 /// About a millisecond of work.
 const DOCUMENTS_BETWEEN_CHECKS: u32 = 1 << 14;
 /// Keeps a heavy thread for some tens of milliseconds, and makes a batch of a good size for a restore.
 const EXPORT_REPLY_BYTES: usize = 4 << 20;
 
+/// The lowest keys that have been added.
+struct Page {
+    limit: usize,
+    entries: BTreeMap<DocKey, Stocked>,
+}
+
+impl Page {
+    fn ends_before(&self, key: DocKey) -> bool {
+        self.entries.len() == self.limit && self.entries.last_key_value().is_none_or(|(&last, _)| last < key)
+    }
+
+    /// A key that is there already only gets the higher of the two deleted revisions.
+    fn add(&mut self, stocked: Stocked) {
+        let deleted_revision = stocked.deleted_revision;
+        let entry = self.entries.entry(stocked.key).or_insert(stocked);
+        entry.deleted_revision = entry.deleted_revision.max(deleted_revision);
+        if self.entries.len() > self.limit {
+            self.entries.pop_last();
+        }
+    }
+}
+
 impl Store {
-    /// One pass over the document table, with memory for two pages.
+    /// One pass over the document table, and a look into each file's tombstones.
     pub fn inventory(&self, request: &Inventory, stop: &dyn Fn() -> bool) -> Result<Vec<Stocked>, ReadError> {
-        let &Inventory { index, at, after, limit } = request;
-        let limit = limit as usize;
-        let check_readable = || with_index!(self, index, |store| store.snapshot().check_readable(at));
-        check_readable()?;
-        let (mut page, mut beyond) = (Vec::new(), None);
-        for ordinal in self.documents.table.ordinals() {
+        let check_readable =
+            || with_index!(self, request.index, |store| store.snapshot().check_readable(request.at));
+        self.answer(|| {
+            check_readable()?;
+            let mut page = Page { limit: request.limit as usize, entries: BTreeMap::new() };
+            // In this order, so that an entry which is freed meanwhile is found in the files.
+            self.list_table(request, &mut page, stop)?;
+            self.list_saved_tombstones(request, &mut page, stop)?;
+            check_readable()?;
+            Ok(page.entries.into_values().collect())
+        })
+    }
+
+    fn list_table(&self, request: &Inventory, page: &mut Page, stop: &dyn Fn() -> bool) -> Result<(), Halt> {
+        let (&Inventory { index, at, after, .. }, table) = (request, &self.documents.table);
+        for ordinal in (0..table.length()).map(Ordinal) {
             if ordinal.0 % DOCUMENTS_BETWEEN_CHECKS == 0 {
-                check(stop).map_err(Halt::from)?;
+                check(stop)?;
             }
-            let key = self.documents.table.key(ordinal);
-            if Some(key) <= after || beyond.is_some_and(|beyond| key >= beyond) {
+            let key = table.key(ordinal);
+            if Some(key) <= after || page.ends_before(key) {
                 continue;
             }
-            let document = self.documents.table.lock(ordinal);
+            let document = table.lock(ordinal);
             let is_held = document.held(index, at).is_some();
             let deleted_revision = document.tombstone_at(index, at).map(|tombstone| tombstone.revision.get());
-            drop(document);
-            if is_held || deleted_revision.is_some() {
-                page.push(Stocked { key, is_held, deleted_revision });
-            }
-            if page.len() > 2 * limit {
-                beyond = Some(page.select_nth_unstable_by_key(limit, |entry| entry.key).1.key);
-                page.truncate(limit);
+            if document.key == key && (is_held || deleted_revision.is_some()) {
+                page.add(Stocked { key, is_held, deleted_revision });
             }
         }
-        page.sort_unstable_by_key(|entry| entry.key);
-        page.truncate(limit);
-        check_readable()?;
-        self.answer(|| Ok(page))
+        Ok(())
+    }
+
+    fn list_saved_tombstones(
+        &self,
+        request: &Inventory,
+        page: &mut Page,
+        stop: &dyn Fn() -> bool,
+    ) -> Result<(), Halt> {
+        let &Inventory { index, at, after, .. } = request;
+        for section in &self.documents.tombstones.of(index).sections {
+            for (seen, stored) in (0..).zip(section.starting(|key| Some(key) <= after)) {
+                if seen % DOCUMENTS_BETWEEN_CHECKS == 0 {
+                    check(stop)?;
+                }
+                let key = DocKey(stored.key);
+                if page.ends_before(key) {
+                    break;
+                } else if stored.commit.get() <= at {
+                    page.add(Stocked { key, is_held: false, deleted_revision: Some(stored.revision.get()) });
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The puts of the first keys: at least one, and as many as fit in a reply.

@@ -7,11 +7,11 @@ use std::{
 
 use tidemark_core::{Commit, DocKey};
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U32};
+use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
 
-use crate::table::{
-    Version,
-    packed::{PackedCommit, PackedRevision},
+use crate::{
+    table::{Version, packed::PackedCommit},
+    tombstones::TombstoneSection,
 };
 
 /// The first and last of the commits that a segment covers.
@@ -24,14 +24,6 @@ pub struct Span {
 impl Span {
     /// Rows count their births from the first commit, in 32 bits.
     pub const MAX_COMMITS: u64 = u32::MAX as u64;
-}
-
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct StoredTombstone {
-    pub key: [u8; 16],
-    pub commit: PackedCommit,
-    pub revision: PackedRevision,
 }
 
 /// Gathers small items into long writes, which checksum and compress several times quicker.
@@ -59,17 +51,17 @@ pub struct Catalog {
     versions: Paged,
     id_ends: Paged,
     ids: Paged,
-    tombstones: Paged,
+    pub tombstones: TombstoneSection,
 }
 
 impl Catalog {
     /// Each of the three iterators gives the rows in the format's order. Only 4 bytes a row are held in memory.
+    /// The segment also needs a [`TombstoneSection`].
     pub fn write<'a>(
         span: Span,
         keys: impl Iterator<Item = DocKey>,
         versions: impl ExactSizeIterator<Item = Version>,
         ids: impl ExactSizeIterator<Item = &'a str>,
-        tombstones: &[StoredTombstone],
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
         out.section("s.span", [PackedCommit::from(span.first), span.last.into()].as_bytes())?;
@@ -92,8 +84,7 @@ impl Catalog {
             id_ends.push(U32::new(end as u32));
         })?;
         u32::try_from(end).map_err(io::Error::other)?;
-        out.section("s.idends", id_ends.as_bytes())?;
-        out.section("s.tombs", tombstones.as_bytes())
+        out.section("s.idends", id_ends.as_bytes())
     }
 
     pub fn open(sections: &Sections) -> Result<Self, Damaged> {
@@ -105,10 +96,9 @@ impl Catalog {
             versions: sections.paged("s.vers")?,
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
-            tombstones: sections.paged("s.tombs")?,
+            tombstones: TombstoneSection::open(sections)?,
         };
-        let fits = catalog.id_ends.len() == catalog.rows() * size_of::<U32>()
-            && catalog.tombstones.len().is_multiple_of(size_of::<StoredTombstone>());
+        let fits = catalog.id_ends.len() == catalog.rows() * size_of::<U32>();
         if fits { Ok(catalog) } else { Err(Damaged::Malformed("catalog")) }
     }
 
@@ -131,14 +121,6 @@ impl Catalog {
             Ok(bytes) if bytes == versions.as_bytes().len() => Ok(versions),
             _ => Err(Damaged::Malformed("s.vers")),
         }
-    }
-
-    pub fn tombstones(&self) -> &[StoredTombstone] {
-        FromBytes::ref_from_bytes(self.tombstones.read_all()).expect("checked on opening")
-    }
-
-    pub fn tombstone_count(&self) -> usize {
-        self.tombstones.count::<StoredTombstone>()
     }
 
     pub fn key(&self, row: u32) -> DocKey {

@@ -16,7 +16,7 @@ use std::{
     },
 };
 
-pub use catalog::{Catalog, Span, StoredTombstone};
+pub use catalog::{Catalog, Span};
 use fixedbitset::{Block, FixedBitSet};
 use locator::Locator;
 use parking_lot::Mutex;

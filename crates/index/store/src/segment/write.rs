@@ -6,13 +6,15 @@ use std::{
 };
 
 use bytes::Bytes;
+use itertools::Itertools;
 use tidemark_core::{Commit, record::Put};
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections};
 
-use super::{Catalog, Segment, Span, StoredTombstone};
+use super::{Catalog, Segment, Span};
 use crate::{
     retention::Retention,
     table::{Ordinal, Version},
+    tombstones::{StoredTombstone, TombstoneSection},
 };
 
 /// A put that won.
@@ -34,7 +36,9 @@ pub fn build<F: Format>(
     let order = F::build(&contents, &mut out)?;
     let ordered = order.iter().map(|&place| &rows[place as usize]);
     let (keys, ids) = (ordered.clone().map(|row| row.put.key), ordered.clone().map(|row| &row.put.id[..]));
-    Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, tombstones, &mut out)?;
+    Catalog::write(span, keys, ordered.clone().map(|row| row.version), ids, &mut out)?;
+    let sorted = tombstones.iter().copied().sorted_unstable_by_key(StoredTombstone::order);
+    TombstoneSection::write(sorted, tombstones.len(), &mut out)?;
     out.finish()?;
     let lives = ordered.map(|row| (row.ordinal, row.version.born(), Commit::NEVER));
     Sections::open(bytes.into_boxed_slice().into())
@@ -77,24 +81,20 @@ impl<'a, F: Format> Merge<'a, F> {
         let ids = rows().map(|(input, row)| self.inputs[input].catalog.id(row));
         let versions = rows().map(|(input, row)| versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
-        Catalog::write(span, keys, versions, ids, &self.tombstones(), &mut out)?;
+        Catalog::write(span, keys, versions, ids, &mut out)?;
+        let at_most = self.inputs.iter().map(|input| input.catalog.tombstones.count()).sum();
+        TombstoneSection::write(self.tombstones(), at_most, &mut out)?;
         out.finish()
     }
 
     /// A tombstone goes only when a higher one has been in force at every readable commit and ever since.
-    fn tombstones(&self) -> Vec<StoredTombstone> {
-        let mut all: Vec<_> =
-            self.inputs.iter().flat_map(|input| input.catalog.tombstones()).copied().collect();
-        all.sort_by_key(|tombstone| (u128::from_be_bytes(tombstone.key), tombstone.commit.get()));
-        let oldest = self.retention.oldest();
-        all.dedup_by(|later, earlier| {
+    fn tombstones(&self) -> impl Iterator<Item = StoredTombstone> {
+        let (inputs, oldest) = (self.inputs.iter(), self.retention.oldest());
+        let all = inputs.map(|input| input.catalog.tombstones.all()).kmerge_by(|a, b| a.order() < b.order());
+        all.copied().coalesce(move |earlier, later| {
             let supersedes = later.key == earlier.key && later.commit.get() <= oldest;
-            if supersedes {
-                *earlier = *later;
-            }
-            supersedes
-        });
-        all
+            if supersedes { Ok(later) } else { Err((earlier, later)) }
+        })
     }
 
     pub fn open(&self, written: &Sections, file: Option<u64>) -> Result<Segment<F>, Damaged> {

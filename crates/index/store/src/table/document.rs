@@ -94,6 +94,15 @@ pub struct Document {
 }
 
 impl Document {
+    pub fn new(key: DocKey) -> Self {
+        Self { key, ..Self::default() }
+    }
+
+    /// Whether it has no version and no tombstone.
+    pub fn is_blank(&self) -> bool {
+        self.tombstones.is_empty() && Index::ALL.into_iter().all(|index| self.latest(index).is_none())
+    }
+
     pub fn latest(&self, index: Index) -> Option<&Version> {
         Some(&self.latest[index]).filter(|version| version.revision() > Revision(0))
     }

@@ -117,6 +117,18 @@ impl Entry {
         self.0.lock().key
     }
 
+    pub fn has_only_tombstones(&self) -> bool {
+        let Stored { born, outline, .. } = &*self.0.lock();
+        outline.tombstones() > 0
+            && outline.earlier() == 0
+            && !outline.has(Outline::LATE_BIRTHS)
+            && born.values().all(|born| born.get() == 0)
+    }
+
+    pub fn clear(&self) {
+        *self.0.lock() = Stored::default();
+    }
+
     pub fn set_key(&self, key: DocKey) {
         self.0.lock().key = key;
     }

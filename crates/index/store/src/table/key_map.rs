@@ -63,6 +63,21 @@ impl KeyMap {
         self.taken += 1;
     }
 
+    pub fn remove(&mut self, tag: u32, ordinal: Ordinal) {
+        let found = self.places(tag).find(|&place| self.slots[place].ordinal == ordinal);
+        let mut place = found.expect("only a key that is in the map is removed");
+        self.slots[place] = Slot::FREE;
+        self.taken -= 1;
+        // A search stops at a free slot, so the slots that follow are placed again.
+        loop {
+            place = if place + 1 == self.slots.len() { 0 } else { place + 1 };
+            match std::mem::replace(&mut self.slots[place], Slot::FREE) {
+                slot if slot.is_taken() => self.place(slot),
+                _ => return,
+            }
+        }
+    }
+
     fn place(&mut self, slot: Slot) {
         let free = self.places(slot.tag).find(|&place| !self.slots[place].is_taken());
         self.slots[free.expect("there are more slots than keys")] = slot;

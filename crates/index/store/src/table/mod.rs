@@ -1,8 +1,11 @@
-//! The document table: one entry for each key that any index has heard of.
+//! The document table: one entry for each key that has a version, or a recent tombstone, in any index.
 //!
 //! Each entry has its own lock, held for well under a microsecond, so that neither the appliers nor the
-//! searches ever wait long for one another. Entries never move and are never freed. The table says nothing
-//! of where rows lie, so a merge does not touch it.
+//! searches ever wait long for one another. Entries never move. The table says nothing of where rows lie, so a
+//! merge does not touch it.
+//!
+//! An entry is freed only when no readable commit sees any of its rows, and then serves another key. Rows, gaps and
+//! queues may still have its ordinal. That does no harm: the new document's versions are born after all of them.
 
 mod document;
 mod entry;
@@ -17,7 +20,7 @@ use std::sync::{
 pub use document::{Born, Document, Version};
 use entry::{Entry, Locked, Sighting};
 use key_map::KeyMap;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidemark_core::{Commit, DocKey, Index, View};
 use tidemark_segment::prefetch;
 
@@ -46,6 +49,7 @@ pub struct Table {
     shelves: Box<[Lazy<Lazy<Entry>>]>,
     length: AtomicU32,
     keys: Box<[RwLock<KeyMap>]>,
+    freed: Mutex<Vec<Ordinal>>,
 }
 
 impl Default for Table {
@@ -55,6 +59,7 @@ impl Default for Table {
             shelves: filled(SHELVES),
             length: AtomicU32::new(0),
             keys: filled(PARTS),
+            freed: Mutex::default(),
         }
     }
 }
@@ -96,23 +101,42 @@ impl Table {
         prefetch(self.entry(ordinal));
     }
 
-    pub fn ordinals(&self) -> impl Iterator<Item = Ordinal> + use<> {
-        (0..self.length.load(Ordering::Acquire)).map(Ordinal)
+    pub fn has_only_tombstones(&self, ordinal: Ordinal) -> bool {
+        self.entry(ordinal).has_only_tombstones()
+    }
+
+    /// How many entries there are, in use or freed.
+    pub fn length(&self) -> u32 {
+        self.length.load(Ordering::Acquire)
     }
 
     pub fn find(&self, key: DocKey) -> Option<Ordinal> {
         self.find_in(&self.key_map(key).read(), key)
     }
 
-    pub fn find_or_add(&self, key: DocKey) -> Ordinal {
+    /// Adds a document that has no version, unless its key has an entry.
+    pub fn find_or_add(&self, document: Document) -> Ordinal {
+        let key = document.key;
         let mut map = self.key_map(key).write();
         self.find_in(&map, key).unwrap_or_else(|| {
-            let ordinal = Ordinal(self.length.fetch_add(1, Ordering::AcqRel));
+            let freed = self.freed.lock().pop();
+            let ordinal = freed.unwrap_or_else(|| Ordinal(self.length.fetch_add(1, Ordering::AcqRel)));
             assert!(ordinal.0 < u32::MAX, "a partition holds fewer than 2^32 documents");
             self.entry(ordinal).set_key(key);
+            if !document.is_blank() {
+                *self.lock(ordinal) = document;
+            }
             map.insert(tag(key), ordinal);
             ordinal
         })
+    }
+
+    /// Nobody may be about to change the entry.
+    pub fn free(&self, ordinal: Ordinal) {
+        let key = self.key(ordinal);
+        self.key_map(key).write().remove(tag(key), ordinal);
+        self.entry(ordinal).clear();
+        self.freed.lock().push(ordinal);
     }
 
     /// Adds all the keys of one part that has none yet. They must differ. Returns the first of their ordinals, which
@@ -128,11 +152,8 @@ impl Table {
         Ordinal(first)
     }
 
-    /// [`Self::find_or_add`] for each key. It asks for entries well before it reads them, and leaves them cached.
-    pub fn find_or_add_all(
-        &self,
-        keys: impl Iterator<Item = DocKey> + Clone,
-    ) -> impl Iterator<Item = Ordinal> {
+    /// [`Self::find`] for each key. It asks for entries well before it reads them, and leaves them cached.
+    pub fn find_all(&self, keys: impl Iterator<Item = DocKey> + Clone) -> Vec<Option<Ordinal>> {
         const AHEAD: usize = 8;
         let prefetch_slot = |key| self.key_map(key).read().prefetch(tag(key));
         let prefetch_entry = |key| {
@@ -142,11 +163,12 @@ impl Table {
         let (mut far, mut near) = (keys.clone(), keys.clone());
         far.by_ref().take(2 * AHEAD).for_each(prefetch_slot);
         near.by_ref().take(AHEAD).for_each(prefetch_entry);
-        keys.map(move |key| {
+        let find = |key| {
             far.next().into_iter().for_each(prefetch_slot);
             near.next().into_iter().for_each(prefetch_entry);
-            self.find_or_add(key)
-        })
+            self.find(key)
+        };
+        keys.map(find).collect()
     }
 
     fn key_map(&self, key: DocKey) -> &RwLock<KeyMap> {

@@ -12,3 +12,4 @@ mod retention;
 mod rot;
 mod scenarios;
 mod stress;
+mod tombstones;

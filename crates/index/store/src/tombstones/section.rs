@@ -1,0 +1,113 @@
+//! One segment's tombstones: sorted by key and then commit, with a Bloom filter of their keys.
+
+use std::io::{self, Write};
+
+use tidemark_core::DocKey;
+use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U64};
+
+use crate::table::packed::{PackedCommit, PackedRevision};
+
+/// Each key sets this many bits of one word, and a word serves this many keys. About one absent key in 200 passes.
+const BITS_A_KEY: usize = 5;
+const KEYS_A_WORD: usize = 4;
+/// Long writes checksum several times quicker.
+const WRITTEN_AT_ONCE: usize = 2048;
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct StoredTombstone {
+    pub key: [u8; 16],
+    pub commit: PackedCommit,
+    pub revision: PackedRevision,
+}
+
+impl StoredTombstone {
+    /// Its place in a section.
+    pub fn order(&self) -> (u128, u64) {
+        (u128::from_be_bytes(self.key), self.commit.get().0)
+    }
+}
+
+/// A key's word in a filter of this many, and its bits there. Keys are hashes, apart from their first two bytes.
+fn probe(key: &[u8; 16], words: usize) -> (usize, u64) {
+    let hash = u64::from_le_bytes(*key.last_chunk().expect("a key has 16 bytes"));
+    let bits = (0..BITS_A_KEY).fold(0, |bits, place| bits | 1 << (hash >> (6 * place) & 63));
+    ((((hash >> 32) * words as u64) >> 32) as usize, bits)
+}
+
+#[derive(Clone)]
+pub struct TombstoneSection {
+    sorted: Paged,
+    /// A file may have none.
+    filter: Option<Paged>,
+}
+
+impl TombstoneSection {
+    /// `sorted` gives up to `at_most` tombstones, in [order](StoredTombstone::order).
+    pub fn write(
+        mut sorted: impl Iterator<Item = StoredTombstone>,
+        at_most: usize,
+        out: &mut SectionWriter<'_>,
+    ) -> io::Result<()> {
+        let (mut filter, mut some) = (vec![U64::ZERO; at_most.div_ceil(KEYS_A_WORD)], Vec::new());
+        out.begin("s.tombs")?;
+        loop {
+            some.clear();
+            some.extend(sorted.by_ref().take(WRITTEN_AT_ONCE));
+            if some.is_empty() {
+                return out.section("s.tombf", filter.as_bytes());
+            }
+            for tombstone in &some {
+                let (word, bits) = probe(&tombstone.key, filter.len());
+                filter[word] |= bits;
+            }
+            out.write_all(some.as_bytes())?;
+        }
+    }
+
+    pub fn open(sections: &Sections) -> Result<Self, Damaged> {
+        let sorted = sections.paged("s.tombs")?;
+        if !sorted.len().is_multiple_of(size_of::<StoredTombstone>()) {
+            return Err(Damaged::Malformed("s.tombs"));
+        }
+        Ok(Self { sorted, filter: sections.paged("s.tombf").ok().filter(|filter| filter.count::<U64>() > 0) })
+    }
+
+    pub fn count(&self) -> usize {
+        self.sorted.count::<StoredTombstone>()
+    }
+
+    pub fn all(&self) -> &[StoredTombstone] {
+        self.sorted.entries(0..self.count())
+    }
+
+    /// The tombstones from the first whose key is not `is_before`.
+    pub fn starting(&self, is_before: impl Fn(DocKey) -> bool) -> impl Iterator<Item = &StoredTombstone> {
+        let entry = |place| self.sorted.entry::<StoredTombstone>(place);
+        let (mut low, mut high) = (0, self.count());
+        while low < high {
+            let middle = low.midpoint(high);
+            (low, high) =
+                if is_before(DocKey(entry(middle).key)) { (middle + 1, high) } else { (low, middle) };
+        }
+        (low..self.count()).map(entry)
+    }
+
+    pub fn prefetch(&self, key: DocKey) {
+        if let Some(filter) = &self.filter {
+            let start = probe(&key.0, filter.count::<U64>()).0 * size_of::<U64>();
+            filter.prefetch(start..start + size_of::<U64>());
+        }
+    }
+
+    /// One document's tombstones, oldest first.
+    pub fn of(&self, key: DocKey) -> impl Iterator<Item = &StoredTombstone> {
+        let may_have = self.filter.as_ref().is_none_or(|filter| {
+            let (word, bits) = probe(&key.0, filter.count::<U64>());
+            filter.entry::<U64>(word).get() & bits == bits
+        });
+        let from_key = may_have.then(|| self.starting(move |other| other < key));
+        from_key.into_iter().flatten().take_while(move |tombstone| tombstone.key == key.0)
+    }
+}
