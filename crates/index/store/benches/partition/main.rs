@@ -255,7 +255,7 @@ fn main() {
     let Some(folder) = &options.folder.clone() else {
         return println!("name a folder to run this benchmark");
     };
-    let Options { searchers, evicted, .. } = options;
+    let Options { searchers, evicted, rate, .. } = options;
     let (documents, duration) = (options.corpus.documents, Duration::from_secs(options.seconds));
 
     let shape =
@@ -311,16 +311,21 @@ fn main() {
     let (bench, started) = (&bench, Instant::now());
     let search = move |seed| {
         let random = &mut StdRng::seed_from_u64(seed);
+        let mut due = Instant::now();
         while started.elapsed() < duration {
             let Some(query) = bench.queries([Query::draw_number(random)].into_iter()).next() else {
                 continue;
             };
-            let began = Instant::now();
+            // At a set rate, the time that a search waits for its thread counts.
+            due = match rate {
+                Some(rate) => {
+                    due + Duration::from_secs_f64(searchers as f64 / rate * random.random_range(0.5..1.5))
+                }
+                None => Instant::now(),
+            };
+            thread::sleep(due.saturating_duration_since(Instant::now()));
             bench.search(&query);
-            bench.note("search: wall time", began.elapsed());
-            if evicted > 0 {
-                thread::sleep(Duration::from_millis(50).saturating_sub(began.elapsed()));
-            }
+            bench.note("search: wall time", due.elapsed());
         }
     };
     bench.with_upkeep(

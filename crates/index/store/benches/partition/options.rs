@@ -40,8 +40,10 @@ pub struct Options {
     /// Candidates that the whole cluster wants from each stage
     #[arg(long, default_value_t = 100)]
     pub candidates: u32,
-    /// A percentage of the files to drop from memory first. Each searcher then makes 20 searches a second, and
-    /// their wall time is what to read
+    /// Searches a second under writes, from all threads together. Otherwise they go as fast as they can
+    #[arg(long)]
+    pub rate: Option<f64>,
+    /// A percentage of the files to drop from memory first. Set a --rate, and read the searches' wall time
     #[arg(long, default_value_t = 0)]
     pub evicted: u64,
     /// Run the trainer first, as on a folder that an earlier version loaded

@@ -1,11 +1,11 @@
 //! Deleted documents leave the table, and stay deleted.
 
-use std::ops::Range;
+use std::{ops::Range, thread};
 
 use tidemark_core::{Index, Revision, View};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{GetStandings, Inventory, Read};
-use tidemark_store::Store;
+use tidemark_store::{Store, Tier};
 
 use crate::history::{History, Op, compact, key, open, put, restart};
 
@@ -100,4 +100,37 @@ fn a_hold_sees_only_the_earlier_of_the_tombstones_in_files() {
     assert_deleted(&store, held, 1000..1050, Some(2));
     assert_deleted(&store, held, deleted, None);
     assert_deleted(&store, history.view(), 1000..1050, Some(7));
+}
+
+/// The three indexes apply, save and free entries at their own pace, and each sends deleted documents again.
+#[test]
+fn no_deleted_document_returns_while_entries_are_freed_and_used_again() {
+    const ROUNDS: u32 = 150;
+    let mut history = History::new();
+    for round in 0..ROUNDS {
+        let new = (round * 20..round * 20 + 20).flat_map(|document| [put(document, 1), put(document / 2, 1)]);
+        let old = round.saturating_sub(1) * 20..round * 20;
+        history.floor = history.newest();
+        history.commit_to_all(new.chain(old.map(|document| Op::Delete(document, 5))));
+    }
+    let store = &open(&MemoryDisk::new(1));
+    thread::scope(|scope| {
+        let follow = |index| {
+            for commit in history.commits[index].chunks(1) {
+                store.apply(index, commit);
+                store.checkpoint(index).unwrap();
+                while store.maintain(index, Tier::Disk).unwrap() {}
+                assert_eq!(store.progress().documents[index], 20);
+            }
+        };
+        let followers = Index::ALL.map(|index| scope.spawn(move || follow(index)));
+        while !followers.iter().all(|follower| follower.is_finished()) {
+            let view = View { at: store.applied(), seals: store.applied() };
+            let deleted = 0..view.at.values().max().unwrap().0.saturating_sub(1) as u32 * 20;
+            // A view that expires meanwhile is refused.
+            let standings = store.standings(&GetStandings { view, keys: deleted.map(key).collect() });
+            assert!(standings.iter().flatten().all(|standing| standing.sealed == Revision(5)));
+        }
+    });
+    assert_deleted(store, history.view(), 0..(ROUNDS - 1) * 20, Some(5));
 }
