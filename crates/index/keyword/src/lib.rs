@@ -3,11 +3,11 @@
 //! A gateway [`encode`]s a filing; a shard builds [`KeywordSegment`]s of them, keeps a [`Tally`] of the
 //! statistics, and runs [`search`]. `docs/internals/keyword-index.md` describes the format and the search.
 
-mod binding;
 mod bm25;
 mod bound;
 mod content;
 mod encoding;
+mod groups;
 mod postings;
 mod search;
 mod segment;

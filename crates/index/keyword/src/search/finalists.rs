@@ -40,9 +40,16 @@ impl Finalists {
         let mut scores = [0.0; BATCH];
         for first in (0..count.min(BATCH)).step_by(LANES) {
             let lanes = first..first + LANES;
-            for (list, tfs) in plan.lists.iter().zip(&self.tfs) {
-                let parts = tfs[lanes.clone()].iter().zip(&dampings[lanes.clone()]);
-                for (score, (&tf, &damping)) in scores[lanes.clone()].iter_mut().zip(parts) {
+            let mut sums = [0; LANES];
+            for (place, (list, tfs)) in plan.lists.iter().zip(&self.tfs).enumerate() {
+                // A sketch bounds a large tf by the largest that a score takes.
+                let add = |(sum, &tf): (&mut u32, &u32)| *sum = (*sum + tf).min(i32::MAX as u32);
+                sums.iter_mut().zip(&tfs[lanes.clone()]).for_each(add);
+                if plan.lists.get(place + 1).is_some_and(|next| next.rank == list.rank) {
+                    continue;
+                }
+                let parts = std::mem::take(&mut sums).into_iter().zip(&dampings[lanes.clone()]);
+                for (score, (tf, &damping)) in scores[lanes.clone()].iter_mut().zip(parts) {
                     *score += bm25::score(list.weight, tf, damping);
                 }
             }

@@ -13,6 +13,7 @@ mod finalists;
 mod guess;
 mod kernels;
 mod plan;
+mod roots;
 mod stream;
 mod sweep;
 mod window;
@@ -84,7 +85,7 @@ pub fn search_with(
     let weights = bm25::weigh(query, statistics);
     let damping = Damping::new(statistics.documents, statistics.total_length);
     let stop = &mut || ranking.check();
-    let roots = plan::merge_roots(sources, query, &weights, stop)?;
+    let roots = plan::open_roots(sources, query, &weights, stop)?;
     let mut plans = plan::plan(sources, query, &weights, &roots, stop)?;
     let (mut window, mut sweep) = SPARE.take().unwrap_or_default();
     window.begin_search();
@@ -92,7 +93,8 @@ pub fn search_with(
     let mut run = Run {
         damping,
         // Each addition, in a score or in a sum of bounds, may be off by half an epsilon.
-        safety: 1.0 - (weights.len() + 32) as f32 * f32::EPSILON,
+        safety: 1.0
+            - (plans.iter().map(|plan| plan.lists.len()).max().unwrap_or(0) + 32) as f32 * f32::EPSILON,
         guess: Guess::new(&plans, weights.len(), ranking.places()),
         ranking,
         window,

@@ -1,19 +1,19 @@
 //! Looks a query's terms up in each segment, and finds the sketches of the common ones.
 
-use std::{cell::OnceCell, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use tidemark_segment::{RowFilter, Stopped};
-use tidemark_text::{Query, Term, TermId};
+use tidemark_text::{Query, TermId};
 
-use super::Source;
+use super::{Source, roots::Root};
 use crate::{
-    KeywordSegment, Stop,
-    binding::Groups,
-    postings::{Blocks, NewList, PADDING, Postings, Rows, Sketch},
+    Stop,
+    groups::Groups,
+    postings::{Blocks, Postings, Rows, Sketch},
     segment::{Lengths, WordHash},
 };
 
-/// A term that a segment has.
+/// A term that a segment has, or a part of a root. A root's parts follow one another, and have one rank.
 pub(super) struct List<'a> {
     /// Its place among the query's weights.
     pub rank: usize,
@@ -79,52 +79,22 @@ impl<'a> Plan<'a> {
     }
 }
 
-/// For each segment's place and each root, one list that stands for all the root's words.
-pub(super) type MergedRoots = BTreeMap<(usize, TermId), (Vec<u8>, OnceCell<Sketch>)>;
+/// By the segment's place and the term.
+pub(super) type Roots<'a> = BTreeMap<(usize, TermId), Root<'a>>;
 
-pub(super) fn merge_roots(
-    sources: &[Source<'_>],
+pub(super) fn open_roots<'a>(
+    sources: &[Source<'a>],
     query: &Query,
     weights: &[(TermId, f32)],
     stop: Stop<'_>,
-) -> Result<MergedRoots, Stopped> {
-    let mut merged = MergedRoots::new();
+) -> Result<Roots<'a>, Stopped> {
+    let mut roots = Roots::new();
     for &(id, _) in weights.iter().filter(|&&(id, _)| query.terms()[id].root) {
         for (place, source) in sources.iter().enumerate() {
-            if let Some(record) = merge_root(source.segment, &query.terms()[id], stop)? {
-                merged.insert((place, id), (record, OnceCell::new()));
-            }
+            roots.insert((place, id), Root::new(source.segment, &query.terms()[id], stop)?);
         }
     }
-    Ok(merged)
-}
-
-/// A root scores as one word, whose tf in a row is the sum of its words' tfs. The list has no positions.
-fn merge_root(segment: &KeywordSegment, root: &Term, stop: Stop<'_>) -> Result<Option<Vec<u8>>, Stopped> {
-    let rows = crate::binding::rows_with(segment, root, stop)?;
-    let words = rows.as_slice();
-    let mut before = Vec::with_capacity(words.len());
-    let mut count = 0;
-    for word in words {
-        before.push(count);
-        count += word.count_ones();
-    }
-    let mut tfs = vec![0; count as usize];
-    for list in segment.lists(root) {
-        stop()?;
-        list.for_each(|posting, row| {
-            let word = row as usize / 64;
-            let rank = before[word] + (words[word] & ((1 << (row % 64)) - 1)).count_ones();
-            tfs[rank as usize] += list.tf(posting);
-        });
-    }
-    let rows = Vec::from_iter(rows.ones().map(|row| row as u32));
-    Ok((count > 0).then(|| {
-        let mut record = Vec::new();
-        NewList { rows: &rows, tfs: &tfs }.write(&segment.lengths, 0, &mut record);
-        record.extend(PADDING);
-        record
-    }))
+    Ok(roots)
 }
 
 /// The plans of the segments that have something to offer, smallest first: those are quick to search under a
@@ -133,7 +103,7 @@ pub(super) fn plan<'a>(
     sources: &[Source<'a>],
     query: &'a Query,
     weights: &[(TermId, f32)],
-    roots: &'a MergedRoots,
+    roots: &'a Roots<'a>,
     stop: Stop<'_>,
 ) -> Result<Vec<Plan<'a>>, Stopped> {
     let word = |id: TermId| query.terms()[id].text.as_bytes();
@@ -156,19 +126,16 @@ pub(super) fn plan<'a>(
         stop()?;
         let mut lists = Vec::with_capacity(weights.len());
         for (rank, (&(id, weight), &hash)) in weights.iter().zip(&hashes).enumerate() {
-            let root = roots.get(&(place, id));
-            let postings = match query.terms()[id].root {
-                true => {
-                    root.map(|(record, _)| Postings::read(record, tidemark_segment::Paged::empty(), lengths))
-                }
-                false => segment.dictionary.find(word(id), hash).map(|entry| segment.postings(entry)),
-            };
-            let Some(postings) = postings else { continue };
-            let sketch = Sketch::suits(&postings, lengths.rows()).then(|| match root {
-                Some((_, sketch)) => sketch.get_or_init(|| Sketch::new(&postings, lengths.rows())),
-                None => segment.sketches.get(hash, &postings, lengths.rows()),
-            });
-            lists.push(List { rank, weight, group: query.terms()[id].group, postings, sketch });
+            let list =
+                |(postings, sketch)| List { rank, weight, group: query.terms()[id].group, postings, sketch };
+            if let Some(root) = roots.get(&(place, id)) {
+                lists.extend(root.lists().map(list));
+            } else if let Some(entry) = segment.dictionary.find(word(id), hash) {
+                let (postings, rows) = (segment.postings(entry), lengths.rows());
+                let sketch =
+                    Sketch::suits(&postings, rows).then(|| segment.sketches.get(hash, &postings, rows));
+                lists.push(list((postings, sketch)));
+            }
         }
         if !lists.is_empty() && source.filter.is_none_or(|filter| filter.share() > 0.0) {
             plans.push(Plan::new(place, source, lists, Groups::new(segment, query)));

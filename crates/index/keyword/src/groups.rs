@@ -1,6 +1,5 @@
-//! Finds the rows that have a group, such as an unquoted citation, or any word of a root.
+//! Finds the rows that have a group, such as an unquoted citation.
 
-use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
 use tidemark_text::{Mark, Pattern, Places, Query, Term, TermId};
 
@@ -33,20 +32,6 @@ impl<'a> Groups<'a> {
         self.places.row = row;
         self.patterns[group].is_found(&mut self.places, stop)
     }
-}
-
-/// The rows that hold a word, or any word of a root.
-pub(crate) fn rows_with(
-    segment: &KeywordSegment,
-    term: &Term,
-    stop: Stop<'_>,
-) -> Result<FixedBitSet, Stopped> {
-    let mut rows = FixedBitSet::with_capacity(segment.rows() as usize);
-    for list in segment.lists(term) {
-        stop()?;
-        list.add_rows_to(&mut rows);
-    }
-    Ok(rows)
 }
 
 /// Reads the positions of one term, or of one mark, row by row.
