@@ -1,5 +1,6 @@
 //! The keyword index against brute force.
 
+mod bound;
 mod language;
 mod naive;
 mod ranking;

@@ -1,5 +1,5 @@
-//! Filtered dense search gives the same answers through copied fields as through look-ups, while the two
-//! indexes are edited apart from each other.
+//! Filtered dense search gives the same answers through copied fields and links as through look-ups, while the
+//! two indexes are edited apart from each other.
 
 use std::{ops::Bound, sync::Arc};
 
@@ -15,6 +15,15 @@ use crate::{
 
 #[test]
 fn copied_fields_never_hide_a_match() {
+    compare_with_look_ups(&Search::default().text, 200);
+}
+
+#[test]
+fn links_to_dense_rows_never_hide_a_match() {
+    compare_with_look_ups("(court OR appeal OR breach) /9 (court OR appeal OR breach)", 10);
+}
+
+fn compare_with_look_ups(text: &str, least_found: usize) {
     const DOCUMENTS: u32 = 1500;
     let random = &mut StdRng::seed_from_u64(1);
     let copying = open(&MemoryDisk::new(0));
@@ -53,12 +62,12 @@ fn copied_fields_never_hide_a_match() {
             view.at[index] = Commit(view.at[index].0.saturating_sub(random.random_range(0..=back)).max(1));
         }
         let vector = coarse_vector(random, DENSE_DIMS);
-        let search = Search { vector, ..Search::default() };
+        let search = Search { text: text.into(), vector, ..Search::default() };
         let mut request = search.request(view, search.statistics(&plain, view).unwrap());
         request.filter = Arc::new(any_filter(random));
         let [found, expected] =
             [&copying, &plain].map(|store| store.gather(&request, &|| false, &mut |_| ()).unwrap().dense);
-        assert!(found.candidates.len() > 200);
+        assert!(found.candidates.len() > least_found);
         assert!(found == expected, "revision {revision} at {view:?}, {:?}", request.filter);
     }
 }

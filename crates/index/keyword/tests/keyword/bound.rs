@@ -1,0 +1,82 @@
+//! Conditions and roots on segments large enough for every way of finding, scoring and testing candidates.
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tidemark_keyword::Instructions;
+use tidemark_text::{Query, Syntax};
+
+use crate::{ranking::Exact, support::*};
+
+/// A word whose rank is log-uniform. Its letters are its rank's digits, so short roots stand for many words.
+fn word(random: &mut StdRng, ranks: f64) -> String {
+    let rank = ranks.powf(random.random()) as u32;
+    let letters =
+        format!("{rank:o}").bytes().map(|digit| char::from(digit - b'0' + b'a')).collect::<String>();
+    format!("w{letters}")
+}
+
+/// It has page marks and words that are broken at the end of a line, and may be long enough for wide positions.
+fn text(random: &mut StdRng) -> String {
+    let length = if random.random_bool(0.01) { 300 } else { random.random_range(2..24) };
+    let gaps = [(" ", 80), (". ", 8), (".\n\n", 2), (" *692 ", 4), ("-\nb ", 2), ("-\n*7 c ", 1)];
+    (0..length).map(|_| word(random, 4000.0) + gaps.choose_weighted(random, |gap| gap.1).unwrap().0).collect()
+}
+
+fn query(random: &mut StdRng) -> String {
+    let shapes = [
+        "\"_ _\"",
+        "\"_ _\" _ _",
+        "\"_ _ _\" _",
+        "_ /2 _",
+        "(_ OR _) +3 (_ OR _) /s _",
+        "_ /p \"_ _\" NOT _",
+        "_ AND _ AND (_ OR _)",
+        "(_ /s _) OR (_ AND _)",
+        "_ AND ((_ AND _) OR _)",
+        "_ NOT (_ /4 _)",
+        "_ NOT (_ AND _)",
+        "_ _ _",
+    ];
+    let (ranks, root_share) =
+        (*[6.0, 60.0, 900.0].choose(random).unwrap(), [0.0, 0.6].choose(random).unwrap());
+    let shape = shapes.choose(random).unwrap();
+    let fill = |sign| match sign {
+        '_' => word(random, ranks) + if random.random_bool(*root_share) { "!" } else { "" },
+        other => other.to_string(),
+    };
+    shape.chars().map(fill).collect()
+}
+
+#[test]
+fn the_best_matches_are_those_of_reading_every_text() {
+    const DOCUMENTS: usize = 12_000;
+    let random = &mut StdRng::seed_from_u64(1);
+    let texts = Vec::from_iter((0..DOCUMENTS).map(|_| text(random)));
+    let visible = random_flags(random, DOCUMENTS, 0.9);
+    let (exact, whole, split) =
+        (Exact::new(&texts), one_segment(&texts), random_layout(random, &texts, &visible));
+    let (whole, split) = (Searcher::new(&whole, &visible), Searcher::new(&split, &visible));
+    // The first has more hits than a segment keeps, and the second is left to the plain search.
+    let fixed = ["wb! /9 wc! /p wd! /p we! /p wf! /p wg!", "\"wb wb\" wc"].map(str::to_owned);
+    let (mut with_few, mut with_many) = (0, 0);
+    for source in fixed.into_iter().chain(Vec::from_iter((0..70).map(|_| query(random)))) {
+        let query = Query::parse(&source, Syntax::Legal).unwrap();
+        let statistics = exact.statistics(&query, &visible);
+        assert_eq!(split.statistics(&query), statistics, "{source}");
+        let all = whole.best(&query, usize::MAX);
+        let expected = Vec::from_iter((0..DOCUMENTS).filter(|&n| visible[n] && query.matches(&texts[n])));
+        exact.check(&all, &expected, &query, &statistics);
+        with_few += usize::from((1..100).contains(&all.len()));
+        with_many += usize::from(all.len() > 1000);
+        for share in [None, Some(0.5), Some(0.004)] {
+            let passes = share.map(|share| random_flags(random, DOCUMENTS, share));
+            let passing =
+                all.iter().copied().filter(|hit| passes.as_ref().is_none_or(|passes| passes[hit.0]));
+            let expected = Vec::from_iter(passing.take(20));
+            for layout in [&whole, &split] {
+                let hits = layout.best_with(Instructions::best(), &query, &statistics, passes.as_deref(), 20);
+                assert_eq!(hits, expected, "{source}, {share:?}");
+            }
+        }
+    }
+    assert!(with_few >= 5 && with_many >= 10, "{with_few} and {with_many}");
+}
