@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{LogClient, peers::RETRY_PAUSE};
 
-/// Two or three commits' time under load. Searches wait for records, so after this another voter is polled
+/// Nearly two commits' time under load. Searches wait for records, so after this another voter is polled
 /// too. The wait doubles each time, so that an idle index is polled on two voters, not all.
-const RECORD_PATIENCE: Duration = Duration::from_millis(50);
+const RECORD_PATIENCE: Duration = Duration::from_millis(70);
 
 /// After this, unless a reply is on its way, the voters that refused are tried again.
 const ROUND: Duration = Duration::from_millis(500);
