@@ -83,6 +83,11 @@ fn unpacked_bytes(frame: &[u8]) -> Result<usize, Damaged> {
     size.filter(|&size| size <= MAX_TEXT_BYTES as u64).map(|size| size as usize).ok_or(MALFORMED)
 }
 
+/// Starts loading a packed text, or the start of a long one.
+pub(crate) fn prefetch(stored: &[u8]) {
+    (0..stored.len().min(1024) + 63).step_by(64).for_each(|at| crate::encoding::prefetch(stored, at));
+}
+
 pub(crate) fn decompress(stored: &[u8]) -> Result<String, Damaged> {
     let (_, frame) = rules_of(stored);
     let size = unpacked_bytes(frame)?;

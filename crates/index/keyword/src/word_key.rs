@@ -1,6 +1,6 @@
 //! A word as a small fixed-size value, for the tables that every word of every write goes through.
 
-use tidemark_text::Word;
+use tidemark_text::{Word, Words};
 
 /// A word of up to 12 bytes stands for itself. A longer one is 88 bits of its hash and a byte that UTF-8 never
 /// has; among 100 million such words, the odds that any two share a key are 2e-11. The default is no word's.
@@ -46,6 +46,13 @@ impl WordKey {
         } else {
             Self::of(word.text.as_bytes())
         }
+    }
+
+    /// The key of a word from [`Words::read_ordinary`].
+    #[inline]
+    pub fn of_ordinary(head: u128) -> Self {
+        const { assert!(Words::ORDINARY_BYTES <= Self::EXACT_BYTES) };
+        Self::from_bits(head)
     }
 
     #[inline]

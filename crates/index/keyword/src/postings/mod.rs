@@ -196,12 +196,6 @@ impl<'a> Postings<'a> {
         self.positions_at + before + wide + 2 * wide.saturating_sub(self.two_byte_positions)
     }
 
-    /// Notes that the list's first `count` positions are read straight from their section.
-    #[inline]
-    pub fn note_positions(&self, count: usize) {
-        self.section.read(self.positions_at..self.position_offset(count));
-    }
-
     #[inline]
     pub fn append_positions(&self, posting: usize, out: &mut Vec<u32>) {
         let (before, tf) = (self.positions_before(posting), self.tf(posting) as usize);

@@ -9,7 +9,7 @@ use tidemark_text::{Mark, Marks, Rules, Words};
 use super::{
     Column, FIELDS, LENGTHS, Lengths, TEXTS, dictionary::DictionaryWriter, mark_word, vocabulary::Vocabulary,
 };
-use crate::{content, postings::NewList, word_key::WordKey};
+use crate::{content, encoding::prefetch, postings::NewList, word_key::WordKey};
 
 /// The most distinct words to make room for at first: those of some two thousand short filings.
 const EXPECTED_WORDS: usize = 1 << 16;
@@ -48,30 +48,40 @@ impl Texts {
     fn read(&mut self, rules: Rules, text: &str) -> u32 {
         let mut words = Words::under(rules, text);
         self.keys.clear();
-        while let Some((word, marks)) = words.next_with_marks() {
+        loop {
+            words.read_ordinary(|head| self.keys.push(self.vocabulary.expect(WordKey::of_ordinary(head))));
+            let Some((word, marks)) = words.next_with_marks() else { break };
             if marks != Marks::NONE {
                 let position = self.keys.len() as u32;
                 self.marks.extend(marks.iter().map(|mark| (self.mark_numbers[mark as usize], position)));
             }
-            self.keys.push(self.vocabulary.key(&word));
+            let key = self.vocabulary.key(&word);
+            self.keys.push(self.vocabulary.expect(key));
         }
         self.vocabulary.number(&self.keys, &mut self.numbers);
         self.keys.len() as u32
     }
 
     /// Every occurrence, by word in the given order and then by row and position; and where each word's occurrences end.
-    fn invert(&self, filings: &[Filing<'_>], order: &[u32]) -> (Vec<Occurrence>, Vec<usize>) {
-        let mut next = vec![0; self.vocabulary.len()];
+    fn invert(&self, filings: &[Filing<'_>], order: &[u32]) -> (Vec<Occurrence>, Vec<u32>) {
+        assert!(
+            self.numbers.len() + self.marks.len() < u32::MAX as usize,
+            "a step has fewer than 2^32 words"
+        );
+        let mut next = vec![0_u32; self.vocabulary.len()];
         self.numbers.iter().for_each(|&number| next[number as usize] += 1);
         self.marks.iter().for_each(|&(number, _)| next[number as usize] += 1);
         let mut total = 0;
         for &number in order {
             total += std::mem::replace(&mut next[number as usize], total);
         }
-        let mut occurrences = vec![Occurrence::default(); total];
+        let mut occurrences = vec![Occurrence::default(); total as usize];
         for (row, filing) in (0..).zip(filings) {
+            if let Some(Filing { words, .. }) = filings.get(row as usize + 2) {
+                words.clone().step_by(16).take(16).for_each(|word| prefetch(&self.numbers, word));
+            }
             let mut place = |number: u32, position| {
-                occurrences[next[number as usize]] = Occurrence { row, position };
+                occurrences[next[number as usize] as usize] = Occurrence { row, position };
                 next[number as usize] += 1;
             };
             (0..)
@@ -94,6 +104,7 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     let mut texts = Texts::new(contents.iter().map(Bytes::len).sum());
     let mut filings = Vec::with_capacity(contents.len());
     for (place, content) in (0..).zip(contents) {
+        contents.get(place as usize + 1).inspect(|next| content::prefetch(next));
         let (fields, frame) = content::split(content).map_err(invalid)?;
         let (first_word, first_mark) = (texts.numbers.len(), texts.marks.len());
         let length = texts.read(content::rules_of(frame).0, &content::decompress(frame).map_err(invalid)?);
@@ -110,7 +121,8 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     let (occurrences, ends) = texts.invert(&filings, &order);
     let mut writer = DictionaryWriter::new(&lengths, out)?;
     let (mut rows, mut tfs, mut start) = (vec![0; filings.len()], vec![0; filings.len()], 0);
-    for (&number, end) in order.iter().zip(ends) {
+    for (place, (&number, end)) in order.iter().zip(ends.into_iter().map(|end| end as usize)).enumerate() {
+        order.get(place + 4).inspect(|&&ahead| texts.vocabulary.prefetch_spelling(ahead));
         let (mut count, mut last_row, mut tf) = (0, u32::MAX, 0);
         let positions = writer.positions();
         for &Occurrence { row, position } in &occurrences[std::mem::replace(&mut start, end)..end] {

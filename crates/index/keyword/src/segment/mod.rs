@@ -6,6 +6,7 @@ mod dictionary;
 mod guide;
 mod lengths;
 mod merge;
+mod moving;
 mod ranks;
 mod vocabulary;
 
@@ -21,7 +22,6 @@ pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
 
 use crate::{
     content,
-    encoding::prefetch,
     postings::{Postings, Sketch, Sketches},
     tally::VisibleRows,
     word_key::WordKey,
@@ -80,9 +80,9 @@ impl KeywordSegment {
         content::rules_of(self.texts.get(row)).0
     }
 
-    pub(crate) fn prefetch_text(&self, row: u32) {
-        let frame = self.texts.get(row);
-        (0..frame.len().min(1024)).step_by(64).for_each(|at| prefetch(frame, at));
+    /// A row's text as [`content`] packed it.
+    pub(crate) fn packed_text(&self, row: u32) -> &[u8] {
+        self.texts.get(row)
     }
 
     /// Makes the sketches of all its common words, which the first searches for them would otherwise wait for.

@@ -8,9 +8,6 @@ use tidemark_text::Word;
 
 use crate::{encoding::prefetch, word_key::WordKey};
 
-/// How many words ahead a slot is prefetched.
-const LOOKAHEAD: usize = 8;
-
 #[derive(Clone, Copy, Default)]
 struct Slot {
     key: WordKey,
@@ -52,6 +49,13 @@ impl Vocabulary {
         }
     }
 
+    /// Starts loading a key's slot, while further words are read.
+    #[inline(always)]
+    pub fn expect(&self, key: WordKey) -> WordKey {
+        prefetch(&self.slots, home(&self.slots, key));
+        key
+    }
+
     fn long_key(&mut self, word: &str) -> WordKey {
         WordKey::standing_for(self.long_places.get(word).copied().unwrap_or_else(|| {
             let place = self.long_words.len() as u32;
@@ -71,11 +75,7 @@ impl Vocabulary {
             }
             self.keys.resize(known + keys.len(), WordKey::default());
             let (slots, by_number) = (&mut self.slots[..], &mut self.keys[..]);
-            keys.iter().take(LOOKAHEAD).for_each(|&key| prefetch(slots, home(slots, key)));
-            numbers.extend(keys.iter().enumerate().map(|(place, &key)| {
-                if let Some(&ahead) = keys.get(place + LOOKAHEAD) {
-                    prefetch(slots, home(slots, ahead));
-                }
+            numbers.extend(keys.iter().map(|&key| {
                 let slot = find(slots, key);
                 let is_new = slot.key.is(WordKey::default());
                 *slot =
@@ -93,6 +93,10 @@ impl Vocabulary {
         for (number, &key) in (0..).zip(&self.keys) {
             *find(&mut self.slots, key) = Slot { key, number };
         }
+    }
+
+    pub fn prefetch_spelling(&self, number: u32) {
+        prefetch(&self.keys, number as usize);
     }
 
     #[inline]

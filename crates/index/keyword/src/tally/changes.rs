@@ -3,7 +3,7 @@
 use tidemark_text::Words;
 
 use super::Totals;
-use crate::{KeywordSegment, word_key::WordKey};
+use crate::{KeywordSegment, content, word_key::WordKey};
 
 /// Slots in which dying rows' words are summed: few enough to stay in the processor's cache.
 const SUM_SLOTS: usize = 4096;
@@ -55,14 +55,16 @@ impl Change {
         let words = lengths.iter().map(|&length| length as usize).sum::<usize>();
         let mut sums = Sums::new((8 * words).min(SUM_SLOTS).max(2 * longest as usize + 1), &mut self.words);
         let mut keys = Vec::new();
+        // In a loop of their own, the cache misses of finding the texts overlap.
+        let packed = Vec::from_iter(rows.iter().map(|&(segment, row)| segment.packed_text(row)));
         for (place, (&(segment, row), &length)) in rows.iter().zip(&lengths).enumerate() {
-            if let Some(&(segment, next)) = rows.get(place + 1) {
-                segment.prefetch_text(next);
-            }
+            packed.get(place + 1).inspect(|next| content::prefetch(next));
             let text = segment.text(row);
             let mut words = Words::under(segment.rules(row), &text);
             keys.clear();
-            while let Some(word) = words.next_word() {
+            loop {
+                words.read_ordinary(|head| keys.push(WordKey::of_ordinary(head)));
+                let Some(word) = words.next_word() else { break };
                 keys.push(WordKey::of_read(&word));
             }
             // Only a damaged text, whose result is thrown away, can be longer.

@@ -7,6 +7,7 @@
 mod boundary;
 mod fold;
 mod marks;
+mod ordinary;
 mod unicode;
 
 use std::ops::RangeInclusive;

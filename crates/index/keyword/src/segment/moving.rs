@@ -1,0 +1,241 @@
+//! Takes postings from a merge's inputs to its result, many words at a time.
+//!
+//! Finding a posting's new row misses the cache, and most lists are too short for their misses to overlap. So the
+//! lists of many words are first laid end to end, and all their rows are looked up in one plain loop.
+
+use std::io;
+
+use tidemark_segment::Origin;
+
+use super::{
+    KeywordSegment,
+    dictionary::{DictionaryWriter, Entry},
+    ranks::Ranks,
+};
+use crate::{encoding::prefetch, postings::NewList};
+
+/// Words are written once they have this many postings, which still fit the first-level cache.
+const BATCH_POSTINGS: usize = 1024;
+/// Nearly every posting's positions are this short, and a copy of a fixed size is far quicker than any other.
+const SHORT_BYTES: usize = 16;
+
+/// What becomes of an old row: its new row, above two bits for the logarithm of its positions' width.
+#[derive(Clone, Copy)]
+struct Fate(u32);
+
+impl Fate {
+    /// The new row of an old one that is left behind.
+    const DROPPED: u32 = u32::MAX >> 2;
+
+    fn new(row: u32, position_width: usize) -> Self {
+        Self(row << 2 | position_width.ilog2())
+    }
+
+    fn row(self) -> u32 {
+        self.0 >> 2
+    }
+
+    fn position_bytes(self, tf: u32) -> usize {
+        (tf as usize) << (self.0 & 3)
+    }
+}
+
+/// One input's list of one word.
+struct List {
+    input: usize,
+    positions_at: usize,
+    /// Where its postings end among the batch's.
+    end: usize,
+}
+
+struct Word<'a> {
+    spelling: &'a [u8],
+    end: usize,
+    /// It has one list, so its postings are in order already.
+    is_sorted: bool,
+}
+
+pub(super) struct Moving<'a> {
+    inputs: &'a [&'a KeywordSegment],
+    /// Of all the inputs' rows, end to end, and where each input's begin.
+    fates: Vec<Fate>,
+    first_rows: Vec<u32>,
+    ranks: Ranks,
+
+    words: Vec<Word<'a>>,
+    lists: Vec<List>,
+    /// The batch's postings are the first `count` of these arrays.
+    count: usize,
+    /// Places in `fates`, until they are looked up; then fates.
+    rows: Vec<u32>,
+    tfs: Vec<u32>,
+    /// Where each one's bytes start in `positions`, and then where the last one's end.
+    starts: Vec<usize>,
+    positions: Vec<u8>,
+
+    /// One word's postings that are kept, as places in the batch: as they came, and in their new order.
+    kept: Vec<u32>,
+    order: Vec<u32>,
+    new_rows: Vec<u32>,
+    new_tfs: Vec<u32>,
+}
+
+impl<'a> Moving<'a> {
+    pub fn new(inputs: &'a [&'a KeywordSegment], origins: &[Origin]) -> Self {
+        let (mut fates, mut first_rows) = (Vec::new(), Vec::new());
+        for KeywordSegment { lengths, .. } in inputs {
+            first_rows.push(fates.len() as u32);
+            fates
+                .extend((0..lengths.rows()).map(|row| Fate::new(Fate::DROPPED, lengths.position_width(row))));
+        }
+        assert!(fates.len() < Fate::DROPPED as usize, "a merge takes fewer than 2^30 rows");
+        for (new_row, &Origin { segment, row }) in (0..).zip(origins) {
+            let width = inputs[segment as usize].lengths.position_width(row);
+            fates[(first_rows[segment as usize] + row) as usize] = Fate::new(new_row, width);
+        }
+        let (words, lists, count, rows, tfs, starts, positions) = Default::default();
+        let (kept, order, new_rows, new_tfs) = Default::default();
+        let ranks = Ranks::new(origins.len() as u32);
+        Self {
+            inputs,
+            fates,
+            first_rows,
+            ranks,
+            words,
+            lists,
+            count,
+            rows,
+            tfs,
+            starts,
+            positions,
+            kept,
+            order,
+            new_rows,
+            new_tfs,
+        }
+    }
+
+    /// Adds an input's list of the word that [`Self::end_word`] will name.
+    #[inline(always)]
+    pub fn add_list(&mut self, input: usize, entry: Entry<'a>) {
+        let (segment, first_row) = (self.inputs[input], self.first_rows[input]);
+        let list = segment.postings(entry);
+        let (added, positions_at) = (self.count..self.count + list.count(), list.position_offset(0));
+        if added.end > self.rows.len() {
+            self.grow(added.end);
+        }
+        // There are too many streams of positions for the processor to follow them itself.
+        prefetch(segment.dictionary.section().unnoted(), positions_at + 64);
+        self.count = added.end;
+        self.lists.push(List { input, positions_at, end: added.end });
+        let (rows, tfs) = (&mut self.rows[added.clone()], &mut self.tfs[added]);
+        list.for_each(
+            #[inline(always)]
+            |posting, row| (rows[posting], tfs[posting]) = (first_row + row, list.tf(posting)),
+        );
+    }
+
+    #[cold]
+    fn grow(&mut self, postings: usize) {
+        let Self { rows, tfs, kept, order, new_rows, new_tfs, .. } = self;
+        [rows, tfs, kept, order, new_rows, new_tfs].into_iter().for_each(|array| array.resize(postings, 0));
+        self.starts.resize(postings + 1, 0);
+    }
+
+    /// Returns whether it is time to [write](Self::write).
+    #[inline(always)]
+    pub fn end_word(&mut self, spelling: &'a [u8], lists: usize) -> bool {
+        self.words.push(Word { spelling, end: self.count, is_sorted: lists == 1 });
+        self.count >= BATCH_POSTINGS
+    }
+
+    pub fn write(&mut self, writer: &mut DictionaryWriter<'_, '_>) -> io::Result<()> {
+        if self.count == 0 {
+            return Ok(());
+        }
+        let fates = &self.fates[..];
+        self.rows[..self.count].iter_mut().for_each(|row| *row = fates[*row as usize].0);
+        self.gather_positions();
+        let (mut words, mut start) = (std::mem::take(&mut self.words), 0);
+        for word in words.drain(..) {
+            self.write_word(std::mem::replace(&mut start, word.end), &word, writer)?;
+        }
+        (self.words, self.count) = (words, 0);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn gather_positions(&mut self) {
+        let (postings, mut end) = (self.rows[..self.count].iter().zip(&self.tfs), 0);
+        for ((&fate, &tf), next_start) in postings.zip(&mut self.starts[1..]) {
+            end += Fate(fate).position_bytes(tf);
+            *next_start = end;
+        }
+        self.positions.clear();
+        for List { input, positions_at, end } in self.lists.drain(..) {
+            let (section, length) =
+                (self.inputs[input].dictionary.section(), self.starts[end] - self.positions.len());
+            let stored = &section.unnoted()[positions_at..];
+            section.note(&stored[..length]);
+            append(&mut self.positions, stored, length);
+        }
+        self.positions.extend_from_slice(&[0; SHORT_BYTES]);
+    }
+
+    #[inline(always)]
+    fn write_word(
+        &mut self,
+        start: usize,
+        word: &Word<'_>,
+        writer: &mut DictionaryWriter<'_, '_>,
+    ) -> io::Result<()> {
+        let (fates, tfs, starts) = (&self.rows[..], &self.tfs[..], &self.starts[..]);
+        let (kept, new_rows, mut count) = (&mut self.kept[..], &mut self.new_rows[..], 0);
+        for (place, &fate) in (start as u32..).zip(&fates[start..word.end]) {
+            (kept[count], new_rows[count]) = (place, Fate(fate).row());
+            count += usize::from(Fate(fate).row() != Fate::DROPPED);
+        }
+        let order = if word.is_sorted {
+            &kept[..count]
+        } else {
+            let order = &mut self.order[..count];
+            self.ranks.each(
+                &new_rows[..count],
+                #[inline(always)]
+                |place, rank| order[rank] = kept[place],
+            );
+            order
+        };
+
+        let positions = writer.positions();
+        let (new_rows, new_tfs, mut end) =
+            (&mut new_rows[..count], &mut self.new_tfs[..count], positions.len());
+        positions.resize(end + starts[word.end] - starts[start] + SHORT_BYTES, 0);
+        let (from, to) = (&self.positions[..], &mut positions[..]);
+        for ((&place, row), tf) in order.iter().zip(&mut *new_rows).zip(&mut *new_tfs) {
+            let (fate, at) = (Fate(fates[place as usize]), starts[place as usize]);
+            (*row, *tf) = (fate.row(), tfs[place as usize]);
+            let length = fate.position_bytes(*tf);
+            if length <= SHORT_BYTES {
+                to[end..][..SHORT_BYTES].copy_from_slice(&from[at..][..SHORT_BYTES]);
+            } else {
+                to[end..][..length].copy_from_slice(&from[at..][..length]);
+            }
+            end += length;
+        }
+        positions.truncate(end);
+        writer.end_word(word.spelling, NewList { rows: new_rows, tfs: new_tfs })
+    }
+}
+
+/// Appends the first `length` bytes.
+#[inline(always)]
+fn append(out: &mut Vec<u8>, bytes: &[u8], length: usize) {
+    match bytes.first_chunk::<{ 4 * SHORT_BYTES }>() {
+        Some(chunk) if length <= chunk.len() => {
+            out.extend_from_slice(chunk);
+            out.truncate(out.len() - chunk.len() + length);
+        }
+        _ => out.extend_from_slice(&bytes[..length]),
+    }
+}
