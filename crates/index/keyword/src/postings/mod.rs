@@ -31,7 +31,7 @@ use zerocopy::little_endian::U32;
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
 pub(crate) use positions::append_positions;
-pub(crate) use sketch::{CLASS_TFS, QUAD, STRETCH, STRIP_ROWS, Sketch, Sketches, Stretch, Strip};
+pub(crate) use sketch::{CLASS_TFS, QUAD, STRETCH, STRIP_ROWS, Sketch, Sketches, Stretch, Strip, class_in};
 pub(crate) use writer::{NewList, PADDING};
 
 use crate::{

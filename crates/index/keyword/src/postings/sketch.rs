@@ -131,7 +131,7 @@ impl Sketch {
                 (strip, kept, peak) = (strip + 1, 0, 0);
             }
             let (cell, class) = (&mut own[row as usize % 64], CLASSES[usize::from(list.small_tfs[posting])]);
-            *cell = *cell & 0xf0 | presence(row) | class.max(*cell & 0xf);
+            *cell = *cell & 0xf0 | 0x10 << (row / 64 % 4) | class.max(*cell & 0xf);
             (kept, peak) = (kept | 1 << (row % 64), peak.max(class));
         });
         for strip in strip..strips {
@@ -213,23 +213,13 @@ impl Sketch {
             prefetch(cells, 63);
         }
     }
-
-    /// The most that the row's tf can be, and whether it is just that.
-    #[inline(always)]
-    pub fn tf(&self, row: u32) -> (u32, bool) {
-        let Strip { kept, cells } = self.strip((row / STRIP_ROWS) as usize);
-        let before = (kept & ((1 << (row % 64)) - 1)).count_ones() as usize;
-        let cell = cells[before % 64] * (kept >> (row % 64) & 1) as u8;
-        let class = (cell & 0xf) * u8::from(cell & presence(row) != 0);
-        let is_alone = cell & 0xf0 == presence(row);
-        (CLASS_TFS[usize::from(class)], class <= if is_alone { LAST_EXACT_CLASS } else { 1 })
-    }
 }
 
-/// The row's bit in its cell.
+/// The class that bounds a row's tf, and whether that is its tf. `quarter` has a bit for which of the cell's rows it is.
 #[inline(always)]
-fn presence(row: u32) -> u8 {
-    0x10 << (row / 64 % 4)
+pub(crate) fn class_in(cell: u8, quarter: u8) -> (u8, bool) {
+    let class = if cell >> 4 & quarter != 0 { cell & 0xf } else { 0 };
+    (class, class <= if cell >> 4 == quarter { LAST_EXACT_CLASS } else { 1 })
 }
 
 impl<'a> FullStretch<'a> {

@@ -2,11 +2,11 @@
 
 use tidemark_segment::{Scored, Stopped, undecodable};
 
-use super::{Run, plan::Plan};
+use super::{Run, kernels::Kernels, plan::Plan, stream::Stream};
 use crate::{
     bm25,
-    encoding::prefetch,
-    postings::{Decoded, Rows, STRIP_ROWS},
+    encoding::{ones, prefetch},
+    postings::{CLASS_TFS, Decoded, Rows, STRIP_ROWS, class_in},
 };
 
 /// The most rows that are scored together.
@@ -15,7 +15,7 @@ const BATCH: usize = 64;
 const WORTH_SCORING: usize = 24;
 
 /// A tf that a sketch could only bound, and that has to be read from the stored list.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Doubt {
     list: u16,
     finalist: u16,
@@ -26,13 +26,87 @@ struct Doubt {
 #[derive(Default)]
 pub(super) struct Finalists {
     rows: Vec<u32>,
-    /// For each list and row.
+    /// For each list and row. A list with a sketch has its cells first, and gets its tfs from those.
+    cells: Vec<[u8; BATCH]>,
     tfs: Vec<[u32; BATCH]>,
+    /// For each list, a bit for each row whose tf is only a bound.
+    bounded: Vec<u64>,
     doubts: Vec<Doubt>,
     decoded: Decoded,
 }
 
 impl Finalists {
+    /// Adds rows of the current window, and reads what their scores need while that is in the cache.
+    #[inline(always)]
+    fn add(&mut self, kernels: impl Kernels, plan: &Plan<'_>, streams: &[Stream], rows: &[u32]) {
+        let (first, lists) = (self.rows.len(), self.tfs.len().max(plan.lists.len()));
+        self.rows.extend(rows);
+        self.cells.resize(lists, [0; BATCH]);
+        self.tfs.resize(lists, [0; BATCH]);
+        self.bounded.resize(lists, 0);
+        rows.iter().for_each(|&row| plan.lengths.prefetch(row));
+
+        let (mut strips, mut count) = ([(0, &rows[..0]); BATCH], 0);
+        for (strip, own) in strips.iter_mut().zip(rows.chunk_by(|a, b| a / STRIP_ROWS == b / STRIP_ROWS)) {
+            (*strip, count) = (((own[0] / STRIP_ROWS) as usize, own), count + 1);
+        }
+        let strips = &strips[..count];
+        for (sketch, _) in &plan.sketches {
+            strips.iter().for_each(|&(strip, _)| sketch.prefetch_head(strip));
+        }
+        for (&(index, _), stream) in plan.rare.iter().zip(streams) {
+            let (tfs, postings) = (&mut self.tfs[index], &plan.lists[index].postings);
+            if first == 0 {
+                *tfs = [0; BATCH];
+            }
+            stream.find(rows, |place, posting| tfs[first + place] = postings.tf(posting));
+        }
+        for (sketch, _) in &plan.sketches {
+            strips.iter().for_each(|&(strip, _)| sketch.prefetch_cells(strip));
+        }
+        let mut places = [0; BATCH];
+        places[first..].iter_mut().zip(rows).for_each(|(place, &row)| *place = (row % 64) as u8);
+        for (list, cells) in plan.lists.iter().zip(&mut self.cells) {
+            let Some(sketch) = list.sketch else { continue };
+            let (mut picked, mut next) = (*cells, first);
+            for &(strip, own) in strips {
+                let finalists = u64::MAX >> (BATCH - own.len()) << next;
+                kernels.pick(&mut picked, finalists, &kernels.spread(sketch.strip(strip)), &places);
+                next += own.len();
+            }
+            *cells = picked;
+        }
+    }
+
+    /// Turns the cells into tfs, or bounds on them.
+    #[inline(always)]
+    fn read_cells(&mut self, kernels: impl Kernels, plan: &Plan<'_>) {
+        let mut quarters = [0; BATCH];
+        quarters.iter_mut().zip(&self.rows).for_each(|(quarter, row)| *quarter = 1 << (row / 64 % 4));
+        let small_tfs = const {
+            let (mut tfs, mut class) = ([u8::MAX; 16], 0);
+            while class < 15 {
+                (tfs[class], class) = (CLASS_TFS[class] as u8, class + 1);
+            }
+            tfs
+        };
+        for (index, list) in plan.lists.iter().enumerate() {
+            self.bounded[index] = 0;
+            if list.sketch.is_none() {
+                continue;
+            }
+            let (cells, mut classes, mut is_bound) = (self.cells[index], [0; BATCH], [0; BATCH]);
+            for at in 0..BATCH {
+                let (class, is_exact) = class_in(cells[at], quarters[at]);
+                (classes[at], is_bound[at]) = (class, u8::from(!is_exact));
+            }
+            self.bounded[index] = kernels.at_least(&is_bound, 1);
+            for (tf, small) in self.tfs[index].iter_mut().zip(kernels.look_up(&classes, &small_tfs)) {
+                *tf = if small == u8::MAX { CLASS_TFS[15] } else { small.into() };
+            }
+        }
+    }
+
     /// The scores of the first `count` rows. A tf of 0 adds 0, which changes no bit.
     #[inline(always)]
     fn scores(&self, plan: &Plan<'_>, dampings: &[f32; BATCH], count: usize) -> [f32; BATCH] {
@@ -57,9 +131,18 @@ impl Finalists {
         scores
     }
 
-    /// Goes through all the doubts for each step, so that their cache misses overlap.
+    /// Reads the true tfs of the rows whose bits are set. Each step goes through them all, so that their cache misses
+    /// overlap. Returns how many there were.
     #[inline(always)]
-    fn settle_doubts(&mut self, plan: &Plan<'_>, rows: &[u32]) {
+    fn settle_doubts(&mut self, plan: &Plan<'_>, rows: &[u32], wanted: u64) -> usize {
+        self.doubts.clear();
+        for (list, bounded) in (0..).zip(&self.bounded[..plan.lists.len()]) {
+            self.doubts.extend(ones(bounded & wanted).map(|at| Doubt {
+                list,
+                finalist: at as u16,
+                posting: 0,
+            }));
+        }
         let parts = |doubt: &Doubt| {
             (&plan.lists[usize::from(doubt.list)].postings, rows[usize::from(doubt.finalist)])
         };
@@ -81,80 +164,69 @@ impl Finalists {
             prefetch(postings.small_tfs, posting);
             doubt.posting = posting as u32;
         }
-        for doubt in self.doubts.drain(..) {
+        for doubt in &self.doubts {
             self.tfs[usize::from(doubt.list)][usize::from(doubt.finalist)] =
-                parts(&doubt).0.tf(doubt.posting as usize);
+                parts(doubt).0.tf(doubt.posting as usize);
         }
+        self.doubts.len()
     }
 }
 
 impl Run<'_> {
-    /// Reads these rows' tfs while their window is in the cache, and scores them once there are enough.
+    /// Takes rows of the current window, and scores them once there are enough.
     #[inline(always)]
-    pub(super) fn take_finalists(&mut self, plan: &mut Plan<'_>, mut rows: &[u32]) -> Result<(), Stopped> {
-        while !rows.is_empty() {
-            let Finalists { rows: taken, tfs, doubts, .. } = &mut self.finalists;
-            let (first, batch) = (taken.len(), &rows[..rows.len().min(BATCH - taken.len())]);
-            rows = &rows[batch.len()..];
-            taken.extend(batch);
-            batch.iter().for_each(|&row| plan.lengths.prefetch(row));
-            tfs.resize(tfs.len().max(plan.lists.len()), [0; BATCH]);
-            for (sketch, _) in &plan.sketches {
-                batch.iter().for_each(|&row| sketch.prefetch_head((row / STRIP_ROWS) as usize));
+    pub(super) fn take_finalists(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &mut Plan<'_>,
+        mut rows: &[u32],
+    ) -> Result<(), Stopped> {
+        loop {
+            let batch;
+            (batch, rows) = rows.split_at(rows.len().min(BATCH - self.finalists.rows.len()));
+            if !batch.is_empty() {
+                self.finalists.add(kernels, plan, &self.sweep.streams, batch);
             }
-            for (&(index, _), stream) in plan.rare.iter().zip(&self.sweep.streams) {
-                for (tf, &row) in tfs[index][first..].iter_mut().zip(batch) {
-                    *tf = stream.find(row).map_or(0, |posting| plan.lists[index].postings.tf(posting));
-                }
+            if self.finalists.rows.len() >= WORTH_SCORING || self.window.is_growing() {
+                self.score_finalists(kernels, plan)?;
             }
-            for (sketch, _) in &plan.sketches {
-                batch.iter().for_each(|&row| sketch.prefetch_cells((row / STRIP_ROWS) as usize));
-            }
-            for (index, list) in plan.lists.iter().enumerate() {
-                let Some(sketch) = list.sketch else { continue };
-                let (start, mut end) = (doubts.len(), doubts.len());
-                doubts.resize(start + batch.len(), Doubt::default());
-                for (finalist, &row) in (first..).zip(batch) {
-                    let is_exact;
-                    (tfs[index][finalist], is_exact) = sketch.tf(row);
-                    doubts[end] = Doubt { list: index as u16, finalist: finalist as u16, posting: 0 };
-                    end += usize::from(!is_exact);
-                }
-                doubts.truncate(end);
-            }
-            if taken.len() == BATCH {
-                self.score_finalists(plan)?;
+            if rows.is_empty() {
+                return Ok(());
             }
         }
-        if self.finalists.rows.len() >= WORTH_SCORING || self.window.is_growing() {
-            self.score_finalists(plan)?;
-        }
-        Ok(())
     }
 
     #[inline(always)]
-    pub(super) fn score_finalists(&mut self, plan: &mut Plan<'_>) -> Result<(), Stopped> {
+    pub(super) fn score_finalists(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &mut Plan<'_>,
+    ) -> Result<(), Stopped> {
         if self.finalists.rows.is_empty() {
             return Ok(());
         }
+        self.finalists.read_cells(kernels, plan);
         let mut rows = std::mem::take(&mut self.finalists.rows);
         let mut dampings = [1.0; BATCH];
         dampings.iter_mut().zip(&rows).for_each(|(own, &row)| *own = self.damping.of(plan.lengths.of(row)));
         let with_group = self.rows_with_groups(plan, &rows)?;
-        for (list, tfs) in plan.lists.iter().zip(&mut self.finalists.tfs) {
+        for (index, list) in plan.lists.iter().enumerate() {
             let Some(group) = list.group else { continue };
-            tfs.iter_mut().zip(&rows).for_each(|(tf, row)| *tf *= u32::from(with_group[group].contains(row)));
+            for (at, _) in rows.iter().enumerate().filter(|(_, row)| !with_group[group].contains(row)) {
+                self.finalists.tfs[index][at] = 0;
+                self.finalists.bounded[index] &= !(1 << at);
+            }
         }
-        let mut scores = self.finalists.scores(plan, &dampings, rows.len());
         // These are bounds where a tf is in doubt, and far tighter than the sweep's.
-        let (cut, Finalists { doubts, tfs, .. }) = (self.threshold() * self.safety, &mut self.finalists);
-        let is_scored = |doubt: &Doubt| tfs[usize::from(doubt.list)][usize::from(doubt.finalist)] != 0;
-        doubts.retain(|doubt| scores[usize::from(doubt.finalist)] >= cut && is_scored(doubt));
-        if !doubts.is_empty() {
-            self.finalists.settle_doubts(plan, &rows);
+        let mut scores = self.finalists.scores(plan, &dampings, rows.len());
+        let cut = self.threshold() * self.safety;
+        let in_reach =
+            scores[..rows.len()].iter().rfold(0, |bits, &score| bits << 1 | u64::from(score >= cut));
+        let doubts = self.finalists.settle_doubts(plan, &rows, in_reach);
+        if doubts > 0 {
             scores = self.finalists.scores(plan, &dampings, rows.len());
         }
-        self.spend(16 * rows.len() * plan.lists.len())?;
+        self.spend((64 + 2 * rows.len()) * plan.lists.len() + 16 * doubts)?;
         self.offer(plan, &rows, &scores)?;
         rows.clear();
         self.finalists.rows = rows;

@@ -161,14 +161,14 @@ impl Run<'_> {
             reaching.clear();
             let work = self.sweep.run(kernels, plan, &self.window, &mut reaching);
             self.spend(work)?;
-            self.take_finalists(plan, &reaching)?;
+            self.take_finalists(kernels, plan, &reaching)?;
             self.window.adapt(reaching.len(), self.threshold() > threshold);
             if self.threshold() == 0.0 && self.guess.gives_up() {
-                self.score_finalists(plan)?;
+                self.score_finalists(kernels, plan)?;
                 return Ok(false);
             }
         }
-        self.score_finalists(plan)?;
+        self.score_finalists(kernels, plan)?;
         Ok(true)
     }
 

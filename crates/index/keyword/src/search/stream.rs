@@ -76,11 +76,24 @@ impl Stream {
         self.own.len()
     }
 
-    /// The posting of one of the window's rows, if the list has it.
+    /// Visits those of some ascending rows of the window that the list has, by their places, with their postings.
     #[inline(always)]
-    pub fn find(&self, row: u32) -> Option<usize> {
-        let place = self.rows[self.own.clone()].binary_search(&row).ok()?;
-        Some(self.blocks.start * BLOCK + self.own.start + place)
+    pub fn find(&self, rows: &[u32], mut visit: impl FnMut(usize, usize)) {
+        let (Some(&first), Some(&last), own) = (rows.first(), rows.last(), &self.rows[self.own.clone()])
+        else {
+            return;
+        };
+        let (start, end) = (own.partition_point(|&row| row < first), own.partition_point(|&row| row <= last));
+        let (own, first_posting) = (&own[start..end], self.blocks.start * BLOCK + self.own.start + start);
+        if own.len() < rows.len() {
+            for (posting, row) in (first_posting..).zip(own) {
+                _ = rows.binary_search(row).map(|place| visit(place, posting));
+            }
+        } else {
+            for (place, row) in rows.iter().enumerate() {
+                _ = own.binary_search(row).map(|at| visit(place, first_posting + at));
+            }
+        }
     }
 
     /// Visits the next rows, up to `end`, each with its bound. It also visits a few more

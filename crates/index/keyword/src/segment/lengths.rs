@@ -15,7 +15,7 @@ pub(crate) const MAX_ZONE_ROWS: usize = 1 << 14;
 /// A zone has at least the strips that are swept together.
 const MIN_ZONE_ROWS: u32 = 1 << 10;
 /// A segment has at least this many zones if it can, to keep each zone's lengths alike.
-const WANTED_ZONES: u32 = 4;
+const WANTED_ZONES: u32 = 16;
 /// A value for each of this many zones fills two vector registers, which one instruction can look up in.
 pub(crate) const ZONES_AT_ONCE: usize = 32;
 /// Rows for each entry of the small table.

@@ -71,6 +71,13 @@ pub(super) trait Kernels: Copy {
         cells
     }
 
+    /// Sets the bytes whose bits are set to the cells at their places.
+    #[inline(always)]
+    fn pick(self, picked: &mut [u8; 64], which: u64, cells: &[u8; 64], places: &[u8; 64]) {
+        ones(which)
+            .for_each(|at| picked[at as usize % 64] = cells[usize::from(places[at as usize % 64] % 64)]);
+    }
+
     /// Adds to each row that a strip's cells have the table's entry for its cell.
     #[inline(always)]
     fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Table) {

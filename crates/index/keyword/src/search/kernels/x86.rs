@@ -190,6 +190,13 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
+    fn pick(self, picked: &mut [u8; 64], which: u64, cells: &[u8; 64], places: &[u8; 64]) {
+        let (before, places, cells) = (transmute!(*picked), transmute!(*places), transmute!(*cells));
+        // SAFETY: the features are present.
+        *picked = transmute!(unsafe { _mm512_mask_permutexvar_epi8(before, which, places, cells) });
+    }
+
+    #[inline(always)]
     fn occupied(self, strips: &[[usize; 4]; 64]) -> u64 {
         let mut bits = 0;
         for (first, group) in (0..).step_by(16).zip(strips.as_chunks::<16>().0) {
