@@ -19,7 +19,8 @@ pub struct Gather {
     pub same_revision: bool,
     /// How many the whole cluster wants from each stage.
     pub candidates: u32,
-    /// How many this partition returns. A smaller depth yields a prefix of what a larger one does.
+    /// How many this partition returns. It adds those that tie with the last, up to `candidates` in all. A smaller
+    /// depth yields a prefix of what a larger one does.
     pub depth: u32,
     pub gaps: GapsWanted,
 }

@@ -4,6 +4,9 @@
 //! asked for little more than that. A partition's list is a prefix of its full order. If the list's last
 //! entry lies at or beyond the cluster-wide cut, so does all that it left unsaid; otherwise the partition
 //! is asked again in full. The result therefore never depends on the depth.
+//!
+//! Ties are the exception: they fall in the order of keys, which also choose the partition, so tied winners
+//! crowd into the first ones. A list therefore goes on past the depth while its scores tie.
 
 use std::cmp::Ordering;
 
@@ -87,7 +90,9 @@ impl Merged {
         self.stages.iter().zip(stages(reply)).any(|(best, list)| {
             let cut = best.get(self.candidates - 1);
             let last = list.candidates.last().filter(|_| list.candidates.len() >= depth as usize);
-            last.is_some_and(|last| cut.is_none_or(|cut| best_first(place(last), place(cut)).is_lt()))
+            // What a list of less than the full length left unsaid scores less than its last entry.
+            list.candidates.len() < self.candidates
+                && last.is_some_and(|last| cut.is_none_or(|cut| last.score > cut.score))
         })
     }
 

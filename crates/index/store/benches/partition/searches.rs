@@ -100,7 +100,7 @@ impl Bench {
             }
             let gathered = self.search_as(&query, &kind);
             for (digest, list) in digests.iter_mut().zip([gathered.keyword, gathered.dense]) {
-                for candidate in list.candidates {
+                for candidate in list.candidates.into_iter().take(self.options.depth() as usize) {
                     (candidate.key, candidate.score.to_bits(), candidate.token_score.to_bits()).hash(digest);
                 }
             }

@@ -10,7 +10,7 @@ use tidemark_keyword::Ranking;
 use tidemark_requests::{Gather, LeftOut};
 use tidemark_segment::{Collector, Scored, Stopped};
 
-use super::{Reader, check, conditions::Conditions, scarce::Pass};
+use super::{Reader, check, conditions::Conditions, gone::Weeded, scarce::Pass};
 use crate::{
     formats::IndexFormat,
     segment::{self, Segment},
@@ -75,18 +75,20 @@ impl Best {
         self.heap.peek().filter(|_| self.heap.len() == self.capacity)
     }
 
-    fn push(&mut self, ranked: Ranked) {
+    /// Returns the one that has no place, if it was full.
+    fn push(&mut self, ranked: Ranked) -> Option<Ranked> {
         if self.heap.len() < self.capacity {
             self.heap.push(ranked);
-        } else if let Some(mut last) = self.heap.peek_mut().filter(|last| ranked < **last) {
-            *last = ranked;
+            return None;
         }
+        let last = self.heap.peek_mut().filter(|last| ranked < **last);
+        Some(last.map_or(ranked, |mut last| std::mem::replace(&mut last, ranked)))
     }
 }
 
 /// What a collector held at some moment.
 #[derive(Clone)]
-pub struct Held(f32, Best, PerIndex<Best>);
+pub struct Held(f32, Best, Best, PerIndex<Best>);
 
 pub struct StageCollector<'a, F> {
     pub(super) reader: &'a Reader<'a>,
@@ -99,8 +101,12 @@ pub struct StageCollector<'a, F> {
     pub pass: Pass,
     /// How many of the dense rows offered were touched by seals after the pinned commits.
     pub sealed_since: usize,
+    /// The keyword rows offered that were dead or sealed.
+    pub weeded: Weeded,
     threshold: f32,
     best: Best,
+    /// Those after `best` that tie with its last.
+    tied: Best,
     /// By an index that lacks them.
     left_out: PerIndex<Best>,
 }
@@ -122,8 +128,10 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             is_stopped: false,
             pass: Pass::All,
             sealed_since: 0,
+            weeded: Weeded::default(),
             threshold: if request.depth == 0 { f32::INFINITY } else { f32::NEG_INFINITY },
             best: Best::new(request.depth),
+            tied: Best::new(request.candidates.saturating_sub(request.depth)),
             left_out: PerIndex::from_fn(|_| Best::new(request.candidates)),
         }
     }
@@ -133,11 +141,11 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
     }
 
     pub fn held(&self) -> Held {
-        Held(self.threshold, self.best.clone(), self.left_out.clone())
+        Held(self.threshold, self.best.clone(), self.tied.clone(), self.left_out.clone())
     }
 
     pub fn go_back_to(&mut self, held: Held) {
-        Held(self.threshold, self.best, self.left_out) = held;
+        Held(self.threshold, self.best, self.tied, self.left_out) = held;
     }
 
     /// The view as it was before any later seal.
@@ -194,8 +202,16 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
     }
 
     fn keep(&mut self, ranked: Ranked) {
-        if ranked.is_eligible() {
-            self.best.push(ranked);
+        if ranked.is_eligible()
+            && let Some(beyond) = self.best.push(ranked)
+        {
+            let ties = |other: &Ranked| self.best.heap.peek().is_some_and(|last| last.score == other.score);
+            if !self.tied.heap.peek().is_none_or(ties) {
+                self.tied.heap.clear();
+            }
+            if ties(&beyond) {
+                self.tied.push(beyond);
+            }
         }
         for index in Index::ALL.into_iter().filter(|&index| ranked.born[index].is_none()) {
             self.left_out[index].push(ranked);
@@ -203,25 +219,36 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         self.threshold = self.last_wanted().map_or(self.threshold, |last| last.score);
     }
 
+    /// Nothing that ranks after this can be a candidate. While there is room for ties, it has the last key of all.
+    fn edge(&self) -> Option<Ranked> {
+        let last = *self.best.last_if_full()?;
+        let has_room = self.tied.heap.len() < self.tied.capacity;
+        Some(if has_room {
+            Ranked { key: DocKey([u8::MAX; _]), ..last }
+        } else {
+            *self.tied.heap.peek().unwrap_or(&last)
+        })
+    }
+
     /// Nothing that ranks after this can matter to the pass.
-    pub fn last_wanted(&self) -> Option<&Ranked> {
-        let last = self.best.last_if_full();
+    pub fn last_wanted(&self) -> Option<Ranked> {
+        let last = self.edge();
         let Pass::Plentiful(lacks_plenty) = self.pass else { return last };
         let mut filling = Index::ALL.into_iter().filter(|&index| lacks_plenty[index]);
         let last_left_out = filling
             .try_fold(None, |worst, index| Some(worst.max(Some(self.left_out[index].last_if_full()?))));
-        last.into_iter().chain(last_left_out.flatten()).min()
+        last.into_iter().chain(last_left_out.flatten().copied()).min()
     }
 
-    /// The candidates, and the documents left out that rank before the last of them; both best first.
+    /// The candidates, and the documents left out that would be among them; both best first.
     pub fn finish(self) -> Result<(Vec<Ranked>, Vec<LeftOut>), Stopped> {
         if self.is_stopped {
             return Err(Stopped);
         }
-        let last = self.best.last_if_full();
+        let last = self.edge();
         let all = self.left_out.values().flat_map(|best| &best.heap);
         let mut left_out: Vec<&Ranked> =
-            all.filter(|&ranked| last.is_none_or(|last| ranked < last)).collect();
+            all.filter(|&ranked| last.is_none_or(|last| *ranked < last)).collect();
         left_out.sort_unstable();
         left_out.dedup();
         let describe = |ranked: &Ranked| LeftOut {
@@ -229,7 +256,8 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             score: ranked.score,
             lacking: ranked.born.map(Option::is_none),
         };
-        Ok((self.best.heap.into_sorted_vec(), left_out.into_iter().map(describe).collect()))
+        let candidates = [self.best.heap.into_sorted_vec(), self.tied.heap.into_sorted_vec()].concat();
+        Ok((candidates, left_out.into_iter().map(describe).collect()))
     }
 }
 
@@ -239,25 +267,33 @@ impl<F: IndexFormat> Collector for StageCollector<'_, F> {
         self.threshold
     }
 
-    fn offer(&mut self, segment: usize, rows: &[Scored]) {
-        let (segment, commit) = (&*self.segments[segment], self.reader.view.at[F::INDEX]);
+    fn offer(&mut self, place: usize, rows: &[Scored]) {
+        let (segment, commit) = (&*self.segments[place], self.reader.view.at[F::INDEX]);
+        let (table, is_weeding) = (&self.reader.documents.table, F::INDEX == Index::Keyword);
         for batch in rows.chunks(BATCH) {
             let threshold = self.threshold;
             let contenders = || batch.iter().filter(|scored| scored.score >= threshold);
             contenders().for_each(|scored| segment.prefetch_row(scored.row));
 
-            let (mut visible, mut count) = ([(Ordinal(0), 0.0); BATCH], 0);
-            for scored in contenders().filter(|scored| segment.is_visible(scored.row, commit)) {
-                visible[count] = (segment.ordinal(scored.row), scored.score);
-                self.reader.documents.table.prefetch(visible[count].0);
-                count += 1;
+            let (mut visible, mut count) = ([(Ordinal(0), Scored { row: 0, score: 0.0 }); BATCH], 0);
+            for &scored in contenders() {
+                if segment.is_visible(scored.row, commit) {
+                    visible[count] = (segment.ordinal(scored.row), scored);
+                    table.prefetch(visible[count].0);
+                    count += 1;
+                } else if is_weeding && segment.born(scored.row) <= commit {
+                    self.weeded.note(place, scored.row);
+                }
             }
 
-            for &(ordinal, score) in &visible[..count] {
-                if score >= self.threshold
-                    && let Some(ranked) = self.judge(ordinal, score, self.reader.view)
-                {
+            for &(ordinal, Scored { row, score }) in &visible[..count] {
+                if score < self.threshold {
+                    continue;
+                }
+                if let Some(ranked) = self.judge(ordinal, score, self.reader.view) {
                     self.keep(ranked);
+                } else if is_weeding && table.sight(ordinal, &self.as_pinned()).born.keyword.is_none() {
+                    self.weeded.note(place, row);
                 }
             }
         }

@@ -29,7 +29,9 @@ impl Store {
             if let Some(stage) = &request.keyword {
                 let (filters, scarcity) = (filters.as_ref(), scarcity.as_ref());
                 let mut matches = keyword::matches(reader, stage, filters, stop)?;
-                keyword = keyword::search(reader, request, stage, filters, matches.as_mut(), scarcity, stop)?;
+                let collector =
+                    StageCollector::new(reader, &reader.keyword.snapshot.segments, request, None, stop);
+                keyword = keyword::search(self, stage, filters, matches.as_mut(), scarcity, collector)?;
                 required = matches.filter(|_| stage.query.binds());
                 lap(Index::Keyword);
             }

@@ -1,14 +1,15 @@
-//! Passing quickly over many dense rows that score well and are not eligible.
+//! Passing quickly over many rows that score well and are not eligible.
 //!
 //! Such rows never raise a search's threshold, so each must be looked at. They come in crowds: near-duplicates that
-//! another index has yet to receive, or a docket that was sealed at once. A search that meets a crowd weeds its rows
-//! in bulk. Those that are dead or sealed stay so, and it leaves them with the segment for later searches to skip.
+//! another index has yet to receive, or a docket that was sealed at once. A dense search that meets a crowd weeds its
+//! rows in bulk. Those that are dead or sealed stay so, and either stage leaves them with the segment for later searches to skip.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arc_swap::ArcSwapOption;
-use fixedbitset::FixedBitSet;
+use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::{Commit, Index, PerIndex};
+use tidemark_segment::RowFilter;
 use tidemark_vector::{DenseSegment, Hopeful};
 
 use super::collector::StageCollector;
@@ -67,15 +68,55 @@ impl Gone {
     }
 }
 
+/// The rows that pass a filter, if there is one, and are not gone.
+pub struct Remaining<'a> {
+    pub filter: Option<&'a dyn RowFilter>,
+    pub gone: Arc<FixedBitSet>,
+}
+
+impl RowFilter for Remaining<'_> {
+    fn share(&self) -> f32 {
+        self.filter.map_or(1.0, RowFilter::share)
+    }
+
+    fn listing_cost(&self) -> f32 {
+        self.filter.map_or(0.0, RowFilter::listing_cost)
+    }
+
+    fn list(&self, rows: Range<u32>, passing: &mut Vec<u32>) {
+        let start = passing.len();
+        match self.filter {
+            Some(filter) => filter.list(rows, passing),
+            None => passing.extend(rows),
+        }
+        passing.extract_if(start.., |row| self.gone.contains(*row as usize)).for_each(drop);
+    }
+
+    fn test(&self, rows: &[u32], passed: &mut [bool]) {
+        self.filter.inspect(|filter| filter.test(rows, passed));
+        rows.iter().zip(passed).for_each(|(&row, passed)| *passed &= !self.gone.contains(row as usize));
+    }
+
+    fn sift(&self, first_row: u32, blocks: &mut [Block]) -> bool {
+        let gone = self.gone.as_slice().get((first_row / Block::BITS) as usize..).unwrap_or_default();
+        blocks.iter_mut().zip(gone).for_each(|(block, gone)| *block &= !gone);
+        self.filter.is_none_or(|filter| filter.sift(first_row, blocks))
+    }
+}
+
 /// By segment, the rows that one search has found to be dead or sealed.
 #[derive(Default)]
 pub struct Weeded(Vec<Vec<u32>>);
 
 impl Weeded {
+    pub fn note(&mut self, segment: usize, row: u32) {
+        self.0.resize(self.0.len().max(segment + 1), Vec::new());
+        self.0[segment].push(row);
+    }
+
     pub fn weed(&mut self, collector: &StageCollector<'_, DenseSegment>, rows: &mut Vec<Hopeful>) {
         let (segments, table) = (collector.segments, &collector.reader.documents.table);
         let (view, pinned) = (collector.reader.view, collector.as_pinned());
-        self.0.resize(segments.len(), Vec::new());
         let mut kept = 0;
         for step in 0..rows.len() + 2 * AHEAD {
             let at = |behind: usize| {
@@ -91,7 +132,7 @@ impl Weeded {
             let born =
                 (segment.died(hopeful.row) > view.at.dense).then(|| table.sight(ordinal, &pinned).born);
             let Some(born) = born.filter(|born| born.dense.is_some()) else {
-                self.0[hopeful.segment as usize].push(hopeful.row);
+                self.note(hopeful.segment as usize, hopeful.row);
                 continue;
             };
             let is_sealed_since = || view != pinned && table.sight(ordinal, &view).born != born;
@@ -103,7 +144,7 @@ impl Weeded {
         rows.truncate(kept);
     }
 
-    pub fn leave_with_segments(self, store: &Store, collector: &StageCollector<'_, DenseSegment>) {
+    pub fn leave_with_segments<F>(self, store: &Store, collector: &StageCollector<'_, F>) {
         let at = collector.reader.view.at;
         // The table may forget a commit that expires under a search, and a row would then seem sealed.
         let is_readable =

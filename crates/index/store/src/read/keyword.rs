@@ -2,15 +2,17 @@
 
 use fixedbitset::FixedBitSet;
 use tidemark_keyword::{Matches, Source};
-use tidemark_requests::{Gather, KeywordStage};
+use tidemark_requests::KeywordStage;
 use tidemark_segment::Stopped;
 
 use super::{
     Reader, check,
     collector::{Stage, StageCollector},
     conditions::SegmentFilters,
+    gone::Remaining,
     scarce::{Pass, Scarcity},
 };
+use crate::{Store, formats::KeywordFormat};
 
 /// The segments that may have rows at the view, each with the filter, or with `rows` in its place.
 fn sources<'a>(
@@ -42,38 +44,41 @@ pub(super) fn matches<'a>(
 }
 
 pub(super) fn search(
-    reader: &Reader<'_>,
-    request: &Gather,
+    store: &Store,
     stage: &KeywordStage,
     filters: Option<&SegmentFilters<'_>>,
     mut matches: Option<&mut Matches<'_>>,
     scarcity: Option<&Scarcity>,
-    stop: &dyn Fn() -> bool,
+    mut collector: StageCollector<'_, KeywordFormat>,
 ) -> Result<Stage, Stopped> {
-    let segments = &reader.keyword.snapshot.segments;
-    let mut collector = StageCollector::new(reader, segments, request, None, stop);
+    let (reader, segments) = (collector.reader, collector.segments);
     let mut search = |pass, rows: Option<&[FixedBitSet]>| {
         collector.pass = pass;
         if let Some(matches) = &mut matches {
             return matches.rank(rows, &mut collector);
         }
-        tidemark_keyword::search(
-            &sources(reader, filters, rows),
-            &stage.query,
-            &stage.statistics,
-            &mut collector,
-        )
+        let mut sources = sources(reader, filters, rows);
+        let remaining = sources.iter().zip(segments.iter()).map(|(source, segment)| {
+            segment.gone.at(reader.view.at).map(|gone| Remaining { filter: source.filter, gone })
+        });
+        let remaining = Vec::from_iter(remaining);
+        for (source, remaining) in sources.iter_mut().zip(&remaining) {
+            source.filter = remaining.as_ref().map(|remaining| remaining as _).or(source.filter);
+        }
+        tidemark_keyword::search(&sources, &stage.query, &stage.statistics, &mut collector)
     };
-    if let Some(scarcity) = scarcity
+    let outcome = if let Some(scarcity) = scarcity
         && let Some(mut rare) = scarcity.rare_rows(reader, segments)
     {
         if let Some(filters) = filters {
             rare.iter_mut().enumerate().for_each(|(place, rare)| *rare &= filters.rows(place));
         }
-        search(Pass::Rare(scarcity.lacks_plenty), Some(&rare))?;
-        search(Pass::Plentiful(scarcity.lacks_plenty), None)?;
+        search(Pass::Rare(scarcity.lacks_plenty), Some(&rare))
+            .and_then(|()| search(Pass::Plentiful(scarcity.lacks_plenty), None))
     } else {
-        search(Pass::All, None)?;
-    }
-    collector.finish()
+        search(Pass::All, None)
+    };
+    // What it has weeded by then is of use to others even if it is stopped.
+    std::mem::take(&mut collector.weeded).leave_with_segments(store, &collector);
+    outcome.and_then(|()| collector.finish())
 }

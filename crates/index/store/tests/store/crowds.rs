@@ -1,7 +1,10 @@
-//! A crowd of the best dense rows that is missing or sealed is passed over in bulk, and changes no answer.
+//! A crowd of the best rows that is missing or sealed is passed over in bulk, and changes no answer.
+
+use std::cell::Cell;
 
 use tidemark_core::{Index, View};
 use tidemark_env::MemoryDisk;
+use tidemark_store::Store;
 
 use crate::{
     history::{Filing, History, Op, key, open, put},
@@ -45,5 +48,52 @@ fn a_crowd_is_left_out_while_missing_and_skipped_only_in_views_that_have_sealed_
             assert_eq!(keys(&dense(whole)), best_of_crowd);
             assert_eq!(keys(&dense(View { seals: history.newest(), ..whole })), ordinary);
         }
+    }
+}
+
+/// A store of ordinary documents and 10,000 that have only the word `writ`, and so tie.
+fn with_tied_crowd() -> (Store, History) {
+    let (store, mut history) = (open(&MemoryDisk::new(0)), History::new());
+    let filing = |text: &str| Filing { text: text.into(), ..Filing::from_seed(0) };
+    history.commit_to_all((0..300).map(|document| {
+        Op::Put(document, 1, filing(&format!("writ{}", " of".repeat(1 + document as usize))))
+    }));
+    history.commit_to_all((10_000..20_000).map(|document| Op::Put(document, 1, filing("writ"))));
+    history.feed(&store);
+    (store, history)
+}
+
+#[test]
+fn a_list_goes_on_past_its_depth_while_scores_tie() {
+    let (store, history) = with_tied_crowd();
+    let search = Search { text: "writ".into(), candidates: 100, depth: 20, ..Search::default() };
+    let mut crowd = Vec::from_iter((10_000..20_000).map(key));
+    crowd.sort_unstable();
+    assert_eq!(keys(&search.run(&store, history.view()).keyword), crowd[..100]);
+}
+
+#[test]
+fn a_sealed_crowd_of_keyword_rows_is_scored_only_once() {
+    for index in Index::ALL {
+        let (store, mut history) = with_tied_crowd();
+        let search = Search { text: "writ".into(), candidates: 10, depth: 10, ..Search::default() };
+        let (whole, before) = (history.view(), keys(&search.run(&store, history.view()).keyword));
+        history.commit(index, (10_000..20_000).map(|document| Op::Delete(document, 1)));
+        history.feed(&store);
+
+        // A search asks whether to stop after every so much work.
+        let work = || {
+            let mut request =
+                search.request(history.view(), search.statistics(&store, history.view()).unwrap());
+            (request.dense, request.tokens) = (None, None);
+            let checks = Cell::new(0);
+            let stop = || checks.replace(checks.get() + 1) == u32::MAX;
+            let found = keys(&store.gather(&request, &stop, &mut |_| ()).unwrap().keyword);
+            assert_eq!(found, Vec::from_iter((0..10).map(key)));
+            checks.get()
+        };
+        let (first, second) = (work(), work());
+        assert!(second + 5 <= first, "{first} and then {second}");
+        assert_eq!(keys(&search.run(&store, whole).keyword), before);
     }
 }

@@ -267,7 +267,7 @@ impl World {
         let gathered = search.run(&self.store, view);
         assert_eq!(gathered, search.run(&self.reference, view), "{search:?} at {view:?}");
         let deeper = Search { depth: search.candidates + 7, ..search.clone() }.run(&self.store, view);
-        assert_is_prefix(&gathered, &deeper, search.depth as usize);
+        assert_is_prefix(&gathered, &deeper, &search);
 
         let applied = View { at: self.store.applied(), ..view };
         assert_eq!(self.store.progress().documents, self.model.held_documents(applied));
@@ -299,14 +299,16 @@ impl World {
     }
 }
 
-fn assert_is_prefix(shallow: &Gathered, deep: &Gathered, depth: usize) {
+fn assert_is_prefix(shallow: &Gathered, deep: &Gathered, search: &Search) {
+    let (depth, most) = (search.depth as usize, search.candidates as usize);
     for (shallow, deep) in [(&shallow.keyword, &deep.keyword), (&shallow.dense, &deep.dense)] {
-        assert_eq!(shallow.candidates, deep.candidates[..depth.min(deep.candidates.len())]);
-        let last = shallow.candidates.get(depth - 1);
-        let before = deep
-            .left_out
-            .iter()
-            .filter(|out| last.is_none_or(|last| (last.score, out.key) < (out.score, last.key)));
+        let least = deep.candidates.get(depth - 1).map_or(f32::NEG_INFINITY, |last| last.score);
+        let length = deep.candidates.partition_point(|candidate| candidate.score >= least).min(most);
+        assert_eq!(shallow.candidates, deep.candidates[..length]);
+        let last = shallow.candidates.get(most - 1);
+        let before = deep.left_out.iter().filter(|out| {
+            out.score >= least && last.is_none_or(|last| (last.score, out.key) < (out.score, last.key))
+        });
         assert_eq!(shallow.left_out, before.copied().collect::<Vec<_>>());
     }
 }

@@ -308,7 +308,8 @@ fn a_search_tests_few_rows_while_an_index_is_nearly_empty() {
 fn a_zero_vector_finds_the_lowest_keys_without_scoring() {
     let (history, _, store) = loaded(20_000);
     for court in [None, Some(2)] {
-        let search = Search { vector: vec![0.0; DENSE_DIMS], court, depth: 10, ..Search::default() };
+        let search =
+            Search { vector: vec![0.0; DENSE_DIMS], court, candidates: 10, depth: 10, ..Search::default() };
         let mut request = search.request(history.view(), search.statistics(&store, history.view()).unwrap());
         (request.keyword, request.tokens) = (None, None);
         let checks = Cell::new(0);

@@ -46,12 +46,13 @@ fn best(documents: impl IntoIterator<Item = Document>, stage: usize, count: usiz
 }
 
 /// What a shard replies.
-fn gather(documents: &[Document], partition: usize, depth: u32) -> Gathered {
+fn gather(documents: &[Document], partition: usize, depth: u32, most: u32) -> Gathered {
     let [keyword, dense] = [0, 1].map(|stage| {
         let mut list = StageList::default();
         for d in best(documents.iter().copied().filter(|d| d.partition == partition), stage, usize::MAX) {
             let (key, score) = (d.key, d.scores[stage].unwrap());
-            if list.candidates.len() == depth as usize {
+            let is_past_ties = list.candidates.get(depth as usize - 1).is_some_and(|last| score < last.score);
+            if is_past_ties || list.candidates.len() == most as usize {
                 break;
             } else if d.eligible() {
                 list.candidates.push(Candidate { key, score, token_score: d.token_score });
@@ -72,11 +73,11 @@ proptest! {
         depth in 1u32..30,
     ) {
         let depth = depth.min(candidates);
-        let mut replies: Vec<_> = (0..4).map(|partition| gather(&documents, partition, depth)).collect();
+        let mut replies: Vec<_> = (0..4).map(|partition| gather(&documents, partition, depth, candidates)).collect();
         let first = Merged::of(&replies, candidates);
         for (partition, reply) in replies.iter_mut().enumerate() {
             if first.may_hold_more(reply, depth) {
-                *reply = gather(&documents, partition, candidates);
+                *reply = gather(&documents, partition, candidates, candidates);
             }
         }
         let merged = Merged::of(&replies, candidates);
@@ -120,4 +121,18 @@ fn fusion_sums_reciprocal_ranks_and_reports_only_the_stages_that_chose_a_hit() {
 #[test]
 fn depth_shrinks_with_partitions() {
     assert_eq!([1, 2, 8, 128].map(|partitions| first_depth(100, partitions)), [100, 70, 27, 6]);
+}
+
+#[test]
+fn tied_winners_in_one_partition_need_no_second_call() {
+    let tied = |partition: u8, count: u8| {
+        let candidate =
+            |number| Candidate { key: DocKey([partition * 128 + number; _]), score: 1.0, token_score: 0.0 };
+        let keyword = StageList { candidates: (0..count).map(candidate).collect(), left_out: Vec::new() };
+        Gathered { keyword, ..Gathered::default() }
+    };
+    for replies in [[tied(0, 100), tied(1, 100)], [tied(0, 80), tied(1, 75)]] {
+        let merged = Merged::of(&replies, 100);
+        assert!(replies.iter().all(|reply| !merged.may_hold_more(reply, 70)));
+    }
 }
