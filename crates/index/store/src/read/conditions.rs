@@ -127,7 +127,11 @@ impl<'a> Conditions<'a> {
         let begun = segments.take_while(|(_, segment)| segment.span().first <= reader.view.at.keyword);
         for (place, keyword) in begun.filter(|(_, segment)| segment.span().last > after) {
             let mut rows = match &mut self.test {
-                Test::Filter(filters) => filters.rows(place).ones().map(|row| row as u32).collect(),
+                Test::Filter(filters) => {
+                    let mut rows = Vec::new();
+                    filters.of_segment(place).list(0..keyword.rows(), &mut rows);
+                    rows
+                }
                 Test::Words(matches) => matches.candidates(place).to_vec(),
             };
             if keyword.span().first <= after {

@@ -29,8 +29,9 @@ const RULES: &str = "c.rules";
 const RISE: &str = "c.rise";
 /// A cell has a 16-bit number.
 pub(crate) const MOST_CELLS: usize = u16::MAX as usize / BLOCK_CELLS * BLOCK_CELLS;
-/// A gateway sends at most this many cells with a query. A shard that needs more ranks them itself.
-const HINT_CELLS: usize = 256;
+/// A gateway sends at most this many cells with a query, or the second number if even the best is below the level.
+/// Such a query has found no tight cluster, and will go further. A shard that needs more ranks the cells itself.
+const HINT_CELLS: (usize, usize, u8) = (256, 1024, 136);
 
 /// The rules by which a generation's rows are filed and searched. They never change, so old commits answer as before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -222,7 +223,9 @@ impl Codebook {
     /// The cells nearest a query, for a gateway to send along with it.
     pub fn probes(&self, query: &Vectors) -> Probes {
         let (ruler, levels) = self.levels(query);
-        Probes::new(self.generation(), ruler, &levels, HINT_CELLS)
+        let none = Probes::none(self.generation(), ruler, &levels);
+        let most = if none.top < HINT_CELLS.2 { HINT_CELLS.1 } else { HINT_CELLS.0 };
+        none.listing(&levels, most)
     }
 
     /// The mean cosine between a row and its centroid, among rows that training had not seen.

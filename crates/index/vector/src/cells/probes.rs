@@ -79,14 +79,13 @@ impl Probes {
     }
 
     /// Lists as many whole levels as fit in `most` cells.
-    pub(crate) fn new(generation: Generation, ruler: Ruler, levels: &[u8], most: usize) -> Self {
-        let none = Self::none(generation, ruler, levels);
+    pub(crate) fn listing(self, levels: &[u8], most: usize) -> Self {
         // A level with `most` blocks' tops above it is too low, so only cells above that need counting.
         let mut tops = [0; LEVELS];
         for block in levels.as_chunks::<BLOCK_CELLS>().0 {
             tops[usize::from(block.iter().fold(0, |top, &level| level.max(top)))] += 1;
         }
-        let Ok(bound) = u8::try_from(lowest_fitting(&tops, most)) else { return none };
+        let Ok(bound) = u8::try_from(lowest_fitting(&tops, most)) else { return self };
         let (mut cells, mut counts) = (Vec::with_capacity(2 * most), [0; LEVELS]);
         for cell in tidemark_fields::bytes_within(levels, bound, u8::MAX).ones() {
             cells.push((cell as u16, levels[cell]));
@@ -94,7 +93,7 @@ impl Probes {
         }
         let lowest = lowest_fitting(&counts, most).max(bound.into());
         cells.retain(|&(_, level)| u16::from(level) >= lowest);
-        Self { lowest, cells, ..none }
+        Self { lowest, cells, ..self }
     }
 }
 

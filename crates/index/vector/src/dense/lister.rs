@@ -80,13 +80,20 @@ impl<'m> Source<'m> {
 }
 
 /// Its buffers last for a search.
-#[derive(Default)]
 pub(super) struct Lister {
     ranges: Vec<Range<u32>>,
     blocks: Blocks,
     looked_at: usize,
     marks: Marks,
     passed: Vec<bool>,
+}
+
+impl Default for Lister {
+    fn default() -> Self {
+        let (ranges, blocks) =
+            (Vec::with_capacity(PIECE_ROWS), Blocks::with_room_for(BATCH_ROWS + 2 * PIECE_ROWS));
+        Self { ranges, blocks, looked_at: 0, marks: Marks::default(), passed: Vec::new() }
+    }
 }
 
 impl Lister {

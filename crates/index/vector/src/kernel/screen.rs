@@ -37,6 +37,11 @@ pub(crate) struct Blocks {
 }
 
 impl Blocks {
+    pub fn with_room_for(rows: usize) -> Self {
+        let blocks = || Vec::with_capacity(rows / BLOCK_ROWS);
+        Self { runs: blocks(), lists: blocks(), rows: Vec::with_capacity(rows) }
+    }
+
     #[inline(always)]
     pub fn add_run(&mut self, segment: u32, rows: std::ops::Range<u32>) {
         split(segment, rows, &mut self.runs);
