@@ -19,6 +19,8 @@ const TESTED_AT_ONCE: usize = 256;
 /// About how long a pass over a bit for every row takes, for each row. A [`Recipe`] counts its cost in these.
 const PASS_NANOS: f32 = 0.005;
 const COLUMN_SWEEP_PASSES: f32 = 20.0;
+/// A column of up to this many rows is read whole as quickly as its index is consulted, so it gets none.
+const FEW_ROWS: usize = 16_384;
 /// Sifting by a condition spares a search about this many passes, divided by the share of rows that meet it.
 const PASSES_SPARED: f32 = 0.7;
 /// A condition that takes more passes than this is widened to the index's cuts for sifting.
@@ -43,7 +45,7 @@ struct ColumnTest<'a> {
     column: Column<'a>,
     terms: Vec<Range<usize>>,
     codes: Codes,
-    recipe: OnceCell<Recipe>,
+    recipe: OnceCell<Option<Recipe>>,
     sieve: OnceCell<Option<Sieve>>,
 }
 
@@ -168,7 +170,9 @@ impl RowFilter for Matcher<'_> {
     fn listing_cost(&self) -> f32 {
         match self.tests.first() {
             Some(Test::Rows(rows)) => rows.listing_cost(),
-            Some(Test::Column(test)) => test.recipe().cost(&test.field).min(COLUMN_SWEEP_PASSES) * PASS_NANOS,
+            Some(Test::Column(test)) => {
+                test.recipe().map_or(COLUMN_SWEEP_PASSES, |recipe| recipe.cost(&test.field)) * PASS_NANOS
+            }
             None => 0.0,
         }
     }
@@ -178,7 +182,7 @@ impl RowFilter for Matcher<'_> {
         let start = passing.len();
         match first {
             Test::Rows(listed) => listed.list(rows, passing),
-            Test::Column(test) => match test.recipe().listed(&test.field) {
+            Test::Column(test) => match test.recipe().and_then(|recipe| recipe.listed(&test.field)) {
                 Some(listed) => passing.extend(listed.into_iter().filter(|row| rows.contains(row))),
                 None => test.rows().list(rows, passing),
             },
@@ -249,15 +253,20 @@ impl Test<'_> {
 }
 
 impl ColumnTest<'_> {
-    fn recipe(&self) -> &Recipe {
-        self.recipe.get_or_init(|| self.field.index().recipe(&self.field, &self.terms))
+    /// Nothing, if reading the column is quicker.
+    fn recipe(&self) -> Option<&Recipe> {
+        let field = &self.field;
+        let recipe = || (field.rows() > FEW_ROWS).then(|| field.index().recipe(field, &self.terms));
+        self.recipe
+            .get_or_init(|| recipe().filter(|recipe| recipe.cost(field) <= COLUMN_SWEEP_PASSES))
+            .as_ref()
     }
 
     fn rows(&self) -> FixedBitSet {
-        match self.column {
-            _ if self.recipe().cost(&self.field) <= COLUMN_SWEEP_PASSES => self.recipe().rows(&self.field),
-            Column::Narrow(column) => self.codes.sweep(column),
-            Column::Wide(column) => self.codes.sweep(column),
+        match (self.recipe(), self.column) {
+            (Some(recipe), _) => recipe.rows(&self.field),
+            (None, Column::Narrow(column)) => self.codes.sweep(column),
+            (None, Column::Wide(column)) => self.codes.sweep(column),
         }
     }
 
@@ -274,7 +283,10 @@ impl ColumnTest<'_> {
             })
         };
         let choose = || {
-            let is_dear = self.recipe().cost(field) > MOST_EXACT_PASSES;
+            if field.rows() <= FEW_ROWS {
+                return Some(Sieve { recipe: Recipe::default(), runs: Some(self.rows()), is_exact: true });
+            }
+            let is_dear = self.recipe().is_none_or(|recipe| recipe.cost(field) > MOST_EXACT_PASSES);
             let wide = is_dear.then(|| sieve(&field.index().widen(&self.terms), false)).flatten();
             wide.or_else(|| sieve(&self.terms, true))
         };

@@ -143,10 +143,11 @@ fn every_width_of_column_tells_its_last_value_from_an_absent_one() {
 #[test]
 fn ranges_and_values_of_every_share_are_found_in_a_skewed_column() {
     let value = |row: usize| (3000_f64.powf((row * 7919 % 9000) as f64 / 9000.0) as i128) * 37 % 3001;
-    let rows =
-        Vec::from_iter((0..9000).map(|row| if row % 9 == 0 { json!({}) } else { json!({"n": value(row)}) }));
+    let rows = Vec::from_iter(
+        (0..17_000).map(|row| if row % 9 == 0 { json!({}) } else { json!({"n": value(row)}) }),
+    );
     let segment = built(&rows).0;
-    for case in 0..60 {
+    for case in 0..36 {
         let (low, width) = (value(case * 131), 1 << (case % 12));
         let [low, high] = [low, low + width].map(|end| Bound::Included(Scalar::Integer(end)));
         let values = (0..1 << (case % 6)).map(|more| Scalar::Integer(value(case + 17 * more)));

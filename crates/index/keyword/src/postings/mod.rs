@@ -83,7 +83,7 @@ impl<'a> Postings<'a> {
         let large_tfs = reader.array(large);
         let rows = match dense {
             true => Rows::Dense(Bitmap::read(&mut reader, lengths.rows())),
-            false => Rows::Sparse(Blocks::read(&mut reader, count, has_bounds)),
+            false => Rows::Sparse(Blocks::read(&mut reader, count, lengths.rows(), has_bounds)),
         };
         section.note(&record[..record.len() - reader.0.len()]);
         Self {

@@ -193,10 +193,24 @@ impl Sketch {
         (0..self.peaks.len().min(ZONES_AT_ONCE * STRETCH))
             .step_by(64)
             .for_each(|at| prefetch(&self.peaks, at));
-        self.prefetch_head(0);
-        prefetch(&self.cells, 0);
-        prefetch(&self.cells, 1);
         prefetch(&self.groups, 0);
+    }
+
+    /// Starts loading the strips that a sweep from `first` on reads before any that it has asked for itself.
+    #[inline(always)]
+    pub fn prefetch_sweep(&self, first: usize, ahead: usize) {
+        let strips = (ahead + QUAD).min(self.heads.len() - STRETCH - first);
+        let mut start = 64 * first;
+        if !self.is_full {
+            (first..first + strips + 5).step_by(6).for_each(|strip| prefetch(&self.heads, strip));
+            start = if first == 0 {
+                0
+            } else {
+                self.groups[first / GROUP] as usize + usize::from(self.heads[first].start)
+            };
+        }
+        (start / 64..(start + strips * self.cells_per_strip) / 64 + 2)
+            .for_each(|line| prefetch(&self.cells, line));
     }
 
     /// The first of two steps that let the cache misses of many strips overlap.

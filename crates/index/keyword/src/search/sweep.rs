@@ -60,6 +60,8 @@ pub(super) struct Sweep {
     alive: Vec<Alive>,
     kept: Vec<Sums>,
     swept: usize,
+    /// How many sketches were swept in the segment's last window, which left their next strips on their way.
+    streaming: usize,
 }
 
 impl Sweep {
@@ -69,6 +71,7 @@ impl Sweep {
     }
 
     pub fn begin_segment(&mut self, plan: &Plan<'_>) {
+        self.streaming = 0;
         self.streams.resize_with(self.streams.len().max(plan.rare.len()), Stream::default);
         self.streams[..plan.rare.len()].iter_mut().for_each(Stream::forget);
     }
@@ -87,13 +90,16 @@ impl Sweep {
         window: &Window,
         finalists: &mut Vec<u32>,
     ) -> usize {
+        let swept = self.swept.min(plan.sketches.len());
+        for (sketch, _) in plan.sketches[..swept].iter().skip(std::mem::replace(&mut self.streaming, swept)) {
+            sketch.prefetch_sweep(window.first_strip(), strips_ahead(swept));
+        }
         let is_sifted = self.sift(plan, window);
         let mut work = 100 * plan.lists.len();
         for (&(index, blocks), stream) in plan.rare.iter().zip(&mut self.streams) {
             stream.load(kernels, &plan.lists[index], &blocks, window);
             work += stream.len();
         }
-        let swept = self.swept.min(plan.sketches.len());
         match self.is_unfiltered {
             true => self.sweep::<false>(kernels, plan, window, swept),
             false => self.sweep::<true>(kernels, plan, window, swept),
@@ -161,21 +167,22 @@ impl Sweep {
         let streams = &mut self.streams[..plan.rare.len()];
         let (mut full, mut packed) = (Vec::with_capacity(swept), Vec::with_capacity(swept));
         let (next, mut prefetched) = (plan.sketches.get(swept).map(|&(sketch, _)| sketch), 0);
-        let ahead = (STRIPS_AHEAD / (swept + 1)).max(FEWEST_STRIPS_AHEAD);
+        let ahead = strips_ahead(swept);
         for (zone, strips) in window.strips_by_zone().enumerate() {
             let first_row = window.rows.start + strips.start as u32 * STRIP_ROWS;
             let end = window.rows.end.min(window.rows.start + strips.end as u32 * STRIP_ROWS);
-            let mut wanted = 0_u64;
+            let of_zone = |rest| *<[u8]>::first_chunk::<STRETCH>(rest).expect("the rests are padded");
+            let all = of_zone(&window.rest(0)[strips.start..]);
+            let mut wanted = kernels.at_least(&all, u8::MAX);
             for stream in streams.iter_mut() {
                 stream.advance(end, |row, bound| {
                     let sum = sum_of(scattered, row.wrapping_sub(first_row));
                     *sum = sum.saturating_add(bound);
-                    wanted |= 1 << (row.wrapping_sub(first_row) / STRIP_ROWS % STRETCH as u32);
+                    let place = (row.wrapping_sub(first_row) / STRIP_ROWS) as usize % STRETCH;
+                    wanted |= u64::from(*sum >= !all[place]) << place;
                 });
             }
-            let of_zone = |rest| *<[u8]>::first_chunk::<STRETCH>(rest).expect("the rests are padded");
             let passing: &[Bits; STRETCH] = self.passing[strips.start..].first_chunk().expect("it is padded");
-            wanted |= kernels.at_least(&of_zone(&window.rest(0)[strips.start..]), u8::MAX);
             let own = u64::MAX >> (STRETCH - strips.len());
             wanted &= own;
             if IS_FILTERED {
@@ -280,6 +287,11 @@ impl Sweep {
         }
         self.alive.truncate(count);
     }
+}
+
+#[inline(always)]
+fn strips_ahead(swept: usize) -> usize {
+    (STRIPS_AHEAD / (swept + 1)).max(FEWEST_STRIPS_AHEAD)
 }
 
 /// A row's sum, by its place in the zone.
