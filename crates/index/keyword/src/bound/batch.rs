@@ -15,6 +15,9 @@ use crate::{
 pub(super) const ROWS: usize = 64;
 pub(super) type Mask = u64;
 
+/// Reads are noted up to a multiple of this, so that rows whose positions lie close together share a note.
+const NOTED_BYTES: usize = 1024;
+
 /// A part's place, and one of its rows.
 pub(super) type Row = (u32, u32);
 
@@ -92,6 +95,7 @@ impl Batch {
                     let segment = parts[self.rows[read.slot as usize].0 as usize].segment;
                     prefetch(segment.dictionary.section().unnoted(), read.start);
                 }
+                let mut noted = (0, 0..0);
                 for Read { column, slot, start, tf, .. } in reads {
                     let (part, row) = self.rows[slot as usize];
                     let segment = parts[part as usize].segment;
@@ -99,8 +103,13 @@ impl Batch {
                     let (first, end) = &mut self.columns[column as usize].ranges[slot as usize % ROWS];
                     let is_first_word = first == end;
                     *first = if is_first_word { self.positions.len() as u32 } else { *first };
-                    let stored = segment.dictionary.section().read(start..start + bytes);
-                    append_positions(stored, tf as usize, &mut self.positions);
+                    let section = segment.dictionary.section();
+                    if noted.0 != part || start < noted.1.start || start + bytes > noted.1.end {
+                        let end = (start + bytes).next_multiple_of(NOTED_BYTES).min(section.len());
+                        noted = (part, start..end);
+                        section.read(start..end);
+                    }
+                    append_positions(&section.unnoted()[start..], bytes, tf as usize, &mut self.positions);
                     *end = self.positions.len() as u32;
                     if !is_first_word {
                         self.positions[*first as usize..].sort();

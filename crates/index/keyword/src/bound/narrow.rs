@@ -5,7 +5,7 @@
 
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_segment::{RowFilter, Stopped};
-use tidemark_text::{Term, TermId};
+use tidemark_text::TermId;
 
 use super::{
     join::{self, Found, has, insert},
@@ -14,7 +14,7 @@ use super::{
     row_set::RowSet,
     wide::wide,
 };
-use crate::{KeywordSegment, Stop};
+use crate::Stop;
 
 /// Listing a row that passes a filter takes as long as reading this many postings.
 const FILTERED_ROW_COST: f32 = 4.0;
@@ -226,18 +226,4 @@ impl<'s, 'a> Narrowing<'s, 'a> {
             },
         );
     }
-}
-
-/// How many of the `visible` rows have a word of the root.
-pub(crate) fn count_root(
-    segment: &KeywordSegment,
-    root: &Term,
-    visible: &FixedBitSet,
-    stop: Stop<'_>,
-) -> Result<u64, Stopped> {
-    let mut lists = Lists::default();
-    lists.push_root(segment, root, stop)?;
-    let mut bits = vec![0; visible.as_slice().len()];
-    lists.add_sparse_rows(0, &mut bits);
-    Ok(join::count_union(&bits, &Vec::from_iter(lists.bitmaps(0).map(|it| it.1)), visible.as_slice()) as u64)
 }

@@ -12,7 +12,7 @@ use super::{
 use crate::{
     KeywordSegment, Stop,
     bm25::{self, Damping},
-    encoding::prefetch,
+    encoding::{ones, prefetch},
     postings::{BLOCK, Bitmap, Postings},
 };
 
@@ -119,7 +119,21 @@ impl Scorer {
             }
         }
         for (place, bitmap) in lists.bitmaps(column).filter(|_| step.weight.is_some()) {
-            add_dense_tfs(&lists.all[place], bitmap, rows, &mut self.tfs);
+            let list = &lists.all[place];
+            if rows.len() < bits.len() {
+                add_dense_tfs(list, bitmap, rows, &mut self.tfs);
+                continue;
+            }
+            // With a candidate in most words, it is quicker to visit only those that the list has.
+            self.found.clear();
+            for (first, (&own, word)) in (0..).step_by(64).zip(bits.iter().zip(bitmap.words)) {
+                for row in ones(own as u64 & word.get()).map(|bit| first + bit) {
+                    self.found.push(Found { row, posting: bitmap.rank(row) as u32 });
+                }
+            }
+            for &Found { row, posting } in &self.found {
+                self.tfs[place_of(row)] += list.tf(posting as usize);
+            }
         }
     }
 }

@@ -200,6 +200,6 @@ impl<'a> Postings<'a> {
     pub fn append_positions(&self, posting: usize, out: &mut Vec<u32>) {
         let (before, tf) = (self.positions_before(posting), self.tf(posting) as usize);
         let stored = self.section.read(self.position_offset(before)..self.position_offset(before + tf));
-        append_positions(stored, tf, out);
+        append_positions(stored, stored.len(), tf, out);
     }
 }

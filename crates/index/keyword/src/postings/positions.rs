@@ -37,13 +37,18 @@ impl Postings<'_> {
     }
 }
 
-/// Appends the `count` positions that `stored` holds.
+/// Appends the `count` positions in the first `bytes` of `stored`.
 #[inline(always)]
-pub(crate) fn append_positions(stored: &[u8], count: usize, out: &mut Vec<u32>) {
-    match stored {
-        &[only] => out.push(only.into()),
-        _ if stored.len() == count => out.extend(stored.iter().map(|&position| u32::from(position))),
-        _ if stored.len() == 2 * count => {
+pub(crate) fn append_positions(stored: &[u8], bytes: usize, count: usize, out: &mut Vec<u32>) {
+    // Nearly always they are a few bytes, and a copy of a fixed size takes no wrong branch.
+    if let Some(some) = stored.first_chunk::<16>().filter(|some| bytes == count && count <= some.len()) {
+        out.extend_from_slice(&std::array::from_fn::<_, 16, _>(|at| u32::from(some[at])));
+        return out.truncate(out.len() - some.len() + count);
+    }
+    let stored = &stored[..bytes];
+    match bytes {
+        _ if bytes == count => out.extend(stored.iter().map(|&position| u32::from(position))),
+        _ if bytes == 2 * count => {
             out.extend(stored.as_chunks().0.iter().map(|&position| u32::from(u16::from_le_bytes(position))));
         }
         _ => out.extend(stored.as_chunks().0.iter().map(|&position| u32::from_le_bytes(position))),

@@ -1,4 +1,4 @@
-//! Counts statistics from the postings, for roots and for commits that the log does not reach.
+//! Counts statistics from the postings, for wide roots and for commits that the log does not reach.
 //!
 //! What is held at a commit never changes, so answers are remembered: a cursor or a hold asks the same
 //! question page after page, and while one partition lags, many searches name the same old commit.
@@ -54,8 +54,8 @@ pub(super) struct Recounts(Mutex<HashMap<(Commit, Question), u64>>);
 /// Answers questions about one commit. It does no work until one is asked.
 pub(super) struct Recount<'a, V> {
     answers: &'a Recounts,
-    commit: Commit,
-    segments: &'a [&'a KeywordSegment],
+    pub commit: Commit,
+    pub segments: &'a [&'a KeywordSegment],
     visible: V,
 }
 
@@ -91,6 +91,10 @@ impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
         })
     }
 
+    pub fn visible_in(&self, place: usize) -> Arc<FixedBitSet> {
+        self.segments[place].visible_rows.at(self.commit, || (self.visible)(place))
+    }
+
     /// Adds up the shares of the segments, each given with its visible rows.
     fn sum(
         &self,
@@ -102,7 +106,7 @@ impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
         }
         let mut answer = 0;
         for (place, segment) in self.segments.iter().enumerate() {
-            answer += share(segment, &segment.visible_rows.at(self.commit, || (self.visible)(place)))?;
+            answer += share(segment, &self.visible_in(place))?;
         }
         verify_reads();
         let mut answers = self.answers.0.lock();
