@@ -1,10 +1,13 @@
 //! Finds searches' terms in a text, and decides by trying every place whether it has what a search requires.
 //!
-//! Only the splitting into words, sentences and paragraphs is the product's own code.
+//! Only the splitting into marked words, and the choice of a phrase's other spellings, are the product's own code.
 
 use foldhash::HashMap;
-use tidemark_text::{Unit, Words};
+use tidemark_text::{Condition, Mark, Marks, Pattern, Query, Slot, Syntax, Unit, Words};
 use tidemark_workload::{Chain, Reach, Term, Wording};
+
+/// The most positions from the end of one word of a phrase to the next word.
+const MAX_STEP: usize = 5;
 
 /// Numbers the different terms of some searches.
 #[derive(Default)]
@@ -36,27 +39,61 @@ impl Terms {
         number
     }
 
+    /// Every way to fill the slots.
+    fn spell(&mut self, query: &Query, slots: &[Slot]) -> Vec<Phrase> {
+        let mut phrases = vec![(Phrase::new(), None)];
+        for slot in slots {
+            let mut longer = Vec::new();
+            for (phrase, sign) in phrases {
+                for spelling in &slot.spellings {
+                    let (mut phrase, mut sign) = (phrase.clone(), sign);
+                    for term in spelling.iter().map(|&id| &query.terms()[id]) {
+                        phrase.push((
+                            self.number(&Term { text: term.text.clone(), is_root: term.root }),
+                            sign.take(),
+                        ));
+                    }
+                    longer.push((phrase, sign));
+                }
+                longer.extend(slot.sign.map(|sign| (phrase, Some(sign))));
+            }
+            phrases = longer;
+        }
+        phrases.into_iter().map(|(phrase, _)| phrase).collect()
+    }
+
     pub fn add(&mut self, wording: &Wording) -> Meaning {
-        let mut numbers = |terms: &[Term]| terms.iter().map(|term| self.number(term)).collect::<Vec<_>>();
+        let query =
+            Query::parse(&wording.text, Syntax::Legal).ok().filter(|_| !wording.is_plain).unwrap_or_default();
+        let mut spelled = Vec::new();
+        query.condition().inspect(|condition| add_spelled(condition, &mut spelled));
+        let mut spellings = |phrase: &Vec<Term>| {
+            let is_written = |slots: &&&[Slot]| {
+                let written =
+                    slots.iter().flat_map(|slot| &slot.spellings[0]).map(|&id| &query.terms()[id].text);
+                written.eq(phrase.iter().map(|term| &term.text))
+            };
+            match spelled.iter().find(is_written) {
+                Some(slots) => self.spell(&query, slots),
+                None => vec![phrase.iter().map(|term| (self.number(term), None)).collect()],
+            }
+        };
         let chain = |chain: &Chain| Linked {
-            sides: chain
-                .sides
-                .iter()
-                .map(|side| side.iter().map(|phrase| numbers(phrase)).collect())
-                .collect(),
+            sides: chain.sides.iter().map(|side| side.iter().flat_map(&mut spellings).collect()).collect(),
             reaches: chain.reaches.clone(),
         };
         let required = wording.required.iter().map(chain).collect();
-        let excluded = numbers(&wording.excluded);
+        let excluded = wording.excluded.iter().map(|term| self.number(term)).collect();
         Meaning { required, excluded, scored: wording.scored().map(|term| self.number(term)).collect() }
     }
 
     /// Reads `text` into `reading`, whose memory is used again.
     pub fn read(&self, text: &str, reading: &mut Reading) {
-        let Reading { places, found, units } = reading;
+        let Reading { places, found, units, marks: all_marks } = reading;
         places.resize(self.count, Vec::new());
         found.drain(..).for_each(|term| places[term].clear());
         units.clear();
+        all_marks.clear();
         let (mut words, mut unit) = (Words::new(text), [0; 2]);
         while let Some((word, marks)) = words.next_with_marks() {
             let roots = word.text.as_bytes().first_chunk().and_then(|first| self.roots.get(first));
@@ -68,7 +105,19 @@ impl Terms {
             let starts = |kind: Unit| u32::from(marks.iter().any(|mark| mark == kind.into()));
             unit = [Unit::Sentence, Unit::Paragraph].map(|kind| unit[kind as usize] + starts(kind));
             units.push(unit);
+            all_marks.push(marks);
         }
+    }
+}
+
+/// Adds the phrases of a condition that have other spellings. The workloads put none beside a connector.
+fn add_spelled<'a>(condition: &'a Condition, spelled: &mut Vec<&'a [Slot]>) {
+    match condition {
+        Condition::Has(Pattern::Spelled(slots)) => spelled.push(slots),
+        Condition::All(parts) | Condition::Any(parts) => {
+            parts.iter().for_each(|part| add_spelled(part, spelled))
+        }
+        Condition::Has(_) | Condition::Not(_) => {}
     }
 }
 
@@ -80,6 +129,7 @@ pub struct Reading {
     found: Vec<usize>,
     /// For each word, the numbers of its sentence and its paragraph.
     units: Vec<[u32; 2]>,
+    marks: Vec<Marks>,
 }
 
 impl Reading {
@@ -96,21 +146,43 @@ impl Reading {
         &self.found
     }
 
-    /// The first and last place of each occurrence of any of the phrases.
-    fn spans(&self, phrases: &[Vec<usize>]) -> Vec<(usize, usize)> {
-        let mut spans = Vec::new();
-        for phrase in phrases {
-            let starts_at = |first: &&usize| {
-                phrase.iter().zip(**first..).all(|(&term, at)| self.places[term].contains(&at))
-            };
-            spans.extend(
-                self.places[phrase[0]]
-                    .iter()
-                    .filter(starts_at)
-                    .map(|first| (*first, first + phrase.len() - 1)),
-            );
+    fn is(&self, place: usize, mark: Mark) -> bool {
+        self.marks.get(place).is_some_and(|marks| marks.has(mark))
+    }
+
+    /// The whole of a broken word stands between its halves, and covers both and any page mark.
+    fn cover(&self, place: usize) -> (usize, usize) {
+        match self.is(place, Mark::Rejoined) {
+            true => (place - 1, place + 1 + usize::from(self.is(place + 1, Mark::Aside))),
+            false => (place, place),
         }
-        spans
+    }
+
+    /// The first and last place of each occurrence of any of the phrases.
+    fn spans(&self, phrases: &[Phrase]) -> Vec<(usize, usize)> {
+        let is_passed = |place| self.is(place, Mark::Aside) || self.is(place, Mark::Rejoined);
+        let mut all = Vec::new();
+        for phrase in phrases {
+            let mut spans = Vec::new();
+            for (number, &(term, sign)) in phrase.iter().enumerate() {
+                let mut longer = Vec::new();
+                for &place in &self.places[term] {
+                    let (start, end) = self.cover(place);
+                    let is_signed = |place| sign.is_none_or(|sign| self.is(place, sign));
+                    let leads_here = |&&(_, last): &&(usize, usize)| {
+                        last < start
+                            && place - last <= MAX_STEP
+                            && (last + 1..start).all(is_passed)
+                            && is_signed(last + 1)
+                    };
+                    longer.extend((number == 0 && is_signed(start)).then_some((start, end)));
+                    longer.extend(spans.iter().filter(leads_here).map(|&(first, _)| (first, end)));
+                }
+                spans = longer;
+            }
+            all.extend(spans);
+        }
+        all
     }
 
     fn has(&self, chain: &Linked) -> bool {
@@ -121,7 +193,10 @@ impl Reading {
             let precedes = |(_, end): (usize, usize), (start, _): (usize, usize)| {
                 end < start
                     && match *reach {
-                        Reach::Words(words) => start - end <= words,
+                        Reach::Words(words) => {
+                            let between = |mark| (end + 1..start).filter(|&at| self.is(at, mark)).count();
+                            start - end <= words + between(Mark::Aside) + 2 * between(Mark::Rejoined)
+                        }
                         Reach::Sentence => is_same(Unit::Sentence, end, start),
                         Reach::Paragraph => is_same(Unit::Paragraph, end, start),
                     }
@@ -134,9 +209,12 @@ impl Reading {
     }
 }
 
+/// Numbered terms, each with the mark that a sign before it must have given it.
+type Phrase = Vec<(usize, Option<Mark>)>;
+
 /// A [`Chain`] of numbered terms.
 struct Linked {
-    sides: Vec<Vec<Vec<usize>>>,
+    sides: Vec<Vec<Phrase>>,
     reaches: Vec<Reach>,
 }
 
@@ -151,7 +229,8 @@ impl Meaning {
     /// Whether a text has what the search requires of every hit. Plain words require nothing.
     pub fn admits(&self, text: &Reading) -> bool {
         let has = |&term: &usize| text.occurrences(term) > 0;
-        let has_terms = |side: &Vec<Vec<usize>>| side.iter().any(|phrase| phrase.iter().all(has));
+        let has_terms =
+            |side: &Vec<Phrase>| side.iter().any(|phrase| phrase.iter().all(|(term, _)| has(term)));
         self.required.iter().all(|chain| chain.sides.iter().all(has_terms))
             && !self.excluded.iter().any(has)
             && self.required.iter().all(|chain| text.has(chain))
@@ -174,6 +253,8 @@ mod tests {
         for (text, admitted) in [
             ("The plan was defective, despite due care.", true),
             ("Due care hid defects of design.", true),
+            ("The plan was defective, despite *692 due [6] care.", true),
+            ("The plan was defec-\ntive, de-\nspite due care.", true),
             ("The plan was sound. Defects need due care.", false),
             ("The plan was defective, despite all due care.", false),
             ("A design defect is one thing. Another defect needs due care.", false),
@@ -181,6 +262,23 @@ mod tests {
         ] {
             terms.read(text, &mut reading);
             assert_eq!(meaning.admits(&reading), admitted, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_phrase_has_its_other_spellings() {
+        for (source, text, admitted) in [
+            ("42 U. S. C. § 1983", "Under 42 U.S.C.A. Sec. 1983.", true),
+            ("365 U. S. 167", "See 365 U. S. *44 167.", true),
+            ("365 U. S. 167", "See 365 U. S., at 167.", false),
+            ("\"cease and desist\"", "They must cease & desist.", true),
+            ("\"cease and desist\"", "They must cease, desist.", false),
+        ] {
+            let required = vec![Chain { sides: vec![vec![Term::all_in(source)]], reaches: Vec::new() }];
+            let (mut terms, mut reading) = (Terms::default(), Reading::default());
+            let meaning = terms.add(&Wording { text: source.into(), required, ..Default::default() });
+            terms.read(text, &mut reading);
+            assert_eq!(meaning.admits(&reading), admitted, "{source} in {text}");
         }
     }
 }
