@@ -83,6 +83,8 @@ pub struct LaneLoad {
     pub queued: usize,
     /// About how long a new job would wait.
     pub wait: Duration,
+    /// Searches have lately queued for long enough to show that the cores are short. False on other lanes.
+    pub is_crowded: bool,
     /// The time that all finished jobs took.
     pub busy: Duration,
 }

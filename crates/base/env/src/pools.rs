@@ -72,6 +72,7 @@ impl Lanes {
             threads: lane.threads(pool.cores),
             queued: state.queue.len(),
             wait: state.queue.front().map_or(Duration::ZERO, |(queued, _)| queued.elapsed()),
+            is_crowded: false,
             busy: state.busy,
         }
     }
@@ -141,13 +142,12 @@ impl Pool {
 
     fn execute(&self, state: &mut MutexGuard<'_, PoolState>, job: Job) {
         let started = Instant::now();
-        let crowded_before = self.scheduler.crowded_starts();
         state.running += 1;
         let cpu_before = matches!(self.lane, Lane::Apply(_)).then(thread_cpu_time);
         MutexGuard::unlocked(state, job);
         state.running -= 1;
         state.busy += started.elapsed();
-        if let Some(cpu_before) = cpu_before.filter(|_| self.scheduler.crowded_starts() != crowded_before) {
+        if let Some(cpu_before) = cpu_before.filter(|_| self.scheduler.load().is_crowded) {
             // The job's own time pays too, so waiting for a core can't push the lane below its share.
             let price = (thread_cpu_time() - cpu_before).div_f64(self.cores as f64 * APPLY_SHARE);
             let paid_at = state.paid_at.map_or(started, |paid| paid.max(started)) + price;

@@ -5,17 +5,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// How long a job keeps its core while others wait. Nine searches in ten need less, and a search that waits out
-/// one turn in each of its three rounds has lost little.
-pub(super) const TURN: Duration = Duration::from_millis(4);
-/// A search that ends this long after it was queued still meets the latency goal of 200 ms.
-const IN_TIME: Duration = Duration::from_millis(150);
-/// Taking the least served first starves a long job among many slightly shorter ones. So while jobs are parked,
-/// these shares of the cores' time go to the oldest of them that is within an age.
+/// How long a job keeps its core while others wait. Most searches need less, and a search that waits out one
+/// turn in each of its three rounds has lost little.
+pub(super) const TURN: Duration = Duration::from_millis(3);
+/// While both wait, this many parked jobs have as much time as the new ones, and fewer have less in proportion.
 ///
-/// The first lets even the longest job end. It is small, since a client that gets a slow answer at once sends
-/// another. The second rescues the dearest ordinary searches. See `journal/one-queue.md` for the alternatives.
-const RESERVES: [(f64, Duration); 2] = [(0.05, Duration::MAX), (0.5, IN_TIME)];
+/// So 16 clients that send slow searches without pause have a fifth of the cores, and what the others leave. But
+/// under an overload the parked jobs pile up and take over. The wait then shows it, and new work is refused.
+const EVEN_WITH_NEW: f64 = 64.0;
+/// One in so many of the parked jobs' turns goes to the oldest, so that the longest job ends too. It is few, since
+/// a client that gets a slow answer sends another at once.
+const TURNS_PER_OLDEST: u64 = 20;
+/// Every second turn goes to the oldest parked job that is younger than this, and can still meet the latency goal.
+/// Otherwise a dear ordinary search would starve among many that are slightly cheaper.
+const IN_TIME: Duration = Duration::from_millis(150);
 /// A look-up goes ahead of the searches that came up to this long before it. So a search of three rounds waits
 /// in the queue once, and still a flood of look-ups can't starve the searches.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -43,8 +46,6 @@ pub(super) struct Turn {
     arrived: Instant,
     served: Duration,
     pub began: Instant,
-    /// Which of the [`RESERVES`] gave it.
-    reserve: Option<usize>,
 }
 
 pub(super) enum Next<New, Parked> {
@@ -77,8 +78,9 @@ pub(super) struct Queue<New, Parked> {
     parked: Vec<(Turn, Parked)>,
     running: Vec<Turn>,
     started: u64,
-    /// The seconds of a core that each of the [`RESERVES`] has to give.
-    due: [f64; RESERVES.len()],
+    parked_turns: u64,
+    /// The seconds of a core that parked jobs may have ahead of new ones.
+    parked_credit: f64,
     /// The length of all the turns that have ended.
     pub busy: Duration,
 }
@@ -87,7 +89,16 @@ impl<New, Parked> Queue<New, Parked> {
     pub fn new(cores: usize) -> Self {
         let lines = [(); 2].map(|()| Line { jobs: VecDeque::new(), mean_turn: WORTH_A_THREAD });
         let (parked, running) = (Vec::new(), Vec::new());
-        Self { cores, lines, parked, running, started: 0, due: Default::default(), busy: Duration::ZERO }
+        Self {
+            cores,
+            lines,
+            parked,
+            running,
+            started: 0,
+            parked_turns: 0,
+            parked_credit: 0.0,
+            busy: Duration::ZERO,
+        }
     }
 
     pub fn push(&mut self, kind: Kind, job: New, now: Instant) {
@@ -125,43 +136,39 @@ impl<New, Parked> Queue<New, Parked> {
         if self.cores_in_use(now) >= self.cores || self.running.len() >= 2 * self.cores {
             return None;
         }
-        for (reserve, (_, age)) in RESERVES.into_iter().enumerate() {
-            if self.due[reserve] > 0.0
-                && let Some(oldest) = self.first_parked(|turn| (now - turn.arrived < age).then_some(turn.job))
-            {
-                self.due[reserve] -= TURN.as_secs_f64();
-                return Some(self.resume(oldest, Some(reserve), now));
-            }
-        }
         let kind = match self.lines.each_ref().map(Line::first_arrival) {
+            [None, None] => return self.next_parked(now),
+            _ if self.parked_credit > 0.0 && !self.parked.is_empty() => {
+                self.parked_credit -= TURN.as_secs_f64();
+                return self.next_parked(now);
+            }
             [Some(lookup), Some(search)] if lookup > search + HEAD_START => Kind::Search,
             [Some(_), _] => Kind::Lookup,
             [None, Some(_)] => Kind::Search,
-            [None, None] => {
-                // Within a factor of two the older goes first, so that equals end one by one and seldom switch.
-                let least_served =
-                    self.first_parked(|turn| Some((turn.served.as_millis().checked_ilog2(), turn.job)))?;
-                return Some(self.resume(least_served, None, now));
-            }
         };
         let (arrived, job) = self.lines[kind as usize].jobs.pop_front()?;
         self.started += 1;
-        let turn =
-            Turn { job: self.started, kind, arrived, served: Duration::ZERO, began: now, reserve: None };
+        let turn = Turn { job: self.started, kind, arrived, served: Duration::ZERO, began: now };
         self.running.push(turn);
         Some((turn, Next::Start(job, now - arrived)))
     }
 
-    /// The place of the parked job with the least rank, of those that have one.
-    fn first_parked<K: Ord>(&self, rank: impl Fn(&Turn) -> Option<K>) -> Option<usize> {
-        let ranked =
-            self.parked.iter().enumerate().filter_map(|(place, (turn, _))| Some((rank(turn)?, place)));
-        ranked.min().map(|(_, place)| place)
+    fn next_parked(&mut self, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
+        let number = self.parked_turns + 1;
+        // The least served goes first. Within a factor of two it is the older, so that equals end one by one.
+        let rank = |turn: &Turn| {
+            let goes_by_age =
+                number.is_multiple_of(TURNS_PER_OLDEST) || number % 2 == 1 && now - turn.arrived < IN_TIME;
+            ((!goes_by_age).then(|| turn.served.as_micros().checked_ilog2()), turn.job)
+        };
+        let place = (0..self.parked.len()).min_by_key(|&place| rank(&self.parked[place].0))?;
+        self.parked_turns = number;
+        Some(self.resume(place, now))
     }
 
-    fn resume(&mut self, place: usize, reserve: Option<usize>, now: Instant) -> (Turn, Next<New, Parked>) {
+    fn resume(&mut self, place: usize, now: Instant) -> (Turn, Next<New, Parked>) {
         let (last, job) = self.parked.swap_remove(place);
-        let turn = Turn { began: now, reserve, ..last };
+        let turn = Turn { began: now, ..last };
         self.running.push(turn);
         (turn, Next::Resume(job))
     }
@@ -174,16 +181,9 @@ impl<New, Parked> Queue<New, Parked> {
         if turn.served.is_zero() {
             let mean = &mut self.lines[turn.kind as usize].mean_turn;
             *mean = (*mean * (REMEMBERED_TURNS - 1) + length.min(TURN)) / REMEMBERED_TURNS;
-        }
-        if let Some(reserve) = turn.reserve {
-            self.due[reserve] += TURN.as_secs_f64() - length.as_secs_f64();
-        }
-        if turn.reserve.is_some() || !self.parked.is_empty() {
-            // The bound keeps a reserve that went unused from being paid out in one stretch.
-            let most = TURN.as_secs_f64() * self.cores as f64;
-            for (due, (share, _)) in self.due.iter_mut().zip(RESERVES) {
-                *due = (*due + share * length.as_secs_f64()).min(most);
-            }
+            // The bound keeps credit that went unused from being spent in one stretch.
+            let earned = length.min(STALL).as_secs_f64() * self.parked.len() as f64 / EVEN_WITH_NEW;
+            self.parked_credit = self.parked_credit.min(TURN.as_secs_f64() * self.cores as f64) + earned;
         }
         self.parked.extend(parked.map(|job| (Turn { served: turn.served + length, ..turn }, job)));
     }
@@ -196,7 +196,7 @@ impl<New, Parked> Queue<New, Parked> {
     /// Gives a turn to the job that was parked after `last`, free core or not. Nothing, if it has one already.
     pub fn force(&mut self, last: Turn, now: Instant) -> Option<Turn> {
         let place = self.parked.iter().position(|(turn, _)| turn.job == last.job)?;
-        Some(self.resume(place, None, now).0)
+        Some(self.resume(place, now).0)
     }
 }
 
@@ -239,35 +239,56 @@ mod tests {
         let mut machine = Machine::new();
         machine.add(Kind::Search, 'L', 1000);
         assert_eq!(machine.run(50), "L".repeat(50));
-        machine.queue.due = Default::default();
         machine.add(Kind::Search, 's', 1);
-        machine.add(Kind::Search, 'm', 10);
+        machine.add(Kind::Search, 'm', 8);
         machine.add(Kind::Lookup, 'f', 1);
-        // The long job's first turn is from its reserve.
+        // The long job's first turn comes of its credit.
         assert_eq!(machine.run(8), "fLsmmmLL");
     }
 
     #[test]
-    fn the_oldest_job_has_its_share_under_any_load() {
-        for other_millis in [1, 4, 12] {
+    fn sixteen_endless_jobs_have_a_fifth_of_the_time_under_any_load() {
+        for other_millis in [1, 3] {
             let mut machine = Machine::new();
-            machine.add(Kind::Search, 'L', 100_000);
-            machine.run(50);
+            (0..16).for_each(|_| machine.add(Kind::Search, 'L', 100_000));
+            machine.run(100);
             (0..2000).for_each(|_| machine.add(Kind::Search, 's', other_millis));
             let began = machine.now;
             let turns = machine.run(1000).matches('L').count();
             let share = (TURN * turns as u32).div_duration_f64(machine.now - began);
-            assert!((0.045..0.055).contains(&share), "{share}");
+            assert!((0.19..0.21).contains(&share), "{share}");
         }
+    }
+
+    #[test]
+    fn the_longest_job_ends_among_clients_that_send_shorter_ones_without_pause() {
+        let mut machine = Machine::new();
+        machine.add(Kind::Search, 'L', 300);
+        let turns = (0..5000).filter(|_| {
+            (machine.queue.waiting()..16).for_each(|_| machine.add(Kind::Search, 's', 12));
+            machine.run(1) == "L"
+        });
+        assert_eq!(turns.count(), 100);
+    }
+
+    #[test]
+    fn an_overload_of_long_jobs_shows_in_the_wait() {
+        let mut machine = Machine::new();
+        // Their first turns alone would fit.
+        for _ in 0..1000 {
+            machine.add(Kind::Search, 's', 9);
+            machine.run(2);
+        }
+        assert!(machine.queue.wait(Kind::Search, machine.now) > IN_TIME && machine.queue.parked() < 150);
     }
 
     #[test]
     fn a_dear_search_ends_in_time_among_clients_that_send_cheaper_ones_without_pause() {
         let mut machine = Machine::new();
-        machine.add(Kind::Search, 'D', 40);
+        machine.add(Kind::Search, 'D', 30);
         let (began, mut turns) = (machine.now, 0);
         while turns < 10 {
-            (machine.queue.waiting()..16).for_each(|_| machine.add(Kind::Search, 's', 8));
+            (machine.queue.waiting()..16).for_each(|_| machine.add(Kind::Search, 's', 9));
             turns += machine.run(1).matches('D').count();
         }
         assert!(machine.now - began < IN_TIME);

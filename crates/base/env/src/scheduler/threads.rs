@@ -7,7 +7,6 @@ use std::{
     cell::Cell,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
         mpsc::{self, Receiver, Sender},
     },
     thread::{self, ThreadId},
@@ -25,9 +24,11 @@ const MAX_PARKED: usize = 256;
 const PARKED_POLL: Duration = Duration::from_millis(50);
 /// A thread that has had no job for this long ends, and frees the buffers that searches left with it.
 const IDLE_LIMIT: Duration = Duration::from_secs(10);
-/// A search that waits this long for its turn shows that the cores are short. It is several searches' work, so
-/// a chance clump of arrivals does not count.
-const CROWDED_WAIT: Duration = Duration::from_millis(5);
+/// A search that waits this long for its turn shows that the cores are short. A batch that arrives at once waits
+/// less, and gateways shed searches only from several times as long.
+const CROWDED_WAIT: Duration = Duration::from_millis(15);
+/// The cores count as short for this long afterwards, since a queue that has just emptied will soon fill again.
+const CROWDED_FOR: Duration = Duration::from_secs(1);
 
 /// It must not panic.
 pub(crate) type Job = Box<dyn FnOnce(&Core<'_>) + Send>;
@@ -38,13 +39,14 @@ type Grant = (Turn, Option<Job>);
 pub(crate) struct Scheduler {
     cores: usize,
     state: Mutex<State>,
-    crowded_starts: AtomicU64,
 }
 
 struct State {
     queue: Queue<Job, Sender<Grant>>,
     /// The last to fall idle is woken first, as its caches are the warmest.
     idle: Vec<(ThreadId, Sender<Grant>)>,
+    /// When a job last started after more than [`CROWDED_WAIT`].
+    crowded_at: Option<Instant>,
 }
 
 /// Adds jobs to the queue under one lock.
@@ -67,8 +69,8 @@ impl Entry<'_> {
 
 impl Scheduler {
     pub fn new(cores: usize) -> Arc<Self> {
-        let state = Mutex::new(State { queue: Queue::new(cores), idle: Vec::new() });
-        Arc::new(Self { cores, state, crowded_starts: AtomicU64::new(0) })
+        let state = Mutex::new(State { queue: Queue::new(cores), idle: Vec::new(), crowded_at: None });
+        Arc::new(Self { cores, state })
     }
 
     pub fn submit(self: &Arc<Self>, kind: Kind, add: impl FnOnce(&mut Entry<'_>)) {
@@ -78,14 +80,10 @@ impl Scheduler {
     }
 
     pub fn load(&self) -> LaneLoad {
-        let queue = &self.state.lock().queue;
-        let wait = queue.wait(Kind::Search, Instant::now());
-        LaneLoad { threads: self.cores, queued: queue.waiting(), wait, busy: queue.busy }
-    }
-
-    /// Rises with each job that waited longer than [`CROWDED_WAIT`].
-    pub fn crowded_starts(&self) -> u64 {
-        self.crowded_starts.load(Relaxed)
+        let (State { queue, crowded_at, .. }, now) = (&*self.state.lock(), Instant::now());
+        let wait = queue.wait(Kind::Search, now);
+        let is_crowded = crowded_at.is_some_and(|at| now - at < CROWDED_FOR);
+        LaneLoad { threads: self.cores, queued: queue.waiting(), wait, is_crowded, busy: queue.busy }
     }
 
     /// Gives out free cores: one if any job waits, and more while they are worth waking a thread for.
@@ -98,7 +96,9 @@ impl Scheduler {
             grants.push(match next {
                 Next::Resume(inbox) => (Some(inbox), (turn, None)),
                 Next::Start(job, waited) => {
-                    self.crowded_starts.fetch_add((waited > CROWDED_WAIT).into(), Relaxed);
+                    if waited > CROWDED_WAIT {
+                        state.crowded_at = Some(now);
+                    }
                     (state.idle.pop().map(|(_, inbox)| inbox), (turn, Some(job)))
                 }
             });

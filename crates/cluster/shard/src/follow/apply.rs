@@ -3,8 +3,8 @@
 //! Keyword steps are applied with several in hand, since one thread cannot follow a burst or a bulk load.
 //!
 //! Steps are decided and published in order, and built side by side. One build at a time runs on the index's own
-//! lane, at its guaranteed share of the CPU. Others start only when the replica is well behind and no search is
-//! waiting for a thread. They run at a low priority, so they take just the cores that nothing else wants.
+//! lane, at its guaranteed share of the CPU. Others start only when the replica is well behind and searches are
+//! not queueing. They run at a low priority, so they take just the cores that nothing else wants.
 //!
 //! A build takes about ten times the size of its texts in memory. Their packed size, by which steps are fetched,
 //! says little about that, so steps are cut and admitted here by their unpacked size.
@@ -153,7 +153,7 @@ impl Applier<'_> {
         let is_behind = sealed.elapsed_ms > step.first_stamp().elapsed_ms + BEHIND_MS;
         let turn = match turn.try_lock() {
             Ok(turn) => Some(turn),
-            Err(_) if is_behind && self.shard.env.load(Lane::Search).queued == 0 => None,
+            Err(_) if is_behind && !self.shard.env.load(Lane::Search).is_crowded => None,
             Err(_) => Some(turn.lock().await),
         };
         let lane = if turn.is_some() { OWN_LANE } else { Lane::CatchUp };
