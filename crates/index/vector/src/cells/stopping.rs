@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) const LEAST_FOLLOWED: usize = 32;
 /// Stands for the rows that a few cells cannot show. With a tolerance of 0.05, no search stops before 80 cells.
 const DOUBT_CELLS: f32 = 4.0;
+/// So much is added if all the best rows are strays,
+const STRAYED_DOUBT_CELLS: f32 = 28.0;
+/// and at least this share of them is taken to be in cells, so that one late row is not the end of all trust.
+const LEAST_IN_CELLS: f32 = 0.125;
 const FIRST_ROUND_CELLS: usize = 2;
 /// No search stops this early, so until then each round doubles the cells.
 const DOUBLED_CELLS: usize = 32;
@@ -34,7 +38,7 @@ pub struct Tolerance {
 }
 
 impl Tolerance {
-    pub(crate) const RISING_LEVELS: u8 = 24;
+    pub(crate) const RISING_LEVELS: u8 = 48;
 
     /// The same at every level. Zero has every cell scanned.
     pub const fn flat(base: f32) -> Self {
@@ -74,10 +78,19 @@ pub(crate) fn found_after(before: usize, after: usize) -> f32 {
     (before + after) as f32 / 2.0
 }
 
-/// How much of the best rows came late. `found` has [`found_after`] for each of the best rows,
-/// of which `expected` are expected in these cells.
-pub(crate) fn late_yield(found: impl Iterator<Item = f32>, expected: f32, scanned: usize) -> f32 {
-    let inverse = 1.0 / scanned as f32;
+/// How much of the best rows came late. Of the `followed` rows, so many are `strays`. `found` has [`found_after`] for
+/// those in this generation's cells, which have this `part` of the documents.
+///
+/// Strays tell nothing of the cells, and must not hide that they still yield. On the contrary: where the best rows are
+/// strays, others like them are likely to lie thinly over many cells.
+pub(crate) fn late_yield(
+    found: impl Iterator<Item = f32>,
+    (followed, strays): (usize, usize),
+    part: f32,
+    scanned: usize,
+) -> f32 {
+    let (inverse, strayed) = (1.0 / scanned as f32, strays as f32 / followed as f32);
     let late: f32 = found.map(|cells| cells * inverse).map(|lateness| lateness * lateness.sqrt()).sum();
-    late / expected + DOUBT_CELLS * inverse
+    let expected = part * followed as f32 * (1.0 - strayed).max(LEAST_IN_CELLS);
+    late / expected + (DOUBT_CELLS + STRAYED_DOUBT_CELLS * strayed * strayed) * inverse
 }

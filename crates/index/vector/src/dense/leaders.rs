@@ -11,11 +11,13 @@ const LEAST_K: usize = 8;
 /// A partition seldom has more of the cluster's best than its share and this many standard deviations.
 const SHARE_MARGIN: f64 = 2.0;
 
-/// Where a search has got to: a generation, and about how many of its cells came before.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Found {
-    pub generation: Generation,
-    pub after_cells: f32,
+/// Where a search has got to.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Found {
+    #[default]
+    AmongStrays,
+    /// With about how many of the generation's cells came before.
+    InCells(Generation, f32),
 }
 
 pub(crate) struct Leaders {
@@ -94,8 +96,13 @@ impl Leaders {
 
     /// That of a generation with this part of the documents, after this many of its cells.
     pub fn late_yield(&self, generation: Generation, part: f32, scanned: usize) -> f32 {
-        let own = self.scores.iter().take(self.kept).filter(|(_, found)| found.generation == generation);
-        stopping::late_yield(own.map(|(_, found)| found.after_cells), part * self.kept as f32, scanned)
+        let found = self.scores.iter().take(self.kept).map(|&(_, found)| found);
+        let strays = found.clone().filter(|&found| found == Found::AmongStrays).count();
+        let own = found.filter_map(|found| match found {
+            Found::InCells(own, after) if own == generation => Some(after),
+            _ => None,
+        });
+        stopping::late_yield(own, (self.kept, strays), part, scanned)
     }
 
     /// A row that scores no more than this is unlikely to be among the cluster's best.

@@ -97,7 +97,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
             return Ok(());
         }
         let leaders = &mut self.scan.leaders;
-        leaders.found = Found::default();
+        leaders.found = Found::AmongStrays;
         let gap = (leaders.lacking() == 0).then(|| leaders.least().into());
         self.scan.screen_for(gap);
         let cells = (Place::STRAY.generation(), STRAYS);
@@ -126,7 +126,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
 
     fn scan_levels(&mut self, layer: &mut Layer<'_>, levels: &Range<u16>) -> Result<(), Stopped> {
         let leaders = &mut self.scan.leaders;
-        leaders.found = Found { generation: layer.generation, after_cells: layer.found_after() };
+        leaders.found = Found::InCells(layer.generation, layer.found_after());
         // No row is skipped until there are enough.
         let centres = layer.sketched_centres_at_most(levels).filter(|_| leaders.lacking() == 0);
         let gap = centres.map(|centres| f64::from(leaders.least()) - centres);

@@ -11,7 +11,7 @@ pub(super) const WORTHWHILE_SAVING: f32 = 0.12;
 /// The tolerances tried are multiples of this, up to so many. The greatest keeps some care for queries and rows unlike
 /// any in the trial.
 const STEP: f32 = 0.002;
-const MOST_STEPS: (u32, u32) = (50, 60);
+const MOST_STEPS: (u32, u32) = (40, 64);
 /// The searches that stop where the tolerance has risen need this recall by themselves, so that the others cannot hide
 /// them. There must be this many of them.
 const RISEN: (f32, usize) = (0.97, 150);
@@ -41,7 +41,7 @@ impl Trial {
         let flat = |steps: u32| Tolerance::flat(steps as f32 * STEP);
         let most = (0..=MOST_STEPS.0).rev().find(|&steps| is_enough(&flat(steps))).unwrap_or(0);
         let starts = (most.saturating_sub(3)..=most)
-            .flat_map(|base| (96..=208).step_by(8).map(move |from| (base, from)));
+            .flat_map(|base| (96..=192).step_by(8).map(move |from| (base, from)));
         let rising = starts.filter_map(|(base, rises_from)| {
             let rises = (1..=MOST_STEPS.1 - base).rev().step_by(3);
             let mut tried =
@@ -55,8 +55,8 @@ impl Trial {
 
     fn bears_rise(&self, tolerance: Tolerance) -> bool {
         let ends = self.classes.iter().flat_map(|(_, courses)| courses).map(|course| end(course, tolerance));
-        let halfway = tolerance.rises_from + Tolerance::RISING_LEVELS / 2;
-        let recalls: Vec<f32> = ends.filter(|end| end.level >= halfway).map(|end| end.recall).collect();
+        let well_up = tolerance.rises_from + Tolerance::RISING_LEVELS / 3;
+        let recalls: Vec<f32> = ends.filter(|end| end.level >= well_up).map(|end| end.recall).collect();
         recalls.len() >= RISEN.1 && mean(recalls.into_iter()) >= RISEN.0
     }
 }

@@ -43,7 +43,7 @@ const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 const FIRST_TOLERANCE: Tolerance = Tolerance::flat(0.04);
 /// Rows that fit worse than this share of the trained ones are strays. In a small index the share is larger,
 /// up to this many rows' worth, since there few rows fit well and a new subject does not stand out.
-const DOUBTED: (f64, f64) = (DOUBTED_SHARE, 32_768.0);
+const DOUBTED: (f64, f64) = (DOUBTED_SHARE, 65_536.0);
 /// A codebook is trained again once this many times its own cells have been added, or after this many amendments.
 const MOST_ADDED: (usize, u32) = (2, 2048);
 /// An audit lowers the tolerance when any kind of query falls this far below its target.

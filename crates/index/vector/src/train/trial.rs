@@ -7,7 +7,7 @@
 use rand::{Rng, distr::weighted::WeightedIndex, rngs::StdRng};
 use zerocopy::IntoBytes;
 
-use super::{Corpus, Sample, Stop, sample::may_train};
+use super::{Corpus, Sample, Stop, mean, sample::may_train};
 use crate::{
     Codebook, DenseSegment, Vectors,
     cells::{Centroids, LEVELS, Ruler, count_levels, stopping},
@@ -22,6 +22,9 @@ const FILTERS: [usize; 3] = [1, 8, 64];
 const LIST_DEPTH: usize = 3;
 /// Recall is measured on at least this many of a list's best rows.
 const LEAST_MEASURED: usize = 16;
+/// A partition of under this many rows needs this much more recall, which costs it little. Many of its cells were added
+/// for the very rows that are measured, and fit those of other partitions less well.
+const SMALL: (u64, f32) = (400_000, 0.008);
 /// A cell is crowded if it has this many times the mean number of rows.
 const CROWDED: f64 = 3.0;
 
@@ -41,6 +44,8 @@ enum Kind {
     Random,
     /// Near one of the newest documents.
     Fresh,
+    /// About a new subject, on which a few more than `candidates` made-up documents have just arrived.
+    Subject,
 }
 
 impl Kind {
@@ -51,16 +56,25 @@ impl Kind {
     fn target_recall(self, dims: usize) -> f32 {
         match self {
             Self::Document => 0.97,
+            Self::Subject => 0.975,
             Self::Noisy | Self::Blend => 0.967,
             Self::Difference | Self::Random | Self::Fresh => 0.962,
             // Real queries of a few words were easier than these at 64 dimensions, and as hard at 384.
-            Self::Detail => 0.956 + 0.016 * (dims.clamp(64, 384) - 64) as f32 / 320.0,
+            Self::Detail => 0.952 + 0.02 * (dims.clamp(64, 384) - 64) as f32 / 320.0,
         }
     }
 }
 
-const KINDS: [Kind; 7] =
-    [Kind::Document, Kind::Noisy, Kind::Blend, Kind::Difference, Kind::Detail, Kind::Random, Kind::Fresh];
+const KINDS: [Kind; 8] = [
+    Kind::Document,
+    Kind::Noisy,
+    Kind::Blend,
+    Kind::Difference,
+    Kind::Detail,
+    Kind::Random,
+    Kind::Fresh,
+    Kind::Subject,
+];
 
 /// A search after one of its rounds.
 #[derive(Clone, Copy)]
@@ -109,9 +123,16 @@ impl Trial {
             return None;
         }
 
+        let length =
+            mean((0..sources.len()).map(|row| Centroids::length(sources.row(row)) * sources.scales[row]));
+        for (query, best) in queries.iter().zip(&mut lists.best[0]).filter(|(query, _)| query.is_subject) {
+            best.extend(query.new_documents(codebook, measured * 6 / 5, length, random));
+        }
+
+        let margin = if corpus.documents() < SMALL.0 { SMALL.1 } else { 0.0 };
         let mut classes: Vec<_> = KINDS
             .into_iter()
-            .flat_map(|kind| FILTERS.map(|_| (kind.target_recall(sources.dims), Vec::new())))
+            .flat_map(|kind| FILTERS.map(|_| (kind.target_recall(sources.dims) + margin, Vec::new())))
             .collect();
         for (number, query) in queries.iter().enumerate() {
             let (ruler, levels) = codebook.levels(&query.vector);
@@ -159,7 +180,12 @@ fn course(
             let lateness = found.iter().filter_map(|&&(_, level)| Some(found_after[usize::from(level?)]));
             let measured = &filed[..share.max(LEAST_MEASURED)];
             course.push(Step {
-                late_yield: stopping::late_yield(lateness, followed as f32, cells),
+                late_yield: stopping::late_yield(
+                    lateness.clone(),
+                    (followed, followed - lateness.count()),
+                    1.0,
+                    cells,
+                ),
                 level: ruler.list_level(found[share / 2].0, found[share - 1].0),
                 recall: measured.iter().filter(is_found).count() as f32 / measured.len() as f32,
                 scanned: cells as f32 / all_cells as f32,
@@ -182,6 +208,7 @@ fn source_weights(sample: &Sample, cells: usize) -> WeightedIndex<f64> {
 struct Query {
     vector: Vectors,
     narrow: Vec<i8>,
+    is_subject: bool,
     /// Turns what [`Lists`] keeps into a score.
     unit: f32,
     /// The rows that it was made from, which would be too easy to find.
@@ -209,23 +236,64 @@ impl Query {
             Kind::Blend => (1.0, 0.0),
             Kind::Difference => (-1.0, 0.0),
             Kind::Detail => (-codebook.centroids().cosine(sample.row(first), sample.cells[first]), 0.0),
-            Kind::Random => (0.0, 1e3),
+            Kind::Random | Kind::Subject => (0.0, 1e3),
             Kind::Fresh => (0.0, 0.4),
         };
         let other: Vec<f32> = match kind {
             Kind::Detail => Centroids::direction(codebook.centroids().row(sample.cells[first])).collect(),
             _ => sample.direction(second).collect(),
         };
-        // Uniform values up to this size make a vector of length `noise`.
-        let noise = noise * (3.0 / sample.dims as f32).sqrt();
         let values: Vec<f32> = (sample.direction(first).zip(other).take(sample.dims))
-            .map(|(a, b)| a + second_weight * b + noise * random.random_range(-1.0..1.0_f32))
+            .map(|(a, b)| a + second_weight * b + noise * jitter(sample.dims, random))
             .collect();
         let mut narrow: Vec<i8> = narrowed(&values).0.collect();
         narrow.resize(sample.width(), 0);
         let vector = Vectors::quantize(&values, sample.dims).expect("it is short and finite");
-        Self { vector, narrow, unit: 256.0 * length(&values) as f32, sources: [first, second] }
+        Self {
+            vector,
+            narrow,
+            is_subject: matches!(kind, Kind::Subject),
+            unit: 256.0 * length(&values) as f32,
+            sources: [first, second],
+        }
     }
+
+    /// The scores and places that documents of this length would get, if they and the query were all about one subject.
+    fn new_documents(
+        &self,
+        codebook: &Codebook,
+        count: usize,
+        length: f32,
+        random: &mut StdRng,
+    ) -> Vec<(f32, Place)> {
+        let (dims, centroids) = (codebook.dims(), codebook.centroids());
+        let own: Vec<f32> = Centroids::direction(self.narrow.as_bytes()).collect();
+        let mut near = |to: &[f32], noise: f32| -> Vec<f32> {
+            let padding = std::iter::repeat_n(0.0, to.len() - dims);
+            to[..dims].iter().map(|value| value + noise * jitter(dims, random)).chain(padding).collect()
+        };
+        // The subject has a length of about 1.35, and a document adds as much noise again.
+        let subject = near(&own, 0.9);
+        let rows: Vec<Vec<u8>> = (0..count)
+            .map(|_| narrowed(&near(&subject, 1.35)).0.map(|value| value as u8).collect())
+            .collect();
+        let rows: Vec<&[u8]> = rows.iter().map(Vec::as_slice).collect();
+        let least_fit = codebook.rules().map_or(f32::NEG_INFINITY, |rules| rules.least_fit);
+        let file = |(row, cell): (&&[u8], u16)| {
+            let cosine: f32 = Centroids::direction(row).zip(&own).map(|(a, b)| a * b).sum();
+            let is_stray = centroids.cosine(row, cell) < least_fit;
+            (
+                cosine * length / 256.0,
+                if is_stray { Place::STRAY } else { Place::new(codebook.generation(), cell) },
+            )
+        };
+        rows.iter().zip(centroids.nearest(&rows)).map(file).collect()
+    }
+}
+
+/// So many of these values make a vector of about unit length.
+fn jitter(dims: usize, random: &mut StdRng) -> f32 {
+    (3.0 / dims as f32).sqrt() * random.random_range(-1.0..1.0_f32)
 }
 
 /// Each query's best rows so far, under each filter.

@@ -32,6 +32,11 @@ pub fn install(version: u32, generation: u32) -> Directive {
     let centroids: Vec<u8> = (0..CELLS).flat_map(values).map(|value| value as u8).collect();
     out.section("c.cells", &centroids).unwrap();
     out.section("c.length", &200_f32.to_le_bytes().repeat(CELLS)).unwrap();
+    if version >= 3 {
+        let rules = [0.1_f32.to_bits(), 0.62_f32.to_bits(), CELLS as u32];
+        out.section("c.rules", &rules.map(u32::to_le_bytes).concat()).unwrap();
+        out.section("c.rise", &[&0.1_f32.to_le_bytes()[..], &[130]].concat()).unwrap();
+    }
     out.finish().unwrap();
     let floors: [u8; 32] = std::array::from_fn(|band| (8 * band).saturating_sub(44) as u8);
     Directive::Install { codebook: codebook.into(), reach: postcard::from_bytes(&floors).unwrap() }
@@ -43,9 +48,15 @@ fn answers([first, second]: [u32; 2]) -> (usize, u64) {
     partition.add(&(0..DOCUMENTS).flat_map(near_a_centroid).collect::<Vec<_>>(), true);
     let move_to = |generation, below| Directive::Move { generation: Generation(generation), below };
     let (mut digest, mut approximate) = (0, 0);
-    for directive in
-        [install(first, 1), move_to(1, 100), move_to(1, 256), install(second, 2), move_to(2, 200)]
-    {
+    let mut directives =
+        vec![install(first, 1), move_to(1, 100), move_to(1, 256), install(second, 2), move_to(2, 200)];
+    if second >= 3 {
+        let generation = Generation(2);
+        let centroids = (CELLS..CELLS + 32).flat_map(values).map(|value| value as u8).collect();
+        directives.push(Directive::AddCells { generation, centroids, lengths: vec![200.0; 32] });
+        directives.push(Directive::Settle { generation, shares: 0..150, least_fit: 0.55 });
+    }
+    for directive in directives {
         partition.apply(&directive);
         for number in 0..60 {
             let query = Vectors::quantize(&near_a_centroid(DOCUMENTS + number), DIMS).unwrap();
@@ -72,5 +83,13 @@ fn sketches_give_their_recorded_answers() {
     assert_eq!(
         [answers([1, 2]), answers([2, 2])],
         [(148, 4_205_225_316_321_166_911), (126, 6_915_476_912_637_408_905)]
+    );
+}
+
+#[test]
+fn yield_and_strays_give_their_recorded_answers() {
+    assert_eq!(
+        [answers([2, 3]), answers([3, 3])],
+        [(178, 2_361_224_806_300_191_424), (108, 13_626_948_905_770_906_842)]
     );
 }
