@@ -79,10 +79,10 @@ async fn status_never_calls_a_voter_ready_on_the_word_of_its_last_run() {
     }
 }
 
-/// A file that ends in its CRC-32, as a later version would write it. `offset` is where the version is.
+/// A file that ends in its CRC-32, as a much later version would write it. `offset` is where the version is.
 pub fn raise_version(file: &[u8], offset: usize) -> Vec<u8> {
     let mut body = file[..file.len() - 4].to_vec();
-    body[offset] += 1;
+    body[offset] += 100;
     let checksum = crc32fast::hash(&body);
     [&body[..], &checksum.to_le_bytes()].concat()
 }
