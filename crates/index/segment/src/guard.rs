@@ -34,6 +34,9 @@ const READS_BETWEEN_CHECKS: usize = 1 << 14;
 const SPARE_NOTES: usize = 512;
 /// Reads are announced to the disk until this many checks in a row have found nothing paged in.
 const QUIET_CHECKS: u32 = 16;
+/// Page-ins are mostly counted in blocks of 512 bytes, so this is 512 MiB. What was used since that much came in is
+/// not asked for again: a system call for each read took a quarter of the CPU.
+const RECENT_PAGE_INS: u64 = 1 << 20;
 const NEVER: u64 = u64::MAX;
 
 /// Knows whether any of a store's files has been found damaged.
@@ -138,16 +141,30 @@ impl GuardedFile {
             if extend(self.checksums[chunk], bytes) != self.checksums[chunk + 1] {
                 return self.guard.condemn(&self.path);
             }
-            self.verified[chunk].store(epoch.unwrap_or(NEVER), Relaxed);
+            epoch.inspect(|&epoch| self.verified[chunk].store(epoch, Relaxed));
         }
     }
 
     /// While data is being paged in, asks for `part` early and whole. A fault reads one page, and waits for it.
     #[inline]
     pub(crate) fn read_ahead(&self, part: &[u8]) {
-        if self.guard.unrest.load(Relaxed) > 0 {
+        if self.guard.unrest.load(Relaxed) > 0 && !self.was_just_read(part) {
             self.guard.disk.read_ahead(part);
         }
+    }
+
+    /// Whether both ends of `part` were verified so lately that they are most likely still in memory.
+    fn was_just_read(&self, part: &[u8]) -> bool {
+        let (start, now) = (self.offset_of(part), self.guard.last_page_ins.load(Relaxed));
+        let is_recent = |offset: usize| {
+            let verified = self.verified.get(offset / CHUNK_BYTES).map_or(NEVER, |epoch| epoch.load(Relaxed));
+            verified != NEVER && verified.abs_diff(now) < RECENT_PAGE_INS
+        };
+        part.is_empty() || (is_recent(start) && is_recent(start + part.len() - 1))
+    }
+
+    fn offset_of(&self, part: &[u8]) -> usize {
+        part.as_ptr().addr().wrapping_sub(self.bytes.as_ptr().addr())
     }
 
     /// Notes that this thread's job reads `part`, which lies in the file.
@@ -155,7 +172,7 @@ impl GuardedFile {
         if part.is_empty() {
             return;
         }
-        let start = part.as_ptr().addr() - self.bytes.as_ptr().addr();
+        let start = self.offset_of(part);
         let chunks = start / CHUNK_BYTES..(start + part.len()).div_ceil(CHUNK_BYTES).min(self.verified.len());
         if part.len() > CHUNK_BYTES {
             self.read_ahead(part);
@@ -193,11 +210,12 @@ struct FileReads {
 }
 
 thread_local! {
-    static READS: RefCell<Reads> =
-        const { RefCell::new(Reads { jobs: 0, files: Vec::new(), last: 0, since_check: 0, spare: Vec::new() }) };
+    static READS: RefCell<Reads> = const { RefCell::new(Reads::NONE) };
 }
 
 impl Reads {
+    const NONE: Self = Self { jobs: 0, files: Vec::new(), last: 0, since_check: 0, spare: Vec::new() };
+
     #[inline]
     fn note(&mut self, file: &Arc<GuardedFile>, chunks: Range<usize>) {
         let is_own = |reads: &FileReads| Arc::ptr_eq(&reads.file, file);
@@ -270,6 +288,21 @@ pub fn checked<T>(job: impl FnOnce() -> T) -> T {
     job()
 }
 
+/// Runs a small job within another, and verifies only what it reads itself. So it must note all that it uses.
+///
+/// While pages are coming in, each [`verify_reads`] goes over all that its job has read. A long job that shares many
+/// things makes each of them in here, or its cost would be quadratic.
+pub fn checked_apart<T: 'static>(job: impl FnOnce() -> T) -> T {
+    struct SetAside(Reads);
+    impl Drop for SetAside {
+        fn drop(&mut self) {
+            READS.with_borrow_mut(|reads| std::mem::swap(reads, &mut self.0));
+        }
+    }
+    let _outer = SetAside(READS.replace(Reads::NONE));
+    checked(job)
+}
+
 /// Verifies what this thread's job has read so far. Call it before sharing anything made from that.
 pub fn verify_reads() {
     READS.with_borrow(|reads| reads.verify(true));
@@ -283,4 +316,31 @@ pub fn undecodable<T: Default>(what: &str) -> T {
     let is_damaged = |reads: &FileReads| reads.file.guard.damaged().is_some();
     assert!(READS.with_borrow(|reads| reads.files.iter().any(is_damaged)), "a sound {what} can be decoded");
     T::default()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_env::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_job_apart_verifies_its_own_reads_and_leaves_the_others_to_their_job() {
+        let disk = MemoryDisk::new(1);
+        let body = vec![7; 2 * CHUNK_BYTES];
+        disk.replace("file", &[&body[..], &crc32fast::hash(&body).to_le_bytes()].concat()).unwrap();
+        for damaged_chunk in [0, 1] {
+            let guard = Arc::new(Guard::new(Arc::new(disk.clone())));
+            let mut file = GuardedFile::open(&guard, "file").unwrap().unwrap();
+            let spoiled = Arc::get_mut(&mut file).unwrap();
+            spoiled.checksums[2 * damaged_chunk] ^= 1;
+            spoiled.all_verified = NEVER.into();
+            checked(|| {
+                file.note(&file.bytes[..1]);
+                checked_apart(|| file.note(&file.bytes[CHUNK_BYTES..][..1]));
+                assert_eq!(guard.damaged().is_some(), damaged_chunk == 1);
+            });
+            assert_eq!(guard.damaged(), Some("file"));
+        }
+    }
 }

@@ -45,7 +45,8 @@ impl Documents {
             let found = self.table.find_all(keys.clone());
             let absent = keys.zip(&found).filter(|(_, found)| found.is_none()).map(|(key, _)| key);
             // Other threads will rely on the new entries, so what they are made from is verified first.
-            let mut absent = tidemark_segment::checked(|| self.tombstones.documents(absent)).into_iter();
+            let mut absent =
+                tidemark_segment::checked_apart(|| self.tombstones.documents(absent)).into_iter();
             for (item, found) in batch.iter().zip(found) {
                 let add = || self.table.find_or_add(absent.next().expect("each absent key has a document"));
                 change(item, found.unwrap_or_else(add));

@@ -89,9 +89,10 @@ impl KeywordSegment {
     /// Makes the sketches of all its common words, which the first searches for them would otherwise wait for.
     pub fn warm(&self) {
         for entry in self.dictionary.starting_with(b"").filter(|entry| entry.word[0] != b'.') {
-            let list = self.postings(entry);
-            if Sketch::suits(&list, self.rows()) {
-                self.sketches.get(WordHash::of(entry.word), &list, self.rows());
+            if Sketch::suits(&self.postings(entry), self.rows()) {
+                tidemark_segment::checked_apart(|| {
+                    self.sketches.get(WordHash::of(entry.word), &self.postings(entry), self.rows());
+                });
             }
         }
     }
