@@ -8,11 +8,8 @@ use std::{
 /// How long a job keeps its core while others wait. Most searches need less, and a search that waits out one
 /// turn in each of its three rounds has lost little.
 pub(super) const TURN: Duration = Duration::from_millis(3);
-/// While both wait, this many parked jobs have as much time as the new ones, and fewer have less in proportion.
-///
-/// So 16 clients that send slow searches without pause have a fifth of the cores, and what the others leave. But
-/// under an overload the parked jobs pile up and take over. The wait then shows it, and new work is refused.
-const EVEN_WITH_NEW: f64 = 64.0;
+/// While both wait, this many parked jobs have as much time as the new ones. See [`Queue::parked_weight`].
+const EVEN_WITH_NEW: f64 = 32.0;
 /// One in so many of the parked jobs' turns goes to the oldest, so that the longest job ends too. It is few, since
 /// a client that gets a slow answer sends another at once.
 const TURNS_PER_OLDEST: u64 = 20;
@@ -113,12 +110,23 @@ impl<New, Parked> Queue<New, Parked> {
         self.parked.len() + self.lines.iter().map(|line| line.jobs.len()).sum::<usize>()
     }
 
+    /// The time that parked jobs have for each second of the new ones', while both wait.
+    ///
+    /// Sixteen clients that send slow searches without pause have a fifth of the cores, and what the others leave.
+    /// But under an overload the parked jobs pile up, and soon take over. Few more are then started, and the wait
+    /// shows it, so that new work is refused and work that has begun is not wasted.
+    fn parked_weight(&self) -> f64 {
+        let pile = self.parked.len() as f64 / EVEN_WITH_NEW;
+        (pile / 2.0).max(pile.powi(3))
+    }
+
     /// How long a new job would wait for its first turn. The work ahead of it shows a burst at once, and the age
     /// of the first in line shows cores that have stopped.
     pub fn wait(&self, kind: Kind, now: Instant) -> Duration {
         let ahead = &self.lines[..=kind as usize];
         let oldest = ahead.iter().filter_map(Line::first_arrival).min().unwrap_or(now);
-        (ahead.iter().map(Line::work).sum::<Duration>() / self.cores as u32).max(now - oldest)
+        let work: Duration = ahead.iter().map(Line::work).sum();
+        work.mul_f64((1.0 + self.parked_weight()) / self.cores as f64).max(now - oldest)
     }
 
     /// Whether the waiting jobs are more than the threads that are awake will soon have done.
@@ -182,7 +190,7 @@ impl<New, Parked> Queue<New, Parked> {
             let mean = &mut self.lines[turn.kind as usize].mean_turn;
             *mean = (*mean * (REMEMBERED_TURNS - 1) + length.min(TURN)) / REMEMBERED_TURNS;
             // The bound keeps credit that went unused from being spent in one stretch.
-            let earned = length.min(STALL).as_secs_f64() * self.parked.len() as f64 / EVEN_WITH_NEW;
+            let earned = length.min(STALL).as_secs_f64() * self.parked_weight();
             self.parked_credit = self.parked_credit.min(TURN.as_secs_f64() * self.cores as f64) + earned;
         }
         self.parked.extend(parked.map(|job| (Turn { served: turn.served + length, ..turn }, job)));
@@ -279,7 +287,7 @@ mod tests {
             machine.add(Kind::Search, 's', 9);
             machine.run(2);
         }
-        assert!(machine.queue.wait(Kind::Search, machine.now) > IN_TIME && machine.queue.parked() < 150);
+        assert!(machine.queue.wait(Kind::Search, machine.now) > IN_TIME && machine.queue.parked() < 50);
     }
 
     #[test]
