@@ -212,7 +212,7 @@ impl Sweep {
                 let mut sums: [Sums; QUAD] = scattered.as_chunks().0[quad];
                 for (stretch, table) in &packed {
                     for (sums, strip) in sums.iter_mut().zip(stretch.quad(quad)) {
-                        kernels.add(sums, &kernels.spread(strip), table);
+                        kernels.add_strip(sums, strip, table);
                     }
                 }
                 for (stretch, table) in &full {
@@ -272,9 +272,9 @@ impl Sweep {
             let alive = self.alive[at];
             let (strip, kept) = (usize::from(alive.strip), &mut self.kept[usize::from(alive.slot)]);
             let mut sums = *kept;
-            kernels.add(
+            kernels.add_strip(
                 &mut sums,
-                &kernels.spread(sketch.strip(window.first_strip() + strip)),
+                sketch.strip(window.first_strip() + strip),
                 &tables[window.zone_of(strip)],
             );
             *kept = sums;

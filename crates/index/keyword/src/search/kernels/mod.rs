@@ -89,13 +89,26 @@ pub(super) trait Kernels: Copy {
         }
     }
 
+    #[inline(always)]
+    fn add_strip(self, sums: &mut Sums, strip: Strip<'_>, table: &Table) {
+        self.add(sums, &self.spread(strip), table);
+    }
+
+    #[inline(always)]
+    fn has_at_least(self, sums: &[u8; 64], need: u8) -> bool {
+        sums.iter().fold(0, |most, &sum| sum.max(most)) >= need
+    }
+
     /// A bit for each sum of at least `need`.
     #[inline(always)]
     fn at_least(self, sums: &[u8; 64], need: u8) -> u64 {
-        if sums.iter().fold(0, |most, &sum| sum.max(most)) < need {
+        if !self.has_at_least(sums, need) {
             return 0;
         }
-        (0..64).fold(0, |bits, row| bits | u64::from(sums[row] >= need) << row)
+        let flags = sums.map(|sum| u8::from(sum >= need));
+        // The product has the lowest bits of eight bytes in its highest byte.
+        let gather = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+        flags.as_chunks().0.iter().rfold(0, |bits, eight| bits << 8 | gather(eight))
     }
 
     /// A bit for each strip that has one for some row.
@@ -107,9 +120,15 @@ pub(super) trait Kernels: Copy {
     /// Whether a row has a sum of at least `need`. Where `rows` has no bit for one, its sum counts as 0.
     #[inline(always)]
     fn any_reaches(self, sums: &Sums, need: u8, rows: Option<&[usize; 4]>) -> bool {
+        let [a, b, c, d] = &sums.0;
+        let most: [u8; 64] = array::from_fn(|cell| a[cell].max(b[cell]).max(c[cell].max(d[cell])));
+        if !self.has_at_least(&most, need) {
+            return false;
+        }
+        let Some(rows) = rows else { return true };
         let mut found = 0;
         for (quarter, sums) in sums.0.iter().enumerate() {
-            found |= self.at_least(sums, need) & rows.map_or(u64::MAX, |rows| rows[quarter] as u64);
+            found |= self.at_least(sums, need) & rows[quarter] as u64;
         }
         found != 0 || need == 0
     }
@@ -118,7 +137,21 @@ pub(super) trait Kernels: Copy {
 #[derive(Clone, Copy)]
 struct Portable;
 
-impl Kernels for Portable {}
+impl Kernels for Portable {
+    /// With no instruction that spreads cells, it is quicker to add only those that there are.
+    #[inline(always)]
+    fn add_strip(self, sums: &mut Sums, strip: Strip<'_>, table: &Table) {
+        if strip.kept == u64::MAX {
+            return self.add(sums, strip.cells, table);
+        }
+        for (place, &cell) in ones(strip.kept).zip(strip.cells) {
+            for quarter in ones((cell >> 4).into()) {
+                let sum = &mut sums.0[quarter as usize % 4][place as usize % 64];
+                *sum = sum.saturating_add(table[usize::from(cell % 16)]);
+            }
+        }
+    }
+}
 
 /// A set of instructions that this processor has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

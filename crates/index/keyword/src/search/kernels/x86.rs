@@ -65,6 +65,11 @@ static SPREAD: [u64; 256] = {
 
 impl Kernels for Avx2 {
     #[inline(always)]
+    fn has_at_least(self, sums: &[u8; 64], need: u8) -> bool {
+        self.at_least(sums, need) != 0
+    }
+
+    #[inline(always)]
     fn look_up(self, classes: &[u8; 64], table: &Table) -> [u8; 64] {
         // SAFETY: the features are present.
         unsafe {
