@@ -35,11 +35,11 @@ impl FieldsSegment {
             row += 1;
         }
         let mut writer = Writer::new(row as usize, out)?;
-        for (name, mut values) in fields {
+        for (name, values) in fields {
+            let (terms, places) = dictionary(values.iter().map(|(term, _)| &term[..]).collect());
+            let mut values: Vec<_> = values.iter().map(|&(_, row)| row).zip(places).collect();
             values.sort_unstable();
             values.dedup();
-            let (terms, places) = dictionary(values.iter().map(|(term, _)| &term[..]).collect());
-            let values: Vec<_> = values.iter().map(|&(_, row)| row).zip(places).collect();
             writer.field(name.as_bytes(), &terms, &values)?;
         }
         writer.finish()

@@ -31,7 +31,8 @@ pub fn build<F: Format>(
     tombstones: &[StoredTombstone],
 ) -> io::Result<Segment<F>> {
     let contents: Vec<Bytes> = rows.iter().map(|row| row.put.content.clone()).collect();
-    let mut bytes = Vec::new();
+    // All that a vector index needs, and a good start for a keyword segment.
+    let mut bytes = Vec::with_capacity(contents.iter().map(|content| content.len() + 64).sum());
     let mut out = SectionWriter::new(&mut bytes);
     let order = F::build(&contents, &mut out)?;
     let ordered = order.iter().map(|&place| &rows[place as usize]);
