@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_core::{Commit, CommitStamp, Commits, SlotRange, record::Record};
 use tidemark_env::Disk;
 use tidemark_map::{Identity, MapClient};
-use tidemark_rpc::Rpc;
+use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Refusal,
     map::{Report, Role},
@@ -20,7 +20,10 @@ const AWAY: &str = "away:1";
 async fn join(cluster: &Cluster, keyword: Commit) -> MapClient {
     let env = cluster.bed.env(AWAY);
     let me = Identity { address: AWAY.into(), role: Role::Shard, zone: None, spare: false };
-    let shard = MapClient::join(env.clone(), Rpc::new(env), cluster.logs.clone(), me).await.unwrap();
+    let (rpc, router) = (Rpc::new(env.clone()), Router::new());
+    let shard = MapClient::join(env, rpc.clone(), cluster.logs.clone(), me).await.unwrap();
+    shard.routes(&router);
+    rpc.listen(AWAY, router).await.unwrap();
     let checkpointed = Some(Commits { keyword, ..Commits::default() });
     shard.set_report(Report { ready: true, partition: Some(0), checkpointed, ..Report::default() });
     sleep(seconds(2)).await;
