@@ -36,6 +36,30 @@ INDEX = {
 }
 
 
+def start(folder: Path, cores: list[int]) -> tuple[psutil.Popen, Connections]:
+    installed, home, port = Path(os.environ["OPENSEARCH_PREFIX"]), folder / "home", free_port()
+    shutil.copytree(installed / "libexec/opensearch", home)
+    for part in (home / "logs", home / "plugins", folder / "data"):
+        part.mkdir(exist_ok=True)
+    settings = {
+        "network.host": "127.0.0.1",
+        "http.port": port,
+        "transport.port": free_port(),
+        "discovery.type": "single-node",
+        "path.data": str(folder / "data"),
+    }
+    (home / "config/opensearch.yml").write_text(json.dumps(settings))
+    # OpenSearch must run as an ordinary user.
+    user = "nobody" if os.geteuid() == 0 else None
+    if user:
+        for path in folder.rglob("*"):
+            shutil.chown(path, user)
+    java = {"OPENSEARCH_JAVA_HOME": str(installed / "lib/jvm"), "OPENSEARCH_JAVA_OPTS": "-Xms8g -Xmx8g"}
+    command = pinned(cores, home / "bin/opensearch")
+    launch = partial(psutil.Popen, command, env=os.environ | java, user=user, cwd=home)
+    return start_server(launch, folder / "server.log", "] started"), Connections(port)
+
+
 class OpenSearch(Peer):
     whole_job = False
     search_threads = 24
@@ -43,36 +67,15 @@ class OpenSearch(Peer):
 
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)
-        installed, home, port = Path(os.environ["OPENSEARCH_PREFIX"]), setup.folder / "home", free_port()
-        shutil.copytree(installed / "libexec/opensearch", home)
-        for folder in (home / "logs", home / "plugins", setup.folder / "data"):
-            folder.mkdir(exist_ok=True)
-        settings = {
-            "network.host": "127.0.0.1",
-            "http.port": port,
-            "transport.port": free_port(),
-            "discovery.type": "single-node",
-            "path.data": str(setup.folder / "data"),
-        }
-        (home / "config/opensearch.yml").write_text(json.dumps(settings))
-        # OpenSearch must run as an ordinary user.
-        user = "nobody" if os.geteuid() == 0 else None
-        if user:
-            for path in setup.folder.rglob("*"):
-                shutil.chown(path, user)
-        java = {"OPENSEARCH_JAVA_HOME": str(installed / "lib/jvm"), "OPENSEARCH_JAVA_OPTS": "-Xms8g -Xmx8g"}
-        command = pinned(setup.cores, home / "bin/opensearch")
-        launch = partial(psutil.Popen, command, env=os.environ | java, user=user, cwd=home)
-        self.process = start_server(launch, setup.folder / "server.log", "] started")
-        self.http = Connections(port)
+        self.process, self.http = start(setup.folder, setup.cores)
         self.version = self.http.call("GET", "/")["version"]["number"]
 
     def load(self) -> float:
         self.http.call("PUT", "/documents", INDEX)
         data = self.setup.data
 
-        def send(start: int) -> None:
-            self.prepare_write(data.documents.items(start, min(start + LOAD_BATCH, data.size)), [])()
+        def send(first: int) -> None:
+            self.prepare_write(data.documents.items(first, min(first + LOAD_BATCH, data.size)), [])()
 
         with ThreadPoolExecutor(len(self.setup.cores) + 1) as pool:
             list(pool.map(send, range(0, data.size, LOAD_BATCH)))
