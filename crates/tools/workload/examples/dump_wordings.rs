@@ -54,7 +54,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut out = create("searches.tsv")?;
     for kind in [QueryKind::Connectors, QueryKind::Phrases, QueryKind::Citation, QueryKind::Passage] {
         for number in 0..searches.parse()? {
-            let wording = corpus.query(&QueryShape { only: Some(kind), ..QueryShape::default() }, number).wording;
+            let wording =
+                corpus.query(&QueryShape { only: Some(kind), ..QueryShape::default() }, number).wording;
             let required = Vec::from_iter(wording.required.iter().map(chain)).join(" & ");
             writeln!(out, "{kind}\t{required}\t{}\t{}", terms(&wording.optional), terms(&wording.excluded))?;
         }

@@ -83,17 +83,22 @@ impl Bench {
             while self.store.maintain(index, Tier::Disk).unwrap() {}
         }
         let mut digests = [DefaultHasher::new(), DefaultHasher::new()];
-        let others = self.queries(u64::from(u32::MAX)..).take(self.options.warm_up as usize);
-        others.for_each(|query| drop(self.search(&query)));
+        // Statistics are remembered for each commit, and those from before the store opened are slow to count.
+        let move_on = |number: u64| {
+            if number.is_multiple_of(SEARCHES_A_COMMIT) {
+                self.commit(Index::Keyword, Vec::new(), Default::default());
+            }
+        };
+        for (number, query) in (0..self.options.warm_up).zip(self.queries(u64::from(u32::MAX)..)) {
+            move_on(number);
+            self.search(&query);
+        }
         self.timings.lock().clear();
         let texts = self.options.texts.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
         let mut texts =
             texts.iter().flat_map(|all| all.lines().filter_map(|line| line.split_once('\t'))).cycle();
         for (number, mut query) in (0..self.options.searches).zip(self.queries(0..)) {
-            // Statistics are remembered for each commit, and those from before the store opened are slow to count.
-            if number % SEARCHES_A_COMMIT == 0 {
-                self.commit(Index::Keyword, Vec::new(), Default::default());
-            }
+            move_on(number);
             let mut kind = query.kind.to_string();
             if let Some((own_kind, text)) = texts.next() {
                 (kind, query.wording.text, query.wording.is_plain) = (own_kind.into(), text.into(), false);
