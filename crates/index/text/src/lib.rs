@@ -13,6 +13,7 @@ mod statistics;
 mod words;
 
 pub use matching::Places;
+pub use phrase::MAX_PHRASE_STEP;
 pub use query::{
     Condition, Connector, Pattern, Problem, Query, QueryError, Reach, Slot, Syntax, Term, TermId,
 };

@@ -4,7 +4,7 @@ use crate::{Mark, Places, Slot, TermId, spans::Span};
 
 /// The most positions from the end of a word to the next. A rejoined word, a footnote's number and two editions'
 /// page marks may all stand between.
-const MAX_STEP: u32 = 5;
+pub const MAX_PHRASE_STEP: u32 = 5;
 
 /// The positions in a document that are not simply the next word of its text.
 pub(crate) struct Interruptions {
@@ -56,7 +56,7 @@ impl Interruptions {
         spans.retain_mut(|span| {
             let last = span.last;
             skip_before(&mut positions, last + 1);
-            let near = positions.iter().take_while(|&&position| position - last <= MAX_STEP);
+            let near = positions.iter().take_while(|&&position| position - last <= MAX_PHRASE_STEP);
             let mut next = near
                 .map(|&position| self.cover(position))
                 .filter(|word| word.first > last && self.are_neighbours(last, word.first));

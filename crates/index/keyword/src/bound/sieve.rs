@@ -5,7 +5,7 @@
 //! row that fails has had the positions of only two sides read.
 
 use tidemark_segment::Stopped;
-use tidemark_text::{Condition, Connector, Mark, Pattern, Reach, Slot, TermId, Unit};
+use tidemark_text::{Condition, Connector, MAX_PHRASE_STEP, Mark, Pattern, Reach, Slot, TermId, Unit};
 
 use super::{
     batch::{Batch, Mask},
@@ -13,8 +13,8 @@ use super::{
 };
 use crate::{Stop, encoding::ones};
 
-/// The most positions from one word of a phrase to the next, with page marks and a broken word between.
-const MAX_PHRASE_GAP: u32 = 7;
+/// The whole of a broken word stands up to this many positions before the end of its second half.
+const BROKEN_WORD_GAP: u32 = 2;
 /// A link that passes over more positions than this is followed by a look at the clock.
 const LONG_PASS: usize = 1 << 14;
 
@@ -29,14 +29,14 @@ pub(super) struct Link {
     left: Vec<TermId>,
     right: Vec<TermId>,
     connector: Connector,
-    /// Whatever stands between them, words that are more positions apart are out of reach.
+    /// However many page marks stand between them, whole words that are more positions apart are out of reach.
     max_gap: u32,
 }
 
 impl Link {
     fn neighbours(left: Vec<TermId>, right: Vec<TermId>) -> Sieve {
         let connector = Connector { reach: Reach::Words(1), ordered: true };
-        Sieve::Link(Self { left, right, connector, max_gap: MAX_PHRASE_GAP })
+        Sieve::Link(Self { left, right, connector, max_gap: MAX_PHRASE_STEP })
     }
 }
 
@@ -55,6 +55,17 @@ fn distinct(mut terms: Vec<TermId>) -> Vec<TermId> {
     terms.sort_unstable();
     terms.dedup();
     terms
+}
+
+/// Whether a condition is a single link, so that its sieve decides every row that has no broken word.
+pub(super) fn is_one_link(condition: &Condition) -> bool {
+    match condition {
+        Condition::Has(Pattern::Phrase(terms)) => terms.len() == 2,
+        Condition::Has(Pattern::Chain(sides, _)) => {
+            sides.len() == 2 && !sides.iter().any(Pattern::needs_positions)
+        }
+        _ => false,
+    }
 }
 
 impl Sieve {
@@ -207,7 +218,8 @@ impl Link {
                 batch.load(parts, &columns, rows);
                 let mut near: Mask = 0;
                 let passed = self.linked(batch, rows, stop, |slot, earlier, later| {
-                    near |= Mask::from(later - earlier <= self.max_gap) << slot;
+                    near |=
+                        Mask::from(later - earlier <= self.max_gap.saturating_add(BROKEN_WORD_GAP)) << slot;
                     later - earlier <= words
                 })?;
                 let doubtful = near & !passed;
@@ -219,7 +231,8 @@ impl Link {
                     self.linked(batch, having(batch, aside, doubtful), stop, |slot, earlier, later| {
                         let up_to =
                             |end: u32| batch.positions(aside, slot).partition_point(|&at| at < end) as u32;
-                        later - earlier - (up_to(later) - up_to(earlier + 1)) <= words
+                        later - earlier <= self.max_gap
+                            && later - earlier - (up_to(later) - up_to(earlier + 1)) <= words
                     })?;
                 (passed | past_asides, doubtful)
             }
@@ -254,7 +267,7 @@ impl Link {
     }
 }
 
-fn having(batch: &Batch, column: usize, rows: Mask) -> Mask {
+pub(super) fn having(batch: &Batch, column: usize, rows: Mask) -> Mask {
     ones(rows)
         .fold(0, |mask, slot| mask | Mask::from(!batch.positions(column, slot as usize).is_empty()) << slot)
 }

@@ -7,7 +7,7 @@ use tidemark_text::{Condition, Mark, Pattern, Query, Reach, TermId};
 use super::{
     batch::{Batch, Loaded, Mask, ROWS, Row},
     part::Part,
-    sieve::{Sieve, add_terms},
+    sieve::{Sieve, add_terms, having, is_one_link},
 };
 use crate::{Stop, encoding::ones};
 
@@ -105,10 +105,16 @@ impl<'a> Tester<'a> {
     pub fn test(&mut self, parts: &[Part<'_>], mut rows: &[Row], stop: Stop<'_>) -> Result<(), Stopped> {
         while !rows.is_empty() {
             let (passed, by_text) = self.sift_next(parts, rows, stop)?;
-            self.batch.load(parts, &self.columns, passed);
+            let mut undecided = passed;
+            if self.open.iter().all(|condition| is_one_link(condition)) {
+                let rejoined = self.batch.column_of(Mark::Rejoined);
+                self.batch.load(parts, &[rejoined], passed);
+                undecided = having(&self.batch, rejoined, passed);
+            }
+            self.batch.load(parts, &self.columns, undecided);
             for (slot, &(part, row)) in self.batch.rows.iter().enumerate() {
                 let mut verdict = passed >> slot & 1 == 1;
-                for condition in &self.open {
+                for condition in self.open.iter().filter(|_| undecided >> slot & 1 == 1) {
                     verdict = verdict && condition.holds(&mut Loaded { batch: &self.batch, slot }, stop)?;
                 }
                 if by_text >> slot & 1 == 1 {

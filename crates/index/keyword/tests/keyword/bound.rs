@@ -17,7 +17,15 @@ fn word(random: &mut StdRng, ranks: f64) -> String {
 /// It has page marks and words that are broken at the end of a line, and may be long enough for wide positions.
 fn text(random: &mut StdRng) -> String {
     let length = if random.random_bool(0.01) { 300 } else { random.random_range(2..24) };
-    let gaps = [(" ", 80), (". ", 8), (".\n\n", 2), (" *692 ", 4), ("-\nb ", 2), ("-\n*7 c ", 1)];
+    let gaps = [
+        (" ", 80),
+        (". ", 8),
+        (".\n\n", 2),
+        (" *692 ", 4),
+        (" *1 *2 *3 *4 *5 ", 1),
+        ("-\nb ", 2),
+        ("-\n*7 c ", 1),
+    ];
     (0..length).map(|_| word(random, 4000.0) + gaps.choose_weighted(random, |gap| gap.1).unwrap().0).collect()
 }
 

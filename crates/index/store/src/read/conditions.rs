@@ -85,21 +85,29 @@ impl<'a> Conditions<'a> {
         }
     }
 
-    /// Says that these documents are about to be tested, so that their positions can be read together.
-    pub fn expect(&mut self, documents: impl Iterator<Item = Ordinal>) -> Result<(), Stopped> {
+    /// Says that up to 64 documents are about to be tested, so that their positions can be read together.
+    /// Returns a bit for each that is thereby known to fail.
+    pub fn expect(&mut self, documents: impl Iterator<Item = Ordinal>) -> Result<u64, Stopped> {
         let (table, at) = (&self.reader.documents.table, self.reader.view.at.keyword);
-        let held = |ordinal| Some((ordinal, table.born_at(ordinal, Index::Keyword, at)?));
-        let versions = Vec::from_iter(documents.filter_map(held));
-        let rows =
-            segment::locate_all(&self.reader.keyword.snapshot.segments, &versions).into_iter().flatten();
-        let rows = rows.map(|Location { segment, row }| (segment, row));
+        let held = |(place, ordinal)| Some((place, (ordinal, table.born_at(ordinal, Index::Keyword, at)?)));
+        let (places, versions): (Vec<u32>, Vec<_>) = (0..).zip(documents).filter_map(held).unzip();
+        let locations = segment::locate_all(&self.reader.keyword.snapshot.segments, &versions);
+        let rows = locations.iter().flatten().map(|&Location { segment, row }| (segment, row));
+        let mut failed = 0;
         match &mut self.test {
-            Test::Words(matches) => matches.expect(rows, &mut || check(self.stop)),
             Test::Filter(filters) => {
-                rows.for_each(|(segment, row)| filters.matchers[segment].prefetch(row..row));
-                Ok(())
+                rows.for_each(|(segment, row)| filters.matchers[segment].prefetch(row..row))
+            }
+            Test::Words(matches) => {
+                let stop = &mut || check(self.stop);
+                matches.expect(rows, stop)?;
+                for (place, location) in places.into_iter().zip(locations) {
+                    let Some(Location { segment, row }) = location else { continue };
+                    failed |= u64::from(!matches.has(segment, row, stop)?) << place;
+                }
             }
         }
+        Ok(failed)
     }
 
     /// No more keyword rows than this pass.

@@ -210,14 +210,15 @@ impl DenseCollector for Dense<'_, '_> {
         self.weeded.weed(self.collector, rows);
     }
 
-    fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) {
+    fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) -> u64 {
         let (segments, table) = (self.collector.segments, &self.collector.reader.documents.table);
         rows.clone().for_each(|(segment, row)| segments[segment].prefetch_row(row));
         let documents = rows.map(|(segment, row)| segments[segment].ordinal(row));
         documents.clone().for_each(|ordinal| table.prefetch(ordinal));
-        if let Some(conditions) = &mut self.collector.conditions {
-            self.collector.is_stopped |= conditions.expect(documents).is_err();
-        }
+        let failed =
+            self.collector.conditions.as_mut().map_or(Ok(0), |conditions| conditions.expect(documents));
+        self.collector.is_stopped |= failed.is_err();
+        failed.unwrap_or(0)
     }
 
     fn matching_rows<'m>(&mut self) -> Vec<Matching<'m>>

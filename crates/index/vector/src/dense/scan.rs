@@ -287,8 +287,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             let segment = self.segments[segment as usize];
             segment.prefetch_row(&segment.fine, row);
         }
-        self.collector.expect(batch.iter().map(|hopeful| (hopeful.segment as usize, hopeful.row)));
-        for hopeful in batch.iter().rev() {
+        let failed =
+            self.collector.expect(batch.iter().map(|hopeful| (hopeful.segment as usize, hopeful.row)));
+        for (_, hopeful) in batch.iter().enumerate().rev().filter(|(at, _)| failed >> at & 1 == 0) {
             let (place, row) = (hopeful.segment as usize, hopeful.row);
             if hopeful.at_most < self.gate() {
                 break;

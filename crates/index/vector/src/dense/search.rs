@@ -65,8 +65,11 @@ pub trait DenseCollector: Collector {
     /// such rows, as it is quicker than testing them one by one.
     fn weed(&mut self, _rows: &mut Vec<Hopeful>) {}
 
-    /// Says that these rows, each with its segment, are about to be offered or tested one by one.
-    fn expect(&mut self, _rows: impl Iterator<Item = (usize, u32)> + Clone) {}
+    /// Says that these rows, each with its segment, are about to be offered or tested one by one. They are 64
+    /// at most. It may return a bit for each that it already knows to fail the filter.
+    fn expect(&mut self, _rows: impl Iterator<Item = (usize, u32)> + Clone) -> u64 {
+        0
+    }
 
     /// If there is a filter: about how many rows could be scanned in the time that [`Self::matching_rows`]
     /// takes. It affects only speed.

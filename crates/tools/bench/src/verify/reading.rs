@@ -3,11 +3,8 @@
 //! Only the splitting into marked words, and the choice of a phrase's other spellings, are the product's own code.
 
 use foldhash::HashMap;
-use tidemark_text::{Condition, Mark, Marks, Pattern, Query, Slot, Syntax, Unit, Words};
+use tidemark_text::{Condition, MAX_PHRASE_STEP, Mark, Marks, Pattern, Query, Slot, Syntax, Unit, Words};
 use tidemark_workload::{Chain, Reach, Term, Wording};
-
-/// The most positions from the end of one word of a phrase to the next word.
-const MAX_STEP: usize = 5;
 
 /// Numbers the different terms of some searches.
 #[derive(Default)]
@@ -171,7 +168,7 @@ impl Reading {
                     let is_signed = |place| sign.is_none_or(|sign| self.is(place, sign));
                     let leads_here = |&&(_, last): &&(usize, usize)| {
                         last < start
-                            && place - last <= MAX_STEP
+                            && place - last <= MAX_PHRASE_STEP as usize
                             && (last + 1..start).all(is_passed)
                             && is_signed(last + 1)
                     };
