@@ -1,6 +1,9 @@
 //! One segment's tombstones: sorted by key and then commit, with a Bloom filter of their keys.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
 use tidemark_core::DocKey;
 use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
@@ -84,8 +87,35 @@ impl TombstoneSection {
 
     /// The tombstones from the first whose key is not `is_before`.
     pub fn starting(&self, is_before: impl Fn(DocKey) -> bool) -> impl Iterator<Item = &StoredTombstone> {
+        self.starting_within(0..self.count(), is_before)
+    }
+
+    /// A few places that have the key's first tombstone, or end where it would be. Keys are hashes, so a key's value
+    /// tells its place in a few cache misses, where halving takes twenty. Uneven keys only make the range longer.
+    fn around(&self, key: DocKey) -> Range<usize> {
+        let Some(last) = self.count().checked_sub(1) else { return 0..0 };
+        let at = |place| DocKey(self.sorted.entry::<StoredTombstone>(place).key);
+        let value = |key: DocKey| (u128::from_be_bytes(key.0) >> 64) as u64 as f64;
+        let density = last as f64 / (value(at(last)) - value(at(0))).max(1.0);
+        let correct =
+            |place: usize| ((place as f64 + (value(key) - value(at(place))) * density) as usize).min(last);
+        let guess = correct(correct(correct(0)));
+        let mut reach = 4;
+        loop {
+            let (low, high) = (guess.saturating_sub(reach), (guess + reach).min(last + 1));
+            if (low == 0 || at(low - 1) < key) && (high > last || at(high) >= key) {
+                return low..high;
+            }
+            reach *= 4;
+        }
+    }
+
+    fn starting_within(
+        &self,
+        Range { start: mut low, end: mut high }: Range<usize>,
+        is_before: impl Fn(DocKey) -> bool,
+    ) -> impl Iterator<Item = &StoredTombstone> {
         let entry = |place| self.sorted.entry::<StoredTombstone>(place);
-        let (mut low, mut high) = (0, self.count());
         while low < high {
             let middle = low.midpoint(high);
             (low, high) =
@@ -107,7 +137,44 @@ impl TombstoneSection {
             let (word, bits) = probe(&key.0, filter.count::<U64>());
             filter.entry::<U64>(word).get() & bits == bits
         });
-        let from_key = may_have.then(|| self.starting(move |other| other < key));
+        let from_key = may_have.then(|| self.starting_within(self.around(key), move |other| other < key));
         from_key.into_iter().flatten().take_while(move |tombstone| tombstone.key == key.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{Commit, Revision};
+
+    use super::*;
+
+    #[test]
+    fn each_keys_tombstones_are_found_however_the_keys_are_spread() {
+        let hashed = |number: u64| DocKey::of(&number.to_string());
+        let spreads: [&dyn Fn(u64) -> DocKey; 3] =
+            [&hashed, &|number| DocKey(u128::from(number).to_be_bytes()), &|number| {
+                DocKey((u128::from_be_bytes(hashed(number).0) >> (number % 60)).to_be_bytes())
+            }];
+        for (key, keys) in spreads.into_iter().flat_map(|key| [0, 1, 2, 9, 3000].map(|keys| (key, keys))) {
+            let copies = |number: u64| if number < keys { [1, 0, 2, 40][number as usize % 4] } else { 0 };
+            let tombstone = |number, commit| StoredTombstone {
+                key: key(number).0,
+                commit: Commit(commit).into(),
+                revision: Revision(commit).into(),
+            };
+            let mut all =
+                Vec::from_iter((0..keys).flat_map(|n| (0..copies(n)).map(move |c| tombstone(n, c))));
+            all.sort_by_key(StoredTombstone::order);
+            let mut file = Vec::new();
+            let mut out = SectionWriter::new(&mut file);
+            TombstoneSection::write(all.iter().copied(), all.len(), &mut out).unwrap();
+            out.finish().unwrap();
+            let section = TombstoneSection::open(&Sections::open(file.into()).unwrap()).unwrap();
+            let section = TombstoneSection { filter: None, ..section };
+            for number in 0..keys + 5 {
+                let found = section.of(key(number)).map(|tombstone| tombstone.commit.get().0);
+                assert!(found.eq(0..copies(number)), "key {number} of {keys}");
+            }
+        }
     }
 }
