@@ -52,7 +52,7 @@ impl Vocabulary {
     /// Starts loading a key's slot, while further words are read.
     #[inline(always)]
     pub fn expect(&self, key: WordKey) -> WordKey {
-        prefetch(&self.slots, home(&self.slots, key));
+        tidemark_segment::prefetch(&self.slots[home(&self.slots, key)]);
         key
     }
 

@@ -3,7 +3,9 @@
 //! It is a plain array with linear probing, because a place in that can be prefetched and one in a library's
 //! table cannot: a commit's thousands of cache misses then overlap.
 
-use crate::{encoding::prefetch, word_key::WordKey};
+use tidemark_segment::prefetch;
+
+use crate::word_key::WordKey;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Count {
@@ -48,19 +50,22 @@ impl Counts {
     #[inline]
     pub fn prefetch(&self, key: WordKey) {
         let home = self.home(key);
-        prefetch(&self.slots, home);
-        prefetch(&self.slots, home + 2);
+        [home, home + 2].into_iter().for_each(|slot| prefetch(self.slots.as_ptr().wrapping_add(slot)));
     }
 
     pub fn get(&self, key: WordKey) -> Count {
         self.slots[self.slot(key)]
     }
 
-    /// There must be room; see [`Self::grown`].
+    /// There must be room; see [`Self::grown`]. The word trades places with the one in its first slot, so that common
+    /// words are found at once however full the table is. No slot between the two is free, so both can be found.
     #[inline]
     pub fn entry(&mut self, key: WordKey) -> &mut Count {
-        let slot = self.slot(key);
-        let count = &mut self.slots[slot];
+        let (home, slot) = (self.home(key), self.slot(key));
+        if slot != home {
+            self.slots.swap(home, slot);
+        }
+        let count = &mut self.slots[home];
         self.taken += usize::from(!count.key.is(key));
         count.key = key;
         count

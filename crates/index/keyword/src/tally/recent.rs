@@ -18,8 +18,8 @@ const MIN_LOG_ENTRIES: u64 = 1 << 21;
 /// A minute and more of commits, which also bounds a walk.
 const MAX_COMMITS: usize = 4096;
 
-/// How many words ahead a change prefetches: about as many cache misses as a core can have open.
-const LOOKAHEAD: usize = 24;
+/// How many words ahead a change prefetches. Many are in the cache already, so this keeps a few dozen misses open.
+const LOOKAHEAD: usize = 48;
 
 struct Undo {
     documents_before: u32,
