@@ -15,7 +15,6 @@ mod train;
 
 pub use cells::{
     Assignment, Codebook, CodebookVersion, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach,
-    Tolerance,
 };
 pub use dense::{DenseCollector, DenseSearch, DenseSegment, Hopeful, Matching, Subset, encode_dense};
 pub use quantize::{InvalidVector, Vectors, check};

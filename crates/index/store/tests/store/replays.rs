@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{Index, View};
 use tidemark_env::MemoryDisk;
-use tidemark_vector::{Corpus, Directive, Generation, Sample, Tolerance};
+use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
 use crate::{
     history::{DENSE_DIMS, History, Op, coarse_vector, key, open, put},
@@ -23,7 +23,7 @@ fn later_seals_displace_no_dense_candidate() {
     let generation = Generation(1);
     let directives = [
         install,
-        Directive::Tolerate { generation, tolerance: Tolerance::flat(0.17) },
+        Directive::Tolerate { generation, tolerance: 0.17 },
         Directive::Move { generation, below: 256 },
     ];
     history.directives = directives.iter().map(Directive::encode).collect();

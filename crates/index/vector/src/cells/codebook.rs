@@ -10,7 +10,7 @@ use zerocopy::{
     little_endian::{F32, U32},
 };
 
-use super::{Centroids, Generation, Probes, Ruler, Tolerance};
+use super::{Centroids, Generation, Probes, Ruler};
 use crate::{
     Vectors,
     dense::row_width,
@@ -25,8 +25,6 @@ const CENTROIDS: &str = "c.cells";
 const LENGTHS: &str = "c.length";
 /// From version 3 on.
 const RULES: &str = "c.rules";
-/// How the tolerance rises, if it does.
-const RISE: &str = "c.rise";
 /// A cell has a 16-bit number.
 pub(crate) const MOST_CELLS: usize = u16::MAX as usize / BLOCK_CELLS * BLOCK_CELLS;
 /// A gateway sends at most this many cells with a query, or the second number if even the best is below the level.
@@ -62,7 +60,9 @@ struct Header {
 /// The numbers of a version 3 codebook.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Rules {
-    pub tolerance: Tolerance,
+    /// See [`super::stopping`].
+    /// See [`super::stopping`].
+    pub tolerance: f32,
     /// A row that is put or moved is a stray if its cosine with the nearest centroid is below this.
     pub least_fit: f32,
     /// The rest were added.
@@ -77,23 +77,12 @@ struct StoredRules {
     trained_cells: U32,
 }
 
-#[derive(Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-struct StoredRise {
-    rise: F32,
-    rises_from: u8,
-}
-
 impl Rules {
     fn read(sections: &Sections) -> Result<Self, Damaged> {
         let stored =
             StoredRules::read_from_bytes(&sections.get(RULES)?).map_err(|_| Damaged::Malformed(RULES))?;
-        let StoredRise { rise, rises_from } = match sections.get(RISE) {
-            Ok(bytes) => StoredRise::read_from_bytes(&bytes).map_err(|_| Damaged::Malformed(RISE))?,
-            Err(_) => StoredRise::default(),
-        };
         Ok(Self {
-            tolerance: Tolerance { base: stored.tolerance.get(), rise: rise.get(), rises_from },
+            tolerance: stored.tolerance.get(),
             least_fit: stored.least_fit.get(),
             trained_cells: stored.trained_cells.get() as usize,
         })
@@ -127,10 +116,8 @@ impl Codebook {
             dims: (dims as u32).into(),
             fit: fit.into(),
         };
-        let Tolerance { base, rise, rises_from } = rules.tolerance;
-        let rise = (rise != 0.0).then(|| StoredRise { rise: rise.into(), rises_from });
         let rules = StoredRules {
-            tolerance: base.into(),
+            tolerance: rules.tolerance.into(),
             least_fit: rules.least_fit.into(),
             trained_cells: (rules.trained_cells as u32).into(),
         };
@@ -144,7 +131,6 @@ impl Codebook {
             (LENGTHS, lengths.as_bytes()),
         ]
         .into_iter()
-        .chain(rise.as_ref().map(|rise| (RISE, rise.as_bytes())))
         .try_for_each(|(name, section)| out.section(name, section))
         .and_then(|()| out.finish())
         .expect("writing to memory cannot fail");
@@ -152,7 +138,7 @@ impl Codebook {
     }
 
     /// The next amendment, if this tolerance would change anything.
-    pub(crate) fn tolerating(&self, tolerance: Tolerance) -> Option<Self> {
+    pub(crate) fn tolerating(&self, tolerance: f32) -> Option<Self> {
         let rules = self.rules.filter(|rules| rules.tolerance != tolerance)?;
         let cells = (self.centroids.rows(), &self.lengths[..]);
         Self::new(self.generation().amended()?, self.dims(), cells, self.fit(), Rules { tolerance, ..rules })

@@ -9,7 +9,7 @@ use std::{fmt, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Generation, Reach, Tolerance};
+use super::{Generation, Reach};
 
 /// An instruction to every partition. Logs keep these, so a new kind goes last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub enum Directive {
     /// Changes how far searches probe the newest generation, if its version is 1 or 2.
     Tune { generation: Generation, reach: Reach },
     /// Does the same for version 3.
-    Tolerate { generation: Generation, tolerance: Tolerance },
+    Tolerate { generation: Generation, tolerance: f32 },
     /// Amends exactly this codebook, the newest, with more cells.
     AddCells { generation: Generation, centroids: Bytes, lengths: Vec<f32> },
     /// Gives cells to the strays whose last key byte is among `shares`, if they fit them this well.
@@ -58,11 +58,7 @@ impl fmt::Display for Directive {
             }
             Self::Tune { generation, .. } => write!(f, "change how far codebook {generation} is probed"),
             Self::Tolerate { generation, tolerance } => {
-                let Tolerance { base, rise, rises_from } = tolerance;
-                write!(
-                    f,
-                    "tolerate {base:.3} in codebook {generation}, and {rise:.3} more past level {rises_from}"
-                )
+                write!(f, "set the tolerance of codebook {generation} to {tolerance:.3}")
             }
             Self::AddCells { generation, lengths, .. } => {
                 write!(f, "add {} cells to codebook {generation}", lengths.len())

@@ -17,4 +17,3 @@ pub use directive::Directive;
 pub use generation::Generation;
 pub(crate) use probes::{LEVELS, Ruler, count_levels};
 pub use probes::{Probes, Reach};
-pub use stopping::Tolerance;

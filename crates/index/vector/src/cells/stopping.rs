@@ -3,13 +3,11 @@
 //! A search scans cells from the highest level down, in rounds, and notes for each of its best rows how many cells
 //! came before that row's own. While many of the best were found late, more are likely to come. A filter, sealed
 //! neighbours, more candidates, a query unlike the documents and documents unlike the centroids all make them
-//! come later, so this one rule widens the search for each. The trainer fits how much lateness is tolerated.
+//! come later, so this one rule widens the search for each. The trainer fits its one number, the *tolerance*.
 //!
 //! The search and the trainer's trials both follow this module.
 
 use std::ops::Range;
-
-use serde::{Deserialize, Serialize};
 
 /// A search follows at least this many of its best rows. Fewer would often stop it by chance.
 pub(crate) const LEAST_FOLLOWED: usize = 32;
@@ -24,33 +22,6 @@ const FIRST_ROUND_CELLS: usize = 2;
 const DOUBLED_CELLS: usize = 32;
 /// A round's rows are screened as if all its cells were at its highest level, so it has no more levels than this.
 const ROUND_LEVELS: u16 = 6;
-
-/// A search stops once its [`late_yield`] is no more than this.
-///
-/// Where rows form tight clusters, a query whose best rows all score far above the cells has found its own cluster, and
-/// needs much less care than one that has not. So the tolerance may rise with the level of those rows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tolerance {
-    pub(crate) base: f32,
-    /// What is added, bit by bit over [`Self::RISING_LEVELS`] levels from `rises_from` on.
-    pub(crate) rise: f32,
-    pub(crate) rises_from: u8,
-}
-
-impl Tolerance {
-    pub(crate) const RISING_LEVELS: u8 = 48;
-
-    /// The same at every level. Zero has every cell scanned.
-    pub const fn flat(base: f32) -> Self {
-        Self { base, rise: 0.0, rises_from: 0 }
-    }
-
-    /// `level` is that of the best rows so far, as a list.
-    pub(crate) fn at(self, level: u8) -> f32 {
-        let risen = level.saturating_sub(self.rises_from).min(Self::RISING_LEVELS);
-        self.base + self.rise * f32::from(risen) / f32::from(Self::RISING_LEVELS)
-    }
-}
 
 /// The levels of the next round, below those from `scanned` up, which have `cells` cells. Also returns how many cells
 /// will then have been scanned.
@@ -78,7 +49,7 @@ pub(crate) fn found_after(before: usize, after: usize) -> f32 {
     (before + after) as f32 / 2.0
 }
 
-/// How much of the best rows came late. Of the `followed` rows, so many are `strays`. `found` has [`found_after`] for
+/// A search stops once this is within the tolerance. Of the `followed` rows, so many are `strays`. `found` has [`found_after`] for
 /// those in this generation's cells, which have this `part` of the documents.
 ///
 /// Strays tell nothing of the cells, and must not hide that they still yield. On the contrary: where the best rows are

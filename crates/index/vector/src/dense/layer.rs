@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{DenseSearch, leaders::Leaders, loose::ByLevel};
 use crate::{
-    Codebook, Generation, Probes, Reach, Tolerance,
+    Codebook, Generation, Probes, Reach,
     cells::{InUse, LEVELS, count_levels, stopping},
 };
 
@@ -16,7 +16,7 @@ enum Rule {
     /// Versions 1 and 2, and generation 0.
     Reach(Reach),
     /// Version 3, with the part of the documents that are in this generation.
-    Yield { tolerance: Tolerance, part: f32 },
+    Yield { tolerance: f32, part: f32 },
 }
 
 pub(super) struct Layer<'a> {
@@ -69,18 +69,17 @@ impl<'a> Layer<'a> {
 
     /// The levels to scan next, if the best rows so far call for more, or if `must`.
     pub fn next_round(&mut self, leaders: &Leaders, must: bool) -> Option<Range<u16>> {
-        let level =
-            leaders.middle_and_last().map(|(middle, last)| self.probes.ruler.list_level(middle, last));
         let start = match self.rule {
             Rule::Reach(reach) => {
-                let floor = level.filter(|_| !must).map_or(0, |level| reach.floor(level));
+                let level = |(middle, last)| self.probes.ruler.list_level(middle, last);
+                let scores = leaders.middle_and_last().filter(|_| !must);
+                let floor = scores.map_or(0, |scores| reach.floor(level(scores)));
                 self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())
             }
             Rule::Yield { tolerance, part } => {
                 let (scanned, lacks_rows) = (self.scanned_cells.end, leaders.lacking() > 0);
-                let tolerated = tolerance.at(level.unwrap_or(0));
                 let late_yield = || leaders.late_yield(self.generation, part, scanned);
-                if part == 0.0 || !lacks_rows && scanned > 0 && late_yield() <= tolerated {
+                if part == 0.0 || !lacks_rows && scanned > 0 && late_yield() <= tolerance {
                     return None;
                 }
                 self.descend(lacks_rows)

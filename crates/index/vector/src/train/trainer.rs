@@ -11,7 +11,7 @@ use super::{
     trial::Trial,
 };
 use crate::{
-    Assignment, Codebook, Directive, Generation, Reach, Tolerance,
+    Assignment, Codebook, Directive, Generation, Reach,
     cells::{Centroids, Rules},
     dense::row_width,
     kernel::BLOCK_CELLS,
@@ -40,7 +40,7 @@ const LONGEST_STEP: usize = 6;
 /// hold that up.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 /// A first codebook's tolerance, until its first audit.
-const FIRST_TOLERANCE: Tolerance = Tolerance::flat(0.04);
+const FIRST_TOLERANCE: f32 = 0.04;
 /// Rows that fit worse than this share of the trained ones are strays. In a small index the share is larger,
 /// up to this many rows' worth, since there few rows fit well and a new subject does not stand out.
 const DOUBTED: (f64, f64) = (DOUBTED_SHARE, 65_536.0);
@@ -163,7 +163,7 @@ impl Trainer {
         &mut self,
         corpus: &dyn Corpus,
         last: Generation,
-        tolerance: Tolerance,
+        tolerance: f32,
         now: Duration,
         stop: Stop<'_>,
     ) -> Option<Directive> {
@@ -240,7 +240,7 @@ impl Trainer {
 
 /// The directive that has a small index scanned whole, unless it is already.
 fn scan_everything(assignment: &Assignment, rules: Option<Rules>) -> Option<Directive> {
-    let (generation, reach, tolerance) = (assignment.newest(), Reach::EVERYTHING, Tolerance::flat(0.0));
+    let (generation, reach, tolerance) = (assignment.newest(), Reach::EVERYTHING, 0.0);
     match rules {
         Some(rules) => {
             (rules.tolerance != tolerance).then_some(Directive::Tolerate { generation, tolerance })
@@ -271,7 +271,7 @@ fn install(
     generation: Generation,
     sample: Sample,
     cells: usize,
-    (documents, tolerance): (usize, Tolerance),
+    (documents, tolerance): (usize, f32),
     random: &mut StdRng,
     stop: Stop<'_>,
 ) -> Option<Directive> {

@@ -10,9 +10,9 @@ use zerocopy::IntoBytes;
 use super::{Corpus, Sample, Stop, mean, sample::may_train};
 use crate::{
     Codebook, DenseSegment, Vectors,
-    cells::{Centroids, LEVELS, Ruler, count_levels, stopping},
+    cells::{Centroids, LEVELS, count_levels, stopping},
     dense::{Leaders, Place},
-    quantize::{length, narrowed},
+    quantize::narrowed,
 };
 
 const QUERIES_OF_A_KIND: usize = 192;
@@ -56,7 +56,7 @@ impl Kind {
     fn target_recall(self, dims: usize) -> f32 {
         match self {
             Self::Document => 0.97,
-            Self::Subject => 0.975,
+            Self::Subject => 0.968,
             Self::Noisy | Self::Blend => 0.967,
             Self::Difference | Self::Random | Self::Fresh => 0.962,
             // Real queries of a few words were easier than these at 64 dimensions, and as hard at 384.
@@ -80,8 +80,6 @@ const KINDS: [Kind; 8] = [
 #[derive(Clone, Copy)]
 pub(super) struct Step {
     pub late_yield: f32,
-    /// That of its best rows, as a list.
-    pub level: u8,
     pub recall: f32,
     /// The share of the cells that it has scanned.
     pub scanned: f32,
@@ -135,7 +133,7 @@ impl Trial {
             .flat_map(|kind| FILTERS.map(|_| (kind.target_recall(sources.dims) + margin, Vec::new())))
             .collect();
         for (number, query) in queries.iter().enumerate() {
-            let (ruler, levels) = codebook.levels(&query.vector);
+            let levels = codebook.levels(&query.vector).1;
             let counts = count_levels(levels.iter().copied());
             for (filter, lists) in lists.best.iter_mut().enumerate() {
                 let best = &mut lists[number];
@@ -146,10 +144,9 @@ impl Trial {
                     let is_own = place.generation() == codebook.generation().trained();
                     levels.get(usize::from(place.cell())).copied().filter(|_| is_own)
                 };
-                let filed: Vec<_> =
-                    best.iter().map(|&(score, place)| (score * query.unit, level(place))).collect();
+                let filed: Vec<_> = best.iter().map(|&(_, place)| level(place)).collect();
                 if filed.len() >= followed {
-                    let course = course(&filed, ruler, &counts, (measured, followed));
+                    let course = course(&filed, &counts, (measured, followed));
                     classes[number / QUERIES_OF_A_KIND * FILTERS.len() + filter].1.push(course);
                 }
             }
@@ -159,14 +156,9 @@ impl Trial {
     }
 }
 
-/// Follows a search whose best rows have these scores, and are in cells at these levels or are strays. `counts` has
+/// Follows a search whose best rows are in cells at these levels or are strays. `counts` has
 /// the cells at each level.
-fn course(
-    filed: &[(f32, Option<u8>)],
-    ruler: Ruler,
-    counts: &[u32; LEVELS],
-    (share, followed): (usize, usize),
-) -> Course {
+fn course(filed: &[Option<u8>], counts: &[u32; LEVELS], (share, followed): (usize, usize)) -> Course {
     let (mut course, mut found_after) = (Vec::new(), [0.0; LEVELS]);
     let (mut lowest, mut cells, all_cells) = (LEVELS as u16, 0, counts.iter().sum::<u32>());
     while lowest > 0 {
@@ -174,10 +166,10 @@ fn course(
             stopping::next_round(lowest, cells, false, |level| counts[usize::from(level)] as usize);
         found_after[levels.start.into()..levels.end.into()].fill(stopping::found_after(cells, after));
         (lowest, cells) = (levels.start, after);
-        let is_found = |(_, level): &&(f32, Option<u8>)| level.is_none_or(|level| u16::from(level) >= lowest);
+        let is_found = |level: &&Option<u8>| level.is_none_or(|level| u16::from(level) >= lowest);
         let found: Vec<_> = filed.iter().filter(is_found).take(followed).collect();
         if found.len() == followed {
-            let lateness = found.iter().filter_map(|&&(_, level)| Some(found_after[usize::from(level?)]));
+            let lateness = found.iter().filter_map(|&&level| Some(found_after[usize::from(level?)]));
             let measured = &filed[..share.max(LEAST_MEASURED)];
             course.push(Step {
                 late_yield: stopping::late_yield(
@@ -186,7 +178,6 @@ fn course(
                     1.0,
                     cells,
                 ),
-                level: ruler.list_level(found[share / 2].0, found[share - 1].0),
                 recall: measured.iter().filter(is_found).count() as f32 / measured.len() as f32,
                 scanned: cells as f32 / all_cells as f32,
             });
@@ -209,8 +200,6 @@ struct Query {
     vector: Vectors,
     narrow: Vec<i8>,
     is_subject: bool,
-    /// Turns what [`Lists`] keeps into a score.
-    unit: f32,
     /// The rows that it was made from, which would be too easy to find.
     sources: [usize; 2],
 }
@@ -249,13 +238,7 @@ impl Query {
         let mut narrow: Vec<i8> = narrowed(&values).0.collect();
         narrow.resize(sample.width(), 0);
         let vector = Vectors::quantize(&values, sample.dims).expect("it is short and finite");
-        Self {
-            vector,
-            narrow,
-            is_subject: matches!(kind, Kind::Subject),
-            unit: 256.0 * length(&values) as f32,
-            sources: [first, second],
-        }
+        Self { vector, narrow, is_subject: matches!(kind, Kind::Subject), sources: [first, second] }
     }
 
     /// The scores and places that documents of this length would get, if they and the query were all about one subject.

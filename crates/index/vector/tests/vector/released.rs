@@ -33,9 +33,8 @@ pub fn install(version: u32, generation: u32) -> Directive {
     out.section("c.cells", &centroids).unwrap();
     out.section("c.length", &200_f32.to_le_bytes().repeat(CELLS)).unwrap();
     if version >= 3 {
-        let rules = [0.1_f32.to_bits(), 0.62_f32.to_bits(), CELLS as u32];
+        let rules = [0.15_f32.to_bits(), 0.62_f32.to_bits(), CELLS as u32];
         out.section("c.rules", &rules.map(u32::to_le_bytes).concat()).unwrap();
-        out.section("c.rise", &[&0.1_f32.to_le_bytes()[..], &[130]].concat()).unwrap();
     }
     out.finish().unwrap();
     let floors: [u8; 32] = std::array::from_fn(|band| (8 * band).saturating_sub(44) as u8);
@@ -90,6 +89,6 @@ fn sketches_give_their_recorded_answers() {
 fn yield_and_strays_give_their_recorded_answers() {
     assert_eq!(
         [answers([2, 3]), answers([3, 3])],
-        [(178, 2_361_224_806_300_191_424), (108, 13_626_948_905_770_906_842)]
+        [(203, 10_835_059_750_458_643_939), (185, 18_150_256_652_504_305_097)]
     );
 }

@@ -4,7 +4,7 @@ use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_segment::SectionWriter;
 use tidemark_vector::{
-    Assignment, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Tolerance, Vectors, train,
+    Assignment, Codebooks, Corpus, Directive, Effect, Generation, Reach, Sample, Vectors, train,
 };
 
 use crate::{
@@ -26,7 +26,7 @@ fn move_to(generation: u32, below: u16) -> Directive {
 }
 
 fn tolerate(generation: u32, tolerance: f32) -> Directive {
-    Directive::Tolerate { generation: Generation(generation), tolerance: Tolerance::flat(tolerance) }
+    Directive::Tolerate { generation: Generation(generation), tolerance }
 }
 
 #[test]

@@ -4,9 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_vector::{
-    CodebookVersion, Corpus, Directive, Generation, Sample, Tolerance, Trainer, Vectors, train,
-};
+use tidemark_vector::{CodebookVersion, Corpus, Directive, Generation, Sample, Trainer, Vectors, train};
 
 use crate::{
     Topics, noise,
@@ -235,7 +233,7 @@ fn sketches_hide_hardly_any_neighbour_on_awkward_shapes() {
         partition.sample(4000, &mut sample);
         partition.apply(&train(Generation(1), &sample, 64, 1, &|| false).unwrap());
         // Every cell is probed, so whatever is missed, a sketch hid.
-        partition.apply(&Directive::Tolerate { generation: Generation(1), tolerance: Tolerance::flat(0.0) });
+        partition.apply(&Directive::Tolerate { generation: Generation(1), tolerance: 0.0 });
         partition.apply(&Directive::Move { generation: Generation(1), below: 256 });
         for partitions in [1, 12] {
             let recall = recall_of(&partition, &queries, partitions, None);
