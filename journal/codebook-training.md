@@ -1,5 +1,7 @@
 # Training codebooks, and how far to probe
 
+This is the story of versions 1 and 2 of the codebook. [strays-and-yield.md](strays-and-yield.md) has version 3.
+
 **Problem.** Recall@100 must be 0.95 on whatever vectors arrive, for any filter and number of candidates, as the index
 grows and drifts, with nobody to tune it. The trainer sees one partition and no real queries.
 

@@ -46,7 +46,11 @@ model the geometry are cheapest for the kind that they were fitted to, and fail 
 - **No one tolerance suits all data.** Fitted to real text, late yield gave the stand-in 0.92 to 0.94: its misses have a long, thin tail. Audits choose 0.078 for one and 0.044 for the other.
 - **A count of hits in the later half** is too coarse with few rows. Following 10 rows, its recall could not pass 0.85. Weighing each row by its lateness, and following at least 32, mends that.
 - **Audits read the whole partition**, in about 7 s for 10 million rows. A sample of 768,000 has lists four rows deep, on which this rule means nothing.
-- **Short queries at 384 dimensions had 0.956** where six made-up kinds all promised 0.97. A document less its centroid is as hard as they are, so it is a seventh kind.
+- **Short queries at 384 dimensions had 0.956** where six made-up kinds all promised 0.97. A document less its centroid is as hard as they are, so it is another kind.
   At 64 dimensions it is harder than real queries, 0.957 against 0.979, so its target depends on the width.
-- **A tolerance that rises with the best scores** took the stand-in's unfiltered search from 234 cells to 168, and recall from 0.984 to 0.979. The old table was better still there, at about 100 cells.
+- **Strays hid the yield.** Counted as found at once, they made the cells seem dry, and the first 10 s of a drift on real text had 0.945. They are left out of the mean, and a list full of them calls for eight times the cells.
+- **A subject among 4,096 small topics had 0.94**, the very case that we set out to mend. There the old rows fit as badly as the new, so only half of the new were strays, and our first test,
+  with 200 topics, had not shown it. Audits now try a made-up subject, small partitions doubt every row and aim higher, and no tolerance passes 0.08. It has 0.985 among 60,000, and 0.96 to 0.97 among 400,000.
+- **A tolerance that rose with the best scores** (48eca6b, since removed) took the stand-in's unfiltered search from 234 cells to 168, and recall from 0.984 to 0.979. But audits of real text took it up too.
+  One run with near-duplicates had 10 s windows of 0.939, and a run of the same build that ended up with no rise had 0.964 to 0.987. We did not log the first run's tolerance, so the cause is likely and not shown.
 - **Counting only as many eligible rows as a partition is first asked for**, and not `candidates`, would save 70 tests. It let a narrowly filtered list come out short, and the layout test caught it.
