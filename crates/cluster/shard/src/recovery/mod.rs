@@ -134,10 +134,9 @@ async fn become_ready(shard: &Shard, replica: &Replica) -> Ended {
         shard.env.run(Lane::Background, move || store.warm_up()).await.map_err(Ended::from)
     };
     let steps = async {
-        // After a long absence, what was warmed at first is out of date, and warming again takes a while.
+        // After a long absence, what was warmed at first is out of date.
         try_join(catch_up(shard, replica), warm_up()).await?;
-        warm_up().await?;
-        catch_up(shard, replica).await
+        warm_up().await
     };
     if let Err(ended) = steps.await {
         return ended;
