@@ -34,9 +34,12 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
 /// Why a node did not serve a call, sorted by what the caller should do next.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// Ask another node, or this one later.
+    /// Nothing was done. Ask another node, or this one later.
     #[error("not ready: {0}")]
     NotReady(String),
+    /// The node took the request up, and cannot say whether it took effect.
+    #[error("{0}")]
+    InDoubt(String),
     #[error("not the leader")]
     NotLeader { leader: Option<Address> },
     /// The node had not reached this commit by the deadline. Another replica may have.

@@ -152,6 +152,6 @@ fn refusal(node: &Address, error: CallError) -> Refusal {
     match error {
         CallError::Refused(refusal) => refusal,
         CallError::Timeout => Refusal::DeadlinePassed,
-        unreachable => Refusal::NotReady(format!("log node {node}: {unreachable}")),
+        unreachable => Refusal::InDoubt(format!("log node {node}: {unreachable}")),
     }
 }

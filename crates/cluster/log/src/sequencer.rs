@@ -144,7 +144,7 @@ impl Sequencer {
         let room = self.queue_room.clone().try_acquire_many_owned(weight).map_err(|_| Refusal::Overloaded)?;
         let (done, outcome) = oneshot::channel();
         let _ = self.queue.send(Waiting { order, leads, done, room });
-        outcome.await.unwrap_or_else(|_| Err(Refusal::NotReady("the node is stopping".into())))
+        outcome.await.unwrap_or_else(|_| Err(Refusal::InDoubt("the node is stopping".into())))
     }
 
     /// Waits for the records after `after`. The state holds only what Raft has committed.

@@ -189,13 +189,18 @@ impl LogClient {
                 Err(Refusal::Overloaded) => {
                     (likeliest, cause) = (Some(node), Refusal::Overloaded.to_string())
                 }
-                Err(Refusal::NotReady(why)) => (in_doubt, cause) = (true, why),
+                Err(Refusal::NotReady(why)) => cause = why,
+                Err(Refusal::InDoubt(why)) => (in_doubt, cause) = (true, why),
                 Err(_) => in_doubt = true,
             }
             // A dead node and then a redirect are the usual way to a leader. More means an election.
             failures += 1;
             due = Instant::now() + if failures <= 2 { Duration::ZERO } else { RETRY_PAUSE };
         }
-        Asked { reply: Err(Refusal::NotReady(cause)), in_doubt: in_doubt || !pending.is_empty() }
+        let in_doubt = in_doubt || !pending.is_empty();
+        Asked {
+            reply: Err(if in_doubt { Refusal::InDoubt(cause) } else { Refusal::NotReady(cause) }),
+            in_doubt,
+        }
     }
 }

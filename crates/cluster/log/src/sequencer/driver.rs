@@ -225,9 +225,8 @@ fn gap_after(tick: &[Waiting]) -> Duration {
     if is_stream { STREAM_GAP } else { SHORTEST_GAP }
 }
 
-/// Unlike `NotLeader`, this tells the caller that its order may have landed.
 fn lost_majority(index: Index) -> Refusal {
-    Refusal::NotReady(format!("the {index} index's leader lost its majority"))
+    Refusal::InDoubt(format!("the {index} index's leader lost its majority"))
 }
 
 fn refuse(waiting: Vec<Waiting>, refusal: &Refusal) {
