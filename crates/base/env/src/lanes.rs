@@ -14,8 +14,11 @@ pub enum Lane {
     Search,
     /// Big requests that can't take turns, such as parsing a long body or copying a file.
     Heavy,
-    /// Turning one index's writes into stored form: encoding on a gateway, applying on a shard.
+    /// Turning one index's writes into stored form: applying on a shard, or encoding on a gateway that has no searches.
     Apply(Index),
+    /// Encoding one index's writes on a gateway that has searches. A burst then takes a quarter of the cores at most,
+    /// and those only after searches and the log.
+    Encode(Index),
     /// Further threads for a shard that is behind with its writes, on cores that searches leave idle.
     CatchUp,
     /// Merging one index's segments.
@@ -30,7 +33,8 @@ pub enum Lane {
 
 impl Lane {
     pub fn all() -> impl Iterator<Item = Self> {
-        let per_index = Index::ALL.map(|index| [Self::Apply(index), Self::Compact(index), Self::Io(index)]);
+        let per_index = Index::ALL
+            .map(|index| [Self::Apply(index), Self::Encode(index), Self::Compact(index), Self::Io(index)]);
         [Self::Search, Self::Heavy, Self::CatchUp, Self::Background, Self::Raft]
             .into_iter()
             .chain(per_index.into_iter().flatten())
@@ -40,7 +44,7 @@ impl Lane {
         match self {
             Self::Search => cores,
             Self::Heavy | Self::Apply(_) | Self::CatchUp => cores.div_ceil(2),
-            Self::Compact(_) => cores.div_ceil(4),
+            Self::Encode(_) | Self::Compact(_) => cores.div_ceil(4),
             // Training a codebook must not hold up the settling of strays.
             Self::Background => cores.div_ceil(4).max(2),
             // These mostly wait for the disk. Raft has four groups, and a thread to spare for each.
@@ -52,7 +56,7 @@ impl Lane {
     pub(crate) fn nice(self) -> i32 {
         match self {
             Self::Raft | Self::Io(_) | Self::Apply(_) => 0,
-            Self::Search => 5,
+            Self::Search | Self::Encode(_) => 5,
             Self::Heavy | Self::CatchUp | Self::Compact(_) => 10,
             // A new codebook relieves the very searches that would starve its training.
             Self::Background => 7,
@@ -66,6 +70,7 @@ impl fmt::Display for Lane {
             Self::Search => f.write_str("search"),
             Self::Heavy => f.write_str("heavy"),
             Self::Apply(index) => write!(f, "apply-{index}"),
+            Self::Encode(index) => write!(f, "encode-{index}"),
             Self::CatchUp => f.write_str("catch-up"),
             Self::Compact(index) => write!(f, "compact-{index}"),
             Self::Background => f.write_str("background"),

@@ -19,12 +19,12 @@ pub enum Batch {
 
 impl Batch {
     /// Where to prepare it. A guess is enough: it only decides who waits for whom.
-    pub fn lane(&self, index: Index) -> Option<Lane> {
+    pub fn lane(&self, index: Index, for_puts: Lane) -> Option<Lane> {
         match self {
             Self::Json(body) if body.len() <= INLINE_BYTES => None,
             // Deletes alone must not queue behind puts.
             Self::Json(body) if memchr::memmem::find(body, b"\"put\"").is_none() => Some(Lane::Io(index)),
-            _ => Some(Lane::Apply(index)),
+            _ => Some(for_puts),
         }
     }
 

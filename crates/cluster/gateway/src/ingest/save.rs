@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{CommitStamp, Index, PerIndex};
-use tidemark_env::Env;
+use tidemark_env::{Env, Lane};
 use tidemark_log::{LogClient, Screen, Submission};
 use tokio::time::Instant;
 
@@ -38,6 +38,11 @@ impl Ingest {
 
     pub fn queued_bytes(&self) -> PerIndex<usize> {
         self.queues.map(Queues::queued_bytes)
+    }
+
+    /// A bulk load may use the gateway's cores freely, but a burst beside searches may not.
+    pub fn lane_for_puts(&self, index: Index) -> Lane {
+        if self.views.is_in_use() { Lane::Encode(index) } else { Lane::Apply(index) }
     }
 
     /// Saves a submission, and writes its deletes to the audit log.

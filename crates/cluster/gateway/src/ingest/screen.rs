@@ -11,7 +11,6 @@ use tidemark_core::{
     limits::MAX_REVISION,
     record::{Delete, Put},
 };
-use tidemark_env::Lane;
 use tidemark_log::{Screen, Submission};
 use tokio::time::Instant;
 
@@ -65,7 +64,7 @@ impl Ingest {
         let (matching, rest) = if puts.len() * book.rules.len() <= INLINE_TESTS {
             split(&book, puts)
         } else {
-            self.env.run(Lane::Apply(Index::Keyword), move || split(&book, puts)).await
+            self.env.run(self.lane_for_puts(Index::Keyword), move || split(&book, puts)).await
         };
         submission.puts = rest;
         if matching.is_empty() {

@@ -55,10 +55,11 @@ impl Gateway {
         };
         let (throttle, mut finished) =
             (ingest.throttle(index), self.counters().write_steps(index, Instant::now()));
-        let Prepared { mut submission, session, wait, land_within, deletes } = match batch.lane(index) {
-            Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
-            None => batch.prepare(&target, throttle)?,
-        };
+        let Prepared { mut submission, session, wait, land_within, deletes } =
+            match batch.lane(index, ingest.lane_for_puts(index)) {
+                Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
+                None => batch.prepare(&target, throttle)?,
+            };
         finished("prepare");
         let session = views.known_numbering().await?.inner_session(session).0;
         check_session(views, session).await?;

@@ -31,13 +31,16 @@ pub struct Judge<'a> {
     pub max_staleness_ms: Option<u64>,
     /// The indexes whose commit the request names, so that no fresher one will do.
     pub is_named: PerIndex<bool>,
+    /// For fresher commits, which a request does only in its first moments.
     pub has_time_to_wait: bool,
+    /// For commits' ages to be known well, which it does also after an outage has used up those moments.
+    pub has_time_to_settle: bool,
 }
 
 impl Judge<'_> {
     /// The limit applies to the stages in `bound`.
     pub fn verdict(&self, bound: &[Index]) -> Verdict {
-        if self.has_time_to_wait && self.history.is_settling(self.now) {
+        if self.has_time_to_settle && self.history.is_settling(self.now) {
             return Verdict::Wait;
         }
         let stages = match PerIndex::try_from_fn(|index| self.stage(index).ok_or(index)) {

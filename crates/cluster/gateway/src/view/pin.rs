@@ -3,7 +3,10 @@
 //! An attempt sees its commits only through its [`Pin`], and nothing but its result outlives it. So no
 //! answer can mix two attempts.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
@@ -46,6 +49,8 @@ pub struct Pin<'a> {
     pub content: &'a ContentRoom,
     pub wanted: &'a Wanted,
     pub at: Commits,
+    /// For how long earlier attempts have been waiting for better commits.
+    pub(super) waited: Duration,
     seat: Seat,
     /// Whose history shards must share: the latest barrier when the pin was made, and then the pin's own.
     /// A later one would make them wait for commits that the request does not need.
@@ -61,7 +66,16 @@ impl<'a> Pin<'a> {
         at: Commits,
         seat: Seat,
     ) -> Self {
-        Self { barriers, content, wanted, at, seat, earlier: barriers.seen(), passed: OnceLock::new() }
+        Self {
+            barriers,
+            content,
+            wanted,
+            at,
+            waited: Duration::ZERO,
+            seat,
+            earlier: barriers.seen(),
+            passed: OnceLock::new(),
+        }
     }
 
     /// Passes the seal barrier. Shards show and count documents only in a view, and only this makes one.
@@ -82,6 +96,11 @@ impl<'a> Pin<'a> {
         let waivers =
             self.passed.get().or(self.earlier.as_ref()).map(|seen| seen.waivers).unwrap_or_default();
         GapsWanted { waivers, tolerated: self.wanted.tolerate_missing, with_ids: false }
+    }
+
+    /// How many requests share this one's messages, at most.
+    pub fn wave_size(&self) -> usize {
+        self.seat.wave.requests
     }
 
     pub fn partitions(&self) -> u16 {

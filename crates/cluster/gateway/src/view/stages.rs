@@ -5,7 +5,6 @@ use std::time::Duration;
 use tidemark_api::Stages;
 use tidemark_core::{Index, View};
 use tidemark_wire::shard::GapsWanted;
-use tokio::time::Instant;
 
 use super::pin::{Failure, Pin};
 use crate::{
@@ -57,7 +56,8 @@ impl Pin<'_> {
                 evidence,
                 max_staleness_ms: wanted.max_staleness_ms,
                 is_named: wanted.at.map(Option::is_some),
-                has_time_to_wait: Instant::now() < wanted.arrived + patience,
+                has_time_to_wait: now.monotonic < wanted.arrived + patience,
+                has_time_to_settle: self.waited < patience && now.monotonic + patience / 2 < wanted.deadline,
             })
         })
     }

@@ -44,6 +44,9 @@ const QUIET_WAVE: usize = 4;
 /// By then the watermark has reached what was answered, unless the replicas that had it are gone.
 const ANSWERED_FOR: Duration = Duration::from_millis(300);
 
+/// Commits are never this far apart, so searches that keep coming keep being answered at newer ones.
+const IN_USE_FOR: Duration = Duration::from_secs(1);
+
 /// How long a gateway that has just started waits for its first barrier, which brings the offset.
 const FIRST_BARRIER_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -88,11 +91,16 @@ impl Views {
         wanted.check()?;
         let _open =
             self.open_requests.try_acquire().map_err(|_| overloaded("too many requests are waiting"))?;
-        let mut pause = FIRST_PAUSE;
+        let (mut pause, mut first_wait) = (FIRST_PAUSE, None::<Instant>);
         loop {
-            match attempt(self.pin(wanted).await?).await {
+            let mut pin = self.pin(wanted).await?;
+            pin.waited = first_wait.map_or(Duration::ZERO, |since| since.elapsed());
+            match attempt(pin).await {
                 Ok(answer) => return Ok(answer),
-                Err(Failure::Wait) => pause = pause.min((wanted.deadline - Instant::now()) / 4),
+                Err(Failure::Wait) => {
+                    first_wait.get_or_insert_with(Instant::now);
+                    pause = pause.min((wanted.deadline - Instant::now()) / 4);
+                }
                 Err(Failure::Retry(_)) if Instant::now() + 2 * pause < wanted.deadline => {}
                 Err(Failure::Retry(error) | Failure::Final(error)) => return Err(error),
             }
@@ -149,6 +157,12 @@ impl Views {
         if !answered.0.reaches(&commits) {
             *answered = (answered.0.merge(commits), Instant::now());
         }
+    }
+
+    /// Whether searches or documents are being answered.
+    pub fn is_in_use(&self) -> bool {
+        let (commits, rose) = *self.answered.lock();
+        commits != Commits::default() && rose.elapsed() < IN_USE_FOR
     }
 
     /// Joins a wave and passes its barrier.
