@@ -6,7 +6,7 @@ use std::{marker::PhantomData, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{Commit, Commits, PerIndex, SlotRange, record::Put};
+use tidemark_core::{Commit, Commits, DocKey, PerIndex, SlotRange, record::Put};
 pub use tidemark_requests::*;
 use tidemark_vector::Generation;
 
@@ -112,6 +112,7 @@ calls! {
     406 Bulk: GetDocument => DocumentReply;
     409 Search: GetStandings => Vec<Standing>;
     410 Bulk: List => Vec<Listed>;
+    411 Search: GatherHits => (Gathered, Vec<(DocKey, Fetched)>);
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
 }
@@ -122,6 +123,13 @@ calls! {
     421 Bulk: GetCodebook => Option<Bytes>;
     422 Control: GetUsage => Usage;
     423 Control: WatchProgress => (Progress, Load);
+}
+
+/// Gathers, and fetches the few candidates that are likeliest to be on the first page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GatherHits {
+    pub gather: Gather,
+    pub hits: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

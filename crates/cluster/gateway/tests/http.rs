@@ -31,6 +31,14 @@ use tokio_rustls::{
 };
 
 async fn serve(keys: Option<PathBuf>, tls: Option<Tls>) -> SocketAddr {
+    serve_until(keys, tls, std::future::pending()).await
+}
+
+async fn serve_until(
+    keys: Option<PathBuf>,
+    tls: Option<Tls>,
+    stop: impl Future<Output = ()> + Send + 'static,
+) -> SocketAddr {
     let server =
         Server::bind(Config { address: "127.0.0.1:0".into(), keys, tls, plain_http: false }).await.unwrap();
     let env = Testbed::new(1).env("gateway:1");
@@ -38,7 +46,7 @@ async fn serve(keys: Option<PathBuf>, tls: Option<Tls>) -> SocketAddr {
     let me = Identity { address: "gateway:1".into(), role: map::Role::Gateway, zone: None, spare: false };
     let map = MapClient::join(env.clone(), rpc.clone(), vec!["log:1".into()], me).await.unwrap();
     let address = server.local_addr();
-    tokio::spawn(server.serve(Gateway::start(env, rpc, map), std::future::pending(), Duration::ZERO));
+    tokio::spawn(server.serve(Gateway::start(env, rpc, map), stop, Duration::from_secs(60)));
     address
 }
 
@@ -220,4 +228,12 @@ async fn check_http2(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'stati
     assert_eq!(futures::future::join_all(schemas).await, [200; 200]);
     assert_eq!(send("POST", "https://localhost/v1/indexes/dense/write", vec![b' '; 20 << 20]).await, 503);
     assert_eq!(send("GET", "https://example.test/v1/status", Vec::new()).await, 403);
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_told_to_stop_fails_readyz_and_goes_on_answering() {
+    let address = serve_until(None, None, std::future::ready(())).await;
+    let (status, body) = send(address, "GET /readyz", "", b"").await;
+    assert!(status == 503 && body.contains("stopping"), "{status} {body}");
+    assert_eq!(send(address, "GET /openapi.json", "", b"").await.0, 200);
 }

@@ -51,8 +51,11 @@ impl Vectors {
     pub fn quantize(values: &[f32], dims: usize) -> Result<Self, InvalidVector> {
         check(values, dims)?;
         let scales: Vec<f32> = values.chunks(dims).map(wide_scale).collect();
-        let rows = values.chunks(dims).zip(&scales).flat_map(|(row, &scale)| rounded(row, scale));
-        Ok(Self::new(rows, scales.clone()))
+        let mut bytes = Vec::with_capacity(values.len());
+        for (row, &scale) in values.chunks(dims).zip(&scales) {
+            bytes.extend(rounded(row, scale).map(i16::to_le_bytes));
+        }
+        Ok(Self { values: bytes.into_flattened().into(), scales })
     }
 
     pub(crate) fn new(values: impl Iterator<Item = i16>, scales: Vec<f32>) -> Self {

@@ -36,8 +36,8 @@ const LONE_PACE: Duration = Duration::from_millis(1);
 const LONGEST_PACE: Duration = Duration::from_millis(40);
 /// A larger wave is split, so that it does not queue on one replica.
 const CONVOY_SIZE: usize = 32;
-/// A search waits for one of the gateway's own threads at least this many times.
-const TURNS_PER_SEARCH: u32 = 4;
+/// A search waits for one of the gateway's own threads about this many times.
+const TURNS_PER_SEARCH: u32 = 8;
 
 /// While searches queue anyway, waiting for more company costs them little, and frees the cores that calls take.
 fn pace(partitions: u16, queue_wait: Duration) -> Duration {

@@ -45,9 +45,15 @@ pub struct Ranked {
     pub scores: Scores,
 }
 
-/// Higher scores first, then lower keys. Adding zero makes the two zeros equal.
+/// A number that is lower for a higher score. Adding zero makes the two zeros equal.
+fn falling(score: f32) -> u32 {
+    let bits = (score + 0.0).to_bits();
+    if bits >> 31 == 0 { !bits ^ (1 << 31) } else { bits }
+}
+
+/// Higher scores first, then lower keys.
 fn best_first(a: (f32, DocKey), b: (f32, DocKey)) -> Ordering {
-    (b.0 + 0.0).total_cmp(&(a.0 + 0.0)).then_with(|| a.1.cmp(&b.1))
+    falling(a.0).cmp(&falling(b.0)).then_with(|| a.1.cmp(&b.1))
 }
 
 fn place(candidate: &Candidate) -> (f32, DocKey) {
@@ -70,11 +76,9 @@ impl Merged {
         let stages = [0, 1].map(|stage| {
             let lists: Vec<_> = replies.iter().map(|reply| &stages(reply)[stage].candidates[..]).collect();
             let mut best = lists.concat();
-            if best.len() > candidates {
-                best.select_nth_unstable_by(candidates, |a, b| best_first(place(a), place(b)));
-                best.truncate(candidates);
-            }
-            best.sort_unstable_by(|a, b| best_first(place(a), place(b)));
+            // This sort finds that each partition's list is in order, and only merges them.
+            best.sort_by(|a, b| best_first(place(a), place(b)));
+            best.truncate(candidates);
             best
         });
         Self { stages, candidates }
@@ -122,18 +126,23 @@ impl Merged {
     pub fn rank(&self, order: Order) -> Vec<Ranked> {
         let mut entries = Vec::with_capacity(self.stages.iter().map(Vec::len).sum());
         for (stage, best) in self.stages.iter().enumerate() {
-            entries.extend(best.iter().zip(1u32..).map(|(candidate, rank)| (stage, rank, candidate)));
+            entries.extend(
+                best.iter()
+                    .zip(1u16..)
+                    .map(|(it, rank)| (u128::from_be_bytes(it.key.0), stage as u8, rank, it)),
+            );
         }
-        entries.sort_unstable_by_key(|(_, _, candidate)| u128::from_be_bytes(candidate.key.0));
+        entries.sort_unstable_by_key(|&(key, ..)| key);
         let mut ranking = Vec::with_capacity(entries.len());
-        ranking.extend(entries.chunk_by(|a, b| a.2.key == b.2.key).map(|found| {
-            let candidate = found[0].2;
-            let score_in = |stage| found.iter().find(|entry| entry.0 == stage).map(|entry| entry.2.score);
+        ranking.extend(entries.chunk_by(|a, b| a.0 == b.0).map(|found| {
+            let candidate = found[0].3;
+            let score_in = |stage| found.iter().find(|entry| entry.1 == stage).map(|entry| entry.3.score);
             let token = (order == Order::Token).then_some(candidate.token_score);
             let score = match order {
                 Order::Token => candidate.token_score,
                 Order::Fusion => {
-                    found.iter().map(|&(_, rank, _)| 1.0 / (FUSION_K + f64::from(rank))).sum::<f64>() as f32
+                    found.iter().map(|&(_, _, rank, _)| 1.0 / (FUSION_K + f64::from(rank))).sum::<f64>()
+                        as f32
                 }
                 Order::Stage => candidate.score,
             };
@@ -143,7 +152,8 @@ impl Merged {
                 scores: Scores { keyword: score_in(0), dense: score_in(1), token },
             }
         }));
-        ranking.sort_unstable_by(|a, b| best_first((a.score, a.key), (b.score, b.key)));
+        // It is in the order of keys, which this sort keeps among equal scores.
+        ranking.sort_by_cached_key(|ranked| falling(ranked.score));
         ranking
     }
 }

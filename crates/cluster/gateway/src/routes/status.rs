@@ -33,10 +33,10 @@ pub(super) async fn for_each_index<T, F: Future<Output = T>>(ask: impl Fn(Index)
 impl Gateway {
     /// Succeeds if searches can be answered, and otherwise says why not.
     pub fn ready(&self) -> Result<(), ApiError> {
-        let Services { settings, views, .. } = self.services()?;
         if self.is_draining() {
             return Err(unavailable("this gateway is stopping; use another"));
         }
+        let Services { settings, views, .. } = self.services()?;
         if settings.models.is_some() {
             encoder::loaded(self.encoder())?;
         }

@@ -7,8 +7,8 @@ use tidemark_env::Kind;
 use tidemark_rpc::Router;
 use tidemark_store::Store;
 use tidemark_wire::shard::{
-    ExportPuts, Fetch, Gather, GetDocument, GetStandings, HoldCosts, Inventory, List, Missing, Prepare, Read,
-    ReadError,
+    ExportPuts, Fetch, Gather, GatherHits, GetDocument, GetStandings, HoldCosts, Inventory, List, Missing,
+    Prepare, Read, ReadError,
 };
 
 use super::batches::{StoreCall, route};
@@ -20,6 +20,7 @@ use crate::{
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     route::<Prepare>(router, shard);
     route::<Gather>(router, shard);
+    route::<GatherHits>(router, shard);
     route::<Fetch>(router, shard);
     route::<GetDocument>(router, shard);
     route::<GetStandings>(router, shard);
@@ -51,6 +52,30 @@ impl StoreCall for Gather {
     fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         let mut lap = meter.laps();
         store.gather(self, stop, &mut |stage| lap(Work::Stage(stage)))
+    }
+}
+
+impl StoreCall for GatherHits {
+    fn needs(&self) -> View {
+        self.gather.view
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
+        let gathered = self.gather.run(store, meter, stop)?;
+        // Without token vectors those scores are all zero, and the stages' ranks decide.
+        let stages = [&gathered.keyword, &gathered.dense];
+        let mut best =
+            Vec::from_iter(stages.into_iter().flat_map(|stage| stage.candidates.iter().zip(0u32..)));
+        best.sort_unstable_by(|a, b| b.0.token_score.total_cmp(&a.0.token_score).then(a.1.cmp(&b.1)));
+        let mut keys = Vec::with_capacity(self.hits.into());
+        for (candidate, _) in best {
+            if keys.len() < self.hits.into() && !keys.contains(&candidate.key) {
+                keys.push(candidate.key);
+            }
+        }
+        let fetch = Fetch { view: self.gather.view, keys, snippets: None };
+        let found = fetch.run(store, meter, stop)?;
+        Ok((gathered, fetch.keys.into_iter().zip(found).filter_map(|(key, hit)| Some((key, hit?))).collect()))
     }
 }
 

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use futures::future::try_join;
 use tidemark_api::{Hit, SearchResponse, Session, Snippet};
-use tidemark_core::{Index, View};
+use tidemark_core::{DocKey, Index, View};
 use tidemark_text::Statistics;
 use tidemark_wire::shard::{
-    DenseStage, Fetch, Fetched, GapsWanted, Gather, Gathered, KeywordStage, Prepare, Prepared,
+    DenseStage, Fetch, Fetched, GapsWanted, Gather, GatherHits, Gathered, KeywordStage, Prepare, Prepared,
 };
 
 use crate::{
@@ -23,6 +23,17 @@ use crate::{
 
 /// A page that mass sealing has emptied asks for ever more keys at once, up to this many.
 const MAX_FETCH_KEYS: usize = 1000;
+
+/// With this many partitions or more, each sends its best few hits with its candidates, so that most pages need no
+/// further round. With fewer, or with many searches to share that round, fetching the surplus costs more than it saves.
+const PARTITIONS_FOR_HITS: u16 = 8;
+const LARGEST_WAVE_FOR_HITS: usize = 16;
+/// Enough for nine pages in ten, if they have up to this limit.
+const HITS_WITH_GATHER: u8 = 5;
+const LIMIT_FOR_HITS: usize = 10;
+
+/// Hits that came with the candidates.
+type AtHand = Vec<(DocKey, Fetched)>;
 
 pub struct Attempt<'a> {
     pub plan: &'a Plan,
@@ -46,17 +57,20 @@ impl Attempt<'_> {
 
         let first = plan.resume.unwrap_or(Place { view, offset: 0 });
         let first_view = View { at: view.at, seals: first.view.seals.merge(view.at) };
-        let (mut replies, mut merged) = self.gather(Gather { view: first_view, ..gather.clone() }).await?;
+        let (replies, at_hand) = self.gather(Gather { view: first_view, ..gather.clone() }).await?;
+        let (mut replies, mut merged) =
+            self.merge(replies, Gather { view: first_view, ..gather.clone() }).await?;
         let (ranking, cut_at) = (merged.rank(plan.order()), merged.is_cut().then_some(plan.candidates));
         if first_view != view {
-            (replies, merged) = self.gather(Gather { view, tokens: None, ..gather }).await?;
+            let again = Gather { view, tokens: None, ..gather };
+            (replies, merged) = self.merge(pin.ask_all(&again).await?, again).await?;
         }
         end_step("gather");
         evidence.left_out = Some(merged.left_out(&replies));
         evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
         pin.stages(&evidence, &Index::ALL).await?;
 
-        let (hits, offset) = self.page(view, &ranking, first.offset as usize).await?;
+        let (hits, offset) = self.page(view, &ranking, first.offset as usize, at_hand).await?;
         end_step("fetch");
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
@@ -117,9 +131,29 @@ impl Attempt<'_> {
         Ok((replies, gather))
     }
 
-    async fn gather(&self, gather: Gather) -> Result<(Vec<Gathered>, Merged), Failure> {
+    /// Hits are brought along only for a first page, whose gather has the seals of its own barrier.
+    async fn gather(&self, gather: Gather) -> Result<(Vec<Gathered>, AtHand), Failure> {
+        let Self { plan, pin, .. } = self;
+        let is_short_first_page =
+            plan.resume.is_none() && plan.snippets.is_none() && plan.limit <= LIMIT_FOR_HITS;
+        if !is_short_first_page
+            || pin.partitions() < PARTITIONS_FOR_HITS
+            || pin.wave_size() > LARGEST_WAVE_FOR_HITS
+        {
+            return Ok((pin.ask_all(&gather).await?, AtHand::new()));
+        }
+        let (replies, hits): (_, Vec<_>) =
+            pin.ask_all(&GatherHits { gather, hits: HITS_WITH_GATHER }).await?.into_iter().unzip();
+        Ok((replies, hits.into_iter().flatten().collect()))
+    }
+
+    /// Asks again, in full, any partition whose reply to `gather` may have stopped too soon.
+    async fn merge(
+        &self,
+        mut replies: Vec<Gathered>,
+        gather: Gather,
+    ) -> Result<(Vec<Gathered>, Merged), Failure> {
         let Gather { candidates, depth, .. } = gather;
-        let mut replies = self.pin.ask_all(&gather).await?;
         let merged = Merged::of(&replies, candidates);
         let is_short = |&partition: &u16| {
             depth < candidates && merged.may_hold_more(&replies[usize::from(partition)], depth)
@@ -143,6 +177,7 @@ impl Attempt<'_> {
         view: View,
         ranking: &[Ranked],
         mut offset: usize,
+        mut at_hand: AtHand,
     ) -> Result<(Vec<Hit>, usize), Failure> {
         let limit = self.plan.limit;
         let most = limit.min(ranking.len());
@@ -151,7 +186,7 @@ impl Attempt<'_> {
         let mut count = limit;
         while hits.len() < limit && offset < ranking.len() {
             let wanted = &ranking[offset..ranking.len().min(offset + count)];
-            for (ranked, fetched) in wanted.iter().zip(self.fetch(view, wanted).await?) {
+            for (ranked, fetched) in wanted.iter().zip(self.fetch(view, wanted, &mut at_hand).await?) {
                 if hits.len() < limit {
                     hits.extend(fetched.map(|fetched| hit(ranked, fetched)));
                     offset += 1;
@@ -162,9 +197,24 @@ impl Attempt<'_> {
         Ok((hits, offset))
     }
 
-    async fn fetch(&self, view: View, wanted: &[Ranked]) -> Result<Vec<Option<Fetched>>, Failure> {
-        let fetch = |keys| Fetch { view, keys, snippets: self.plan.snippets.clone() };
-        self.pin.ask_by_key(wanted.iter().map(|ranked| ranked.key), fetch).await
+    async fn fetch(
+        &self,
+        view: View,
+        wanted: &[Ranked],
+        at_hand: &mut AtHand,
+    ) -> Result<Vec<Option<Fetched>>, Failure> {
+        let mut found = Vec::from_iter(wanted.iter().map(|ranked| {
+            let place = at_hand.iter().position(|(key, _)| *key == ranked.key)?;
+            Some(at_hand.swap_remove(place).1)
+        }));
+        let lacking = Vec::from_iter(found.iter_mut().zip(wanted).filter(|(hit, _)| hit.is_none()));
+        if !lacking.is_empty() {
+            let fetch = |keys| Fetch { view, keys, snippets: self.plan.snippets.clone() };
+            let keys = Vec::from_iter(lacking.iter().map(|(_, ranked)| ranked.key));
+            let fetched = self.pin.ask_by_key(keys.into_iter(), fetch).await?;
+            lacking.into_iter().zip(fetched).for_each(|((hit, _), fetched)| *hit = fetched);
+        }
+        Ok(found)
     }
 }
 
