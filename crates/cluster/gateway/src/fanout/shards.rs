@@ -32,7 +32,7 @@ const POLL_GAP: Duration = Duration::from_millis(20);
 /// With many replicas the gap grows, to keep a gateway at 250 polls a second...
 const POLL_GAP_PER_REPLICA: Duration = Duration::from_millis(4);
 /// ...but not so far that those which keep up seem to lag.
-const LONGEST_POLL_GAP: Duration = Duration::from_millis(120);
+const LONGEST_POLL_GAP: Duration = Duration::from_millis(100);
 /// Answers to searches say how far a replica is, but not the rest of its progress. That is asked for this often.
 const BUSY_POLL_GAP: Duration = Duration::from_millis(250);
 const DOWN_POLL_GAP: Duration = Duration::from_millis(100);
