@@ -9,7 +9,7 @@ use std::{io, pin::pin, sync::Arc, thread, time::Duration};
 use axum::Router;
 use hyper::server::conn::{http1, http2};
 use hyper_util::{
-    rt::{TokioIo, TokioTimer},
+    rt::{TokioExecutor, TokioIo, TokioTimer},
     server::graceful::GracefulConnection,
     service::TowerToHyperService,
 };
@@ -23,8 +23,6 @@ use tokio::{
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
-
-use super::crews::Crews;
 
 /// How long requests in flight get to finish when the gateway stops.
 pub const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -88,13 +86,7 @@ impl Handshakes {
     }
 }
 
-pub async fn serve(
-    socket: TcpStream,
-    tls: Option<Handshake>,
-    router: Router,
-    crews: Crews,
-    stopping: CancellationToken,
-) {
+pub async fn serve(socket: TcpStream, tls: Option<Handshake>, router: Router, stopping: CancellationToken) {
     let _ = socket.set_nodelay(true);
     let with_timeout = |socket| {
         let mut socket = TimeoutWriter::new(socket);
@@ -108,13 +100,13 @@ pub async fn serve(
         let Ok(Ok(Ok(stream))) = handshake.await else { return };
         drop(turn);
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        converse(Box::new(stream), is_http2, router, crews, stopping).await;
+        converse(Box::new(stream), is_http2, router, stopping).await;
     } else {
         // Without TLS, an HTTP/2 client opens with "PRI", which is no HTTP/1.1 method.
         let mut start = [0; 3];
         let peeked = stopping.run_until_cancelled(timeout(HEADER_TIMEOUT, socket.peek(&mut start))).await;
         if let Some(Ok(Ok(_))) = peeked {
-            converse(with_timeout(socket), &start == b"PRI", router, crews, stopping).await;
+            converse(with_timeout(socket), &start == b"PRI", router, stopping).await;
         }
     }
 }
@@ -124,7 +116,6 @@ async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
     router: Router,
-    crews: Crews,
     stopping: CancellationToken,
 ) {
     let service = TowerToHyperService::new(router);
@@ -139,7 +130,7 @@ async fn converse(
     }
     let (reader, writer) = tokio::io::split(stream);
     let (written, gathered) = tokio::io::duplex(GATHER_BYTES);
-    let connection = http2::Builder::new(crews)
+    let connection = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .max_concurrent_streams(MAX_STREAMS)
         // A client whose searches all time out at once cancels them all, and is not an attacker.

@@ -4,7 +4,6 @@ mod access;
 mod body;
 mod connection;
 mod console;
-mod crews;
 mod routes;
 mod seals;
 mod server;

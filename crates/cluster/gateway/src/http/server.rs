@@ -21,7 +21,6 @@ use tokio_util::sync::CancellationToken;
 use super::{
     access::Access,
     connection::{self, Handshakes, STOP_GRACE},
-    crews::Crews,
     routes::router,
 };
 use crate::{
@@ -130,18 +129,13 @@ impl Server {
     }
 
     async fn accept(&self, gateway: &Gateway, connections: &Arc<Semaphore>, stopping: &CancellationToken) {
-        let (router, crews) = (router(gateway.clone(), self.access.clone()), Crews::default());
+        let router = router(gateway.clone(), self.access.clone());
         while let Ok(permit) = connections.clone().acquire_owned().await {
             let handshake = OptionFuture::from(self.tls.as_ref().map(Handshakes::turn)).await;
             match self.listener.accept().await {
                 Ok((socket, _)) => {
-                    let connection = connection::serve(
-                        socket,
-                        handshake,
-                        router.clone(),
-                        crews.clone(),
-                        stopping.child_token(),
-                    );
+                    let connection =
+                        connection::serve(socket, handshake, router.clone(), stopping.child_token());
                     tokio::spawn(async move {
                         connection.await;
                         drop(permit);
