@@ -187,7 +187,7 @@ async fn waves_and_so_barriers_keep_their_pace_however_many_searches_come() {
     let partition = &Partition::start().await;
     for per_ms in [1, 10] {
         let before = partition.waves_begun.load(Relaxed);
-        join_all((0..700 * per_ms).map(|number| async move {
+        join_all((0..600 * per_ms).map(|number| async move {
             sleep(Duration::from_millis(number / per_ms)).await;
             partition.call(USUAL_MS).await.unwrap()
         }))

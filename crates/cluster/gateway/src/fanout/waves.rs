@@ -28,8 +28,8 @@ use super::{
 };
 
 /// The time between two waves is this, and more for each partition, since each costs the wave six packets.
-const PACE: Duration = Duration::from_millis(6);
-const PACE_PER_PARTITION: Duration = Duration::from_millis(1);
+const PACE: Duration = Duration::from_millis(4);
+const PACE_PER_PARTITION: Duration = Duration::from_millis(2);
 /// Less than a search takes. It keeps a request that only watches the waves from spinning.
 const LONE_PACE: Duration = Duration::from_millis(1);
 /// With no requests, waves still start this often. It bounds by how much staleness is overstated.
