@@ -15,7 +15,7 @@ const LOOK_UP_COST: usize = 32;
 /// Bitmaps are combined this many words at a time, in registers.
 const STRIDE: usize = 32;
 /// How many blocks ahead a sparse list is asked for.
-pub(super) const BLOCKS_AHEAD: usize = 8;
+const BLOCKS_AHEAD: usize = 8;
 /// How many rows ahead a bitmap's word is asked for.
 const AHEAD: usize = 24;
 

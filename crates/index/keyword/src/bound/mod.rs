@@ -32,7 +32,7 @@ use lists::Lists;
 use narrow::Narrowing;
 use need::Need;
 use part::Part;
-pub(crate) use roots::{count_root, repeated_rows};
+pub(crate) use roots::count_root;
 use row_set::RowSet;
 use score::{Scorer, Step};
 use tester::Tester;

@@ -6,7 +6,7 @@
 
 use std::io::{self, Write};
 
-use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, verify_reads};
+use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, checked_apart};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{
@@ -164,10 +164,10 @@ impl Dictionary {
     pub fn of_root<'a, 'r>(&'a self, root: &'r [u8]) -> impl Iterator<Item = Entry<'a>> + use<'a, 'r> {
         const AHEAD: usize = 2 * guide::SPACING;
         let around = self.guide.around(root, || {
-            let order: &[U40] = array(self.order.read_all());
-            let starts = order.iter().step_by(guide::SPACING).map(|&at| self.entry(at).start()).collect();
-            verify_reads();
-            starts
+            checked_apart(|| {
+                let order: &[U40] = array(self.order.read_all());
+                order.iter().step_by(guide::SPACING).map(|&at| self.entry(at).start()).collect()
+            })
         });
         let order: &[U40] = self.order.entries(around.start..around.end.min(self.order.count::<U40>()));
         let fetch = |at: &U40| prefetch(self.lists.unnoted(), at.get());

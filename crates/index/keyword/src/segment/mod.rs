@@ -23,7 +23,7 @@ pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
 use crate::{
     content,
     postings::{Postings, Sketch, Sketches},
-    tally::{Overlaps, VisibleRows},
+    tally::VisibleRows,
     word_key::WordKey,
 };
 
@@ -50,7 +50,6 @@ pub struct KeywordSegment {
     fields: Column,
     texts: Column,
     pub(crate) visible_rows: VisibleRows,
-    pub(crate) overlaps: Overlaps,
 }
 
 impl KeywordSegment {
@@ -145,7 +144,6 @@ impl Format for KeywordSegment {
             fields: Column::open(FIELDS, sections, lengths.rows())?,
             texts: Column::open(TEXTS, sections, lengths.rows())?,
             visible_rows: VisibleRows::default(),
-            overlaps: Overlaps::default(),
             lengths,
         })
     }

@@ -7,22 +7,19 @@
 
 mod changes;
 mod counts;
-mod overlaps;
 mod recent;
 mod recount;
 
 use fixedbitset::FixedBitSet;
-use foldhash::HashSet;
 use parking_lot::RwLock;
 use tidemark_core::Commit;
 use tidemark_segment::Stopped;
-use tidemark_text::{Query, Statistics, Term};
+use tidemark_text::{Query, Statistics};
 
 pub use changes::Change;
-pub(crate) use overlaps::Overlaps;
 use recent::Recent;
 pub(crate) use recount::VisibleRows;
-use recount::{Recount, Recounts, length_of};
+use recount::{Recounts, length_of};
 
 use crate::{KeywordSegment, Stop, word_key::WordKey};
 
@@ -129,11 +126,6 @@ impl Tally {
         }
         let recount = self.recounts.at(at, segments, visible);
         let totals = totals.map_or_else(|| recount.totals(), Ok)?;
-        for (term, frequency) in query.terms().iter().zip(&mut frequencies) {
-            if frequency.is_none() && term.root {
-                *frequency = self.frequency_of_root(term, &recount, stop)?;
-            }
-        }
         let frequencies = query.terms().iter().zip(frequencies);
         let frequencies =
             frequencies.map(|(term, known)| known.map_or_else(|| recount.frequency(term, stop), Ok));
@@ -142,32 +134,5 @@ impl Tally {
             total_length: totals.length,
             frequencies: frequencies.collect::<Result<_, _>>()?,
         })
-    }
-
-    /// Nothing, if the root is too wide or the commit too old for it to be had from the root's words.
-    fn frequency_of_root(
-        &self,
-        root: &Term,
-        recount: &Recount<'_, impl Fn(usize) -> FixedBitSet>,
-        stop: Stop<'_>,
-    ) -> Result<Option<u64>, Stopped> {
-        let sum = |words: &[WordKey]| {
-            let recent = self.recent.read();
-            let view = recent.at(recount.commit)?;
-            words.iter().for_each(|&word| recent.counts.prefetch(word));
-            words.iter().map(|&word| view.frequency(word).map(u64::from)).sum::<Option<u64>>()
-        };
-        if sum(&[WordKey::of(root.text.as_bytes())]).is_none() {
-            return Ok(None);
-        }
-        let (mut words, mut excess) = (HashSet::default(), 0);
-        for (place, segment) in recount.segments.iter().enumerate() {
-            let Some(overlap) = overlaps::overlap(segment, root, stop)? else { return Ok(None) };
-            words.extend(overlap.words.iter().copied());
-            excess += overlap.excess_in(&recount.visible_in(place));
-        }
-        let postings: Option<u64> = Vec::from_iter(words).chunks(WORDS_PER_LOCK).map(sum).sum();
-        // They are fewer only if the commit has expired or a file is damaged, and then the answer is thrown away.
-        Ok(postings.map(|postings| postings.saturating_sub(excess)))
     }
 }

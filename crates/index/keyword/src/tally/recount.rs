@@ -1,4 +1,4 @@
-//! Counts statistics from the postings, for wide roots and for commits that the log does not reach.
+//! Counts statistics from the postings, for roots and for commits that the log does not reach.
 //!
 //! What is held at a commit never changes, so answers are remembered: a cursor or a hold asks the same
 //! question page after page, and while one partition lags, many searches name the same old commit.
@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tidemark_core::Commit;
-use tidemark_segment::{Stopped, verify_reads};
+use tidemark_segment::{Stopped, checked_apart};
 use tidemark_text::Term;
 
 use super::Totals;
@@ -54,8 +54,8 @@ pub(super) struct Recounts(Mutex<HashMap<(Commit, Question), u64>>);
 /// Answers questions about one commit. It does no work until one is asked.
 pub(super) struct Recount<'a, V> {
     answers: &'a Recounts,
-    pub commit: Commit,
-    pub segments: &'a [&'a KeywordSegment],
+    commit: Commit,
+    segments: &'a [&'a KeywordSegment],
     visible: V,
 }
 
@@ -91,10 +91,6 @@ impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
         })
     }
 
-    pub fn visible_in(&self, place: usize) -> Arc<FixedBitSet> {
-        self.segments[place].visible_rows.at(self.commit, || (self.visible)(place))
-    }
-
     /// Adds up the shares of the segments, each given with its visible rows.
     fn sum(
         &self,
@@ -104,11 +100,10 @@ impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
         if let Some(&answer) = self.answers.0.lock().get(&(self.commit, question)) {
             return Ok(answer);
         }
-        let mut answer = 0;
-        for (place, segment) in self.segments.iter().enumerate() {
-            answer += share(segment, &self.visible_in(place))?;
-        }
-        verify_reads();
+        let shares = self.segments.iter().enumerate().map(|(place, segment)| {
+            share(segment, &segment.visible_rows.at(self.commit, || (self.visible)(place)))
+        });
+        let answer = checked_apart(|| shares.sum::<Result<u64, Stopped>>())?;
         let mut answers = self.answers.0.lock();
         if answers.len() >= REMEMBERED_ANSWERS {
             answers.clear();
