@@ -288,3 +288,30 @@ fn a_large_segment_ranks_as_an_unpruned_search_does() {
         }
     }
 }
+
+/// A sketch has one class for the tfs of four rows, and most classes stand for several tfs.
+#[test]
+fn tfs_that_a_sketch_only_bounds_are_scored_exactly() {
+    let random = &mut StdRng::seed_from_u64(5);
+    // The first two words keep their empty cells, the third has a bitmap, and the last has blocks.
+    let shares = [0.9, 0.3, 0.1, 0.019];
+    let mut text = |_| {
+        let mut run = |(word, &share)| {
+            let tf = f64::powf(300.0, random.random()) as usize * usize::from(random.random_bool(share));
+            format!("w{word} ").repeat(tf)
+        };
+        shares.iter().enumerate().map(&mut run).collect::<String>() + "end"
+    };
+    let texts = Vec::from_iter((0..5000).map(&mut text));
+    let (parts, visible, exact) = (one_segment(&texts), vec![true; texts.len()], Exact::new(&texts));
+    let searcher = Searcher::new(&parts, &visible);
+    for query in ["w0 end", "w0 w1 w2 w3 end", "w3 w3 w1 end"].map(plain) {
+        let (statistics, all) = (searcher.statistics(&query), searcher.best(&query, usize::MAX));
+        exact.check(&all, &Vec::from_iter(0..texts.len()), &query, &statistics);
+        for (instructions, floor) in Instructions::available().flat_map(|it| [(it, 0.0), (it, all[29].1)]) {
+            searcher.floor.set(floor);
+            assert_eq!(searcher.best_with(instructions, &query, &statistics, None, 30), all[..30]);
+        }
+        searcher.floor.set(0.0);
+    }
+}
