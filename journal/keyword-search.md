@@ -1,5 +1,7 @@
 # Finding the keyword top k
 
+The executor that is in use is the third: see [sweeping sketches](keyword-sketches.md).
+
 ## The problem
 
 The keyword stage is the largest cost of a search, and it runs on every partition. It must be exact, under

@@ -35,7 +35,8 @@ static CLASSES: [u8; 256] = {
     classes
 };
 
-/// A rarer word's postings are added one by one as quickly as its strips would be, and it saves their memory.
+/// Sketches take about 165 bytes for each document of 100 words. With 128 here they take 60 fewer, and searches are
+/// 9% slower: see `journal/keyword-sketches.md`.
 const SKETCHED_ONE_IN: usize = 256;
 const FEWEST_POSTINGS: usize = 64;
 /// A word in one row in this many keeps its few empty cells, so that finding a strip needs no head.
