@@ -25,6 +25,8 @@ sums in every run, and the store's benchmark gave the same digest for 1,500 sear
 | Stand-in, 9-24 words | 1,533, 1,474, 1,589 | 1,148, 1,227, 1,288 | 4,029 to 2,307 |
 | Stand-in, seven common words | 2,094, 2,061, 3,458 | 1,160, 1,122, 1,994 | 3,436 to 1,787 |
 
+In the store's benchmark, with 5 million documents under writes and six searchers, words took 1,054 µs (p99 2,615).
+
 The stand-in's median search is 11-17% dearer; its gain is all in the tail. Other shapes, in one run each:
 
 | Real words, mean µs | Release's executor | Sketches |
@@ -49,8 +51,10 @@ vector instructions, a probe takes one or two loads, and the bound for an unread
 There is no cost model: how many lists are swept follows from how many strips stayed alive in the last window.
 
 Sketches are made in memory and not stored. That needed no new format, gave the release's files the gain at once, and
-puts them in huge pages. **The price is about 165 bytes a document that cannot be paged out.** Storing them would end that.
-It was not tried: most of the benchmark's files had small pages, where a probe waits for the page table too.
+puts them in huge pages. **The price is about 165 bytes a document that cannot be paged out.** Storing them in the files
+would end that, and is the next thing to try. We held back because this benchmark's files have small pages, where a probe
+waits for the page table too, and saw only later that a store's files get huge ones. Small pages also cost the release's
+executor 3-8%, so the gains above are a little too high.
 
 | Words that get a sketch | Process memory, MB | Words | Paragraphs | Stand-in |
 | --- | --- | --- | --- | --- |
