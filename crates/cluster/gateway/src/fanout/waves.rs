@@ -38,6 +38,9 @@ const LONGEST_PACE: Duration = Duration::from_millis(40);
 const CONVOY_SIZE: usize = 32;
 /// A search waits for one of the gateway's own threads about this many times.
 const TURNS_PER_SEARCH: u32 = 8;
+/// One slow wave is a pause, which refusing searches would not mend. So it counts for no more than this, in a
+/// mean over about eight waves.
+const LONGEST_OWN_WAIT: Duration = Duration::from_millis(25);
 
 /// While searches queue anyway, waiting for more company costs them little, and frees the cores that calls take.
 fn pace(partitions: u16, queue_wait: Duration) -> Duration {
@@ -102,7 +105,7 @@ impl Waves {
         mut rotation: Rotation,
         begin: impl Fn(u64) -> Commits,
     ) {
-        let mut last_own_wait = Duration::ZERO;
+        let mut own_wait = Duration::ZERO;
         loop {
             let started = Instant::now();
             let Boarding { number, requests, convoys } = {
@@ -111,9 +114,8 @@ impl Waves {
                 std::mem::replace(&mut *boarding, next)
             };
             let survey = Survey::take(&shards, &mut rotation, begin(number));
-            // One slow wave is a pause, which refusing searches would not mend.
-            let own_wait = Duration::from_micros(self.own_wait.swap(0, Relaxed));
-            let own_wait = own_wait.min(std::mem::replace(&mut last_own_wait, own_wait));
+            let latest = Duration::from_micros(self.own_wait.swap(0, Relaxed));
+            own_wait = (own_wait * 7 + latest.min(LONGEST_OWN_WAIT)) / 8;
             let queue_wait = survey.queue_wait().max(own_wait * TURNS_PER_SEARCH);
             self.shedding.set_queue_wait(queue_wait);
 

@@ -4,7 +4,10 @@ use tidemark_api::{ApiError, ErrorCode, Stage, Stages};
 use tidemark_core::{Index, PerIndex, limits::MAX_TOLERATED_MISSING};
 use tidemark_wire::log::RESTORED_BACKUP;
 
-use super::{Evidence, History, Now};
+use super::{
+    evidence::Evidence,
+    history::{History, Now},
+};
 
 /// An index that misses a limit by more than this rarely catches up within a deadline, and a prompt refusal is
 /// more use than a wait.
