@@ -53,6 +53,17 @@ impl Column {
         self.strings.read(self.span(row))
     }
 
+    /// The first of two steps that let the misses of many rows overlap, in the caches and on the disk.
+    pub fn prefetch_end(&self, row: u32) {
+        self.ends.prefetch(row as usize * size_of::<U40>()..(row as usize + 1) * size_of::<U40>());
+    }
+
+    /// Asks for the start of a row's string. The processor follows on by itself.
+    pub fn prefetch(&self, row: u32) {
+        let Range { start, end } = self.span(row);
+        self.strings.prefetch(start..end.min(start + 1024));
+    }
+
     /// Where a row's string is. Finding that reads none of it.
     pub fn span(&self, row: u32) -> Range<usize> {
         self.ends.span(row as usize, |end: &U40| end.get())

@@ -75,6 +75,18 @@ impl KeywordSegment {
         content::decompress(self.texts.get(row)).unwrap_or_else(|_| undecodable("text"))
     }
 
+    /// Says that a row's fields will be read, and perhaps its text. [`Self::prefetch_row`] comes next.
+    pub fn prefetch_ends(&self, row: u32, with_text: bool) {
+        [&self.fields]
+            .into_iter()
+            .chain(with_text.then_some(&self.texts))
+            .for_each(|it| it.prefetch_end(row));
+    }
+
+    pub fn prefetch_row(&self, row: u32, with_text: bool) {
+        [&self.fields].into_iter().chain(with_text.then_some(&self.texts)).for_each(|it| it.prefetch(row));
+    }
+
     /// The rules by which a row's text is split into words.
     pub fn rules(&self, row: u32) -> Rules {
         content::rules_of(self.texts.get(row)).0

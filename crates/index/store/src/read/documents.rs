@@ -31,6 +31,17 @@ struct Found<'a> {
 }
 
 impl Found<'_> {
+    /// The first of two steps that bring in what a hit shows: where its id, fields and text lie.
+    fn prefetch_ends(&self, with_text: bool) {
+        self.segment.catalog.prefetch_id_end(self.row);
+        self.segment.format.text.prefetch_ends(self.row, with_text);
+    }
+
+    fn prefetch(&self, with_text: bool) {
+        self.segment.catalog.prefetch_id(self.row);
+        self.segment.format.text.prefetch_row(self.row, with_text);
+    }
+
     fn text(&self) -> String {
         self.segment.format.text.text(self.row)
     }
@@ -87,6 +98,8 @@ impl Store {
             for keys in request.keys.chunks(FETCH_BATCH) {
                 check(stop)?;
                 let found = reader.find_eligible(keys)?;
+                found.iter().flatten().for_each(|found| found.prefetch_ends(snippets.is_some()));
+                found.iter().flatten().for_each(|found| found.prefetch(snippets.is_some()));
                 for found in found {
                     let snippet = found.as_ref().zip(snippets.as_mut()).map(|(found, snippets)| {
                         check(stop)?;

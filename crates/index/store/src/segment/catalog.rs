@@ -131,6 +131,14 @@ impl Catalog {
         self.id_ends.span(row as usize, |end: &U32| end.get() as usize)
     }
 
+    pub fn prefetch_id_end(&self, row: u32) {
+        self.id_ends.prefetch(row as usize * size_of::<U32>()..(row as usize + 1) * size_of::<U32>());
+    }
+
+    pub fn prefetch_id(&self, row: u32) {
+        self.ids.prefetch(self.id_span(row));
+    }
+
     pub fn id(&self, row: u32) -> &str {
         str::from_utf8(self.ids.read(self.id_span(row))).unwrap_or_else(|_| undecodable("id"))
     }
