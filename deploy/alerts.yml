@@ -27,6 +27,16 @@ groups:
         for: 1m
         annotations:
           summary: Shards are not keeping up with the {{ $labels.index }} index. Its puts are throttled at 10 s.
+      - alert: TidemarkShardLagging
+        expr: min by (node) (tidemark_node_lag_seconds) > 5
+        for: 1m
+        annotations:
+          summary: Shard {{ $labels.node }} is not keeping up with the log. Check its disk and its CPU.
+      - alert: TidemarkShardQueueing
+        expr: max by (node) (avg_over_time(tidemark_node_queue_wait_seconds[5m])) > 0.03
+        for: 5m
+        annotations:
+          summary: Searches wait for the cores of shard {{ $labels.node }}. The gateways' slow-search log names the keys.
       - alert: TidemarkThrottled
         expr: max by (index) (tidemark_throttled) == 1
         for: 1m

@@ -89,6 +89,10 @@ pub struct NodeStatus {
     pub zone: Option<String>,
     /// The size of a shard's files.
     pub disk_bytes: Option<u64>,
+    /// How long a new search would wait for one of a shard's cores.
+    pub queue_wait_ms: Option<u64>,
+    /// How far a shard trails the saved commit, in the index where it trails most.
+    pub lag_ms: Option<u64>,
     /// The node is handing its work to others.
     #[serde(default)]
     pub draining: bool,

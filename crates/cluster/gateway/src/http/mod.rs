@@ -8,6 +8,7 @@ mod routes;
 mod seals;
 mod server;
 mod service;
+mod slow_searches;
 
 pub use access::Access;
 pub use routes::router;

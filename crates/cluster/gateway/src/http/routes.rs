@@ -131,12 +131,15 @@ async fn metrics(State(service): Shared, request: Request) -> Answer {
     responses((status = 200, description = "One page of hits", body = api::SearchResponse))
 )]
 async fn search(State(service): Shared, request: Request) -> Answer {
-    let (_, body) = service.body(request, Role::Search).await?;
+    let (key, body) = service.body(request, Role::Search).await?;
     let admitted = service.gateway.admit()?;
     let search: api::SearchRequest = service.parse(body.clone()).await?;
     let for_receipt = search.receipt.then_some(body);
     let sent = if let Some(body) = for_receipt { Some(service.parse(body).await?) } else { None };
-    service.answer(to_json(&service.gateway.search_as_sent(admitted, search, sent).await?))
+    let timed = service.slow_searches.time(&key, &search);
+    let answer = service.gateway.search_as_sent(admitted, search, sent).await;
+    timed.end(answer.as_ref().err().map(|error| error.code));
+    service.answer(to_json(&answer?))
 }
 
 /// Returns the answer that a receipt was made of, less the hits that have been sealed.

@@ -22,6 +22,7 @@ use tracing::Span;
 use super::{
     access::Access,
     body::{Budget, refuse},
+    slow_searches::SlowSearches,
 };
 use crate::{
     error::overloaded,
@@ -52,6 +53,7 @@ pub struct Service {
     answers: Budget,
     pub bulk_reads: Semaphore,
     requests: Semaphore,
+    pub slow_searches: SlowSearches,
 }
 
 pub fn json_text(body: Bytes) -> Response {
@@ -84,6 +86,7 @@ impl Service {
             answers: Budget::default(),
             bulk_reads: Semaphore::new(MAX_BULK_READS),
             requests: Semaphore::new(MAX_REQUESTS),
+            slow_searches: SlowSearches::default(),
         }
     }
 

@@ -10,7 +10,7 @@ use prometheus_client::{
     },
     registry::Registry,
 };
-use tidemark_api::{IndexStatus, NodeState, Status};
+use tidemark_api::{IndexStatus, NodeState, NodeStatus, Status};
 use tidemark_core::{Index, PerIndex};
 use tidemark_wire::log::{CopiesStatus, SequencerStatus};
 use tokio::time::Instant;
@@ -156,6 +156,16 @@ fn register_nodes(registry: &mut Registry, readings: &Readings) {
         .iter()
         .map(|node| ([("role", node.role.to_string()), ("state", node.state.to_string())], 1.0));
     register_gauges(registry, ("nodes", "Nodes in the cluster's map"), nodes);
+    let seconds_of = |millis: fn(&NodeStatus) -> Option<u64>| {
+        status
+            .nodes
+            .iter()
+            .filter_map(move |node| Some(([("node", node.address.clone())], millis(node)? as f64 / 1000.0)))
+    };
+    let help = "How long a new search would wait for one of a shard's cores";
+    register_gauges(registry, ("node_queue_wait_seconds", help), seconds_of(|node| node.queue_wait_ms));
+    let help = "How far a shard trails the saved commit, in the index where it trails most";
+    register_gauges(registry, ("node_lag_seconds", help), seconds_of(|node| node.lag_ms));
     let ready = |partition| {
         status
             .nodes

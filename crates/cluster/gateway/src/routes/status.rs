@@ -9,13 +9,14 @@ use futures::future::{join_all, join3, join4};
 use tidemark_api::{
     ApiError, IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, Status, WriterStatus, ZoneShortfall,
 };
-use tidemark_core::{Commit, Commits, Index, PerIndex};
+use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex};
 use tidemark_log::LogClient;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address,
     log::{IsReady, SequencerStatus},
     map::{self, ClusterMap, Member, Role},
+    shard::Progress,
 };
 use tokio::time::Instant;
 
@@ -80,9 +81,16 @@ pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<Sequen
     )
     .await;
     let survey = &views.waves.next().await.survey;
+    let saved = PerIndex::from_fn(|index| saved(services, index, survey, sequencers[index].as_ref()));
     let status = Status {
-        indexes: PerIndex::from_fn(|index| index_status(services, index, survey, sequencers[index].as_ref())),
-        nodes: map.members.iter().map(|member| node_status(member, survey, &drained, &logs)).collect(),
+        indexes: PerIndex::from_fn(|index| {
+            index_status(services, index, survey, saved[index], sequencers[index].as_ref())
+        }),
+        nodes: map
+            .members
+            .iter()
+            .map(|member| node_status(member, survey, &saved, &drained, &logs))
+            .collect(),
         zone_shortfalls: tidemark_map::zone_shortfalls(&map)
             .into_iter()
             .map(|it| ZoneShortfall { partition: it.partition, zones: it.zones, wanted: it.wanted })
@@ -121,17 +129,26 @@ async fn drained(log: &LogClient, map: &ClusterMap, deadline: Instant) -> Vec<Ad
     join_all(drained).await.into_iter().flatten().collect()
 }
 
+/// The newest commit that anyone has told of.
+fn saved(
+    services: &Services,
+    index: Index,
+    survey: &Survey,
+    sequencer: Option<&SequencerStatus>,
+) -> CommitStamp {
+    let by_barrier = services.views.barriers.seen().map(|seen| seen.newest[index]);
+    let stamps = survey.furthest(index).flatten().map(|report| report.applied[index]).chain(by_barrier);
+    stamps.chain(sequencer.map(|status| status.saved)).max_by_key(|stamp| stamp.commit).unwrap_or_default()
+}
+
 fn index_status(
     Services { views, ingest, .. }: &Services,
     index: Index,
     survey: &Survey,
+    saved: CommitStamp,
     sequencer: Option<&SequencerStatus>,
 ) -> IndexStatus {
     let reports = || survey.furthest(index).flatten();
-    let by_barrier = views.barriers.seen().map(|seen| seen.newest[index]);
-    let stamps = reports().map(|report| report.applied[index]).chain(by_barrier);
-    let saved = stamps.chain(sequencer.map(|status| status.saved)).max_by_key(|stamp| stamp.commit);
-    let saved = saved.unwrap_or_default();
     let partition_lag_ms: Vec<_> =
         survey.lags_ms(index, saved).map(|lag| lag.unwrap_or(saved.elapsed_ms)).collect();
     let applied =
@@ -172,6 +189,7 @@ pub(super) fn node_role(role: Role) -> NodeRole {
 fn node_status(
     member: &Member,
     survey: &Survey,
+    saved: &PerIndex<CommitStamp>,
     drained: &[Address],
     logs: &[(Address, map::NodeState)],
 ) -> NodeStatus {
@@ -181,6 +199,13 @@ fn node_status(
     let state = match (member.state, standing.and_then(|standing| standing.health)) {
         (map::NodeState::Ready, Some(seen)) => seen,
         (state, _) => logs.iter().find(|(log, _)| *log == member.address).map_or(state, |(_, own)| *own),
+    };
+    let progress = standing.and_then(|standing| standing.progress.as_deref());
+    let lag_ms = |progress: &Progress| {
+        saved
+            .iter()
+            .map(|(index, saved)| saved.elapsed_ms.saturating_sub(progress.applied[index].elapsed_ms))
+            .max()
     };
     NodeStatus {
         address: member.address.to_string(),
@@ -192,7 +217,9 @@ fn node_status(
             map::NodeState::Down => NodeState::Down,
         },
         zone: member.zone.clone(),
-        disk_bytes: standing.and_then(|standing| Some(standing.progress.as_ref()?.disk_bytes)),
+        disk_bytes: progress.map(|progress| progress.disk_bytes),
+        queue_wait_ms: standing.filter(|it| it.is_ready()).map(|it| it.queue_wait.as_millis() as u64),
+        lag_ms: progress.and_then(lag_ms),
         draining: member.draining,
         drained: member.draining && drained.contains(&member.address),
         voter: member.voter,

@@ -39,6 +39,8 @@ fn describe(status: &Status) -> String {
             format!("{}{}", node.role, if node.voter { ", voter" } else { "" }),
             or_dash(node.partition),
             or_dash(node.zone.as_ref()),
+            or_dash(node.queue_wait_ms.map(|wait| format!("{wait} ms"))),
+            or_dash(node.lag_ms.map(|lag| format!("{lag} ms"))),
             match (node.draining, node.drained) {
                 (_, true) => format!("{}, drained", node.state),
                 (true, _) => format!("{}, draining", node.state),
@@ -55,7 +57,7 @@ fn describe(status: &Status) -> String {
     let mut parts = vec![
         table(["index", "documents", "saved", "readable", "oldest", "lag", "source time", "leader"], indexes),
         table(["vectors", "dimensions", "model"], vectors),
-        table(["node", "role", "partition", "zone", "state"], nodes),
+        table(["node", "role", "partition", "zone", "queue", "lag", "state"], nodes),
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
@@ -120,6 +122,8 @@ mod tests {
             state,
             zone: None,
             disk_bytes: None,
+            queue_wait_ms: None,
+            lag_ms: None,
             draining,
             drained: false,
             voter,

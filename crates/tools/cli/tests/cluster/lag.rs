@@ -116,3 +116,29 @@ async fn a_fleet_without_watermarks_is_seen_to_lag_by_what_it_has_not_delivered(
         cluster.try_search(json!({"max_staleness_ms": 2000, "timeout_ms": 2000})).await.unwrap_err();
     refused.assert(503, "too_stale", "token");
 }
+
+#[tokio::test]
+async fn the_status_names_a_lagging_shard_and_a_slow_search_is_logged_without_its_query() {
+    let mut cluster = Cluster::start().await;
+    cluster.load(&ranked(0..3)).await;
+    let late = cluster.replicas(0).await;
+    delay_tokens(&mut cluster, &late, "3s").await;
+    let session = cluster.load(&ranked(3..9)).await;
+    let search = json!({"text": "whistleblower", "session": session, "timeout_ms": 1000});
+    cluster.try_search(search).await.unwrap_err();
+
+    let status = cluster.get("/v1/status").await.unwrap();
+    let metrics = cluster.client.metrics().await.unwrap();
+    for node in status["nodes"].as_array().unwrap() {
+        let is_shard = node["role"] == "shard";
+        assert_eq!([node["queue_wait_ms"].is_u64(), node["lag_ms"].is_u64()], [is_shard; 2], "{node}");
+        assert!(node["partition"] != 0 || node["lag_ms"].as_u64() > Some(500), "{node}");
+        for name in ["node_lag_seconds", "node_queue_wait_seconds"] {
+            assert_eq!(metrics.contains(&format!("tidemark_{name}{{node={}}}", node["address"])), is_shard);
+        }
+    }
+    let log = crate::seals::audit_log(&cluster);
+    let event = log.lines().find(|line| line.contains("slow_search")).expect("the search is logged");
+    assert!(event.contains("key=") && event.contains("text_bytes=13"), "{event}");
+    assert!(!log.contains("whistleblower"));
+}

@@ -26,7 +26,7 @@ async fn deleted_revision(gateway: &Gateway, rank: usize) -> Value {
     gateway.read("keyword", read).await["documents"][0]["deleted_revision"].take()
 }
 
-fn audit_log(cluster: &Cluster) -> String {
+pub fn audit_log(cluster: &Cluster) -> String {
     let gateways = cluster.local.nodes.iter().filter(|node| node.plan.name.starts_with("gateway"));
     gateways.map(|node| fs::read_to_string(&node.log_file).unwrap()).collect()
 }

@@ -1,0 +1,114 @@
+//! The slow-search log: events with the target `slow_search`, which say who sent what sort of search.
+//!
+//! A query shows what a lawyer is working on, so an event holds no part of one, nor an error's message.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidemark_api::{ErrorCode, SearchRequest};
+use tokio::time::Instant;
+
+use crate::keys::Key;
+
+/// Well past the latency goal, so that a healthy cluster logs next to nothing.
+const SLOW: Duration = Duration::from_millis(500);
+/// When a cluster is in trouble every search is slow, and the log must not add to it.
+const EVENTS_A_SECOND: u32 = 10;
+
+#[derive(Default)]
+pub struct SlowSearches(Mutex<Allowance>);
+
+#[derive(Default)]
+struct Allowance {
+    /// When the present second began, and its events so far.
+    second: Option<(Instant, u32)>,
+    skipped: u64,
+}
+
+impl Allowance {
+    /// If there is room for an event, how many were skipped since the last.
+    fn take(&mut self, now: Instant) -> Option<u64> {
+        let second = self.second.filter(|(began, _)| now - *began < Duration::from_secs(1));
+        let (began, events) = second.unwrap_or((now, 0));
+        if events == EVENTS_A_SECOND {
+            self.skipped += 1;
+            return None;
+        }
+        self.second = Some((began, events + 1));
+        Some(std::mem::take(&mut self.skipped))
+    }
+}
+
+/// Times one search, until it is dropped. So a caller who gives up and hangs up is logged too.
+pub struct Timed<'a> {
+    log: &'a SlowSearches,
+    key: &'a Key,
+    began: Instant,
+    text_bytes: usize,
+    candidates: u64,
+    exact: bool,
+    filtered: bool,
+    snippets: bool,
+    outcome: Option<Result<(), ErrorCode>>,
+}
+
+impl SlowSearches {
+    pub fn time<'a>(&'a self, key: &'a Key, search: &SearchRequest) -> Timed<'a> {
+        Timed {
+            log: self,
+            key,
+            began: Instant::now(),
+            text_bytes: search.text.as_ref().map_or(0, String::len),
+            candidates: search.candidates(),
+            exact: search.exact,
+            filtered: search.filter.is_some(),
+            snippets: search.snippets,
+            outcome: None,
+        }
+    }
+}
+
+impl Timed<'_> {
+    pub fn end(mut self, error: Option<ErrorCode>) {
+        self.outcome = Some(error.map_or(Ok(()), Err));
+    }
+}
+
+impl Drop for Timed<'_> {
+    fn drop(&mut self) {
+        let now = Instant::now();
+        let took = now - self.began;
+        let Some(skipped) = (took >= SLOW).then(|| self.log.0.lock().take(now)).flatten() else { return };
+        let outcome = match self.outcome {
+            Some(Ok(())) => "answered".into(),
+            Some(Err(code)) => code.to_string(),
+            None => "abandoned".into(),
+        };
+        let Self { text_bytes, candidates, exact, filtered, snippets, .. } = *self;
+        tracing::info!(
+            target: "slow_search",
+            key = %self.key.name,
+            took_ms = took.as_millis() as u64,
+            %outcome,
+            text_bytes,
+            candidates,
+            exact,
+            filtered,
+            snippets,
+            skipped,
+            "a search was slow"
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_cut_to_ten_events_a_second_and_the_rest_are_counted() {
+        let (mut allowance, start) = (Allowance::default(), Instant::now());
+        let events = (0..1001).filter_map(|millis| allowance.take(start + Duration::from_millis(millis)));
+        assert_eq!(Vec::from_iter(events), [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 990]);
+    }
+}
