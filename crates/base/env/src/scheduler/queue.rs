@@ -43,11 +43,12 @@ pub(super) struct Turn {
     arrived: Instant,
     served: Duration,
     pub began: Instant,
+    /// Since the job arrived, or its last turn ended.
+    pub waited: Duration,
 }
 
 pub(super) enum Next<New, Parked> {
-    /// With the time that it waited.
-    Start(New, Duration),
+    Start(New),
     Resume(Parked),
 }
 
@@ -71,7 +72,7 @@ pub(super) struct Queue<New, Parked> {
     cores: usize,
     /// By [`Kind`].
     lines: [Line<New>; 2],
-    /// Each with its last turn.
+    /// Each with its last turn, whose `began` is when it was parked.
     parked: Vec<(Turn, Parked)>,
     running: Vec<Turn>,
     started: u64,
@@ -156,9 +157,16 @@ impl<New, Parked> Queue<New, Parked> {
         };
         let (arrived, job) = self.lines[kind as usize].jobs.pop_front()?;
         self.started += 1;
-        let turn = Turn { job: self.started, kind, arrived, served: Duration::ZERO, began: now };
+        let turn = Turn {
+            job: self.started,
+            kind,
+            arrived,
+            served: Duration::ZERO,
+            began: now,
+            waited: now - arrived,
+        };
         self.running.push(turn);
-        Some((turn, Next::Start(job, now - arrived)))
+        Some((turn, Next::Start(job)))
     }
 
     fn next_parked(&mut self, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
@@ -176,7 +184,7 @@ impl<New, Parked> Queue<New, Parked> {
 
     fn resume(&mut self, place: usize, now: Instant) -> (Turn, Next<New, Parked>) {
         let (last, job) = self.parked.swap_remove(place);
-        let turn = Turn { began: now, ..last };
+        let turn = Turn { began: now, waited: now - last.began, ..last };
         self.running.push(turn);
         (turn, Next::Resume(job))
     }
@@ -193,7 +201,8 @@ impl<New, Parked> Queue<New, Parked> {
             let earned = length.min(STALL).as_secs_f64() * self.parked_weight();
             self.parked_credit = self.parked_credit.min(TURN.as_secs_f64() * self.cores as f64) + earned;
         }
-        self.parked.extend(parked.map(|job| (Turn { served: turn.served + length, ..turn }, job)));
+        self.parked
+            .extend(parked.map(|job| (Turn { served: turn.served + length, began: now, ..turn }, job)));
     }
 
     /// Whether no job is getting anywhere. They may all be waiting for a lock that a parked job holds.
@@ -232,7 +241,7 @@ mod tests {
         /// The names of the jobs that have the next turns.
         fn run(&mut self, turns: usize) -> String {
             let turn = || {
-                let (turn, Next::Start((name, needed), _) | Next::Resume((name, needed))) =
+                let (turn, Next::Start((name, needed)) | Next::Resume((name, needed))) =
                     self.queue.next(self.now)?;
                 self.now += needed.min(TURN);
                 self.queue.end(turn, (needed > TURN).then(|| (name, needed - TURN)), self.now);

@@ -45,7 +45,7 @@ struct State {
     queue: Queue<Job, Sender<Grant>>,
     /// The last to fall idle is woken first, as its caches are the warmest.
     idle: Vec<(ThreadId, Sender<Grant>)>,
-    /// When a job last started after more than [`CROWDED_WAIT`].
+    /// When a turn last began after more than [`CROWDED_WAIT`].
     crowded_at: Option<Instant>,
 }
 
@@ -93,14 +93,12 @@ impl Scheduler {
         while (grants.is_empty() || state.queue.wants_a_thread())
             && let Some((turn, next)) = state.queue.next(now)
         {
+            if turn.waited > CROWDED_WAIT {
+                state.crowded_at = Some(now);
+            }
             grants.push(match next {
                 Next::Resume(inbox) => (Some(inbox), (turn, None)),
-                Next::Start(job, waited) => {
-                    if waited > CROWDED_WAIT {
-                        state.crowded_at = Some(now);
-                    }
-                    (state.idle.pop().map(|(_, inbox)| inbox), (turn, Some(job)))
-                }
+                Next::Start(job) => (state.idle.pop().map(|(_, inbox)| inbox), (turn, Some(job))),
             });
         }
         drop(state);
