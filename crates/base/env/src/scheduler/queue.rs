@@ -142,7 +142,10 @@ impl<New, Parked> Queue<New, Parked> {
 
     /// Begins the next turn, if a core is free and a job waits.
     pub fn next(&mut self, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
-        if self.cores_in_use(now) >= self.cores || self.running.len() >= 2 * self.cores {
+        // The kernel often queues a woken thread on a busy core, and leaves idle the one that was handed over. So
+        // while cores change hands, a few more threads are awake.
+        let spare = if self.parked.is_empty() { 0 } else { (self.cores + 2) / 4 };
+        if self.cores_in_use(now) >= self.cores + spare || self.running.len() >= 2 * self.cores {
             return None;
         }
         let kind = match self.lines.each_ref().map(Line::first_arrival) {
