@@ -145,6 +145,8 @@ fn a_citation_or_docket_number_alone_is_required_of_every_hit() {
         "85 Fed. Reg. 12,345",
         "2020 IL 124112",
         "2020 WI App 5",
+        "2020 IL App (1st) 123456",
+        "5 U.S. (1 Cranch) 137, 177 (1803)",
         "C.A. No. 2025-0025-KSJM",
         "Index No. 650025/2025",
         "IPR2025-00025",

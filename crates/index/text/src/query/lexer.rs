@@ -64,7 +64,10 @@ pub(super) fn tokenize(text: &str) -> Result<(Vec<(usize, Token)>, Terms), Query
     let mut at = 0;
     while let Some(character) = text[at..].chars().next() {
         at = match character {
-            '(' => lexer.push(at..at + 1, Token::Open)?,
+            '(' => match citation::insert_end(text, at) {
+                Some(close) => close + 1,
+                None => lexer.push(at..at + 1, Token::Open)?,
+            },
             ')' => lexer.push(at..at + 1, Token::Close)?,
             _ if is_quote(character) => lexer.quoted(at, at + character.len_utf8())?,
             _ if character.is_whitespace() => at + character.len_utf8(),

@@ -2,7 +2,7 @@
 
 use super::{
     Pattern, Slot, TermId,
-    citation::{self, Kind, SECTION_WORDS},
+    citation::{self, EARLY_REPORTERS, Kind, SECTION_WORDS},
     terms::{Terms, Written},
 };
 use crate::{Mark, Rules, Words};
@@ -46,10 +46,6 @@ const REPORTERS: &[&[&str]] = &[
     &["se", "s e"],
     &["sw", "s w"],
 ];
-/// The first volumes of the United States Reports are also cited by their reporters' own names and volumes, as in
-/// `5 U.S. (1 Cranch) 137`. Each name is given with its last volume in the Reports.
-const EARLY_REPORTERS: &[(&str, u32)] =
-    &[("dall", 4), ("cranch", 13), ("wheat", 25), ("pet", 41), ("how", 65), ("black", 67), ("wall", 90)];
 /// Words after which texts write `§`, `Sec.` or nothing before a section's number.
 const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
 /// Courts pad a docket's number with zeros to at most this many digits.
@@ -117,7 +113,8 @@ fn early_spelling(volume: &str) -> Option<String> {
 }
 
 fn reporter_spellings(volume: &Written<'_>, name: &[Written<'_>]) -> Vec<String> {
-    let name = joined(name);
+    let has_early_name = name.get(1).is_some_and(|next| next.gap.ends_with('(') && next.is_number());
+    let name = joined(if has_early_name { &name[..1] } else { name });
     let (base, series) =
         citation::split_series(&name).map_or((&name[..], ""), |(base, series)| (base.trim_end(), series));
     let alone = [base];
