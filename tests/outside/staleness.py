@@ -12,8 +12,6 @@ from writers import WRITERS_PER_INDEX
 
 CLOCK_SLACK_MS = 3
 MOST_OVERSTATED_MS = 1000
-# docs/staleness.md allows more to a request that has waited longer than this.
-PROMPT_SECONDS = 1
 # `/missing` names no commit, so during a run it need only know of what was acknowledged this long before.
 SETTLED_SECONDS = 60
 MISSING_PAGE = 1000
@@ -68,7 +66,7 @@ class Staleness:
         if source < math.inf:
             yield "staleness.covers_source", stage["staleness_ms"] >= age_ms(record, source), (index, stage)
         # A writer's lead is measured across a round trip, so watermarks may add any amount.
-        elif self.wall_clock is not None and record["end"] - record["start"] < PROMPT_SECONDS:
+        elif self.wall_clock is not None:
             tolerates_all = record["request"].get("tolerate_missing", 0) > self.most_missing(record, index)
             times = [stage["commit_time"], None if tolerates_all else stage["missing_since"]]
             most = (self.wall_clock + record["end"] - min(seconds(time) for time in times if time)) * 1000

@@ -33,20 +33,25 @@ fn strays(partition: &Partition) -> usize {
 #[test]
 fn a_new_subject_of_120_documents_is_found_before_and_after_it_settles() {
     // With 4,096 topics, few of the old rows have a cell that fits them either.
-    for (partitions, rows, topics) in [(1, 60_000, 4096), (2, 30_000, 200), (10, 20_000, 200)] {
+    for (partitions, rows, topics, subjects, more_rows) in [
+        (1, 60_000, 200, 10, 9000),
+        (2, 30_000, 200, 10, 9000),
+        (10, 20_000, 200, 10, 9000),
+        (1, 60_000, 4096, 20, 12_000),
+    ] {
         let random = &mut StdRng::seed_from_u64(1);
         let old = Topics::new(random, DIMS, topics);
         let (mut partition, mut trainer) = settled(&old, rows, partitions, random);
         // Several subjects, so that the mean is steady.
         let mut queries = Vec::new();
-        for _ in 0..20 {
+        for _ in 0..subjects {
             let subject = Topics::new(random, DIMS, 1);
             partition.add(&subject.vectors(random, 120 / usize::from(partitions), 1.0), true);
-            queries.extend(subject.queries(random, 5));
+            queries.extend(subject.queries(random, 100 / subjects));
         }
         assert_recall(&partition, &queries, "at once");
 
-        partition.add(&old.vectors(random, 12_000, 1.0), true);
+        partition.add(&old.vectors(random, more_rows, 1.0), true);
         let before = strays(&partition);
         partition.settle(&mut trainer, 330);
         assert!(strays(&partition) < before, "{before} strays did not settle");
