@@ -1,48 +1,63 @@
 //! Refuses searches past capacity, so that the rest stay fast, and bounds the extra calls that hedges make.
 //!
-//! The share of searches let in falls as the queue that they would meet grows. So under any overload the queue settles
-//! between two lengths, and the shards never run dry. A slow link or a slow search makes no queue, and sheds nothing.
+//! The share of searches refused is what it has lately been, and more or less as their queue is longer or shorter than
+//! it should be. So under any overload the queue settles at one length, and the shards never run dry. A slow link or a
+//! slow search makes no queue, and sheds nothing.
 
 use std::{
-    sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicI64, Ordering::Relaxed},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use tidemark_api::ApiError;
 
 use crate::error::overloaded;
 
-/// Longer than the queues that chance makes below capacity.
-const SHED_SOME: Duration = Duration::from_millis(60);
-/// Leaves a search time for its other steps within 200 ms, and is short of where shards refuse work themselves.
-const SHED_ALL: Duration = Duration::from_millis(110);
+/// Longer than the queues that chance makes below capacity, yet leaving a search time for all else within 200 ms.
+const LONGEST_QUEUE: Duration = Duration::from_millis(55);
+/// A queue this much longer refuses every search, a little before the shards would refuse work themselves.
+const FULL_EXCESS: Duration = Duration::from_millis(55);
+/// About how many waves make up "lately".
+const REMEMBERED_WAVES: f64 = 32.0;
 
 #[derive(Default)]
-pub struct Shedding {
-    queue_wait_micros: AtomicU64,
-    /// The shares of a refusal that searches have been charged. Each whole one refuses a search.
-    charged: AtomicU64,
+pub struct Shedding(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    queue_wait: Duration,
+    /// The share of searches to refuse, and its moving mean.
+    share: f64,
+    lately: f64,
+    /// The shares that searches have been charged since the last refusal.
+    charged: f64,
 }
 
 /// Leave to make one search.
 pub struct Admitted;
 
 impl Shedding {
+    /// Once for each wave.
     pub fn set_queue_wait(&self, wait: Duration) {
-        self.queue_wait_micros.store(wait.as_micros() as u64, Relaxed);
+        let excess = (wait.as_secs_f64() - LONGEST_QUEUE.as_secs_f64()) / FULL_EXCESS.as_secs_f64();
+        let state = &mut *self.0.lock();
+        (state.queue_wait, state.share) = (wait, (state.lately + excess).clamp(0.0, 1.0));
+        state.lately += (state.share - state.lately) / REMEMBERED_WAVES;
     }
 
     pub fn queue_wait(&self) -> Duration {
-        Duration::from_micros(self.queue_wait_micros.load(Relaxed))
+        self.0.lock().queue_wait
     }
 
     pub fn admit(&self) -> Result<Admitted, ApiError> {
-        let whole = (SHED_ALL - SHED_SOME).as_micros() as u64;
-        let share = self.queue_wait().min(SHED_ALL).saturating_sub(SHED_SOME).as_micros() as u64;
-        if share > 0 && self.charged.fetch_add(share, Relaxed) % whole + share >= whole {
-            return Err(overloaded("there are more searches than can be answered in time"));
+        let state = &mut *self.0.lock();
+        state.charged += state.share;
+        if state.charged < 1.0 {
+            return Ok(Admitted);
         }
-        Ok(Admitted)
+        state.charged -= 1.0;
+        Err(overloaded("there are more searches than can be answered in time"))
     }
 }
 
@@ -88,7 +103,10 @@ mod tests {
                 outcome = (0, 0, 0);
             }
             reports.push_back(queued / 4);
-            shedding.set_queue_wait(Duration::from_millis(reports.pop_front().unwrap()));
+            let report = Duration::from_millis(reports.pop_front().unwrap());
+            if tick % 10 == 0 {
+                shedding.set_queue_wait(report);
+            }
             let admitted = (0..offered_per_ms(tick)).filter(|_| shedding.admit().is_ok()).count() as u64;
             let answered = (queued + admitted).min(4);
             queued = queued + admitted - answered;
@@ -106,7 +124,7 @@ mod tests {
         for offered in [5, 8, 12] {
             let (_, answered, longest) = serve(|_| offered);
             assert!(
-                answered == 4000 && longest < 150,
+                answered == 4000 && longest < 100,
                 "{offered}: {answered} answered, after up to {longest} ms"
             );
         }

@@ -147,6 +147,16 @@ impl Partition {
         answered
     }
 
+    /// Offers a search every 2 ms for two seconds, and counts those that are shed.
+    async fn shed_of_a_steady_load(&self) -> usize {
+        let searches = (0..1000).map(|number| async move {
+            sleep(Duration::from_millis(2 * number)).await;
+            self.waves.shedding.admit().ok()?;
+            Some(self.call(USUAL_MS).await.unwrap())
+        });
+        join_all(searches).await.iter().filter(|answer| answer.is_none()).count()
+    }
+
     fn batches(&self) -> Vec<usize> {
         self.scripts.iter().flat_map(|script| script.lock().batches.clone()).collect()
     }
@@ -296,4 +306,30 @@ async fn a_session_that_is_ahead_goes_to_a_replica_that_has_its_commits() {
     partition.scripts[2].lock().load.applied = ahead;
     partition.favour_the_first().await;
     assert_eq!(ask(&partition.waves.join().await, USUAL_MS, ahead).await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_link_is_not_taken_for_overload_and_overload_after_it_is_still_shed() {
+    let partition = Partition::start().await;
+    for one_way_ms in [65, 80, 200] {
+        partition.testbed.network.set_delay(Duration::from_millis(one_way_ms));
+        assert_eq!(partition.shed_of_a_steady_load().await, 0, "{one_way_ms} ms");
+        assert!(partition.call(USUAL_MS).await.unwrap().1 >= u128::from(one_way_ms));
+    }
+    partition.scripts.iter().for_each(|script| script.lock().load.queue_wait = Duration::from_millis(150));
+    assert!(partition.shed_of_a_steady_load().await > 600);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_pause_of_the_gateway_or_of_every_replica_sheds_nothing() {
+    let partition = Partition::start().await;
+    for paused in [&["gateway:1"][..], &ADDRESSES] {
+        let pause = async {
+            sleep(Duration::from_millis(500)).await;
+            paused.iter().for_each(|node| partition.testbed.speed(node).pause());
+            sleep(Duration::from_millis(150)).await;
+            paused.iter().for_each(|node| partition.testbed.speed(node).resume());
+        };
+        assert_eq!(tokio::join!(partition.shed_of_a_steady_load(), pause).0, 0);
+    }
 }
