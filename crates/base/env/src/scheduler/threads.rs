@@ -22,8 +22,8 @@ use crate::lanes::{Lane, LaneLoad, lower_priority};
 const MAX_PARKED: usize = 256;
 /// How often a parked job looks whether it is still wanted, and whether the others have stalled.
 const PARKED_POLL: Duration = Duration::from_millis(50);
-/// A thread that has had no job for this long ends, and frees the buffers that searches left with it.
-const IDLE_LIMIT: Duration = Duration::from_secs(10);
+/// A thread that has had no job for this long ends, which frees the megabytes that the allocator keeps for it.
+const IDLE_LIMIT: Duration = Duration::from_secs(2);
 /// A search that waits this long for its turn shows that the cores are short. A batch that arrives at once waits
 /// less, and gateways shed searches only from several times as long.
 const CROWDED_WAIT: Duration = Duration::from_millis(15);
