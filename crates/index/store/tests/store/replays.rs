@@ -23,7 +23,7 @@ fn later_seals_displace_no_dense_candidate() {
     let generation = Generation(1);
     let directives = [
         install,
-        Directive::Tolerate { generation, tolerance: 0.17 },
+        Directive::Tolerate { generation, tolerance: 0.9 },
         Directive::Move { generation, below: 256 },
     ];
     history.directives = directives.iter().map(Directive::encode).collect();

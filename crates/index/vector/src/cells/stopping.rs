@@ -11,10 +11,10 @@ use std::ops::Range;
 
 /// A search follows at least this many of its best rows. Fewer would often stop it by chance.
 pub(crate) const LEAST_FOLLOWED: usize = 32;
-/// Stands for the rows that a few cells cannot show. With a tolerance of 0.05, no search stops before 80 cells.
-const DOUBT_CELLS: f32 = 4.0;
-/// So much is added if all the best rows are strays,
-const STRAYED_DOUBT_CELLS: f32 = 28.0;
+/// A few cells cannot show what the rest hold. No search stops within this many, and soon after only if none yield.
+const DOUBT_CELLS: f32 = 50.0;
+/// So many are added if all the best rows are strays,
+const STRAYED_DOUBT_CELLS: f32 = 350.0;
 /// and at least this share of them is taken to be in cells, so that one late row is not the end of all trust.
 const LEAST_IN_CELLS: f32 = 0.125;
 const FIRST_ROUND_CELLS: usize = 2;
@@ -63,5 +63,6 @@ pub(crate) fn late_yield(
     let (inverse, strayed) = (1.0 / scanned as f32, strays as f32 / followed as f32);
     let late: f32 = found.map(|cells| cells * inverse).map(|lateness| lateness * lateness.sqrt()).sum();
     let expected = part * followed as f32 * (1.0 - strayed).max(LEAST_IN_CELLS);
-    late / expected + (DOUBT_CELLS + STRAYED_DOUBT_CELLS * strayed * strayed) * inverse
+    let trust = 1.0 - (DOUBT_CELLS + STRAYED_DOUBT_CELLS * strayed * strayed) * inverse;
+    if trust > 0.0 { (late / expected).max(f32::MIN_POSITIVE) / trust } else { f32::INFINITY }
 }

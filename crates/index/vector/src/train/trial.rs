@@ -59,8 +59,8 @@ impl Kind {
             Self::Subject => 0.968,
             Self::Noisy | Self::Blend => 0.967,
             Self::Difference | Self::Random | Self::Fresh => 0.962,
-            // Real queries of a few words were easier than these at 64 dimensions, and as hard at 384.
-            Self::Detail => 0.952 + 0.02 * (dims.clamp(64, 384) - 64) as f32 / 320.0,
+            // Real queries of a few words were far easier than these at 64 dimensions, and as hard at 384.
+            Self::Detail => 0.935 + 0.037 * (dims.clamp(64, 384) - 64) as f32 / 320.0,
         }
     }
 }

@@ -89,6 +89,6 @@ fn sketches_give_their_recorded_answers() {
 fn yield_and_strays_give_their_recorded_answers() {
     assert_eq!(
         [answers([2, 3]), answers([3, 3])],
-        [(203, 10_835_059_750_458_643_939), (185, 18_150_256_652_504_305_097)]
+        [(191, 10_787_585_839_963_047_108), (140, 351_552_347_930_870_743)]
     );
 }
