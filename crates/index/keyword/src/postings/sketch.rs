@@ -299,13 +299,12 @@ impl Sketches {
         }
     }
 
-    /// The sketch of one of the segment's own lists.
-    pub fn get(&self, hash: WordHash, list: &Postings<'_>, rows: u32) -> &Sketch {
+    /// The sketch of one of the segment's own lists, which `make` makes the first time.
+    pub fn get(&self, hash: WordHash, list: &Postings<'_>, make: impl Fn() -> Sketch) -> &Sketch {
         let (address, mut link) = (list.small_tfs.as_ptr().addr(), self.first(hash));
         loop {
             let kept = link.get_or_init(|| {
-                let sketch = Sketch::new(list, rows);
-                tidemark_segment::verify_reads();
+                let sketch = make();
                 Box::new(Kept { list: address, next: Link::new(), sketch })
             });
             if kept.list == address {

@@ -122,7 +122,7 @@ pub(super) fn plan<'a>(
     }
     let mut plans = Vec::with_capacity(sources.len());
     for (place, &source) in sources.iter().enumerate() {
-        let (segment, lengths) = (source.segment, &source.segment.lengths);
+        let segment = source.segment;
         stop()?;
         let mut lists = Vec::with_capacity(weights.len());
         for (rank, (&(id, weight), &hash)) in weights.iter().zip(&hashes).enumerate() {
@@ -131,10 +131,8 @@ pub(super) fn plan<'a>(
             if let Some(root) = roots.get(&(place, id)) {
                 lists.extend(root.lists().map(list));
             } else if let Some(entry) = segment.dictionary.find(word(id), hash) {
-                let (postings, rows) = (segment.postings(entry), lengths.rows());
-                let sketch =
-                    Sketch::suits(&postings, rows).then(|| segment.sketches.get(hash, &postings, rows));
-                lists.push(list((postings, sketch)));
+                let postings = segment.postings(entry);
+                lists.push(list((postings, segment.sketch(hash, entry, &postings))));
             }
         }
         if !lists.is_empty() && source.filter.is_none_or(|filter| filter.share() > 0.0) {

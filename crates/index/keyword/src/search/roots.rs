@@ -13,7 +13,7 @@ use tidemark_text::Term;
 use crate::{
     KeywordSegment, Stop,
     postings::{NewList, PADDING, Postings, Sketch},
-    segment::WordHash,
+    segment::{Entry, WordHash},
 };
 
 /// With more common words than this, too many rows have several, and the sum of their bounds is too loose.
@@ -22,7 +22,7 @@ const MOST_KEPT_APART: usize = 8;
 /// One root in one segment.
 pub(super) struct Root<'a> {
     segment: &'a KeywordSegment,
-    common: Vec<(WordHash, Postings<'a>)>,
+    common: Vec<(Entry<'a>, Postings<'a>)>,
     /// The record of the merged list, which has no positions.
     merged: Option<Vec<u8>>,
     sketch: OnceCell<Sketch>,
@@ -30,11 +30,9 @@ pub(super) struct Root<'a> {
 
 impl<'a> Root<'a> {
     pub fn new(segment: &'a KeywordSegment, root: &Term, stop: Stop<'_>) -> Result<Self, Stopped> {
-        let words =
-            || segment.dictionary.of_root(root.text.as_bytes()).map(|it| (it.word, segment.postings(it)));
-        let common =
-            words().filter(|(_, list)| Sketch::suits(list, segment.rows())).take(MOST_KEPT_APART + 1);
-        let mut common = Vec::from_iter(common.map(|(word, list)| (WordHash::of(word), list)));
+        let words = || segment.dictionary.of_root(root.text.as_bytes()).map(|it| (it, segment.postings(it)));
+        let common = words().filter(|(_, list)| Sketch::suits(list, segment.rows()));
+        let mut common = Vec::from_iter(common.take(MOST_KEPT_APART + 1));
         if common.len() > MOST_KEPT_APART {
             common.clear();
         }
@@ -46,10 +44,8 @@ impl<'a> Root<'a> {
     /// Each with its sketch, unless it is rare.
     pub fn lists(&self) -> impl Iterator<Item = (Postings<'_>, Option<&Sketch>)> {
         let (segment, rows) = (self.segment, self.segment.rows());
-        let common = self
-            .common
-            .iter()
-            .map(move |(hash, list)| (*list, Some(segment.sketches.get(*hash, list, rows))));
+        let sketch = move |entry: Entry<'_>, list| segment.sketch(WordHash::of(entry.word), entry, list);
+        let common = self.common.iter().map(move |(entry, list)| (*list, sketch(*entry, list)));
         common.chain(self.merged.iter().map(move |record| {
             let list = Postings::read(record, Paged::empty(), &segment.lengths);
             (list, Sketch::suits(&list, rows).then(|| self.sketch.get_or_init(|| Sketch::new(&list, rows))))

@@ -100,12 +100,16 @@ impl KeywordSegment {
     /// Makes the sketches of all its common words, which the first searches for them would otherwise wait for.
     pub fn warm(&self) {
         for entry in self.dictionary.starting_with(b"").filter(|entry| entry.word[0] != b'.') {
-            if Sketch::suits(&self.postings(entry), self.rows()) {
-                tidemark_segment::checked_apart(|| {
-                    self.sketches.get(WordHash::of(entry.word), &self.postings(entry), self.rows());
-                });
-            }
+            self.sketch(WordHash::of(entry.word), entry, &self.postings(entry));
         }
+    }
+
+    /// The sketch of an entry's list, unless that is rare.
+    #[inline]
+    pub(crate) fn sketch(&self, hash: WordHash, entry: Entry<'_>, list: &Postings<'_>) -> Option<&Sketch> {
+        // The list is read again, so that only it is verified, and not all that the search has read so far.
+        let make = || tidemark_segment::checked_apart(|| Sketch::new(&self.postings(entry), self.rows()));
+        Sketch::suits(list, self.rows()).then(|| self.sketches.get(hash, list, make))
     }
 
     #[inline]
