@@ -53,3 +53,34 @@ an epoch. Blocks that are read during our own file calls are now left out of the
 A test damages every page of every segment in turn, with no sign but a page-in, and makes nine kinds of request. Each must be
 refused or answer as before. Another does the same under a codebook move and compares the files that are saved. Both fail when
 noting is turned off. They see a forgotten note only if no other read of the same request covers that page.
+
+## Data twice the size of memory
+
+The aim was a p99 under 200 ms at a quarter of the in-memory rate. **It was missed.** The store's benchmark had 10 million documents in
+16 GB of files, under 15,000 writes/s into each index, on a virtual machine with 8 cores. Other programs held all but 9 GB of its memory, and the
+store's own 4 GB left about 4.5 GB to cache files. There was one run of each kind.
+
+| | Searches/s | p99, ms | CPU a search, ms | Of that: token; fetch |
+| --- | --- | --- | --- | --- |
+| In memory, 8 threads | 1,600 | 20 | 2.0 | 0.15; 0.08 |
+| 9 GB | 400 offered | 3,700 | 14.8 | 2.7; 2.8 |
+| 9 GB, with no read-ahead of pages just used | 400 offered | 5,400 | 14.5 | 2.9; 3.2 |
+
+The cores were full, so the latency is a queue. The last run had 5% more data. By the CPU that was left, about 250 searches/s would fit; that was not run.
+
+We had guessed that the guard was the cost, and planned to store block checksums. It is 19% of the CPU. Most of the rest is the kernel
+reading pages in, at about 25 µs each on this machine: the token stage reads scattered rows that are seldom cached.
+Asking for pages that were already there looked like a quarter of the profile, but leaving those calls out gained only in the
+dense stage (4.7 ms to 3.6) and in applying its writes (10 µs to 7.8).
+
+**Stored checksums would not make a page-in cheaper.** The checksums are already in memory. What is missing is the knowledge of *which*
+page was read again, and every way to get it failed an argument:
+
+| Option | Why not |
+| --- | --- |
+| `mincore` before each read | It costs more than verifying the page |
+| Only a thread that faulted verifies, and then excuses its faults | A kernel that touches a page without using it would bring it in unverified, for others to trust. And in a small memory every search faults |
+| Epochs for each file | The kernel counts page-ins for each thread and process, not for each file |
+| No system calls | `getrusage` has no form that runs in user space. It is 0.7% of a busy shard's CPU, and going over the notes is 2.4% |
+
+Fewer page-ins would help: smaller token rows, or a hit's text and fields on one page.

@@ -48,3 +48,43 @@ That stands in for a small memory. It leaves out the cost of evicting, and merge
 The aim is 1,500 bytes a document. With no garbage at all, a document takes 1,600: token vectors 535, postings and dictionaries 460,
 text 325, dense vectors 130, keys and ids 85, and the rest 65. So no compaction policy can meet it. It would take smaller formats, such as
 a shared dictionary for the text or 16-bit scales for token vectors, and none was built.
+
+## Tombstones in files
+
+A tombstone stayed in the table for ever, at 80 bytes. Files already had them sorted by key, so nothing needed to move: an entry
+with only tombstones left is freed once those are in files, and a key that has no entry is looked up there.
+
+| Question | Choice | Why not the other way |
+| --- | --- | --- |
+| How to spare a new id 50 binary searches | A Bloom filter in each file, at 2 bytes a tombstone | One in memory grows for ever, or saturates |
+| How to find entries to free | A sweep, paced by deletes | A queue would miss the entries that a late put brings back |
+| How to keep a writer from an entry that is being freed | A lock, shared for 256 keys at a time | Generation numbers would add to every row, gap and queue that has an ordinal |
+
+With `--turnover 10`, a million documents were all replaced by new ids ten times:
+
+| Tombstones in each index, millions | 1 | 2 | 4 | 6 | 8 | 10 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Entries in the table, thousands | 1,852 | 1,852 | 1,852 | 1,852 | 1,853 | 1,853 |
+| Memory, MB | 956 | 965 | 967 | 986 | 1,046 | 1,028 |
+
+By arithmetic it would have grown by 720 MB. The table's size was set in the first round, in which the benchmark's token index ran far ahead of the others.
+What still grows is the damage guard's 12 bytes for each 4 KiB of file: 0.3 bytes a deleted document. The rest of the drift was not traced.
+A seal of a commit costs 0.8 µs a delete here. Files of 2dc3b9e have no filter until they are merged.
+
+## Where memory stands
+
+The aim is 500 bytes a document. **It holds only for large partitions of the stand-in.** These are single runs of the store's benchmark, after a minute or
+so of searches under writes. *Allocated* is from a counting allocator.
+
+| Bytes a document | Allocated | Resident |
+| --- | --- | --- |
+| 10 million, stand-in | | 389 |
+| 2 million, as on ten partitions, stand-in | | 522 |
+| 2 million, real text | 425 | 551 |
+| … with huge pages off | 426 | 525 |
+| … with freed ranges of 2 MiB purged at once | 424 | 494 |
+| … with 64 threads searching | 436 | 780 |
+| A real shard with 10 million real documents, overloaded, with 144 search threads | | 860 |
+
+The keyword sketches are about 165 of those bytes, and could be paged out if they were stored. Each thread that searches keeps about 7 MB in
+the allocator. Purging at once was left off: a fresh page is dear on virtual machines, and its cost to writes was not measured.
