@@ -28,7 +28,21 @@ It also made the slack simpler. Raft's state used to wait for the slowest live r
 - A node that was down during a forced recovery may hold another history. A replica takes only records that follow from its own hash.
 - The archive names files by number, and numbers began again when the batch store was empty. They now go on from the archive's.
 
-RESULTS
+## Measured
+
+One run, with everything on one virtual machine of 8 cores: a log node, a gateway, the writers, and three replicas of one partition. It grew from 1 to
+2.5 million documents of the stand-in, under 15,000 writes/s into each index, which is a partition's share of the full rate. One replica was killed for 10 minutes.
+
+| Minutes away | 2 | 4 | 6 | 8 | 10 |
+| --- | --- | --- | --- | --- | --- |
+| Archive, MiB | 1,331 | 3,020 | 4,740 | 6,397 | 8,149 |
+| Raft's files, MiB | 95 | 96 | 89 | 98 | 87 |
+| The log node's memory, MB | 312 | 312 | 335 | 329 | 326 |
+
+It was ready 148 s after its start, and copied no file. That is 750 s of writes, at five times their pace, with every core of the machine busy. For about 20 s of it the
+shards' shared disk was full, until a second replica was stopped and removed to make room.
+
+Replaying is bound by applying and merging. For an absence of hours a copy would be quicker, but nothing makes that choice yet: emptying the shard's folder does.
 
 ## Left as it is
 
