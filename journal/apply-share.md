@@ -23,5 +23,7 @@ work shared those cores, so the tails are noisy: with no burst at all, p99 ran f
 While the cores suffice, the two can't be told apart. When a burst would overfill them, giving up 2% of the cores cuts the
 searches' median several times over. Under any search load an index keeps about its 15%.
 
+[One queue for searches](one-queue.md#bursts-of-writes) raised the 5 ms to 15, since a batch of searches that arrives at once waits longer than 5.
+
 **A wrong guess.** The first version (commit f11d86f) sized the rest from the job's elapsed time. Under overload a job
 spends half of that waiting for a core, and the lane fell to 8-9%. The rest now follows the job's CPU time.
