@@ -31,7 +31,7 @@ It also made the slack simpler. Raft's state used to wait for the slowest live r
 ## Measured
 
 One run, with everything on one virtual machine of 8 cores: a log node, a gateway, the writers, and three replicas of one partition. It grew from 1 to
-2.5 million documents of the stand-in, under 15,000 writes/s into each index, which is a partition's share of the full rate. One replica was killed for 10 minutes.
+over 2 million documents of the stand-in, under 15,000 writes/s into each index, which is a partition's share of the full rate. One replica was killed for 10 minutes.
 
 | Minutes away | 2 | 4 | 6 | 8 | 10 |
 | --- | --- | --- | --- | --- | --- |
@@ -39,8 +39,11 @@ One run, with everything on one virtual machine of 8 cores: a log node, a gatewa
 | Raft's files, MiB | 95 | 96 | 89 | 98 | 87 |
 | The log node's memory, MB | 312 | 312 | 335 | 329 | 326 |
 
-It was ready 148 s after its start, and copied no file. That is 750 s of writes, at five times their pace, with every core of the machine busy. For about 20 s of it the
-shards' shared disk was full, until a second replica was stopped and removed to make room.
+It was ready 148 s after its start, and copied no file. That is 750 s of writes, at five times their pace, with every core of the machine busy.
+No search was missed, and no checked answer broke a promise. While it was away, every write was acknowledged within a second (p99 in each 10 s).
+
+The run was spoiled in one way: the three shards shared a disk of 16 GB, which filled during the replay. Puts were refused for about 40 s, until a second replica was stopped
+and removed to make room, and again briefly when the disk was 94% full. So it does not show that a return leaves writes and searches undisturbed.
 
 Replaying is bound by applying and merging. For an absence of hours a copy would be quicker, but nothing makes that choice yet: emptying the shard's folder does.
 
