@@ -1,8 +1,10 @@
 //! Refuses searches past capacity, so that the rest stay fast, and bounds the extra calls that hedges make.
 //!
-//! The share of searches refused is what it has lately been, and more or less as their queue is longer or shorter than
-//! it should be. So under any overload the queue settles at one length, and the shards never run dry. A slow link or a
-//! slow search makes no queue, and sheds nothing.
+//! The share of searches let in is what it has lately been, scaled up or down as their queue is shorter or longer than
+//! it should be. So under any overload the queue settles at one length, and the shards never run dry. Scaling matters:
+//! if an empty queue let everything in, a large overload would fill it many times over before that was reported.
+//!
+//! A slow link or a slow search makes no queue, and sheds nothing.
 
 use std::{
     sync::atomic::{AtomicI64, Ordering::Relaxed},
@@ -20,6 +22,8 @@ const LONGEST_QUEUE: Duration = Duration::from_millis(55);
 const FULL_EXCESS: Duration = Duration::from_millis(55);
 /// About how many waves make up "lately".
 const REMEMBERED_WAVES: f64 = 32.0;
+/// What scaling starts from after a long stall, so that searches are all let in again within a second or so.
+const LEAST_SHARE: f64 = 0.05;
 
 #[derive(Default)]
 pub struct Shedding(Mutex<State>);
@@ -42,7 +46,8 @@ impl Shedding {
     pub fn set_queue_wait(&self, wait: Duration) {
         let excess = (wait.as_secs_f64() - LONGEST_QUEUE.as_secs_f64()) / FULL_EXCESS.as_secs_f64();
         let state = &mut *self.0.lock();
-        (state.queue_wait, state.share) = (wait, (state.lately + excess).clamp(0.0, 1.0));
+        let let_in = (1.0 - state.lately).max(LEAST_SHARE) * (1.0 - excess);
+        (state.queue_wait, state.share) = (wait, 1.0 - let_in.clamp(0.0, 1.0));
         state.lately += (state.share - state.lately) / REMEMBERED_WAVES;
     }
 
@@ -93,10 +98,10 @@ mod tests {
 
     use super::*;
 
-    /// Offers searches to shards that finish four a millisecond, and whose queue is known 30 ms late. Returns the
+    /// Offers searches to shards that finish four a millisecond, and whose queue is known 50 ms late. Returns the
     /// last second's refusals, answers and longest wait in milliseconds.
     fn serve(offered_per_ms: impl Fn(u64) -> u64) -> (u64, u64, u64) {
-        let (shedding, mut queued, mut reports) = (Shedding::default(), 0, VecDeque::from([0; 30]));
+        let (shedding, mut queued, mut reports) = (Shedding::default(), 0, VecDeque::from([0; 50]));
         let mut outcome = (0, 0, 0);
         for tick in 0..6000 {
             if tick == 5000 {
@@ -121,7 +126,7 @@ mod tests {
 
     #[test]
     fn overload_is_shed_and_the_rest_stay_fast() {
-        for offered in [5, 8, 12] {
+        for offered in [5, 8, 12, 24] {
             let (_, answered, longest) = serve(|_| offered);
             assert!(
                 answered == 4000 && longest < 100,
