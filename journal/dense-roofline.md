@@ -20,17 +20,17 @@ So a core is bound by the misses that it can have in flight, and a line at rando
 
 | Search | Rows screened | Lines | At 4.5 ns a line, µs | Measured, µs |
 | --- | --- | --- | --- | --- |
-| No filter | 480,000 | 135,000 of sketches; about 16,000 for 5,300 coarse rows and 360 tests; 17,000 of centroids; 6,000 of directories | 780 | 990 to 1,600 |
-| Years | 68,000 | About 70,000 of sketches; 27,000 of the column; 35,000 others | 590 | 1,310 to 2,170 |
+| No filter | 500,000 | 140,000 of sketches; about 16,000 for 5,300 coarse rows and 360 tests; 17,000 of centroids; 6,000 of directories | 810 | 890 to 1,600 |
+| Years | 68,000 | About 70,000 of sketches; 27,000 of the column; 35,000 others | 590 | 1,170 to 2,170 |
 
-An unfiltered search is within 1.3 to 2 times of this, and two thirds of it is the kernel. Filtered searches are further off, as they go through 5,000 to 12,000 short runs.
+An unfiltered search is within 1.1 to 2 times of this, and two thirds of it is the kernel. Filtered searches are further off, as they go through 5,000 to 12,000 short runs.
 
 ## What each change gained
 
 | Change | By itself |
 | --- | --- |
-| Stopping by yield | From about a fifth of the rows to 5.5%, at a recall of 0.98 |
-| One kernel over blocks of all segments, asking 160 lines ahead | Not timed alone on one machine. An earlier profile gave 3.5 ns a row; the kernel takes 1.5 |
+| Stopping by yield | From about a fifth of the rows to 5%, at a recall of 0.98 |
+| One kernel over blocks of all segments, asking 160 lines ahead | Not timed alone on one machine. The release took about 3.5 ns a row in all, on another machine; the kernel takes 1.5 |
 | Six rounds of k-means in place of three | 6,300 blocks at a recall of 0.977, against 6,550 at 0.971, on 2 million rows: about a sixth at equal recall. Eight full rounds gave no more, nor did the choice of seeds |
 | Five loads and shuffles for a block of consecutive sketches, in place of 32 loads | Fewer instructions, but no gain that showed through the noise |
 | Finding candidates' keyword rows in batches | The single look-ups were 7 to 12% of a filtered search, and the batches about 5% |
@@ -41,21 +41,36 @@ An unfiltered search is within 1.3 to 2 times of this, and two thirds of it is t
 
 ## Results
 
-Mean µs for one partition, in three alternating runs of 13a15d2, whose dense stage is the release's, and 1ead89a's.
+Mean µs for one partition, in three alternating runs of 13a15d2, whose dense stage is the release's, and 1ff1e13's. These are the searches that the changes were tuned on.
 
 | Partition | Before | After | Recall@100 after |
 | --- | --- | --- | --- |
-| Real text, 10 million, 1 of 2 | 4,868; 6,092; 5,424 | 1,726; 1,696; 1,053 | 0.980 unfiltered, 0.981 to 0.996 filtered |
-| … no filter | 5,542; 6,917; 6,066 | 1,602; 1,603; 992 | |
-| … courts | 2,708; 3,319; 3,111 | 1,414; 1,366; 833 | |
-| … years | 4,153; 5,138; 4,601 | 2,169; 2,126; 1,309 | |
-| … both | 6,580; 8,473; 7,711 | 2,416; 2,280; 1,469 | |
-| … one case | 576; 728; 723 | 728; 710; 445 | |
-| Real text, 2.5 million, 1 of 8 | Not run | 821; 705; 760 | 0.979, and 0.985 or more |
-| Stand-in, 10 million, 1 of 2 | 599; 554; 445 | 569; 411; 656 | 0.979, and 0.970 or more |
+| Real text, 10 million, 1 of 2 | 4,069; 4,451; 3,470 | 939; 1,106; 937 | 0.981 |
+| … no filter | 4,730; 5,167; 4,008 | 886; 1,060; 896 | 0.979 |
+| … courts | 2,124; 2,238; 1,781 | 739; 855; 731 | 0.982 |
+| … years | 3,442; 3,687; 2,996 | 1,177; 1,387; 1,167 | 0.981 |
+| … both | 5,264; 5,971; 4,575 | 1,288; 1,465; 1,253 | 0.986 |
+| … one case | 506; 588; 441 | 416; 461; 383 | 0.996 |
+| Stand-in, 10 million, 1 of 2 | 546; 411; 433 | 538; 462; 688 | 0.978, and 0.971 by years |
 
-**The budget was missed**: two partitions cost 2.1 to 3.5 ms, against 2.4. Eight cost twice as much as two, not 1.4 times: each visits as many cells,
-ranks them, and tests 200 rows. **The stand-in gained nothing that we could measure.** Its rows are read faster, but the yield rule scans more cells than the old table did, which is the price of finding new subjects.
+Those were the machine's quick minutes. Six other pairs, with nearly the same code, gave 4,161 to 6,092 before and 1,053 to 1,726 after on real text, and one run under writes with three searchers gave 1,946.
+So real text is three to four times cheaper, and two partitions cost 1.9 to 3.5 ms. **The budget of 2.4 is met only when memory is quick, and the target of 1.2 was missed.**
+
+**The stand-in gained nothing, and is about a tenth dearer.** Its rows are read faster, but the yield rule scans 175 cells where the old table scanned about 100. That is the price of finding new subjects.
+
+**Eight partitions cost twice as much as two**, not 1.4 times. One of 2.5 million rows took 821, 705 and 760 µs, beside 1,726, 1,696 and 1,053 for one of 10 million, with its files on tmpfs and so in small pages.
+Each visits as many cells, ranks them, and tests 200 rows.
+
+On a cluster of 600,000 real-text documents, with 3,000 writes/s, one run of each on a machine with ten times as many runnable threads as cores:
+
+| Case | Dense CPU, against a calm run | Recall in each 10 s that had answers |
+| --- | --- | --- |
+| Calm | 1 | 0.977 to 0.988 |
+| Drift | 1.1 | 0.979 to 0.996 |
+| Dump of about 30,000 | 1.2 | 0.974 to 0.992 |
+| Mass seal of 50,000 | 1.4 | 0.978 to 0.990 |
+
+Under the mass seal, the few sampled searches with phrases had 0.929, and 0.879 and 0.974 in two earlier runs. We have not traced that. A dump ten times as large was not run, and weeding costs in proportion to it.
 
 With 2,000 candidates in place of 100, a search of 2 million rows cost 2.8 times as much. At 384 dimensions one of a million rows cost 1.8 to 2.2 ms, since 23% of the rows are screened, at 98 bytes each.
 

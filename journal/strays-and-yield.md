@@ -43,11 +43,12 @@ Each rule was fitted so that one kind had a recall of 0.972: documents on real t
 The last is the only one under which every kind does about equally well, so the hardest kind does not set the price for the rest. Rules that
 model the geometry are cheapest for the kind that they were fitted to, and fail a new subject as the table did.
 
-- **No one tolerance suits all data.** Fitted to real text, late yield gave the stand-in 0.92 to 0.94: its misses have a long, thin tail. Audits choose 0.078 for one and 0.044 for the other.
+- **No one tolerance suits all data.** Fitted to real text, late yield gave the stand-in 0.92 to 0.94: its misses have a long, thin tail. Audits choose 0.07 to 0.08 for one and 0.044 for the other.
 - **A count of hits in the later half** is too coarse with few rows. Following 10 rows, its recall could not pass 0.85. Weighing each row by its lateness, and following at least 32, mends that.
+- **The allowance for few cells follows the tolerance**, as 50 times it over the cells. At a fixed 4 the stand-in scanned 234 cells, and at 2 it scanned 169; but at 2, real text scanned a tenth more rows for less recall.
 - **Audits read the whole partition**, in about 7 s for 10 million rows. A sample of 768,000 has lists four rows deep, on which this rule means nothing.
 - **Short queries at 384 dimensions had 0.956** where six made-up kinds all promised 0.97. A document less its centroid is as hard as they are, so it is another kind.
-  At 64 dimensions it is harder than real queries, 0.957 against 0.979, so its target depends on the width.
+  At 64 dimensions it is harder than real queries, 0.937 against 0.976 on 10 million rows, so its target depends on the width.
 - **Strays hid the yield.** Counted as found at once, they made the cells seem dry, and the first 10 s of a drift on real text had 0.945. They are left out of the mean, and a list full of them calls for eight times the cells.
 - **A subject among 4,096 small topics had 0.94**, the very case that we set out to mend. There the old rows fit as badly as the new, so only half of the new were strays, and our first test,
   with 200 topics, had not shown it. Audits now try a made-up subject, small partitions doubt every row and aim higher, and no tolerance passes 0.08. It has 0.985 among 60,000, and 0.96 to 0.97 among 400,000.
