@@ -97,6 +97,11 @@ impl Views {
             pin.waited = first_wait.map_or(Duration::ZERO, |since| since.elapsed());
             match attempt(pin).await {
                 Ok(answer) => return Ok(answer),
+                Err(Failure::Wait) if Instant::now() + FIRST_PAUSE >= wanted.deadline => {
+                    return Err(unavailable(
+                        "the commits' age was still in doubt at the deadline; try again",
+                    ));
+                }
                 Err(Failure::Wait) => {
                     first_wait.get_or_insert_with(Instant::now);
                     pause = pause.min((wanted.deadline - Instant::now()) / 4);
