@@ -75,7 +75,7 @@ These runs had one partition of two replicas, with five and six cores, and a mil
 | --- | --- |
 | Refuse in proportion, from a queue of 60 ms to one of 110 | Offered 3,000, 4,000 and 10,000/s, it answered 2,542, 2,934 and 2,870. By arithmetic the queue then stands near 100 ms |
 | Add the recent share refused, to hold 55 ms (4566044) | After three bursts on that cluster, it answered 1,600/s whether 2,000 or 7,500 were offered. The queue swung between 3 and 150 ms |
-| Scale the recent share let in (a951f40, chosen) | In a model with reports 50 ms late, the queue stays under 100 ms at six times capacity. On the cluster, no gain showed: 53, 70 and 71% of the answers came within 200 ms, against 71 and 65% |
+| Scale the recent share let in (a951f40, chosen) | In a model with reports 50 ms late, the queue stays under 100 ms at six times capacity. On the cluster, no gain showed: 53, 70 and 71% of the answers came within 200 ms, against 71, 65 and 57% |
 
 **Throughput holds under overload, but with dear searches the latency goal does not.** At three times capacity, the gather took 150-200 ms on
 average, and each of the other two rounds about 25. The signal is the wait for a first turn. It leaves out the time that a search then spends parked.
