@@ -55,6 +55,17 @@ def test_a_client_sees_its_own_writes_and_pages_through_them(url):
         np.testing.assert_allclose(client.read("token", ["lease-0"])[0].tokens, np.eye(2, 32), atol=0.01)
 
 
+def test_every_match_is_counted_and_listed_in_order(url):
+    with Client(url) as client:
+        load(client, "estoppel", 25)
+        query = {"total": True, "facets": ["case"], "sort": {"filed": "desc"}, "candidates": 3}
+        pages = list(client.pages("estoppel", **query))
+        listed = [hit.id for page in pages for hit in page.hits]
+        assert listed == [f"estoppel-{rank}" for rank in reversed(range(25))]
+        assert (pages[0].total, pages[0].facets, pages[0].facets_cut) == (25, {"case": {"estoppel": 25}}, [])
+        assert client.search("estoppel").total is None
+
+
 def test_a_held_search_replays_without_what_was_sealed_since(url):
     with Client(url) as client:
         load(client, "tort", 3)

@@ -56,6 +56,9 @@ class Query(TypedDict, total=False):
     exact: bool
     snippets: bool
     receipt: bool
+    total: bool
+    facets: list[str]
+    sort: Mapping[str, Literal["asc", "desc"]]
 
 
 def encode(body: Mapping[str, Any]) -> bytes:

@@ -78,6 +78,10 @@ class Page:
     cut_at: int | None = None
     """The number of `candidates`, if the ranking was cut there. More documents may then match."""
     receipt: str | None = None
+    total: int | None = None
+    facets: dict[str, dict[str, int]] | None = None
+    facets_cut: list[str] | None = None
+    """The fields of `facets` that have more values than the 1,000 that it lists."""
 
     @property
     def at(self) -> Commits:
@@ -88,8 +92,9 @@ class Page:
     def from_json(cls, page: Json) -> "Page":
         hits = [Hit.from_json(hit) for hit in page["hits"]]
         oldest = datetime.fromisoformat(page["oldest_commit_time"])
-        stages, receipt = stages_from(page["stages"]), page.get("receipt")
-        return cls(hits, stages, oldest, page["staleness_ms"], page["cursor"], page["cut_at"], receipt)
+        stages = stages_from(page["stages"])
+        asked = {key: page.get(key) for key in ("receipt", "total", "facets", "facets_cut")}
+        return cls(hits, stages, oldest, page["staleness_ms"], page["cursor"], page["cut_at"], **asked)
 
 
 @dataclass(frozen=True, slots=True)

@@ -31,7 +31,7 @@ pub use receipts::{OpenedReceipt, ReceiptRequest};
 pub use seals::{
     Seal, SealImport, SealPage, SealQuery, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse,
 };
-pub use search::{Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
+pub use search::{Direction, Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
 pub use session::Session;
 pub use status::{
     IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, NodeUsage, Status, Usage, WriterStatus,

@@ -1,6 +1,6 @@
 //! `POST /v1/search`
 
-use std::ops::Not;
+use std::{collections::BTreeMap, ops::Not};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Commits, PerIndex, Revision, Timestamp};
@@ -16,6 +16,13 @@ pub enum Syntax {
     Legal,
     /// Words alone, with no operators or quotes.
     Plain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    Asc,
+    Desc,
 }
 
 /// A search. It needs `text` or `vector`.
@@ -73,6 +80,15 @@ pub struct SearchRequest {
     /// The answer gains a receipt, which reopens it after its commits have expired.
     #[serde(skip_serializing_if = "Not::not")]
     pub receipt: bool,
+    /// The answer gains the number of eligible documents that match `text` and `filter`.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub total: bool,
+    /// The answer gains the values that those documents have in these fields; up to 16.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<Vec<String>>,
+    /// One field. The hits are all those documents, in its order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sort: Option<BTreeMap<String, Direction>>,
 }
 
 impl SearchRequest {
@@ -111,6 +127,15 @@ pub struct SearchResponse {
     /// For `POST /v1/receipts/open`, if the search asked for one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
+    /// If the search asked: how many eligible documents match `text` and `filter`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub total: Option<u64>,
+    /// If the search asked: each field's 1,000 commonest values, and how many of those documents have each.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets: Option<BTreeMap<String, BTreeMap<String, u64>>>,
+    /// With `facets`: the fields that have more values than it lists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub facets_cut: Option<Vec<String>>,
 }
 
 impl SearchResponse {
@@ -123,7 +148,7 @@ impl SearchResponse {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Hit {
     pub id: String,
-    /// The value that orders the hits.
+    /// The value that orders the hits, or 0 under `sort`.
     pub score: f32,
     /// A gathering stage's score is null if it did not put this hit forward.
     #[schema(value_type = StageScores)]

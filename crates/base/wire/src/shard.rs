@@ -113,6 +113,7 @@ calls! {
     409 Search: GetStandings => Vec<Standing>;
     410 Bulk: List => Vec<Listed>;
     411 Search: GatherHits => (Gathered, Vec<(DocKey, Fetched)>);
+    412 Bulk: Count => Counted;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
 }

@@ -10,8 +10,10 @@ mod matcher;
 mod segment;
 mod sweep;
 mod term;
+mod values;
 mod write;
 
 pub use matcher::Matcher;
 pub use segment::FieldsSegment;
 pub use sweep::bytes_within;
+pub use values::Ranks;

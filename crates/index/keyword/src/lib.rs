@@ -14,7 +14,7 @@ mod segment;
 mod tally;
 mod word_key;
 
-pub use bound::Matches;
+pub use bound::{Matches, matching_rows};
 pub use content::{encode, encode_under, fields_of, text_bytes};
 pub use search::{Instructions, Ranking, Source, search, search_with};
 pub use segment::KeywordSegment;

@@ -5,6 +5,7 @@
 mod dense;
 mod documents;
 mod error;
+mod exhaustive;
 mod export;
 mod gather;
 mod keyword;
@@ -18,6 +19,7 @@ pub use documents::{
     Content, DocumentReply, Fetch, Fetched, GetDocument, GetStandings, Held, Read, ReadReply, Standing,
 };
 pub use error::ReadError;
+pub use exhaustive::{Count, Counted, FacetPart, FacetWanted, PageWanted, Selection, SortPlace};
 pub use export::{ExportPuts, Inventory, Stocked};
 pub use gather::{Candidate, Gather, Gathered, LeftOut, StageList};
 pub use keyword::KeywordStage;

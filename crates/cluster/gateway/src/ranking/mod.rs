@@ -1,9 +1,11 @@
 //! A search's plan, the merging of partitions' lists, and cursors. Nothing here waits or calls a node.
 
 mod cursor;
+mod exhaustive;
 mod merge;
 mod plan;
 
 pub use cursor::{Cursors, Place};
+pub use exhaustive::{Commonest, Exhaustive};
 pub use merge::{Merged, Ranked, first_depth};
 pub use plan::{Plan, check_timeout, checked_filter, parse_query};

@@ -13,6 +13,7 @@ use tidemark_wire::map::Settings;
 
 use super::{
     cursor::{Cursors, Place},
+    exhaustive::Exhaustive,
     merge::Order,
 };
 use crate::{error::check_at_most, view::Wanted};
@@ -34,6 +35,7 @@ pub struct Plan {
     pub cursors: Cursors,
     /// Where an earlier page ended.
     pub resume: Option<Place>,
+    pub exhaustive: Option<Box<Exhaustive>>,
 }
 
 fn check_range(name: &str, value: u64, limit: u64) -> Result<u64, ApiError> {
@@ -77,7 +79,7 @@ pub fn checked_filter(mut filter: Filter) -> Result<Filter, ApiError> {
 }
 
 impl Plan {
-    pub fn new(request: SearchRequest, settings: &Settings, cluster: u128) -> Result<Self, ApiError> {
+    pub fn new(mut request: SearchRequest, settings: &Settings, cluster: u128) -> Result<Self, ApiError> {
         if request.text.is_none() && request.vector.is_none() {
             return Err(ApiError::invalid("a search needs `text` or `vector`"));
         }
@@ -93,6 +95,7 @@ impl Plan {
                 "`tolerate_missing` is {tolerated}; the limit is {MAX_TOLERATED_MISSING}"
             ))
         })?;
+        let mut exhaustive = Exhaustive::take_from(&mut request)?;
         let SearchRequest { same_revision, exact, .. } = request;
 
         let (dense_dims, token_dims) = (settings.dense_dims.into(), settings.token_dims.into());
@@ -103,9 +106,22 @@ impl Plan {
         let (vector, tokens) = (vector.transpose()?, tokens.transpose()?);
         let filter = checked_filter(request.filter.unwrap_or_default().0)?;
 
-        let cursors =
-            Cursors::new(cluster, &(&query, &vector, &tokens, &filter, candidates, same_revision, exact));
-        let resume = request.cursor.map(|cursor| cursors.read::<Place>(&cursor)).transpose()?;
+        let (cursors, resume) = match exhaustive.as_deref_mut() {
+            Some(Exhaustive { sort: Some(sort), after, .. }) => {
+                let cursors = Cursors::new(cluster, &("sort", sort, &query, &filter, same_revision));
+                let resume;
+                (resume, *after) = request.cursor.map(|cursor| cursors.read(&cursor)).transpose()?.unzip();
+                (cursors, resume)
+            }
+            _ => {
+                let cursors = Cursors::new(
+                    cluster,
+                    &(&query, &vector, &tokens, &filter, candidates, same_revision, exact),
+                );
+                let resume = request.cursor.map(|cursor| cursors.read::<Place>(&cursor)).transpose()?;
+                (cursors, resume)
+            }
+        };
         let at = resume.map(|place| place.view.at).or(request.at);
         if request.at.is_some() && request.at != at {
             return Err(ApiError::invalid("`at` and `cursor` name different commits; send `cursor` alone"));
@@ -131,6 +147,7 @@ impl Plan {
             exact,
             cursors,
             resume,
+            exhaustive,
         })
     }
 

@@ -7,8 +7,8 @@ use tidemark_env::Kind;
 use tidemark_rpc::Router;
 use tidemark_store::Store;
 use tidemark_wire::shard::{
-    ExportPuts, Fetch, Gather, GatherHits, GetDocument, GetStandings, HoldCosts, Inventory, List, Missing,
-    Prepare, Read, ReadError,
+    Count, ExportPuts, Fetch, Gather, GatherHits, GetDocument, GetStandings, HoldCosts, Inventory, List,
+    Missing, Prepare, Read, ReadError,
 };
 
 use super::batches::{StoreCall, route};
@@ -27,6 +27,7 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     route::<Read>(router, shard);
     route::<Missing>(router, shard);
     route::<List>(router, shard);
+    route::<Count>(router, shard);
     route::<HoldCosts>(router, shard);
     route::<Inventory>(router, shard);
     route::<ExportPuts>(router, shard);
@@ -143,6 +144,16 @@ impl StoreCall for List {
 
     fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
         meter.time(Work::Read, || store.list(self, stop))
+    }
+}
+
+impl StoreCall for Count {
+    fn needs(&self) -> View {
+        self.selection.view
+    }
+
+    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError> {
+        meter.time(Work::Read, || store.count(self, stop))
     }
 }
 

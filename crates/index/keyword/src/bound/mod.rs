@@ -10,6 +10,7 @@
 //!    exact test. If matches are so few that the stages would ask about most candidates, all are sifted at once.
 
 mod batch;
+mod every;
 mod hits;
 mod join;
 mod lists;
@@ -28,6 +29,7 @@ use tidemark_segment::Stopped;
 use tidemark_text::{Condition, Mark, Pattern, Query, Statistics};
 
 use batch::Row;
+pub use every::matching_rows;
 use lists::Lists;
 use narrow::Narrowing;
 use need::Need;

@@ -84,6 +84,11 @@ impl<'a> Tester<'a> {
         self.verdicts.get(&row).copied()
     }
 
+    /// The rows that were found to match. It forgets every verdict.
+    pub fn take_matches(&mut self) -> impl Iterator<Item = Row> {
+        self.verdicts.drain().filter_map(|(row, verdict)| verdict.then_some(row))
+    }
+
     /// Passes on the place of each row that gets through the sieve.
     pub fn sift(
         &mut self,

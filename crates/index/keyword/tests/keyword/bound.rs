@@ -73,6 +73,7 @@ fn the_best_matches_are_those_of_reading_every_text() {
         let all = whole.best(&query, usize::MAX);
         let expected = Vec::from_iter((0..DOCUMENTS).filter(|&n| visible[n] && query.matches(&texts[n])));
         exact.check(&all, &expected, &query, &statistics);
+        assert_eq!(split.every_match(&query), expected, "{source}");
         with_few += usize::from((1..100).contains(&all.len()));
         with_many += usize::from(all.len() > 1000);
         for share in [None, Some(0.5), Some(0.004)] {

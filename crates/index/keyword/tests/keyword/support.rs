@@ -113,6 +113,29 @@ impl<'a> Searcher<'a> {
         self.tally.statistics(query, Commit(1), &segments(self.parts), held, &mut || Ok(())).unwrap()
     }
 
+    /// Ascending.
+    pub fn every_match(&self, query: &Query) -> Vec<usize> {
+        let visible =
+            Vec::from_iter(self.parts.iter().map(|part| part.row_set(|document| self.visible[document])));
+        let sources = self
+            .parts
+            .iter()
+            .zip(&visible)
+            .map(|(part, rows)| Source { segment: &part.segment, filter: Some(rows) });
+        let found = tidemark_keyword::matching_rows(
+            &Vec::from_iter(sources),
+            query,
+            &self.statistics(query),
+            &mut || Ok(()),
+        )
+        .unwrap();
+        let documents =
+            self.parts.iter().zip(&found).flat_map(|(part, rows)| rows.ones().map(|row| part.documents[row]));
+        let mut documents = Vec::from_iter(documents);
+        documents.sort_unstable();
+        documents
+    }
+
     pub fn best(&self, query: &Query, limit: usize) -> Vec<(usize, f32)> {
         self.best_with(Instructions::best(), query, &self.statistics(query), None, limit)
     }

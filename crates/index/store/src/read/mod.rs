@@ -6,6 +6,7 @@
 
 mod collector;
 mod conditions;
+mod count;
 mod dense;
 mod documents;
 mod export;
@@ -17,6 +18,7 @@ mod listing;
 mod missing;
 mod prepare;
 mod scarce;
+mod selection;
 mod token;
 mod upkeep;
 

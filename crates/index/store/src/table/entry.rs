@@ -11,7 +11,11 @@ use parking_lot::{Mutex, MutexGuard};
 use tidemark_core::{Commit, DocKey, Index, PerIndex, Revision, View};
 use zerocopy::{Unalign, little_endian::U32};
 
-use super::document::{Document, PACKED_PAST, Tombstone, Version};
+use super::{
+    Ordinal,
+    document::{Document, PACKED_PAST, Tombstone, Version},
+    unusual::Unusual,
+};
 
 /// What is left of the line.
 const INLINE_BYTES: usize = 33;
@@ -74,6 +78,10 @@ impl Outline {
 
     fn tombstones(self) -> u8 {
         self.0 >> 4
+    }
+
+    fn is_revised(self) -> bool {
+        self.earlier() > 0 || self.has(Self::MIXED_REVISIONS)
     }
 
     /// Whether each index holds its latest version from the birth that the line gives.
@@ -171,11 +179,14 @@ pub struct Locked<'a> {
     taken: Option<Box<Document>>,
     unpacked: Document,
     is_changed: bool,
+    /// Where a change is noted that makes the document unusual, or usual again.
+    unusual: Option<(&'a Unusual, Ordinal)>,
 }
 
 impl<'a> Locked<'a> {
     fn new(stored: MutexGuard<'a, Stored>) -> Self {
-        let mut locked = Self { stored, taken: None, unpacked: Document::default(), is_changed: false };
+        let mut locked =
+            Self { stored, taken: None, unpacked: Document::default(), is_changed: false, unusual: None };
         let Self { stored, taken, unpacked, .. } = &mut locked;
         if let Body::Inline(bytes) = &stored.body {
             unpack(stored, bytes, unpacked);
@@ -194,8 +205,24 @@ impl<'a> Locked<'a> {
         locked
     }
 
+    pub(super) fn noting_in(mut self, unusual: &'a Unusual, ordinal: Ordinal) -> Self {
+        self.unusual = Some((unusual, ordinal));
+        self
+    }
+
+    fn note_if_unusual(&self, before: Outline, after: Outline) {
+        let Some((unusual, ordinal)) = self.unusual else { return };
+        if (before.tombstones() > 0) != (after.tombstones() > 0) {
+            unusual.deleted.set(ordinal, after.tombstones() > 0);
+        }
+        if before.is_revised() != after.is_revised() {
+            unusual.revised.set(ordinal, after.is_revised());
+        }
+    }
+
     fn store(&mut self) {
         let outline = Outline::of(self);
+        self.note_if_unusual(self.stored.outline, outline);
         let low_half = |version: &Version| U32::new(version.born().0 as u32);
         self.stored.born = self.latest.map(low_half);
         self.stored.outline = outline;

@@ -11,6 +11,7 @@ mod document;
 mod entry;
 mod key_map;
 pub mod packed;
+mod unusual;
 
 use std::sync::{
     OnceLock,
@@ -23,6 +24,7 @@ use key_map::KeyMap;
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{Commit, DocKey, Index, View};
 use tidemark_segment::prefetch;
+use unusual::Unusual;
 
 /// A document's place in the table. It differs between replicas and restarts, so no answer may depend on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +52,7 @@ pub struct Table {
     length: AtomicU32,
     keys: Box<[RwLock<KeyMap>]>,
     freed: Mutex<Vec<Ordinal>>,
+    pub unusual: Unusual,
 }
 
 impl Default for Table {
@@ -60,6 +63,7 @@ impl Default for Table {
             length: AtomicU32::new(0),
             keys: filled(PARTS),
             freed: Mutex::default(),
+            unusual: Unusual::default(),
         }
     }
 }
@@ -78,7 +82,7 @@ impl Table {
     /// Unpacks the whole document, which the calls below seldom need to.
     /// No key may be looked up while the guard is held.
     pub fn lock(&self, ordinal: Ordinal) -> Locked<'_> {
-        self.entry(ordinal).lock()
+        self.entry(ordinal).lock().noting_in(&self.unusual, ordinal)
     }
 
     #[inline]
@@ -136,6 +140,7 @@ impl Table {
         let key = self.key(ordinal);
         self.key_map(key).write().remove(tag(key), ordinal);
         self.entry(ordinal).clear();
+        self.unusual.deleted.set(ordinal, false);
         self.freed.lock().push(ordinal);
     }
 

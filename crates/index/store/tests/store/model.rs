@@ -174,6 +174,22 @@ impl Model {
         assert!(list.left_out.is_sorted_by(|a, b| (b.score, a.key) < (a.score, b.key)));
     }
 
+    /// Each unsealed document that matches, with its court and the indexes that lack it.
+    pub fn matches(&self, view: View, search: &Search, has_text: bool) -> Vec<(u32, u32, PerIndex<bool>)> {
+        let query = search.query();
+        let describe = |document| {
+            let has = self.unsealed(view, document);
+            let Filing { text, court, .. } = &has.keyword?.filing;
+            let newest = has.values().flatten().map(|held| held.revision).max();
+            let lacks =
+                has.map(|held| held.is_none_or(|held| search.same_revision && Some(held.revision) != newest));
+            let passes =
+                search.court.is_none_or(|wanted| wanted == *court) && (!has_text || query.matches(text));
+            passes.then_some((document, *court, lacks))
+        };
+        (0..self.documents).filter_map(describe).collect()
+    }
+
     pub fn check_missing(&self, store: &Store, view: View, index: Index, limit: u32) {
         let mut found: Vec<MissingDocument> = Vec::new();
         loop {

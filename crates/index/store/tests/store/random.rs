@@ -21,6 +21,7 @@ use tidemark_text::Statistics;
 use tidemark_vector::{Corpus, Directive, Generation, Sample};
 
 use crate::{
+    exhaustive,
     history::{
         DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, WORDS, coarse_vector, compact, eager_config, open, put,
     },
@@ -261,6 +262,16 @@ impl World {
         let search = random_search(&mut self.random);
         self.model.check_search(&self.store, view, &search);
         self.model.check_documents(&self.store, view);
+        for has_text in [true, false] {
+            exhaustive::check(
+                &self.store,
+                &self.model,
+                view,
+                &search,
+                has_text,
+                search.depth.is_multiple_of(2),
+            );
+        }
         for index in Index::ALL {
             self.model.check_missing(&self.store, view, index, self.random.random_range(1..20));
         }

@@ -175,6 +175,9 @@ impl Model {
         SearchResponse {
             cut_at: None,
             receipt: None,
+            total: None,
+            facets: None,
+            facets_cut: None,
             hits,
             stages,
             oldest_commit_time: Timestamp(0),

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use serde_json::{Map, Value};
 use tidemark_client::{
     Client, ClientOptions,
-    api::{Hit, SearchRequest, SearchResponse, Session, Stages, Syntax},
+    api::{Direction, Hit, SearchRequest, SearchResponse, Session, Stages, Syntax},
 };
 use tidemark_core::{Commits, Index, limits::MAX_CANDIDATES};
 
@@ -36,6 +36,15 @@ pub struct Args {
     /// How many filings each gathering stage puts forward [default: 100]
     #[arg(long)]
     candidates: Option<u64>,
+    /// Count every filing that matches the text and the filter
+    #[arg(long)]
+    total: bool,
+    /// Count those filings by their values of this field. May be repeated
+    #[arg(long = "facet", value_name = "FIELD")]
+    facets: Vec<String>,
+    /// List all those filings in the order of this field, such as filed or filed:desc
+    #[arg(long, value_name = "FIELD[:asc|:desc]")]
+    sort: Option<String>,
     /// Take the text as words alone, with no operators or quotes
     #[arg(long)]
     plain: bool,
@@ -90,6 +99,9 @@ pub async fn run(args: Args) -> Result<()> {
         timeout_ms: Some(milliseconds(args.timeout)),
         snippets: true,
         receipt: args.receipt.is_some(),
+        total: args.total,
+        facets: Some(args.facets).filter(|fields| !fields.is_empty()),
+        sort: args.sort.map(|sort| [order(&sort)].into()),
         ..SearchRequest::default()
     };
     let response = Client::new(&args.client)?.search(&request).await?;
@@ -103,7 +115,8 @@ pub async fn run(args: Args) -> Result<()> {
         };
         let more = response.cursor.iter().map(|cursor| format!("\nNext page: --cursor {cursor}"));
         format!(
-            "{hits}\n\n{}\n\n{}{}Repeat this search: --at {}{}",
+            "{hits}\n\n{}{}\n\n{}{}Repeat this search: --at {}{}",
+            counts(response),
             stages(&response.stages),
             left_out(response),
             cut(response),
@@ -111,6 +124,27 @@ pub async fn run(args: Args) -> Result<()> {
             more.collect::<String>()
         )
     })
+}
+
+fn order(sort: &str) -> (String, Direction) {
+    match sort.strip_suffix(":desc") {
+        Some(field) => (field.into(), Direction::Desc),
+        None => (sort.strip_suffix(":asc").unwrap_or(sort).into(), Direction::Asc),
+    }
+}
+
+/// The total and the facets, if the search asked for them.
+fn counts(response: &SearchResponse) -> String {
+    let total = response.total.map(|total| format!("Total: {}.\n\n", count(total, "filing")));
+    let facets = response.facets.iter().flatten().map(|(field, values)| {
+        let mut values = Vec::from_iter(values);
+        values.sort_by(|a, b| b.1.cmp(a.1));
+        let rows = values.iter().map(|(value, filings)| [value.to_string(), filings.to_string()]);
+        let is_cut = response.facets_cut.iter().flatten().any(|cut| cut == field);
+        let note = if is_cut { "\nThese are the commonest values, and there are more." } else { "" };
+        format!("{}{note}\n\n", table([field.as_str(), "filings"], rows))
+    });
+    total.into_iter().chain(facets).collect()
 }
 
 /// Never replaces a file, since an earlier receipt cannot be made again.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join;
-use tidemark_api::{Hit, SearchResponse, Session, Snippet};
+use tidemark_api::{Hit, SearchResponse, Session, Snippet, Stages};
 use tidemark_core::{DocKey, Index, View};
 use tidemark_text::Statistics;
 use tidemark_wire::shard::{
@@ -74,20 +74,12 @@ impl Attempt<'_> {
         end_step("fetch");
         let next = Place { view: first_view, offset: offset as u32 };
         let stages = pin.stages(&evidence, &Index::ALL).await?;
-        Ok(SearchResponse {
-            hits,
-            stages,
-            oldest_commit_time: stages.values().map(|stage| stage.commit_time).min().unwrap_or_default(),
-            staleness_ms: stages.values().map(|stage| stage.staleness_ms).max().unwrap_or_default(),
-            session: Session(view.at),
-            cursor: (offset < ranking.len()).then(|| plan.cursors.write(&next)),
-            cut_at,
-            receipt: None,
-        })
+        let cursor = (offset < ranking.len()).then(|| plan.cursors.write(&next));
+        Ok(SearchResponse { cursor, cut_at, ..answer(hits, stages, view) })
     }
 
     /// Learns the commits' stamps and statistics, and builds the call that gathers, all but what the barrier tells.
-    async fn prepare(&self) -> Result<(Vec<Prepared>, Gather), Failure> {
+    pub(super) async fn prepare(&self) -> Result<(Vec<Prepared>, Gather), Failure> {
         let Self { plan, pin, shards, .. } = self;
         let gaps = plan.wanted.max_staleness_ms.map(|_| pin.gaps_wanted());
         let prepare = Prepare { at: pin.at, query: plan.query.clone(), gaps };
@@ -172,7 +164,7 @@ impl Attempt<'_> {
     }
 
     /// The first hits from `offset` on that are still eligible, and the place after the last of them.
-    async fn page(
+    pub(super) async fn page(
         &self,
         view: View,
         ranking: &[Ranked],
@@ -215,6 +207,23 @@ impl Attempt<'_> {
             lacking.into_iter().zip(fetched).for_each(|((hit, _), fetched)| *hit = fetched);
         }
         Ok(found)
+    }
+}
+
+/// An answer with nothing but its hits and its freshness.
+pub(super) fn answer(hits: Vec<Hit>, stages: Stages, view: View) -> SearchResponse {
+    SearchResponse {
+        hits,
+        stages,
+        oldest_commit_time: stages.values().map(|stage| stage.commit_time).min().unwrap_or_default(),
+        staleness_ms: stages.values().map(|stage| stage.staleness_ms).max().unwrap_or_default(),
+        session: Session(view.at),
+        cursor: None,
+        cut_at: None,
+        receipt: None,
+        total: None,
+        facets: None,
+        facets_cut: None,
     }
 }
 

@@ -1,6 +1,7 @@
 //! Searching: shedding, the query's vectors, the plan, attempts until one has an answer, and the receipt.
 
 mod attempt;
+mod exhaustive;
 
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, SearchRequest, SearchResponse};
@@ -57,7 +58,13 @@ impl Gateway {
         };
         let metrics = self.counters();
         let response = views
-            .pinned(&plan.wanted, |pin| async move { Attempt { plan, pin, shards, metrics }.run().await })
+            .pinned(&plan.wanted, |pin| async move {
+                let attempt = Attempt { plan, pin, shards, metrics };
+                match &plan.exhaustive {
+                    None => attempt.run().await,
+                    Some(wanted) => Box::pin(attempt.run_exhaustive(wanted)).await,
+                }
+            })
             .await?;
         views.note_answered(response.at());
         // A later page or a cited search is old by choice, which says nothing of the cluster's health.

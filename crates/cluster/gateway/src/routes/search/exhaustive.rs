@@ -1,0 +1,112 @@
+//! One attempt at a search that asks for a total, facets or an order.
+//!
+//! Every page counts and lists under the seals of its own barrier. A sorted page begins after the value and key
+//! of the previous page's last hit, so a seal between pages only removes.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join;
+use tidemark_api::{Direction, SearchResponse};
+use tidemark_core::{Index, PerIndex, View};
+use tidemark_wire::shard::{Count, Counted, FacetPart, FacetWanted, PageWanted, Selection};
+
+use super::attempt::{Attempt, answer};
+use crate::{
+    ranking::{Commonest, Exhaustive, Place, Ranked},
+    staleness::Evidence,
+    view::Failure,
+};
+
+/// About the most that the partitions together send of facets in one round.
+const FACET_BYTES: usize = 4 << 20;
+
+impl Attempt<'_> {
+    pub async fn run_exhaustive(&self, wanted: &Exhaustive) -> Result<SearchResponse, Failure> {
+        let Self { plan, pin, .. } = self;
+        let ((prepared, gather), view) = try_join(self.prepare(), pin.view()).await?;
+        let mut evidence = Evidence::new(prepared[0].stamps, view.seals, plan.wanted.tolerate_missing);
+        evidence.set_gaps(prepared.iter().map(|reply| &reply.gaps));
+        // Neither a wait nor a refusal needs any counting.
+        pin.stages(&evidence, &Index::ALL).await?;
+
+        let fields = wanted.facets.as_deref().unwrap_or_default();
+        let from_start = |field: &String| FacetWanted { field: field.clone(), from: String::new() };
+        let (keyword, filter, same_revision) = (gather.keyword, gather.filter, gather.same_revision);
+        let count = Count {
+            selection: Selection { view, keyword, filter, same_revision },
+            facets: fields.iter().map(from_start).collect(),
+            facet_bytes: (FACET_BYTES / usize::from(pin.partitions()) / fields.len().max(1)) as u32,
+            page: wanted.sort.as_ref().map(|(field, direction)| PageWanted {
+                field: field.clone(),
+                is_descending: *direction == Direction::Desc,
+                after: wanted.after.clone(),
+                limit: plan.limit as u32 + 1,
+            }),
+            gaps: pin.gaps_wanted(),
+        };
+        let mut replies = pin.ask_all(&count).await?;
+        let facets = self.facets(count, take_facets(&mut replies)).await?;
+        let total = wanted.total.then(|| replies.iter().map(|reply| reply.total).sum());
+        let mut response = match wanted.sort {
+            Some(_) => self.sorted_page(view, replies, evidence).await?,
+            None => self.run().await?,
+        };
+        response.total = total;
+        if wanted.facets.is_some() {
+            let cut = facets.iter().filter(|(_, values)| values.has_more);
+            response.facets_cut = Some(cut.map(|(field, _)| field.clone()).collect());
+            response.facets =
+                Some(facets.into_iter().map(|(field, values)| (field, values.into_counts())).collect());
+        }
+        Ok(response)
+    }
+
+    /// Merges each partition's `runs` for `count`, and asks for the rest of any facet that they left unfinished.
+    async fn facets(
+        &self,
+        mut count: Count,
+        mut runs: Vec<Vec<FacetPart>>,
+    ) -> Result<BTreeMap<String, Commonest>, Failure> {
+        let mut facets = BTreeMap::<String, Commonest>::new();
+        count.page = None;
+        loop {
+            let mut partitions = Vec::from_iter(runs.into_iter().map(Vec::into_iter));
+            let unfinished = count.facets.into_iter().filter_map(|FacetWanted { field, .. }| {
+                let runs = partitions.iter_mut().filter_map(Iterator::next).collect();
+                let from = facets.entry(field.clone()).or_default().add(runs)?;
+                Some(FacetWanted { field, from })
+            });
+            count.facets = unfinished.collect();
+            if count.facets.is_empty() {
+                return Ok(facets);
+            }
+            runs = take_facets(&mut self.pin.ask_all(&count).await?);
+        }
+    }
+
+    async fn sorted_page(
+        &self,
+        view: View,
+        replies: Vec<Counted>,
+        mut evidence: Evidence,
+    ) -> Result<SearchResponse, Failure> {
+        let Self { plan, pin, .. } = self;
+        evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));
+        let left_out = |index| replies.iter().map(|reply| reply.left_out[index]).fold(0, u32::saturating_add);
+        evidence.left_out = Some(PerIndex::from_fn(left_out));
+
+        let mut places = Vec::from_iter(replies.into_iter().flat_map(|reply| reply.page));
+        places.sort_unstable();
+        let cursor = (places.len() > plan.limit)
+            .then(|| plan.cursors.write(&(Place { view, offset: 0 }, &places[plan.limit - 1])));
+        let unscored = |&(_, key): &(_, _)| Ranked { key, score: 0.0, scores: PerIndex::default() };
+        let ranking = Vec::from_iter(places.iter().take(plan.limit).map(unscored));
+        let (hits, _) = self.page(view, &ranking, 0, Vec::new()).await?;
+        let stages = pin.stages(&evidence, &Index::ALL).await?;
+        Ok(SearchResponse { cursor, ..answer(hits, stages, view) })
+    }
+}
+
+fn take_facets(replies: &mut [Counted]) -> Vec<Vec<FacetPart>> {
+    replies.iter_mut().map(|reply| std::mem::take(&mut reply.facets)).collect()
+}

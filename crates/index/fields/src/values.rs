@@ -1,0 +1,188 @@
+//! The values that some rows have in a field: how often each occurs, and the order in which they put the rows.
+
+use fixedbitset::FixedBitSet;
+use tidemark_core::{Scalar, spelling};
+use tidemark_segment::Stopped;
+
+use crate::{
+    FieldsSegment,
+    segment::{Field, Layout},
+    term,
+};
+
+/// The first byte of a sort key. Both directions have the kinds in this order.
+const NUMBER_OR_DATE: u8 = 0;
+const TEXT: u8 = 1;
+const ABSENT: u8 = 2;
+
+/// Well under a millisecond of work.
+const TERMS_BETWEEN_CHECKS: usize = 1 << 10;
+
+type Stop<'a> = &'a dyn Fn() -> Result<(), Stopped>;
+
+/// Some rows' places in the order of one field.
+pub struct Ranks {
+    /// Ascending, and distinct. The last is that of the rows without a value.
+    pub keys: Vec<Vec<u8>>,
+    /// By row, a place in `keys`.
+    pub of_row: Vec<u32>,
+}
+
+impl Field<'_> {
+    /// Calls `visit` with a row and a term's place, for each value of each of `rows`.
+    fn each_value(&self, rows: &FixedBitSet, mut visit: impl FnMut(usize, usize)) {
+        let count = self.term_count();
+        let mut if_present = |row, term: usize| {
+            if term < count {
+                visit(row, term);
+            }
+        };
+        match self.layout {
+            Layout::Narrow(codes) => rows.ones().for_each(|row| if_present(row, codes[row].into())),
+            Layout::Wide(codes) => rows.ones().for_each(|row| if_present(row, codes[row].get().into())),
+            Layout::Lists(_) => {
+                (0..count).for_each(|term| self.listed(term, rows).for_each(|row| if_present(row, term)))
+            }
+        }
+    }
+
+    /// Those of `rows` that are in a term's list. A column has no lists.
+    fn listed(&self, term: usize, rows: &FixedBitSet) -> impl Iterator<Item = usize> {
+        let list =
+            if let Layout::Lists(lists) = self.layout { &lists[self.span(&(term..term + 1))] } else { &[] };
+        list.iter().map(|row| row.get() as usize).filter(|&row| rows.contains(row))
+    }
+
+    /// The terms that `rows` have, each with its number of rows, in the order of what `key` makes of their values.
+    fn terms_by<K: Ord>(
+        &self,
+        rows: &FixedBitSet,
+        key: impl Fn(&Scalar) -> K,
+        stop: Stop<'_>,
+    ) -> Result<Vec<(K, usize, u32)>, Stopped> {
+        let mut counts = vec![0_u32; self.term_count()];
+        self.each_value(rows, |_, term| counts[term] += 1);
+        let mut terms = Vec::new();
+        for (place, count) in counts.into_iter().enumerate().filter(|&(_, count)| count > 0) {
+            if terms.len() % TERMS_BETWEEN_CHECKS == 0 {
+                stop()?;
+            }
+            terms.push((key(&term::to_scalar(self.term(place))), place, count));
+        }
+        // They are mostly in long runs already, which this sort makes use of.
+        terms.sort();
+        Ok(terms)
+    }
+}
+
+impl FieldsSegment {
+    /// Each value that `rows` have, as filters spell it, with the number of rows that have it; in the order of bytes.
+    pub fn count_values(
+        &self,
+        name: &str,
+        rows: &FixedBitSet,
+        stop: Stop<'_>,
+    ) -> Result<Vec<(String, u64)>, Stopped> {
+        let Some(field) = self.field(name) else { return Ok(Vec::new()) };
+        let mut terms = field.terms_by(rows, Scalar::spelled, stop)?;
+        let values = terms.chunk_by_mut(|a, b| a.0 == b.0).map(|alike| {
+            let mut count = alike.iter().map(|&(_, _, count)| u64::from(count)).sum();
+            // A list may have one value twice, with and without space around it.
+            if alike.len() > 1 && matches!(field.layout, Layout::Lists(_)) {
+                let mut having = Vec::from_iter(alike.iter().flat_map(|term| field.listed(term.1, rows)));
+                having.sort();
+                having.dedup();
+                count = having.len() as u64;
+            }
+            (std::mem::take(&mut alike[0].0), count)
+        });
+        Ok(values.collect())
+    }
+
+    /// A list takes the place of whichever of its elements comes first.
+    pub fn ranks(
+        &self,
+        name: &str,
+        is_descending: bool,
+        rows: &FixedBitSet,
+        stop: Stop<'_>,
+    ) -> Result<Ranks, Stopped> {
+        let Some(field) = self.field(name) else {
+            return Ok(Ranks { keys: vec![vec![ABSENT]], of_row: vec![0; self.rows()] });
+        };
+        let (mut keys, mut of_term) = (Vec::new(), vec![0; field.term_count()]);
+        for (key, place, _) in field.terms_by(rows, |value| sort_key(value, is_descending), stop)? {
+            if keys.last() != Some(&key) {
+                keys.push(key);
+            }
+            of_term[place] = keys.len() as u32 - 1;
+        }
+        let mut of_row = vec![keys.len() as u32; self.rows()];
+        field.each_value(rows, |row, term| of_row[row] = of_row[row].min(of_term[term]));
+        keys.push(vec![ABSENT]);
+        Ok(Ranks { keys, of_row })
+    }
+}
+
+/// Numbers and dates are on one line, where a date follows the number of its year. So `1850` sorts among dates.
+fn sort_key(value: &Scalar, is_descending: bool) -> Vec<u8> {
+    let text = value.spelled();
+    let number = match value {
+        Scalar::Integer(_) | Scalar::Float(_) => Some(value.clone()),
+        Scalar::Bool(_) | Scalar::Text(_) => Scalar::of_numeral(&text),
+    };
+    let Some((number, nanosecond)) = number.map(|number| (number, i128::MIN)).or_else(|| moment(&text))
+    else {
+        // No byte of UTF-8 is above 0xF4, so the last byte puts a text after the longer ones that begin with it.
+        return match is_descending {
+            true => [TEXT].into_iter().chain(text.bytes().map(|byte| 0xFE - byte)).chain([0xFF]).collect(),
+            false => [TEXT].into_iter().chain(text.bytes()).collect(),
+        };
+    };
+    let bytes = term::of_scalar(&number).into_iter().chain((nanosecond ^ i128::MIN).to_be_bytes());
+    [NUMBER_OR_DATE].into_iter().chain(bytes.map(|byte| if is_descending { !byte } else { byte })).collect()
+}
+
+/// The year in UTC and the instant at which an ISO month, day or time begins.
+fn moment(text: &str) -> Option<(Scalar, i128)> {
+    let day = *spelling::days(text)?.start();
+    let Some(instant) = spelling::instant(text).or_else(|| spelling::instant(&day.to_string())) else {
+        // The last day of 9999 is past the last instant.
+        return Some((Scalar::Integer(day.year().into()), i128::MAX));
+    };
+    let year = instant.strftime("%Y").to_string().parse().ok()?;
+    Some((Scalar::Integer(year), instant.as_nanosecond()))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn values_sort_by_what_they_say() {
+        let figures = json!([
+            -3,
+            "9",
+            10,
+            "12.50",
+            "1849-12-31",
+            1850,
+            "1850-01",
+            "1850-01-02",
+            "2019-12-31T23:00:00Z",
+            "2020-01-01T00:30:00+01:00",
+            "2020-01-01",
+            "2019-12-31T20:00:00-05:00",
+            "9999-12-31"
+        ]);
+        let texts = json!(["", "24-1138", "a", "a\u{0}", " ab", true, "é"]);
+        let [figures, texts] = [figures, texts].map(|values| Scalar::all_of(&values));
+        let ascending = figures.iter().chain(&texts).map(|value| sort_key(value, false));
+        assert!(ascending.is_sorted_by(|a, b| a < b));
+        let descending = figures.iter().rev().chain(texts.iter().rev()).map(|value| sort_key(value, true));
+        assert!(descending.is_sorted_by(|a, b| a < b));
+        assert_eq!(sort_key(&Scalar::Integer(7), true), sort_key(&Scalar::Text("7.0".into()), true));
+    }
+}

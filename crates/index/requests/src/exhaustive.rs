@@ -1,0 +1,65 @@
+//! Counting and ordering every eligible document that matches a search.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{DocKey, Filter, PerIndex, View};
+
+use crate::{GapsWanted, KeywordStage, OldestGaps};
+
+/// The eligible documents that match a text, if there is one, and a filter.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Selection {
+    pub view: View,
+    pub keyword: Option<KeywordStage>,
+    pub filter: Arc<Filter>,
+    pub same_revision: bool,
+}
+
+/// Counts a selection, finds the values of its fields, and lists a page of it in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Count {
+    pub selection: Selection,
+    pub facets: Vec<FacetWanted>,
+    /// A facet ends with the value that takes it past this.
+    pub facet_bytes: u32,
+    pub page: Option<PageWanted>,
+    pub gaps: GapsWanted,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FacetWanted {
+    pub field: String,
+    /// Values before this one are passed over.
+    pub from: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PageWanted {
+    pub field: String,
+    pub is_descending: bool,
+    pub after: Option<SortPlace>,
+    pub limit: u32,
+}
+
+/// Bytes that order a document by its field, whichever the direction, and then its key.
+pub type SortPlace = (Vec<u8>, DocKey);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Counted {
+    pub total: u64,
+    /// For each index, the matches that would be selected but for what that index lacks.
+    pub left_out: PerIndex<u32>,
+    pub facets: Vec<FacetPart>,
+    /// In order.
+    pub page: Vec<SortPlace>,
+    pub gaps: OldestGaps,
+}
+
+/// A run of a field's values, in the order of their bytes, each with the number of documents that have it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FacetPart {
+    pub values: Vec<(String, u64)>,
+    /// The first value that had no room.
+    pub next: Option<String>,
+}

@@ -1,0 +1,123 @@
+//! The keyword rows of every eligible document that matches a search.
+//!
+//! The rows that are visible, pass the filter and match the text are found as bitmaps. Such a row's document is
+//! eligible unless it has had a delete, or another index lacks it, or under `same_revision` it has several
+//! revisions. The table and the gaps name those *suspects*, and only they are looked up. If they are many, as when
+//! an index lags far behind, it is quicker to look up each match.
+
+use fixedbitset::FixedBitSet;
+use tidemark_core::{Index, PerIndex, Timestamp};
+use tidemark_keyword::{Source, matching_rows};
+use tidemark_requests::Selection;
+use tidemark_segment::Stopped;
+
+use super::{Reader, check};
+use crate::{
+    segment::{self, Location},
+    table::{Ordinal, Version},
+};
+
+/// Documents that are looked up together, between two checks for a stop.
+const BATCH: usize = 256;
+/// Finding a suspect's row takes as long as looking up this many matches.
+const SUSPECT_COST: usize = 2;
+
+pub(super) struct Selected {
+    /// By keyword segment.
+    pub rows: Vec<FixedBitSet>,
+    pub left_out: PerIndex<u32>,
+}
+
+impl Selected {
+    pub fn count(&self) -> usize {
+        self.rows.iter().map(|rows| rows.count_ones(..)).sum()
+    }
+}
+
+impl Reader<'_> {
+    pub(super) fn select(&self, selection: &Selection, stop: &dyn Fn() -> bool) -> Result<Selected, Stopped> {
+        let mut selected = Selected { rows: self.matching(selection, stop)?, left_out: PerIndex::default() };
+        let (table, segments) = (&self.documents.table, &self.keyword.snapshot.segments);
+        let same_revision = selection.same_revision;
+        if let Some(suspects) = self.suspects(same_revision, selected.count() / SUSPECT_COST) {
+            for batch in suspects.chunks(BATCH) {
+                check(stop)?;
+                batch.iter().for_each(|&ordinal| table.prefetch(ordinal));
+                let at = self.view.at.keyword;
+                let held = |&ordinal: &Ordinal| Some((ordinal, table.born_at(ordinal, Index::Keyword, at)?));
+                let versions = Vec::from_iter(batch.iter().filter_map(held));
+                for location in segment::locate_all(segments, &versions).into_iter().flatten() {
+                    self.remove_if_ineligible(location, same_revision, &mut selected);
+                }
+            }
+            return Ok(selected);
+        }
+        for (place, segment) in segments.iter().enumerate() {
+            let rows = Vec::from_iter(selected.rows[place].ones().map(|row| row as u32));
+            for batch in rows.chunks(BATCH) {
+                check(stop)?;
+                batch.iter().for_each(|&row| table.prefetch(segment.ordinal(row)));
+                for &row in batch {
+                    self.remove_if_ineligible(Location { segment: place, row }, same_revision, &mut selected);
+                }
+            }
+        }
+        Ok(selected)
+    }
+
+    /// The rows that the keyword index holds, and that match.
+    fn matching(&self, selection: &Selection, stop: &dyn Fn() -> bool) -> Result<Vec<FixedBitSet>, Stopped> {
+        let segments = &self.keyword.snapshot.segments;
+        let mut passing = Vec::with_capacity(segments.len());
+        for segment in segments.iter() {
+            check(stop)?;
+            let mut rows = segment.visible_set(self.view.at.keyword);
+            if !selection.filter.0.is_empty() {
+                rows &= segment.format.fields.matcher(&selection.filter).rows();
+            }
+            passing.push(rows);
+        }
+        let Some(stage) = &selection.keyword else { return Ok(passing) };
+        let sources = (segments.iter().zip(&passing))
+            .map(|(segment, rows)| Source { segment: &segment.format.text, filter: Some(rows) });
+        matching_rows(&Vec::from_iter(sources), &stage.query, &stage.statistics, &mut || check(stop))
+    }
+
+    /// Includes every ineligible document that the keyword index holds. Nothing, if there are more than `most`.
+    fn suspects(&self, same_revision: bool, most: usize) -> Option<Vec<Ordinal>> {
+        let unusual = &self.documents.table.unusual;
+        let revised = same_revision.then(|| unusual.revised.members()).into_iter().flatten();
+        let mut suspects = Vec::from_iter(unusual.deleted.members().chain(revised).take(most + 1));
+        for index in [Index::Dense, Index::Token] {
+            self.documents.gaps.visit(index, &self.view, self.times(), Timestamp(0), |_, ordinal| {
+                suspects.push(ordinal);
+                (suspects.len() > most).then_some(Timestamp(-1))
+            });
+        }
+        (suspects.len() <= most).then_some(suspects)
+    }
+
+    fn remove_if_ineligible(&self, location: Location, same_revision: bool, selected: &mut Selected) {
+        let rows = &mut selected.rows[location.segment];
+        if !rows.contains(location.row as usize) {
+            return;
+        }
+        let table = &self.documents.table;
+        let ordinal = self.keyword.snapshot.segments[location.segment].ordinal(location.row);
+        let document = table.sight(ordinal, &self.view);
+        let mut lacks = document.born.map(Option::is_none);
+        let is_sealed = lacks.keyword;
+        if same_revision && document.has_mixed_revisions {
+            let revisions =
+                table.lock(ordinal).unsealed(&self.view).map(|version| version.map(Version::revision));
+            let newest = revisions.values().max().copied().flatten();
+            lacks = revisions.map(|&revision| revision != newest);
+        }
+        if is_sealed || lacks.values().any(|&lacks| lacks) {
+            rows.remove(location.row as usize);
+        }
+        for index in Index::ALL {
+            selected.left_out[index] += u32::from(lacks[index] && !is_sealed);
+        }
+    }
+}
