@@ -18,6 +18,9 @@ use crate::{encoding::prefetch, postings::NewList};
 const BATCH_POSTINGS: usize = 1024;
 /// Nearly every posting's positions are this short, and a copy of a fixed size is far quicker than any other.
 const SHORT_BYTES: usize = 16;
+/// A batch whose postings average more bytes of positions than this is copied straight from the inputs. Gathering
+/// would gain nothing there, and would hold the positions of a word that fills long texts twice.
+const MOST_GATHERED_BYTES: usize = 64;
 
 /// What becomes of an old row: its new row, above two bits for the logarithm of its positions' width.
 #[derive(Clone, Copy)]
@@ -44,7 +47,8 @@ impl Fate {
 struct List {
     input: usize,
     positions_at: usize,
-    /// Where its postings end among the batch's.
+    /// Where its postings start and end among the batch's.
+    start: usize,
     end: usize,
 }
 
@@ -71,6 +75,7 @@ pub(super) struct Moving<'a> {
     tfs: Vec<u32>,
     /// Where each one's bytes start in `positions`, and then where the last one's end.
     starts: Vec<usize>,
+    /// Empty if the batch's are too long to gather.
     positions: Vec<u8>,
 
     /// One word's postings that are kept, as places in the batch: as they came, and in their new order.
@@ -127,7 +132,7 @@ impl<'a> Moving<'a> {
         // There are too many streams of positions for the processor to follow them itself.
         prefetch(segment.dictionary.section().unnoted(), positions_at + 64);
         self.count = added.end;
-        self.lists.push(List { input, positions_at, end: added.end });
+        self.lists.push(List { input, positions_at, start: added.start, end: added.end });
         let (rows, tfs) = (&mut self.rows[added.clone()], &mut self.tfs[added]);
         list.for_each(
             #[inline(always)]
@@ -161,6 +166,7 @@ impl<'a> Moving<'a> {
             self.write_word(std::mem::replace(&mut start, word.end), &word, writer)?;
         }
         (self.words, self.count) = (words, 0);
+        self.lists.clear();
         Ok(())
     }
 
@@ -172,14 +178,19 @@ impl<'a> Moving<'a> {
             *next_start = end;
         }
         self.positions.clear();
-        for List { input, positions_at, end } in self.lists.drain(..) {
+        let gathers = end <= self.count * MOST_GATHERED_BYTES;
+        for &List { input, positions_at, start, end } in &self.lists {
             let (section, length) =
-                (self.inputs[input].dictionary.section(), self.starts[end] - self.positions.len());
+                (self.inputs[input].dictionary.section(), self.starts[end] - self.starts[start]);
             let stored = &section.unnoted()[positions_at..];
             section.note(&stored[..length]);
-            append(&mut self.positions, stored, length);
+            if gathers {
+                append(&mut self.positions, stored, length);
+            }
         }
-        self.positions.extend_from_slice(&[0; SHORT_BYTES]);
+        if gathers {
+            self.positions.extend_from_slice(&[0; SHORT_BYTES]);
+        }
     }
 
     #[inline(always)]
@@ -216,7 +227,11 @@ impl<'a> Moving<'a> {
             let (fate, at) = (Fate(fates[place as usize]), starts[place as usize]);
             (*row, *tf) = (fate.row(), tfs[place as usize]);
             let length = fate.position_bytes(*tf);
-            if length <= SHORT_BYTES {
+            if from.is_empty() {
+                let list = &self.lists[self.lists.partition_point(|list| list.end <= place as usize)];
+                let stored = &self.inputs[list.input].dictionary.section().unnoted()[list.positions_at..];
+                to[end..][..length].copy_from_slice(&stored[at - starts[list.start]..][..length]);
+            } else if length <= SHORT_BYTES {
                 to[end..][..SHORT_BYTES].copy_from_slice(&from[at..][..SHORT_BYTES]);
             } else {
                 to[end..][..length].copy_from_slice(&from[at..][..length]);

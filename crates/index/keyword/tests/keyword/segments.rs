@@ -42,6 +42,21 @@ fn the_largest_filing_is_searched_to_its_end() {
 }
 
 #[test]
+fn long_texts_of_few_words_keep_their_positions_through_a_merge() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let mut text = |words| String::from_iter((0..words).map(|_| ["x ", "y "][random.random_range(0..2)]));
+    let texts = Vec::from_iter((0..30).map(|document| text(200 + 50 * document)));
+    let inputs = [0, 1, 2].map(|first| Part::build(&texts, &Vec::from_iter((first..30).step_by(3))));
+    let parts = [Part::merge(&inputs, |document| document % 4 != 0)];
+    for phrase in (0..20).map(|_| text(10)) {
+        let query = Query::parse(&format!("\"{phrase}\""), Syntax::Legal).unwrap();
+        let hits = Searcher::new(&parts, &[true; 30]).best(&query, 30);
+        let having = (0..30).filter(|&document| document % 4 != 0 && texts[document].contains(&phrase));
+        assert_eq!(BTreeSet::from_iter(hits.iter().map(|hit| hit.0)), having.collect(), "{phrase}");
+    }
+}
+
+#[test]
 fn a_segment_without_rows_matches_nothing() {
     let parts = [Part::merge(&one_segment(&["lien".to_owned()]), |_| false), Part::build(&[], &[])];
     let query = Query::parse("lien /s lie!", Syntax::Legal).unwrap();
