@@ -10,6 +10,7 @@ use std::{
 use serde_json::{Value, json};
 use tidemark_wire::map::Settings;
 use tokio::time::sleep;
+use walkdir::WalkDir;
 
 use crate::harness::*;
 
@@ -76,6 +77,19 @@ async fn a_returning_replica_never_shows_what_was_deleted_while_it_was_away() {
     assert_eq!(answers[0]["hits"], answers[1]["hits"]);
 }
 
+/// Forgets shards that are down, as an operator would, and waits until no log node archives commits for them.
+async fn give_up_on(cluster: &mut Cluster, shards: &[&str]) {
+    for name in shards {
+        let path = format!("/v1/nodes/{}", cluster.node(name).plan.address);
+        eventually("the shard is down and forgotten", async || cluster.delete(&path).await.ok()).await;
+    }
+    for name in ["log-1", "log-2", "log-3"] {
+        let archive = cluster.node(name).folder.join("archive");
+        let is_empty = || WalkDir::new(&archive).into_iter().flatten().all(|it| it.file_type().is_dir());
+        eventually("the archive is empty", async || is_empty().then_some(())).await;
+    }
+}
+
 #[tokio::test]
 async fn replicas_that_are_older_than_the_log_empty_or_damaged_refill_from_a_peer() {
     let mut cluster = Cluster::start_with(Settings { replicas: 5, ..PAIR }, |_| {}).await;
@@ -108,6 +122,7 @@ async fn replicas_that_are_older_than_the_log_empty_or_damaged_refill_from_a_pee
             .then_some(())
     };
     eventually("the log has been trimmed", backlog).await;
+    give_up_on(&mut cluster, &[old, empty, damaged]).await;
     cluster.start_stopped().await;
     let expected = cluster.search(json!({"limit": 600})).await;
     assert_eq!(ids(&expected), names(1..600));
