@@ -95,6 +95,22 @@ def show_more(page, total):
         expect(titles(page)).to_have_count(shown + 10)
 
 
+def test_every_match_is_counted_and_listed_by_date(url, page):
+    load(url, cases("usufruct", 125))
+    page.get_by_label("Order").select_option("newest first")
+    page.get_by_label("Count every match").check()
+    search(page, "usufruct")
+    expect(page.locator("#notices")).to_contain_text("125 filings match.")
+    expect(page.locator("#stages table").last.locator("td")).to_have_text(["ca1", "63", "scotus", "62"])
+    picture(page, "counted")
+    show_more(page, 120)
+    expect(titles(page)).to_have_text([f"Case {n}" for n in range(125, 5, -1)])
+    link = cite(page, 0)
+    assert "Order: filed, descending" in page.get_by_label("Citation").input_value()
+    page.goto(link)
+    expect(page.locator("#notices")).to_contain_text("in order of filed, descending,")
+
+
 def test_a_citation_reopens_the_same_hits_less_the_sealed(url, page):
     load(url, cases("zyzzyva", 180))
     page.get_by_label("List up to 2,000").check()

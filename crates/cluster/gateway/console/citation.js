@@ -3,7 +3,7 @@
 import { INDEXES, call } from "./api.js";
 import { duration, element, notice, showDialog, time } from "./dom.js";
 import { titleOf } from "./filing.js";
-import { describeFilter } from "./filter.js";
+import { describeFilter, describeOrder } from "./filter.js";
 
 export function showCitation(hit, rank, pages) {
   const { request, stages } = pages.at(-1);
@@ -14,6 +14,7 @@ export function showCitation(hit, rank, pages) {
   const words = [
     `${titleOf(hit)} (${hit.id}, revision ${hit.revisions.keyword}) was result ${rank} for: ${request.text ?? "a vector"}`,
     filter && `Filter: ${filter}`,
+    request.sort && `Order: ${describeOrder(request.sort)}`,
     `Answered from ${time(stages.keyword.commit_time)}, at most ${duration(staleness)} behind the source.`,
   ].filter(Boolean).join("\n");
   const whole = element("textarea", { readOnly: true, rows: 6, ariaLabel: "Citation", value: `${words}\n${href}` });

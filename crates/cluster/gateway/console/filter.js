@@ -37,3 +37,7 @@ export function describeFilter(filter = {}) {
   };
   return Object.entries(filter).map(([name, condition]) => `${name} ${describe(condition)}`).join("; ");
 }
+
+/** A search's `sort` in words, or nothing. */
+export const describeOrder = (sort = {}) =>
+  Object.entries(sort).map(([field, direction]) => `${field}, ${direction === "desc" ? "descending" : "ascending"}`).join();

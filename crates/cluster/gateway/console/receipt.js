@@ -1,7 +1,7 @@
 // The view that a citation's link opens.
 
 import { byId, notice, time } from "./dom.js";
-import { describeFilter } from "./filter.js";
+import { describeFilter, describeOrder } from "./filter.js";
 import { markCited, openReceipt, showStages, warnings } from "./listing.js";
 
 export const DAMAGED = "This link is damaged: it has been cut short or changed. Copy it again, whole.";
@@ -26,7 +26,8 @@ export async function showReceipt(listing, params, leaving) {
   const items = pages.flatMap((page, place) => listing.add(receipts[place], page));
   const { request, stages } = pages[0];
   const filter = describeFilter(request.filter);
-  const search = `“${request.text ?? "a vector"}”${filter && `, where ${filter},`}`;
+  const order = request.sort ? ` in order of ${describeOrder(request.sort)},` : "";
+  const search = `“${request.text ?? "a vector"}”${filter && `, where ${filter},`}${order}`;
   showStages(stages);
   byId("notices").append(notice("info", `These were the first results for ${search} as of ${time(stages.keyword.commit_time)}.`), ...warnings(stages));
 

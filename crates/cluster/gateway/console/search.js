@@ -1,7 +1,7 @@
 // The search view: the form's search, page by page.
 
 import { INDEXES, call, session } from "./api.js";
-import { byId, duration, element, notice, time } from "./dom.js";
+import { byId, duration, element, notice, table, time } from "./dom.js";
 import { courtsOf, filterOf, spellings } from "./filter.js";
 import { markCited, showStages, warnings } from "./listing.js";
 import { DAMAGED } from "./receipt.js";
@@ -45,9 +45,10 @@ export async function showSearch(listing, params, leaving) {
 
   try {
     request = requestOf(params);
-    let items = await addPage(firstPin(params));
+    let items = await addPage({ ...firstPin(params), ...(params.has("count") && { total: true, facets: ["court"] }) });
     if (!items) return;
     showStages(page.stages);
+    if (params.has("count")) showCounts(page);
     byId("notices").append(...warnings(page.stages));
     if (!params.has("at")) return await noteEmptyCourts(request, page, params, leaving);
 
@@ -73,10 +74,21 @@ function requestOf(params) {
     filter: filterOf(params),
     syntax: params.has("plain") ? "plain" : undefined,
     candidates: params.has("deep") ? MAX_CANDIDATES : undefined,
+    sort: params.get("order") ? { filed: params.get("order") } : undefined,
     snippets: true,
     receipt: true,
     timeout_ms: 20000,
   };
+}
+
+function showCounts({ total, facets, facets_cut }) {
+  byId("notices").append(notice("info", total === 1 ? "1 filing matches." : `${total.toLocaleString("en")} filings match.`));
+  const courts = Object.entries(facets.court).sort(([, a], [, b]) => b - a);
+  if (!courts.length) return;
+  byId("stages").append(
+    element("h2", {}, facets_cut.length ? "The 1,000 courts with most matches" : "Matches by court"),
+    table(["Court", "Filings"], courts.map(([court, count]) => [court, count.toLocaleString("en")])),
+  );
 }
 
 function firstPin(params) {
