@@ -1,0 +1,29 @@
+# Counting every match
+
+A ranking stops at its candidates, so it cannot say how many filings match. A count must test eligibility for all of
+them, and a look-up in the document table is a cache miss and a lock. The estimate for five million matches was a second.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Look up every match | Kept for when suspects are many |
+| Subtract the gaps alone | Wrong. A filing that is sealed through the token index is missing from no index, and its keyword row stays alive. Gaps know nothing of mixed revisions either |
+| Subtract the rows that searches found to be gone | Wrong, since that set has only the rows that some search met |
+| Gaps, and two bitmaps of ordinals kept by the table | Chosen. A write touches a bitmap only when a document gains its first tombstone, or gains or loses its extra versions |
+
+Only the last was timed. One store had 2 million documents of up to five words in eight segments, with 2,000 sealed and
+2,000 missing. These are medians of seven calls of `Store::count`, in the test profile, on a busy machine.
+
+| Query | Matches | Total | With a facet of four values | With a sorted page |
+| --- | --- | --- | --- | --- |
+| One word | 530,251 | 2.6 ms | 3.9 ms | 18 ms |
+| Any of three | 1,162,676 | 3.4 ms | 6.0 ms | 21 ms |
+| A phrase of two common words | 51,712 | 42 ms | 42 ms | 45 ms |
+
+A phrase costs a reading of positions for each row that has its words. Twenty million documents were not measured.
+
+## Testing
+
+The store's random histories disturb most of their documents, which favours looking up every match. A second test keeps
+the exceptions few. It fails if any one of the three kinds of suspect is left out.
