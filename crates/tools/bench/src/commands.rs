@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use tidemark_client::{Client, ClientOptions};
 use tidemark_core::Timestamp;
 use tidemark_workload::CorpusShape;
@@ -179,8 +179,12 @@ async fn report(source: &Source, records: Vec<Record>) -> Result<Report> {
 fn publish(report: &Report, json: Option<&Path>) -> Result<()> {
     println!("{report}");
     json.map_or(Ok(()), |path| save(path, report))?;
-    ensure!(report.verification.violations.total() == 0, "the cluster broke a promise");
-    Ok(())
+    match report.verification.violations.0.first_key_value() {
+        Some((kind, finding)) => {
+            bail!("the cluster broke a promise: {kind}: {}", finding.examples.join("; "))
+        }
+        None => Ok(()),
+    }
 }
 
 async fn peak(options: &RunOptions) -> Result<()> {
