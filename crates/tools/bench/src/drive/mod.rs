@@ -57,10 +57,14 @@ pub async fn drive(
     let driver = Driver::new(Client::new(connection)?, source, plan.clone(), part)?;
     let late = driver.clock.now();
     ensure!(late < 0.0, "the start time passed {late:.1} s ago; choose a later --start-at");
-    // Every part has read the ledger by the start, so only then may it change.
+    // Every part of a split run has read the ledger by the start, so only then may it change.
     let note_run = async {
         driver.clock.sleep_until(0.0).await;
-        if part.is_first() { ledger.with_run(&plan).write(&driver.client).await } else { Ok(()) }
+        if part.is_first() && part != Part::WHOLE {
+            ledger.with_run(&plan).write(&driver.client).await
+        } else {
+            Ok(())
+        }
     };
     let fleet = |index| {
         fleet::run_process(

@@ -118,12 +118,21 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
             let missing = deliveries[index].missing(stages[index].commit).map(|batch| plan.due(batch.first));
             missing.fold(committed[index], f64::min)
         });
-        let knowably_behind = PerIndex::from_fn(|index| match plan.traffic.no_watermarks {
-            false => behind[index],
-            true => (deliveries[index].missing(stages[index].commit))
-                .filter_map(|batch| missing_since(history, observation, index, batch))
-                .map(|since| lead.convert(since))
-                .fold(committed[index], f64::min),
+        let knowably_behind = PerIndex::from_fn(|index| {
+            let known_since = |batch: &Batch| {
+                // The cluster learns of a writer from its first watermark.
+                let is_writers_first = batch.first.0 < plan.first_block + plan.traffic.writers;
+                match plan.traffic.no_watermarks || is_writers_first {
+                    true => {
+                        missing_since(history, observation, index, batch).map(|since| lead.convert(since))
+                    }
+                    false => Some(plan.due(batch.first)),
+                }
+            };
+            deliveries[index]
+                .missing(stages[index].commit)
+                .filter_map(known_since)
+                .fold(committed[index], f64::min)
         });
         let oldest = |times: PerIndex<Seconds>| times.values().copied().fold(f64::MAX, f64::min);
         if !paged {
