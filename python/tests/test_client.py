@@ -57,13 +57,13 @@ def test_a_client_sees_its_own_writes_and_pages_through_them(url):
 
 def test_every_match_is_counted_and_listed_in_order(url):
     with Client(url) as client:
-        load(client, "estoppel", 25)
+        load(client, "replevin", 25)
         query = {"total": True, "facets": ["case"], "sort": {"filed": "desc"}, "candidates": 3}
-        pages = list(client.pages("estoppel", **query))
+        pages = list(client.pages("replevin", **query))
         listed = [hit.id for page in pages for hit in page.hits]
-        assert listed == [f"estoppel-{rank}" for rank in reversed(range(25))]
-        assert (pages[0].total, pages[0].facets, pages[0].facets_cut) == (25, {"case": {"estoppel": 25}}, [])
-        assert client.search("estoppel").total is None
+        assert listed == [f"replevin-{rank}" for rank in reversed(range(25))]
+        assert (pages[0].total, pages[0].facets, pages[0].facets_cut) == (25, {"case": {"replevin": 25}}, [])
+        assert client.search("replevin").total is None
 
 
 def test_a_held_search_replays_without_what_was_sealed_since(url):
