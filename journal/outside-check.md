@@ -29,9 +29,21 @@ These were debug builds of d397996 on a busy 32-core machine, with their data in
 | Wrong hits, or acknowledged writes lost | 0 | 0 |
 | Stages whose staleness was overstated by over 1 s | 4 of 11,930 | Not judged |
 
-The four came from requests that had waited out a 5 s cut of their gateway: 10,963 ms where 5,715 was true. A gateway waits
-for a tight measure only during a request's first second. Waiting longer would turn answers into timeouts on a link that is
-always slow, so the limit is documented, and the judge holds only prompt answers to the bound.
+The four came from requests that had waited out a 5 s cut of their gateway: 10,963 ms where 5,715 was true. A gateway waited
+for a tight measure only during a request's first second. The first response was wrong: it documented the limit, and had the judge
+hold only prompt answers to the bound. b286e88 gave that wait its own second, except in a request's last 500 ms. With the judge
+restored, 130 s of cuts (`--faults cut_many --seed 42`) still showed 2 stages in 5,183, both answered after more than 1.5 s of their 2 s.
+Since f6be576 such a request waits or gets 503, and the same run showed none in 5,178. The wait stays bounded, since on a link that is
+always slow every request would otherwise be refused.
+
+A release build with the first speed work (batched gateways, sketches, the log's archive) passed 4.2 million checks in seven minutes of faults
+and wrong clocks.
+
+## Upgrades at size
+
+`upgrade.py` replaced nodes one by one, so it went with rolling upgrades. The frozen cluster that took its place has 34,000 documents, and
+does not wait for a new codebook. So the script was run once more, changed to stop all nodes together, from 2dc3b9e to d65d08c with 100,000
+documents. It replayed 1,200 held searches on each replica alone, before and after the new program trained a codebook. None of 7,200 differed.
 
 ## What the runs missed
 
