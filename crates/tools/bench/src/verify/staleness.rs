@@ -121,8 +121,8 @@ pub fn judge(run: &Run, history: &History, violations: &mut Findings) -> Stalene
         let knowably_behind = PerIndex::from_fn(|index| {
             let known_since = |batch: &Batch| {
                 // The cluster learns of a writer from its first watermark.
-                let is_writers_first = batch.first.0 < plan.first_block + plan.traffic.writers;
-                match plan.traffic.no_watermarks || is_writers_first {
+                let first = deliveries[index].by_writer[(batch.first.0 % plan.traffic.writers) as usize][0];
+                match plan.traffic.no_watermarks || stages[index].commit < first.commit {
                     true => {
                         missing_since(history, observation, index, batch).map(|since| lead.convert(since))
                     }
