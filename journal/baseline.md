@@ -46,7 +46,7 @@ Each comparison alternated the two commits three times on 16 cores, with 1,000 s
 
 The second looks like a gain of almost three times, but the baseline's codebook had not settled after 150 s. It shows
 only that the later commit is ready sooner after a load. The third is the one in
-[performance.md](../docs/performance.md#against-the-baseline). Of its 2.3 ms, the dense stage gave 1.4, the keyword stage
+[earlier-figures.md](earlier-figures.md#against-the-baseline). Of its 2.3 ms, the dense stage gave 1.4, the keyword stage
 0.3, and the shards' other work 0.4. Writes did not get cheaper: applying a keyword write fell from 13 to 9 µs, but the
 whole rose from 138 to 145 µs, and we did not find out why.
 

@@ -1,7 +1,7 @@
 # Timing the other shapes again
 
 Keyword search, dense search and applying had all been rebuilt against the stand-in, so we timed the shapes that they were not
-tuned to. [performance.md](../docs/performance.md#other-shapes) has the results. We expected trouble from the guessed keyword
+tuned to. [earlier-figures.md](earlier-figures.md#other-shapes) has the results. We expected trouble from the guessed keyword
 threshold among ties, and from sketches among near-duplicates and in 768 dimensions. None showed. Two other things did.
 
 ## Drift hid inside the means

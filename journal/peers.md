@@ -6,7 +6,7 @@ prototypes' figures: 0.5 ms for our kernels, and 14-17 ms for the Qdrant server 
 
 ## Results
 
-The current table is in [performance.md](../docs/performance.md#beside-other-engines). There have been two runs at
+The table is in [earlier-figures.md](earlier-figures.md#beside-other-engines). There have been two runs at
 1 million documents, each on a fresh virtual machine of one kind. The peers' figures show how far runs differ.
 
 | | First run, `7040927` | Second run, `297b642` |
