@@ -6,6 +6,7 @@ import threading
 import time
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from itertools import count
 
 import pytest
 
@@ -22,12 +23,13 @@ class Gateway(BaseHTTPRequestHandler):
             return self.send_error(413)
         batch = json.loads(body)
         status = 200
-        # An empty write only asks for the time.
+        # An empty write only asks for the time, or for the newest commit.
         if batch != {"ops": []}:
             status = self.server.script.pop(0) if self.server.script else 200
             self.server.seen.append((status, [op["id"] for op in batch["ops"]], "complete_through" in batch))
             self.server.lead_ms = batch.get("clock_lead_ms")
-        saved = {"commit": 1, "commit_time": NOON.isoformat(), "session": "1.0.0"}
+        commit = next(self.server.commits)
+        saved = {"commit": commit, "commit_time": NOON.isoformat(), "session": f"{commit}.0.0"}
         self.send_response(status)
         self.end_headers()
         self.wfile.write(
@@ -42,7 +44,7 @@ def gateway():
         Client(f"http://127.0.0.1:{server.server_port}") as client,
     ):
         server.script, server.seen, server.client = [], [], client
-        server.proxy_limit = 64 << 20
+        server.proxy_limit, server.commits = 64 << 20, count(1)
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()

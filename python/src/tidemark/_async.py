@@ -72,6 +72,8 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
         except StopIteration as end:
             result: T = end.value
             return result
+        finally:
+            call.close()
 
     async def _perform(self, step: httpx.Request | float) -> Outcome:
         if not isinstance(step, httpx.Request):

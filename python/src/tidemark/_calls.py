@@ -7,15 +7,17 @@ or the error that came instead.
 import os
 import random
 import threading
-from collections.abc import Generator, Iterable, Mapping, Sequence
+import time
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
-from typing import Any, Literal, ParamSpec, TypeVar, Unpack
+from typing import Any, Literal, ParamSpec, TypeVar, Unpack, get_args
 from urllib.parse import quote
 
 import httpx
 
 from ._errors import ApiError, TidemarkError, TooStale, Unreachable
-from ._requests import Op, Query, encode, encode_op, encode_write
+from ._landing import Landing
+from ._requests import Op, Put, Query, encode, encode_op, encode_write
 from ._results import Document, Held, Hold, Json, OpenedReceipt, Page, Saved
 from ._session import Commits, Index
 
@@ -55,6 +57,7 @@ class Calls:
         )
         self._models = models
         self._lock = threading.Lock()
+        self._landings: dict[Index, Landing] = {index: Landing() for index in get_args(Index)}
         self.session = Commits()
 
     def advance(self, session: Commits | str) -> None:
@@ -68,34 +71,51 @@ class Calls:
         body: bytes = b"",
         *,
         seconds: float = ANSWER_SECONDS,
-        seconds_if_others: float | None = None,
         repeatable: bool = True,
     ) -> Call[Json]:
+        def attempt(url: str, limit: float) -> Call[Json]:
+            return self._ask(url, method, path, body, limit)
+
+        return self._fail_over(attempt, seconds, seconds, repeatable=repeatable)
+
+    def _fail_over(
+        self,
+        attempt: Callable[[str, float], Call[T]],
+        seconds: float,
+        seconds_if_others: float,
+        *,
+        repeatable: bool = True,
+        is_write: bool = False,
+    ) -> Call[T]:
         """Tries each gateway once. One that fails goes to the back of the line."""
         errors: list[TidemarkError] = []
         urls = self._urls
         for place, url in enumerate(urls, 1):
-            limit = seconds_if_others if seconds_if_others and place < len(urls) else seconds
-            timeout = httpx.Timeout(limit, connect=CONNECT_SECONDS).as_dict()
-            outcome = yield httpx.Request(
-                method, url + path, content=body, headers=self._headers, extensions={"timeout": timeout}
-            )
-            if isinstance(outcome, httpx.Response) and outcome.is_success:
-                answer: Json = outcome.json() if outcome.content else {}
-                if "session" in answer:
-                    self.advance(answer["session"])
-                return answer
-            error = _error(url, outcome)
-            if isinstance(error, ApiError) and error.code != "unavailable":
-                # A refusal says "not saved", which an earlier attempt may have made untrue.
-                if errors and path.endswith("/write") and error.transient:
+            try:
+                return (yield from attempt(url, seconds_if_others if place < len(urls) else seconds))
+            except TidemarkError as error:
+                if isinstance(error, ApiError) and error.code != "unavailable":
+                    # A refusal says "not saved", which an earlier attempt may have made untrue.
+                    if errors and is_write and error.transient:
+                        break
+                    raise
+                errors.append(error)
+                self._urls = sorted(self._urls, key=url.__eq__)
+                if not (repeatable or _never_left(error)):
                     break
-                raise error
-            errors.append(error)
-            self._urls = sorted(self._urls, key=url.__eq__)
-            if not (repeatable or isinstance(outcome, httpx.ConnectError | httpx.ConnectTimeout)):
-                break
         raise errors[-1]
+
+    def _ask(self, url: str, method: str, path: str, body: bytes, seconds: float) -> Call[Json]:
+        timeout = httpx.Timeout(seconds, connect=CONNECT_SECONDS).as_dict()
+        outcome = yield httpx.Request(
+            method, url + path, content=body, headers=self._headers, extensions={"timeout": timeout}
+        )
+        if not (isinstance(outcome, httpx.Response) and outcome.is_success):
+            raise _error(url, outcome) from (outcome if isinstance(outcome, Exception) else None)
+        answer: Json = outcome.json() if outcome.content else {}
+        if "session" in answer:
+            self.advance(answer["session"])
+        return answer
 
     def search(self, text: str | None = None, **query: Unpack[Query]) -> Call[Page]:
         # Naming old commits is a choice to look back, which the session would forbid.
@@ -111,13 +131,56 @@ class Calls:
 
     def write(self, index: Index, ops: Iterable[Op], *, wait: Wait = "saved") -> Call[Saved]:
         """One batch, which lands whole or not at all. `writer` takes any number of ops, and retries."""
-        return self.write_encoded(index, [encode_op(op) for op in ops], wait=wait)
+        ops = list(ops)
+        has_puts = any(isinstance(op, Put) for op in ops)
+        return self.write_encoded(index, [encode_op(op) for op in ops], has_puts=has_puts, wait=wait)
 
-    def write_encoded(self, index: Index, ops: list[bytes], **options: Any) -> Call[Saved]:
+    def write_encoded(
+        self, index: Index, ops: list[bytes], *, has_puts: bool = False, **options: Any
+    ) -> Call[Saved]:
+        """A batch without puts is sent at once, since a late copy of a delete changes nothing."""
+
+        def attempt(url: str, seconds: float) -> Call[Saved]:
+            return (self._save_puts if has_puts else self._save)(url, index, ops, options, seconds)
+
+        patience = ANSWER_SECONDS if options.get("wait") == "searchable" else SAVE_SECONDS
+        return self._fail_over(attempt, ANSWER_SECONDS, patience, is_write=True)
+
+    def _save(self, url: str, index: Index, ops: list[bytes], options: Json, seconds: float) -> Call[Saved]:
         body = encode_write(ops, {"models": self._models, **options})
-        patience = None if options.get("wait") == "searchable" else SAVE_SECONDS
-        answer = yield from self.send("POST", f"/v1/indexes/{index}/write", body, seconds_if_others=patience)
-        return Saved.from_json(answer)
+        saved = Saved.from_json(
+            (yield from self._ask(url, "POST", f"/v1/indexes/{index}/write", body, seconds))
+        )
+        self._landings[index].note_commit(saved.commit)
+        return saved
+
+    def _save_puts(
+        self, url: str, index: Index, ops: list[bytes], options: Json, seconds: float
+    ) -> Call[Saved]:
+        """Sends the batch once no earlier attempt can land, whether of this batch or of another."""
+        landing, give_up = self._landings[index], time.monotonic() + ANSWER_SECONDS
+        while True:
+            # An empty write tells the newest commit, and makes an idle index commit sooner.
+            while landing.is_in_doubt() or not landing.is_recent():
+                yield from self._save(url, index, [], {}, seconds)
+            newest, land_within = landing.newest, landing.land_within()
+            terms = {"session": str(Commits(**{index: newest})), "land_within": land_within}
+            try:
+                return (yield from self._save(url, index, ops, options | terms, seconds))
+            # This also covers a call that is cancelled or interrupted.
+            except BaseException as error:
+                if _never_left(error) or (isinstance(error, ApiError) and error.status < 500):
+                    raise
+                landing.note_unanswered(newest + land_within)
+                if not isinstance(error, ApiError):
+                    raise
+                # Over a slow link, the batch may have arrived after its last commit.
+                yield from self._save(url, index, [], {}, seconds)
+                if landing.newest <= newest + land_within:
+                    raise
+                landing.widen(land_within)
+                if time.monotonic() >= give_up:
+                    raise
 
     def read(self, index: Index, ids: Iterable[str], *, at: int | None = None) -> Call[list[Held]]:
         body = encode({"ids": list(ids), "at": at, "session": str(self.session) if at is None else None})
@@ -171,6 +234,10 @@ class Calls:
 
     def status(self) -> Call[Json]:
         return self.send("GET", "/v1/status")
+
+
+def _never_left(error: BaseException) -> bool:
+    return isinstance(error.__cause__, httpx.ConnectError | httpx.ConnectTimeout)
 
 
 def _error(url: str, outcome: Outcome) -> TidemarkError:

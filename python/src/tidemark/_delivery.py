@@ -7,10 +7,11 @@ from collections import deque
 from collections.abc import Iterable
 from datetime import datetime
 from itertools import islice
+from typing import Any
 
 from ._calls import Call, Calls
 from ._errors import ApiError, TidemarkError
-from ._requests import Delete, Op, encode_op
+from ._requests import Delete, Op, Put, encode_op
 from ._session import Index
 
 # Half of a gateway's limit on ops, and an eighth of that on bytes. Larger batches save little.
@@ -72,7 +73,8 @@ class Delivery:
                     "complete_through": complete_through,
                     "clock_lead_ms": lead,
                 }
-            yield from self._save(batch, **watermark)
+            has_puts = any(isinstance(op, Put) for op in islice(self._pending, len(batch)))
+            yield from self._save(batch, has_puts=has_puts, **watermark)
         except ApiError as error:
             if self._shrink(error, batch):
                 return False
@@ -90,8 +92,8 @@ class Delivery:
         self._batch_bytes = sum(map(len, batch)) // 2
         return True
 
-    def _save(self, batch: list[bytes], **watermark: object) -> Call[tuple[float, float]]:
-        saved = yield from self._calls.write_encoded(self._index, batch, **watermark)
+    def _save(self, batch: list[bytes], **options: Any) -> Call[tuple[float, float]]:
+        saved = yield from self._calls.write_encoded(self._index, batch, **options)
         self._heard = (saved.commit_time.timestamp(), time.monotonic())
         return self._heard
 

@@ -73,6 +73,8 @@ class Client(BaseClient[httpx.Client]):
         except StopIteration as end:
             result: T = end.value
             return result
+        finally:
+            call.close()
 
     def _perform(self, step: httpx.Request | float) -> Outcome:
         if not isinstance(step, httpx.Request):

@@ -1,0 +1,116 @@
+"""A real cluster, behind a proxy that delivers some requests late."""
+
+import asyncio
+import json
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import httpx
+import pytest
+
+from tidemark import AsyncClient, Client, Put, Unreachable
+
+
+class Proxy(ThreadingHTTPServer):
+    """Keeps the first batch that has ops, as a frozen gateway would."""
+
+    def __init__(self, gateway: str) -> None:
+        super().__init__(("127.0.0.1", 0), Relay)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.gateway = gateway
+        self.kept: bytes | None = None
+        self.has_kept = threading.Event()
+        self.hangs_up = threading.Event()
+        self.hangs_up.set()
+        # If set, no batch is kept, but each arrives this many commits late.
+        self.delay_commits = 0
+
+    def forward(self, body: bytes) -> httpx.Response:
+        return httpx.post(f"{self.gateway}/v1/indexes/keyword/write", content=body, timeout=30)
+
+    def deliver_kept(self) -> None:
+        assert self.kept
+        self.forward(self.kept)
+
+
+class Relay(BaseHTTPRequestHandler):
+    server: Proxy
+
+    def do_POST(self) -> None:
+        proxy, body = self.server, self.rfile.read(int(self.headers["Content-Length"]))
+        if json.loads(body)["ops"]:
+            if proxy.delay_commits:
+                with Client(proxy.gateway) as other:
+                    first = other.write("keyword", []).commit
+                    while other.write("keyword", []).commit < first + proxy.delay_commits:
+                        pass
+            elif proxy.kept is None:
+                proxy.kept = body
+                proxy.has_kept.set()
+                proxy.hangs_up.wait()
+                return
+        answer = proxy.forward(body)
+        self.send_response(answer.status_code)
+        self.end_headers()
+        self.wfile.write(answer.content)
+
+
+@pytest.fixture
+def proxy(url: str, monkeypatch: pytest.MonkeyPatch) -> Iterator[Proxy]:
+    monkeypatch.setattr("random.shuffle", lambda _: None)
+    with Proxy(url) as server:
+        threading.Thread(target=server.serve_forever).start()
+        yield server
+        server.hangs_up.set()
+        server.shutdown()
+
+
+def held_text(url: str, id: str) -> str | None:
+    with Client(url) as client:
+        client.write("keyword", [])
+        return client.read("keyword", [id])[0].text
+
+
+@pytest.mark.parametrize("way", ["writer", "write"])
+def test_a_late_copy_of_a_saved_draft_does_not_undo_its_correction(url: str, proxy: Proxy, way: str) -> None:
+    with Client([proxy.url, url]) as client, Client(url) as corrector:
+        draft = [Put(way, 1, text="draft")]
+        if way == "writer":
+            client.writer("keyword").write(draft)
+        else:
+            client.write("keyword", draft)
+        corrector.write("keyword", [Put(way, 1, text="corrected")])
+    proxy.deliver_kept()
+    assert held_text(url, way) == "corrected"
+
+
+def test_nor_does_a_draft_that_failed(url: str, proxy: Proxy) -> None:
+    with Client(proxy.url) as client:
+        with pytest.raises(Unreachable):
+            client.write("keyword", [Put("failed", 1, text="draft")])
+        client.write("keyword", [Put("failed", 1, text="corrected")])
+    proxy.deliver_kept()
+    assert held_text(url, "failed") == "corrected"
+
+
+def test_nor_does_a_draft_that_was_cancelled(url: str, proxy: Proxy) -> None:
+    async def cancel_and_correct() -> None:
+        async with AsyncClient(proxy.url) as client:
+            draft = asyncio.create_task(client.write("keyword", [Put("cancelled", 1, text="draft")]))
+            await asyncio.to_thread(proxy.has_kept.wait)
+            draft.cancel()
+            await asyncio.wait([draft])
+            await client.write("keyword", [Put("cancelled", 1, text="corrected")])
+
+    proxy.hangs_up.clear()
+    asyncio.run(cancel_and_correct())
+    proxy.deliver_kept()
+    assert held_text(url, "cancelled") == "corrected"
+
+
+def test_a_batch_on_a_slow_link_is_given_more_commits_to_land_in(url: str, proxy: Proxy) -> None:
+    proxy.delay_commits = 101
+    with Client(proxy.url) as client:
+        client.write("keyword", [Put("slow", 1, text="landed")])
+    assert held_text(url, "slow") == "landed"
