@@ -32,9 +32,6 @@ const TIGHT: Duration = Duration::from_millis(250);
 /// If the newest commit is placed no better than this, answers wait for the next one.
 const LOOSE: Duration = Duration::from_millis(700);
 
-/// By then a healthy index has made another commit.
-const SETTLING: Duration = Duration::from_millis(400);
-
 /// What one barrier showed.
 pub struct Sighting<'a> {
     pub started: Instant,
@@ -165,14 +162,14 @@ impl History {
         Some(by_monotonic.max(self.wall(now).millis_since(stamp.time)))
     }
 
-    /// Whether this gateway has just gone without barriers for a while, and so would overstate ages by that long
-    /// until it sees the next commits arrive.
+    /// Whether an index's newest commit was made well into a stretch in which this gateway had no barriers. Ages
+    /// would then be overstated by that much, until it sees the next commit arrive.
     pub fn is_settling(&self, now: Now) -> bool {
         self.timelines.values().any(|timeline| {
-            timeline.arrivals.back().is_some_and(|&(newest, seen)| {
-                now.monotonic - seen < SETTLING
-                    && timeline.absent_at(newest).is_some_and(|absent| seen - absent > LOOSE)
-            })
+            let Some(&(newest, seen)) = timeline.arrivals.back() else { return false };
+            let since = |instant: Instant| millis(now.monotonic - instant);
+            let least_age = since(seen).max(self.wall(now).millis_since(timeline.newest.time));
+            timeline.absent_at(newest).is_some_and(|absent| since(absent) > least_age + millis(LOOSE))
         })
     }
 

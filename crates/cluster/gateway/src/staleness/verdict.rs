@@ -36,14 +36,12 @@ pub struct Judge<'a> {
     pub is_named: PerIndex<bool>,
     /// For fresher commits, which a request does only in its first moments.
     pub has_time_to_wait: bool,
-    /// For commits' ages to be known well, which it does also after an outage has used up those moments.
-    pub has_time_to_settle: bool,
 }
 
 impl Judge<'_> {
     /// The limit applies to the stages in `bound`.
     pub fn verdict(&self, bound: &[Index]) -> Verdict {
-        if self.has_time_to_settle && self.history.is_settling(self.now) {
+        if self.history.is_settling(self.now) {
             return Verdict::Wait;
         }
         let stages = match PerIndex::try_from_fn(|index| self.stage(index).ok_or(index)) {

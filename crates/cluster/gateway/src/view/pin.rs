@@ -3,10 +3,7 @@
 //! An attempt sees its commits only through its [`Pin`], and nothing but its result outlives it. So no
 //! answer can mix two attempts.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, ErrorCode};
@@ -33,7 +30,7 @@ pub enum Failure {
     Final(ApiError),
     /// Another attempt may succeed. The error is reported if the deadline comes first.
     Retry(ApiError),
-    /// The commits are a little too stale, or their age is in doubt, and there is time to wait.
+    /// The commits are a little too stale and there is time to wait, or their age is in doubt.
     Wait,
 }
 
@@ -49,8 +46,6 @@ pub struct Pin<'a> {
     pub content: &'a ContentRoom,
     pub wanted: &'a Wanted,
     pub at: Commits,
-    /// For how long earlier attempts have been waiting for better commits.
-    pub(super) waited: Duration,
     seat: Seat,
     /// Whose history shards must share: the latest barrier when the pin was made, and then the pin's own.
     /// A later one would make them wait for commits that the request does not need.
@@ -66,16 +61,7 @@ impl<'a> Pin<'a> {
         at: Commits,
         seat: Seat,
     ) -> Self {
-        Self {
-            barriers,
-            content,
-            wanted,
-            at,
-            waited: Duration::ZERO,
-            seat,
-            earlier: barriers.seen(),
-            passed: OnceLock::new(),
-        }
+        Self { barriers, content, wanted, at, seat, earlier: barriers.seen(), passed: OnceLock::new() }
     }
 
     /// Passes the seal barrier. Shards show and count documents only in a view, and only this makes one.

@@ -57,7 +57,6 @@ impl Pin<'_> {
                 max_staleness_ms: wanted.max_staleness_ms,
                 is_named: wanted.at.map(Option::is_some),
                 has_time_to_wait: now.monotonic < wanted.arrived + patience,
-                has_time_to_settle: self.waited < patience,
             })
         })
     }

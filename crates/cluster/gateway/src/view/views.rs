@@ -91,21 +91,16 @@ impl Views {
         wanted.check()?;
         let _open =
             self.open_requests.try_acquire().map_err(|_| overloaded("too many requests are waiting"))?;
-        let (mut pause, mut first_wait) = (FIRST_PAUSE, None::<Instant>);
+        let mut pause = FIRST_PAUSE;
         loop {
-            let mut pin = self.pin(wanted).await?;
-            pin.waited = first_wait.map_or(Duration::ZERO, |since| since.elapsed());
-            match attempt(pin).await {
+            match attempt(self.pin(wanted).await?).await {
                 Ok(answer) => return Ok(answer),
                 Err(Failure::Wait) if Instant::now() + FIRST_PAUSE >= wanted.deadline => {
                     return Err(unavailable(
-                        "the commits' age was still in doubt at the deadline; try again",
+                        "the commits' age was still in doubt at the deadline; try again, or raise `timeout_ms`",
                     ));
                 }
-                Err(Failure::Wait) => {
-                    first_wait.get_or_insert_with(Instant::now);
-                    pause = pause.min((wanted.deadline - Instant::now()) / 4);
-                }
+                Err(Failure::Wait) => pause = pause.min((wanted.deadline - Instant::now()) / 4),
                 Err(Failure::Retry(_)) if Instant::now() + 2 * pause < wanted.deadline => {}
                 Err(Failure::Retry(error) | Failure::Final(error)) => return Err(error),
             }

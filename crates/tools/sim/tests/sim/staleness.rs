@@ -164,6 +164,33 @@ fn a_gateway_that_was_paused_does_not_add_the_pause_to_a_cursors_age() {
 }
 
 #[test]
+fn a_gateway_that_was_cut_off_does_not_add_the_cut_however_short_the_timeout() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        let (network, logs) = (&cluster.bed.network, cluster.with_role(Role::Log));
+        for timeout_ms in [30, 60, 100, 200, 400, 800, 2000] {
+            logs.iter().for_each(|log| network.cut(&client.address, log));
+            sleep(seconds(3)).await;
+            logs.iter().for_each(|log| network.mend(&client.address, log));
+            let request = &SearchRequest { timeout_ms: Some(timeout_ms), ..filings::query(0) };
+            let client = &client;
+            let answers = futures::future::join_all((0..100).map(|place| async move {
+                sleep(Duration::from_millis(20 * place)).await;
+                client.search(request.clone()).await
+            }))
+            .await;
+            assert!(answers[99].is_ok(), "{timeout_ms} ms: {:?}", answers[99]);
+            for answer in answers {
+                match answer {
+                    Ok(answer) => assert_about(answer.staleness_ms, 0),
+                    Err(failure) => assert_eq!(failure.code(), Some(ErrorCode::Unavailable), "{failure}"),
+                }
+            }
+        }
+    });
+}
+
+#[test]
 fn same_revision_reports_the_edits_that_an_index_lacks() {
     block_on(async {
         let (_cluster, client) = loaded(small()).await;

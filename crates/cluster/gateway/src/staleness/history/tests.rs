@@ -234,3 +234,17 @@ fn a_pause_of_the_gateway_does_not_age_the_commits_made_meanwhile() {
     let age = |commit| history.age_ms(Index::Dense, &world.stamp(commit), world.now(15_250));
     assert_eq!([21, 59, 60].map(age), [Some(10_050), Some(550), Some(300)]);
 }
+
+#[test]
+fn a_gap_in_the_barriers_leaves_ages_in_doubt_only_if_the_newest_commit_was_made_well_into_it() {
+    let world = healthy();
+    for (last_made, is_in_doubt) in [(5250, false), (14_000, true)] {
+        let mut history = world.history_until(5000);
+        // The index makes no further commit.
+        let stamp = world.stamp(world.newest(last_made));
+        for time in [15_000, 20_000] {
+            world.observe(&mut history, time, stamp).unwrap();
+            assert_eq!(history.is_settling(world.now(time)), is_in_doubt);
+        }
+    }
+}
