@@ -39,3 +39,25 @@ The price is length: 3.1-3.8 kB for ten real hits with snippets, against 1.1-1.4
   withhold every filing edited between an old receipt and the backup. So the key carries the backup's times, and only newer receipts need the exact revision.
 - The receipt first held the parsed request, written out again. A filter's `1.1` came back as `[1.1]`, and vectors in base64. It holds the bytes that were sent.
 - The console first opened every page's receipt at each click and each new page: about 20,000 calls to page through 2,000 hits. A click opens one.
+
+## A forced recovery
+
+It can lose a filing together with its seal, and the receipt, which carries its hits, then showed that filing. It is the case of a
+restore with missing seals, except that the cluster goes on making receipts with the same key.
+
+| Option | Verdict |
+| --- | --- |
+| Mark the key as a restore does, and make a new one | A backup from before the recovery would open none of the later receipts |
+| Mark a stretch of time as lost | Its end rests on clocks |
+| Mark after the recovery, from the recovered state | A command that is cut short leaves the indexes answering and the key unmarked |
+| Receipts carry the count of recoveries. The map's group restarts first and takes the mark | Chosen |
+
+The mark's time is read from the survivor's log and not from its state, which after a restart can be a snapshot that is minutes old.
+Otherwise a recovery that loses nothing would withhold edited filings. Opening a receipt asks for the ring each time, since a gateway's copy might lack the mark.
+
+## Lifting a rule
+
+A hit whose cited revision had expired before a rule was made, in a filing that has since stopped matching, is withheld only while the rule
+stands. That looked like a breach of "lifting unseals nothing". But nothing ever sealed that revision: no index could know that it matched.
+A receipt must show its hits less those that are sealed or match a rule, so withholding it after the lift would be the fault. Remembering lifted
+rules would also withhold, for ever, filings that matched one only after it was lifted. What a rule did seal stays withheld, and a test holds both.

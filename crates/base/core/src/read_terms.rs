@@ -9,6 +9,9 @@ pub struct ReadTerms {
     /// What clients see added to every commit number: 0 unless the cluster was restored.
     pub commit_offset: u64,
     pub fence: Fence,
+    /// Rises with every forced recovery. It is not stored: the barrier adds up the indexes' counts of them.
+    #[serde(skip)]
+    pub era: u64,
 }
 
 /// Follows each listing of past revisions, which is how a seal by filter finds what to delete.

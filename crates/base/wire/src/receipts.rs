@@ -3,21 +3,87 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{PerIndex, Timestamp};
+use tidemark_core::{Index, PerIndex, Timestamp};
 
 use crate::Call;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ReceiptKey {
     pub secret: [u8; 32],
-    /// If the key came through a restore that accepted missing seals: the times of that backup's commits. A revision
-    /// in one of its receipts that the cluster has never known may have been sealed.
-    pub seals_missing: Option<PerIndex<Timestamp>>,
+    pub losses: Losses,
+}
+
+impl ReceiptKey {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self { secret, losses: Losses::default() }
+    }
 }
 
 impl fmt::Debug for ReceiptKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("ReceiptKey").field("seals_missing", &self.seals_missing).finish_non_exhaustive()
+        f.debug_struct("ReceiptKey").field("losses", &self.losses).finish_non_exhaustive()
+    }
+}
+
+/// A forced recovery, or a restore that accepted missing seals. If a receipt from before it cites a revision that the
+/// cluster has never known, that revision may have been sealed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The time of each index's last commit that was kept.
+    pub kept_through: PerIndex<Timestamp>,
+    /// It concerns the receipts of earlier eras. Every forced recovery begins a later one.
+    pub before_era: u64,
+}
+
+impl Loss {
+    /// A restored cluster has a key of its own, so every receipt of an inherited key is concerned.
+    pub fn of_restore(kept_through: PerIndex<Timestamp>) -> Self {
+        Self { kept_through, before_era: u64::MAX }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredLosses", into = "StoredLosses")]
+pub struct Losses(Vec<Loss>);
+
+impl Losses {
+    pub fn add(&mut self, loss: Loss) {
+        if !self.0.contains(&loss) {
+            self.0.push(loss);
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|loss| self.add(loss));
+    }
+
+    /// The time through which an index has kept the commits of an era, or `None` if there has been no loss since.
+    pub fn kept_through(&self, index: Index, era: u64) -> Option<Timestamp> {
+        self.0.iter().filter(|loss| era < loss.before_era).map(|loss| loss.kept_through[index]).min()
+    }
+}
+
+/// The forms that rings and backups hold. Only the last is written.
+#[derive(Serialize, Deserialize)]
+enum StoredLosses {
+    None,
+    Restore(PerIndex<Timestamp>),
+    List(Vec<Loss>),
+}
+
+impl From<StoredLosses> for Losses {
+    fn from(stored: StoredLosses) -> Self {
+        Self(match stored {
+            StoredLosses::None => Vec::new(),
+            StoredLosses::Restore(kept_through) => vec![Loss::of_restore(kept_through)],
+            StoredLosses::List(losses) => losses,
+        })
+    }
+}
+
+impl From<Losses> for StoredLosses {
+    fn from(losses: Losses) -> Self {
+        Self::List(losses.0)
     }
 }
 
@@ -26,7 +92,7 @@ impl fmt::Debug for ReceiptKey {
 pub struct CompleteRing {
     /// Becomes the cluster's own key, if it has none yet.
     pub candidate: ReceiptKey,
-    /// The ring of a cluster that this one is restored from.
+    /// The ring of a cluster that this one is restored from. A key that the ring has only adds its losses.
     pub inherited: Vec<ReceiptKey>,
 }
 

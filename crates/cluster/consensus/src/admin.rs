@@ -10,13 +10,14 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
+use tidemark_core::{PerIndex, Timestamp};
 use tidemark_rpc::{CallError, Rpc};
-use tidemark_wire::{Address, Refusal};
+use tidemark_wire::{Address, Refusal, receipts::Loss};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     AdminError, GroupId,
-    messages::{ChangeVoters, Envelope, Force, Found, Lineage, Message, RollCall},
+    messages::{ChangeVoters, Envelope, Force, Found, Message, RollCall},
     raft::{Ballot, Name},
     recovery::Holding,
 };
@@ -56,49 +57,76 @@ pub async fn create(
     Ok(cluster)
 }
 
-/// Restarts each leaderless group from the most advanced log among `survivors`, and makes them its voters.
+/// Restarts each leaderless group from the most advanced log among the survivors, and makes them its voters.
 ///
 /// Whatever only the other nodes held is lost. They must be stopped first. One that starts later sets its
-/// log aside. It is refused while every group has a working majority.
-pub async fn force_recovery(
-    rpc: &Rpc,
-    survivors: &BTreeSet<Address>,
-    deadline: Instant,
-) -> Result<(), AdminError> {
-    let groups =
-        try_join_all(GroupId::ALL.map(|group| survey(rpc, group, survivors, deadline, |_| false))).await?;
-    sole_cluster(&groups)?;
-    let working = join_all(
-        GroupId::ALL.into_iter().zip(&groups).map(|(group, answers)| works(rpc, group, answers, deadline)),
-    )
-    .await;
-    if working.iter().all(|works| *works)
-        && !groups.iter().any(|answers| is_half_recovered(answers, survivors))
-    {
-        return Err(AdminError::Healthy);
-    }
-    let mut orders = Vec::new();
-    for ((group, answers), works) in GroupId::ALL.into_iter().zip(&groups).zip(working) {
-        let copies =
-            answers.iter().filter_map(|(node, held)| Some((held.lineage?, held.last.as_ref()?, node)));
-        let (lineage, _, best) = copies.max().ok_or(AdminError::NoCopy(group))?;
-        if !works {
-            let term =
-                answers.values().filter_map(|held| Some(held.ballot.as_ref()?.term)).max().unwrap_or(0);
-            let ballot = Ballot { term: term + 1, node_id: Name(best.clone()) };
-            orders.push((
-                group,
-                best,
-                Force { lineage: Lineage { era: lineage.era + 1, ..lineage }, ballot },
-            ));
+/// log aside. It takes two steps, so that the map can record the loss before any index answers again.
+pub struct ForcedRecovery<'a> {
+    rpc: &'a Rpc,
+    survivors: &'a BTreeSet<Address>,
+    sequencers: Vec<(GroupId, Address, Force)>,
+    /// What the sequencers that are yet to restart may have lost, if there are any.
+    pub loss: Option<Loss>,
+}
+
+impl<'a> ForcedRecovery<'a> {
+    /// Restarts the map's group. It is refused while every group has a working majority.
+    pub async fn begin(
+        rpc: &'a Rpc,
+        survivors: &'a BTreeSet<Address>,
+        deadline: Instant,
+    ) -> Result<Self, AdminError> {
+        let groups =
+            try_join_all(GroupId::ALL.map(|group| survey(rpc, group, survivors, deadline, |_| false)))
+                .await?;
+        sole_cluster(&groups)?;
+        let working = join_all(
+            GroupId::ALL
+                .into_iter()
+                .zip(&groups)
+                .map(|(group, answers)| works(rpc, group, answers, deadline)),
+        )
+        .await;
+        if working.iter().all(|works| *works)
+            && !groups.iter().any(|answers| is_half_recovered(answers, survivors))
+        {
+            return Err(AdminError::Healthy);
         }
+        let mut orders = Vec::new();
+        let mut loss = Loss { kept_through: PerIndex::from_fn(|_| Timestamp(i64::MAX)), before_era: 0 };
+        for ((group, answers), works) in GroupId::ALL.into_iter().zip(&groups).zip(working) {
+            let copies =
+                answers.iter().filter_map(|(node, held)| Some((held.lineage?, held.last.as_ref()?, node)));
+            let (mut lineage, _, best) = copies.max().ok_or(AdminError::NoCopy(group))?;
+            if !works {
+                lineage.era += 1;
+                let term =
+                    answers.values().filter_map(|held| Some(held.ballot.as_ref()?.term)).max().unwrap_or(0);
+                let ballot = Ballot { term: term + 1, node_id: Name(best.clone()) };
+                orders.push((group, best.clone(), Force { lineage, ballot }));
+            }
+            if let GroupId::Sequencer(index) = group {
+                loss.before_era += lineage.era;
+                if !works {
+                    loss.kept_through[index] = answers[best].last_time;
+                }
+            }
+        }
+        if let Some((group, node, force)) = orders.pop_if(|(group, ..)| *group == GroupId::Map) {
+            insist(rpc, &node, group, force, deadline).await?;
+        }
+        Ok(Self { rpc, survivors, loss: (!orders.is_empty()).then_some(loss), sequencers: orders })
     }
-    for (group, node, force) in orders {
-        insist(rpc, node, group, force, deadline).await?;
+
+    pub async fn finish(self, deadline: Instant) -> Result<(), AdminError> {
+        let Self { rpc, survivors, sequencers, .. } = self;
+        for (group, node, force) in sequencers {
+            insist(rpc, &node, group, force, deadline).await?;
+        }
+        try_join_all(GroupId::ALL.map(|group| change_voters(rpc, group, survivors, survivors, deadline)))
+            .await
+            .map(drop)
     }
-    try_join_all(GroupId::ALL.map(|group| change_voters(rpc, group, survivors, survivors, deadline)))
-        .await
-        .map(drop)
 }
 
 /// Whether the group has a leader, or the voters to elect one. Members that the operator left out are asked too.

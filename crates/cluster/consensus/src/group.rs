@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, sync::Arc};
 
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidemark_core::{Allowances, CommitStamp, Index, ReadTerms};
+use tidemark_core::{Allowances, CommitStamp, Index, ReadTerms, Timestamp};
 use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
@@ -35,6 +35,11 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     /// A sequencer's newest commit, which barriers report.
     fn stamp(&self) -> CommitStamp {
         CommitStamp::default()
+    }
+
+    /// The time of the commit that a command makes, or an earlier one.
+    fn time_of(_command: &Self::Command) -> Timestamp {
+        Timestamp::default()
     }
 
     /// What barriers report for gateways to read by.

@@ -23,7 +23,7 @@ mod roster;
 mod storage;
 mod voter;
 
-pub use admin::{create, force_recovery};
+pub use admin::{ForcedRecovery, create};
 pub use barrier::{Barrier, Passed};
 pub use clock::VoterClocks;
 pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError};

@@ -14,7 +14,7 @@ use std::{
 };
 
 use tidemark_consensus::{FormatError, Group, StateMachine};
-use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms};
+use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms, Timestamp};
 use tidemark_wire::{
     Address, Refusal,
     log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus},
@@ -62,6 +62,10 @@ impl StateMachine for State {
 
     fn stamp(&self) -> CommitStamp {
         self.newest()
+    }
+
+    fn time_of(tick: &Tick) -> Timestamp {
+        tick.time
     }
 
     fn terms(&self) -> ReadTerms {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
+use tidemark_consensus::ForcedRecovery;
 use tidemark_core::{SLOTS, limits::MAX_DIMS};
 use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
@@ -12,7 +13,7 @@ use tidemark_wire::{
 };
 use tokio::time::Instant;
 
-use crate::leader_finder::LeaderFinder;
+use crate::{leader_finder::LeaderFinder, receipt_keys};
 
 /// Long enough for one commit on slow disks.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -111,6 +112,25 @@ pub async fn set_voter_count(
     deadline: Instant,
 ) -> Result<(), AdminError> {
     ask_leader(rpc, log_nodes, &SetVoterCount(count), deadline).await
+}
+
+/// Carries on with only these log nodes. If it is cut short, running it again finishes the job.
+///
+/// The receipts' key is marked with the loss first, since no receipt can be opened until the indexes restart.
+pub async fn force_recovery(
+    env: &Env,
+    rpc: &Rpc,
+    survivors: &[Address],
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    let voters = survivors.iter().cloned().collect();
+    let recovery = ForcedRecovery::begin(rpc, &voters, deadline).await?;
+    if let Some(loss) = recovery.loss {
+        let mut own = receipt_keys(env, rpc, survivors, Vec::new(), deadline).await?.swap_remove(0);
+        own.losses.add(loss);
+        receipt_keys(env, rpc, survivors, vec![own], deadline).await?;
+    }
+    Ok(recovery.finish(deadline).await?)
 }
 
 pub(crate) async fn ask_leader<C: Call>(

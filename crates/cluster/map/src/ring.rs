@@ -22,7 +22,7 @@ impl Ring {
         }
         for key in inherited {
             match self.0.iter_mut().find(|known| known.secret == key.secret) {
-                Some(known) => known.seals_missing = known.seals_missing.or(key.seals_missing),
+                Some(known) => known.losses.merge(key.losses),
                 None => self.0.push(key),
             }
         }
@@ -37,6 +37,6 @@ pub async fn receipt_keys(
     inherited: Vec<ReceiptKey>,
     deadline: Instant,
 ) -> Result<Vec<ReceiptKey>, AdminError> {
-    let candidate = ReceiptKey { secret: env.random_bytes(), seals_missing: None };
+    let candidate = ReceiptKey::new(env.random_bytes());
     ask_leader(rpc, log_nodes, &CompleteRing { candidate, inherited }, deadline).await
 }

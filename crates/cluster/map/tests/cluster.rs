@@ -344,8 +344,9 @@ async fn after_a_forced_recovery_from_an_old_disk_nodes_follow_the_surviving_map
     LOGS.into_iter().for_each(|name| cluster.bed.crash(name));
     cluster.bed.disk("log1:1").restore(&old_disk);
     cluster.start("log1:1").await.unwrap();
-    let (operator, survivors) = (Rpc::new(cluster.bed.env("operator:1")), ["log1:1".into()].into());
-    tidemark_consensus::force_recovery(&operator, &survivors, Instant::now() + seconds(20)).await.unwrap();
+    let env = cluster.bed.env("operator:1");
+    let (operator, deadline) = (Rpc::new(env.clone()), Instant::now() + seconds(20));
+    tidemark_map::force_recovery(&env, &operator, &["log1:1".into()], deadline).await.unwrap();
     cluster
         .until(20, |map| voters(map) == ["log1:1"] && states(map) == "ready ready down down ready ready")
         .await;

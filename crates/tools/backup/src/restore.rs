@@ -12,6 +12,7 @@ use tidemark_core::{Commit, Index, Model, Timestamp, record::Put};
 use tidemark_log::Submission;
 use tidemark_wire::{
     map::Settings,
+    receipts::Loss,
     shard::{Progress, Room},
 };
 
@@ -89,9 +90,11 @@ impl<'a> Restore<'a> {
 
     /// From here on the old cluster's receipts open, so its seals must be in place.
     async fn inherit_receipt_keys(&self) -> Result<()> {
-        let times = self.seals_missing.then(|| self.backup.manifest.at.map(|stamp| stamp.time));
         let mut keys = self.backup.seals.receipt_keys.clone();
-        keys.iter_mut().for_each(|key| key.seals_missing = key.seals_missing.or(times));
+        if self.seals_missing {
+            let loss = Loss::of_restore(self.backup.manifest.at.map(|stamp| stamp.time));
+            keys.iter_mut().for_each(|key| key.losses.add(loss));
+        }
         self.cluster.receipt_keys(&keys).await.map(drop)
     }
 

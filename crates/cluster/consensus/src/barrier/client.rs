@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tidemark_core::PerIndex;
+use tidemark_core::{PerIndex, ReadTerms};
 use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -106,10 +106,11 @@ impl Barrier {
         let voters: BTreeSet<_> = settled.values().flat_map(|(_, known)| known.roster.voters()).collect();
         let clocks = voters.iter().filter_map(|voter| Some(answers.get(voter)?.clock)).collect();
         *self.voters.lock() = voters;
+        let era = settled.values().map(|(_, known)| known.lineage.era).sum();
         Ok(Passed {
             stamps: settled.map(|(_, known)| known.stamp),
             allowances: PerIndex::from_fn(|index| answers[settled[index].0].allowances[index].clone()),
-            terms: settled.keyword.1.terms,
+            terms: ReadTerms { era, ..settled.keyword.1.terms },
             ceiling: settled.map(|(_, known)| known.ceiling),
             sources: settled.map(|(source, _)| Address::clone(source)),
             leaders: settled.map(|(_, known)| known.leader.clone()),

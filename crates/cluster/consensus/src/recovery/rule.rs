@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use tidemark_core::Timestamp;
 use tidemark_wire::Address;
 
 use crate::{
@@ -21,6 +22,8 @@ pub(crate) struct Holding {
     pub whole: bool,
     pub ballot: Option<Ballot>,
     pub last: Option<LogId>,
+    /// The time of the last commit that its log makes.
+    pub last_time: Timestamp,
     /// The latest entry that it knows to be committed, which it need not hold.
     pub committed: Option<LogId>,
     /// The latest roster that it knows to be committed, and any later one in its log.

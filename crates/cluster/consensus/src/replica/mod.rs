@@ -149,12 +149,17 @@ impl Replica {
                 rosters.push(membership.into());
             }
         }
+        let last_time = log.entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Normal(command) => self.storage.machine.time_of(command),
+            _ => None,
+        });
         Holding {
             incarnation: state.incarnation,
             lineage: log.head.lineage,
             whole: log.head.whole,
             ballot: log.head.vote.as_ref().map(|vote| vote.leader_id.clone()),
             last: log.last().max(applied.log_id.as_ref()).cloned(),
+            last_time: last_time.unwrap_or_default().max(applied.stamp.time),
             committed: committed.max(state.committed.as_ref()).cloned(),
             rosters,
             elected,

@@ -15,7 +15,7 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::{Mutex, RwLock};
-use tidemark_core::{Allowances, CommitStamp, ReadTerms};
+use tidemark_core::{Allowances, CommitStamp, ReadTerms, Timestamp};
 use tidemark_env::{Env, Lane, state_file};
 use tokio::sync::watch;
 
@@ -33,6 +33,7 @@ pub(crate) trait Application: Send + Sync {
     fn apply(&self, command: &Encoded) -> Result<Encoded, FormatError>;
     fn stamp(&self) -> (CommitStamp, Allowances);
     fn terms(&self) -> ReadTerms;
+    fn time_of(&self, command: &Encoded) -> Result<Timestamp, FormatError>;
     /// Copies the state now, to be encoded later.
     fn freeze(&self) -> Frozen;
     fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError>;
@@ -52,6 +53,10 @@ impl<M: StateMachine> Application for RwLock<M> {
 
     fn terms(&self) -> ReadTerms {
         self.read().terms()
+    }
+
+    fn time_of(&self, command: &Encoded) -> Result<Timestamp, FormatError> {
+        Ok(M::time_of(&format::decode::<M, _>(&command.0, M::read_older_command)?))
     }
 
     fn freeze(&self) -> Frozen {
@@ -122,6 +127,11 @@ impl Machine {
 
     pub fn applied(&self) -> watch::Ref<'_, Applied> {
         self.0.applied.borrow()
+    }
+
+    /// `None` if the command cannot be read.
+    pub fn time_of(&self, command: &Encoded) -> Option<Timestamp> {
+        self.0.application.time_of(command).ok()
     }
 
     /// The number of entries applied.

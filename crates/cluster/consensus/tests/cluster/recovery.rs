@@ -1,11 +1,22 @@
 //! Voters that come back with an old, empty or damaged disk.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tidemark_consensus::{AdminError, StateMachine, Status, create, force_recovery};
+use tidemark_consensus::{AdminError, ForcedRecovery, StateMachine, Status, create};
 use tidemark_env::Disk;
+use tidemark_rpc::Rpc;
+use tidemark_wire::Address;
+use tokio::time::Instant;
 
 use crate::harness::{CLUSTER, Cluster, Ledger, address, addresses, after, pause};
+
+async fn force_recovery(
+    rpc: &Rpc,
+    survivors: &BTreeSet<Address>,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    ForcedRecovery::begin(rpc, survivors, deadline).await?.finish(deadline).await
+}
 
 #[derive(Clone, Copy, Debug)]
 enum Loss {

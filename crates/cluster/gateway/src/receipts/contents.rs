@@ -1,7 +1,5 @@
 //! Making a receipt of an answer, and reading the answer back.
 
-use std::sync::Arc;
-
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidemark_api::{ApiError, ErrorCode, Hit, SearchRequest, SearchResponse, Stages};
@@ -11,7 +9,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     envelope::{self, Envelope},
-    ring::{self, Ring},
+    ring::Ring,
 };
 use crate::error::{overloaded, unavailable};
 
@@ -24,6 +22,9 @@ pub struct Contents<Hits> {
     pub request: Box<RawValue>,
     pub hits: Hits,
     pub stages: Stages,
+    /// Tells whether the receipt is from before a forced recovery.
+    #[serde(default)]
+    pub era: u64,
 }
 
 /// Makes the receipt of one search.
@@ -48,9 +49,14 @@ impl Issuer {
         Ok(Self { request: sent, max_staleness_ms: request.max_staleness_ms, deadline, key })
     }
 
-    pub async fn issue(self, env: &Env, mut answer: SearchResponse) -> Result<SearchResponse, ApiError> {
+    pub async fn issue(
+        self,
+        env: &Env,
+        mut answer: SearchResponse,
+        era: u64,
+    ) -> Result<SearchResponse, ApiError> {
         let (Self { request, max_staleness_ms, deadline, key }, began) = (self, Instant::now());
-        let contents = Contents { request, hits: &answer.hits, stages: answer.stages };
+        let contents = Contents { request, hits: &answer.hits, stages: answer.stages, era };
         let contents = serde_json::to_vec(&contents).expect("an answer is plain data");
         let (is_small, nonce) = (contents.len() <= INLINE_BYTES, env.random_bytes());
         let close = move || envelope::close(&contents, &key, nonce);
@@ -90,23 +96,17 @@ pub async fn read(
     receipt: String,
     deadline: Instant,
 ) -> Result<(Contents<Vec<Hit>>, ReceiptKey), ApiError> {
-    let receipt = Arc::new(receipt);
-    let try_keys = async |keys: ring::Keys| {
-        let receipt = receipt.clone();
-        let opened = off_thread(env, deadline, move || {
-            let envelope = Envelope::parse(&receipt)?;
-            let found = keys.iter().find_map(|key| Some((envelope.open(key)?, key.clone())));
-            let parsed = found.map(|(json, key)| Ok((serde_json::from_slice(&json)?, key)));
-            parsed.transpose().map_err(|error: serde_json::Error| {
-                unavailable(format!("this gateway cannot read the receipt ({error}); upgrade it"))
-            })
-        });
-        opened.await?
-    };
-    if let Some(found) = try_keys(ring.known(deadline).await?).await? {
-        return Ok(found);
-    }
-    try_keys(ring.current(deadline).await?).await?.ok_or_else(|| {
+    // A copy of the ring might lack a loss.
+    let keys = ring.current(deadline).await?;
+    let opened = off_thread(env, deadline, move || {
+        let envelope = Envelope::parse(&receipt)?;
+        let found = keys.iter().find_map(|key| Some((envelope.open(key)?, key.clone())));
+        let parsed = found.map(|(json, key)| Ok((serde_json::from_slice(&json)?, key)));
+        parsed.transpose().map_err(|error: serde_json::Error| {
+            unavailable(format!("this gateway cannot read the receipt ({error}); upgrade it"))
+        })
+    });
+    opened.await??.ok_or_else(|| {
         ApiError::invalid(
             "this receipt is another cluster's, or has been altered. Open it on the cluster that made it, or \
              on one restored from that cluster's backup",
@@ -123,9 +123,9 @@ mod tests {
 
     #[test]
     fn a_receipt_of_the_first_format_opens() {
-        let key = ReceiptKey { secret: [1; 32], seals_missing: None };
+        let key = ReceiptKey::new([1; 32]);
         let json = Envelope::parse(FIRST_FORMAT).unwrap().open(&key).unwrap();
-        let Contents::<Vec<Hit>> { request, hits, stages } = serde_json::from_slice(&json).unwrap();
+        let Contents::<Vec<Hit>> { request, hits, stages, .. } = serde_json::from_slice(&json).unwrap();
         assert_eq!((request.get(), stages.dense.commit.0), (r#"{"text":"immunity","receipt":true}"#, 812));
         assert_eq!((&*hits[0].id, hits[0].score, hits[0].fields.json()), ("a", 6.91, r#"{"court":"ca1"}"#));
         assert_eq!(hits[0].snippet.as_ref().unwrap().highlights, [(3, 11)]);

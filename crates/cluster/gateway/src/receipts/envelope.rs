@@ -91,7 +91,7 @@ mod tests {
     use super::*;
 
     fn key(byte: u8) -> ReceiptKey {
-        ReceiptKey { secret: [byte; 32], seals_missing: None }
+        ReceiptKey::new([byte; 32])
     }
 
     fn open(receipt: &str, key: &ReceiptKey) -> Option<Vec<u8>> {

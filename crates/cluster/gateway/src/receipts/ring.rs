@@ -21,7 +21,7 @@ const MAX_OPEN_RECEIPTS: usize = 32;
 /// The cluster's own key is first.
 pub type Keys = Arc<Vec<ReceiptKey>>;
 
-/// A ring only grows, so a copy is renewed only when none of its keys opens a receipt.
+/// The cluster's own key never changes, so any copy will do to make a receipt.
 pub struct Ring {
     /// Turns to open a receipt.
     pub openings: Semaphore,

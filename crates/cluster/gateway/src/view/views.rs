@@ -183,6 +183,11 @@ impl Views {
         Numbering { offset: self.barriers.seen().map_or(0, |seen| seen.terms.commit_offset) }
     }
 
+    /// As of the latest barrier.
+    pub fn era(&self) -> u64 {
+        self.barriers.seen().map_or(0, |seen| seen.terms.era)
+    }
+
     /// For a call that passes no barrier of its own.
     pub async fn known_numbering(&self) -> Result<Numbering, ApiError> {
         if self.barriers.seen().is_none() {

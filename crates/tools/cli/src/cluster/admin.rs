@@ -55,9 +55,8 @@ pub async fn run(command: Command) -> Result<()> {
                 accept_data_loss,
                 "this can lose saved writes and bring back sealed filings; add --accept-data-loss to go on"
             );
-            let (_env, rpc, deadline) = caller.connect()?;
-            tidemark_consensus::force_recovery(&rpc, &caller.link.join.into_iter().collect(), deadline)
-                .await?;
+            let (env, rpc, deadline) = caller.connect()?;
+            tidemark_map::force_recovery(&env, &rpc, &caller.link.join, deadline).await?;
             print("The surviving log nodes now make up the cluster.")
         }
     }

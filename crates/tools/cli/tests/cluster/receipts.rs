@@ -148,6 +148,26 @@ async fn a_seal_rule_withholds_a_cited_revision_that_no_index_holds_any_more() {
 }
 
 #[tokio::test]
+async fn after_a_rule_is_lifted_a_receipt_withholds_exactly_what_it_sealed() {
+    let cluster = Cluster::start_with(Settings { retention_ms: 1000, ..SETTINGS }, |_| {}).await;
+    let filing = |rank, docket, revision| Filing {
+        revision,
+        fields: json!({"docket": docket}),
+        ..Filing::ranked(rank)
+    };
+    let session = cluster.load(&[0, 1, 2].map(|rank| filing(rank, "26-77", 1))).await;
+    let answer = cluster.search(json!({"receipt": true, "session": session})).await;
+    // Every cited revision expires. The first filing stays in the docket, and the last returns to it under the rule.
+    let session = cluster.load(&[filing(0, "26-77", 2), filing(1, "26-78", 2), filing(2, "26-78", 2)]).await;
+    cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
+    let made = cluster.post("/v1/seal-rules", json!({"filter": {"docket": "26-77"}})).await.unwrap();
+    cluster.load(&[filing(2, "26-77", 3)]).await;
+    assert_reopens(&cluster, &answer, &[1, 2, 3]).await;
+    run(&cluster, &["seals", "lift", made["rule"]["id"].as_str().unwrap()]).await.unwrap();
+    assert_reopens(&cluster, &answer, &[1, 3]).await;
+}
+
+#[tokio::test]
 async fn an_answer_too_large_for_a_receipt_is_refused_and_its_pages_are_not() {
     let cluster = Cluster::start().await;
     let noise = || (0..2000).map(|_| format!("{:016x}", rand::random::<u64>())).collect::<String>();

@@ -1,12 +1,12 @@
 //! With more lost than the copies cover, the cluster refuses and says why.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
-use tidemark_api::ErrorCode;
+use tidemark_api::{ErrorCode, Op, ReceiptRequest, SearchRequest};
 use tidemark_check::{Failure, Gateway};
-use tidemark_core::Index;
+use tidemark_core::{Index, Revision};
 use tidemark_env::disk::DiskImage;
-use tidemark_sim::{Cluster, Shape, filings, within};
+use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,11 @@ fn swap_disks(cluster: &Arc<Cluster>, nodes: &[Address], images: &[DiskImage]) {
         cluster.bed.disk(node).restore(image);
         cluster.boot(node);
     }
+}
+
+async fn force_recovery(cluster: &Cluster, survivors: &[Address]) {
+    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
+    tidemark_map::force_recovery(&env, &cluster.operator, survivors, deadline).await.unwrap();
 }
 
 #[track_caller]
@@ -39,10 +44,7 @@ async fn with_two_of_three_log_disks_lost_nothing_is_answered_until_a_recovery_i
     assert_unavailable(delete(&client, 1).await, "the log");
 
     logs[1..].iter().for_each(|log| cluster.kill(log));
-    let survivors = BTreeSet::from([logs[0].clone()]);
-    tidemark_consensus::force_recovery(&cluster.operator, &survivors, Instant::now() + seconds(20))
-        .await
-        .unwrap();
+    force_recovery(&cluster, &logs[..1]).await;
     within(seconds(20), async || client.search(filings::query(0)).await).await.unwrap();
     assert_eq!(count_held(&client, FILINGS, session).await, FILINGS.count() - 1);
     within(seconds(20), async || write(&client, Index::Keyword, filings::put(Index::Keyword, 0, 2)).await)
@@ -56,6 +58,78 @@ async fn with_two_of_three_log_disks_lost_nothing_is_answered_until_a_recovery_i
     cluster.kill(&logs[0]);
     let session = within(seconds(20), async || delete(&client, 2).await).await.unwrap();
     assert_eq!(count_held(&client, FILINGS, session).await, FILINGS.count() - 1);
+}
+
+async fn put_everywhere(client: &Client, numbers: &[u64], revision: u64) {
+    for index in Index::ALL {
+        let ops = Vec::from_iter(numbers.iter().map(|&number| filings::put(index, number, revision)));
+        within(seconds(20), async || client.write(index, ops.clone().into()).await).await.unwrap();
+    }
+    sleep(seconds(1)).await;
+}
+
+/// A receipt for every filing, and their ids in its order.
+async fn cite_all(client: &Client) -> (String, Vec<String>) {
+    let request = SearchRequest { receipt: true, limit: Some(200), ..filings::query(0) };
+    let answer = within(seconds(20), async || client.search(request.clone()).await).await.unwrap();
+    (answer.receipt.unwrap(), answer.hits.into_iter().map(|hit| hit.id).collect())
+}
+
+async fn assert_withholds(client: &Client, (receipt, ids): &(String, Vec<String>), numbers: &[u64]) {
+    let open = async || {
+        let request = ReceiptRequest { receipt: receipt.clone() };
+        client.call(|gateway| async move { gateway.open_receipt(request).await }).await
+    };
+    let ranks = within(seconds(20), open).await.unwrap().withheld;
+    let mut withheld = Vec::from_iter(ranks.into_iter().map(|rank| ids[rank as usize - 1].clone()));
+    withheld.sort();
+    assert_eq!(withheld, Vec::from_iter(numbers.iter().copied().map(filings::id)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_forced_recovery_a_receipt_withholds_what_may_have_been_sealed_and_no_more() {
+    let (cluster, client) = loaded(Shape { gateways: 2, ..Shape::default() }).await;
+    let early = cite_all(&client).await;
+    // This gateway has the ring, and sleeps through all that is lost.
+    let sleeper = cluster.clients().remove(1);
+    assert_withholds(&sleeper, &early, &[]).await;
+    cluster.bed.speed(&sleeper.address).pause();
+    put_everywhere(&client, &[0], 2).await;
+    let logs = cluster.with_role(Role::Log);
+    let kept = [vec![logs[0].clone(), client.address.clone()], cluster.with_role(Role::Shard)].concat();
+    let old_disks = Vec::from_iter(kept.iter().map(|node| cluster.bed.disk(node).snapshot()));
+    sleep(seconds(1)).await;
+
+    put_everywhere(&client, &[1, 100], 2).await;
+    let late = cite_all(&client).await;
+    for number in [1, 100] {
+        write(&client, Index::Keyword, Op::delete(filings::id(number), Revision(2))).await.unwrap();
+    }
+    logs[1..].iter().for_each(|log| cluster.retire(log));
+    swap_disks(&cluster, &kept, &old_disks);
+    force_recovery(&cluster, &logs[..1]).await;
+    // The source has only the redaction of one filing, and nothing of the other.
+    put_everywhere(&client, &[1], 3).await;
+    cluster.bed.speed(&sleeper.address).resume();
+    let after = cite_all(&client).await;
+    put_everywhere(&client, &[1], 4).await;
+    for client in [&client, &sleeper] {
+        assert_withholds(client, &late, &[1, 100]).await;
+        assert_withholds(client, &early, &[]).await;
+        assert_withholds(client, &after, &[]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_recovery_that_loses_nothing_withholds_nothing() {
+    let (cluster, client) = loaded(Shape { gateways: 1, ..Shape::default() }).await;
+    let cited = cite_all(&client).await;
+    put_everywhere(&client, &[0], 2).await;
+    let logs = cluster.with_role(Role::Log);
+    logs.iter().for_each(|log| cluster.kill(log));
+    cluster.boot(&logs[0]);
+    force_recovery(&cluster, &logs[..1]).await;
+    assert_withholds(&client, &cited, &[]).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -43,7 +43,7 @@ impl Gateway {
             encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder()).await?;
         let answer = views.numbered(request, |request| self.plan_and_search(request)).await?;
         match issuer {
-            Some(issuer) => Box::pin(issuer.issue(self.env(), answer)).await,
+            Some(issuer) => Box::pin(issuer.issue(self.env(), answer, views.era())).await,
             None => Ok(answer),
         }
     }
