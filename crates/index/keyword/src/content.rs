@@ -15,9 +15,10 @@ use tidemark_segment::Damaged;
 use tidemark_text::Rules;
 use zstd::bulk::{Compressor, Decompressor};
 
-const VERSION: u8 = 2;
-/// Precedes the frame of a text under [`Rules::Second`]. No zstd frame begins with this byte.
+const VERSION: u8 = 3;
+/// These precede the frame of a text under [`Rules::Second`] and [`Rules::Third`]. No zstd frame begins with either.
 const SECOND_RULES: u8 = 2;
+const THIRD_RULES: u8 = 3;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 /// Part of the stored format, so it may never change. benchmarks/text_dictionary.py says what it was made from.
 const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
@@ -41,7 +42,8 @@ pub fn encode(text: &str, fields_json: &str) -> Bytes {
 pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
     let (version, label): (u8, &[u8]) = match rules {
         Rules::First => (1, &[]),
-        Rules::Second => (VERSION, &[SECOND_RULES]),
+        Rules::Second => (2, &[SECOND_RULES]),
+        Rules::Third => (VERSION, &[THIRD_RULES]),
     };
     let is_short = usize::from(text.len() <= SHORT_TEXT_BYTES);
     let frame = COMPRESSORS.with_borrow_mut(|zstd| zstd[is_short].compress(text.as_bytes()));
@@ -69,6 +71,7 @@ pub(crate) fn split(content: &[u8]) -> Result<(&str, &[u8]), Damaged> {
 pub(crate) fn rules_of(stored: &[u8]) -> (Rules, &[u8]) {
     match stored {
         [SECOND_RULES, frame @ ..] => (Rules::Second, frame),
+        [THIRD_RULES, frame @ ..] => (Rules::Third, frame),
         frame => (Rules::First, frame),
     }
 }

@@ -1,10 +1,10 @@
 //! Finds words side by side, passing over page marks and reading broken words both whole and in halves.
 
-use crate::{Mark, Places, Slot, TermId, spans::Span};
+use crate::{List, Mark, Places, Slot, TermId, spans::Span, words::MAX_PRINTED_WORDS};
 
-/// The most positions from the end of a word to the next. A rejoined word, a footnote's number and two editions'
-/// page marks may all stand between.
-pub const MAX_PHRASE_STEP: u32 = 5;
+/// The most positions from the end of a word to the next. A running header, a rejoined word, a footnote's number and
+/// two editions' page marks may all stand between.
+pub const MAX_PHRASE_STEP: u32 = MAX_PRINTED_WORDS + 5;
 
 /// The positions in a document that are not simply the next word of its text.
 pub(crate) struct Interruptions {
@@ -30,21 +30,28 @@ impl Interruptions {
         if self.rejoined.binary_search(&position).is_err() {
             return Span { first: position, last: position };
         }
-        let has_aside = self.asides.binary_search(&(position + 1)).is_ok();
-        Span { first: position - 1, last: position + 1 + u32::from(has_aside) }
+        Span { first: position - 1, last: self.next_in_text(position) }
     }
 
-    /// Whether a word that starts at `later` comes next after one that ends at `earlier`.
-    fn are_neighbours(&self, earlier: u32, later: u32) -> bool {
-        let is_passed =
-            |at| self.asides.binary_search(&at).is_ok() || self.rejoined.binary_search(&at).is_ok();
-        (earlier + 1..later).all(is_passed)
+    fn is_aside(&self, position: u32) -> bool {
+        self.asides.binary_search(&position).is_ok()
+    }
+
+    /// The first position after `last` that is no aside, nor the whole of a word whose first half is at `last`.
+    fn next_in_text(&self, last: u32) -> u32 {
+        let from = last + 1 + u32::from(self.rejoined.binary_search(&(last + 1)).is_ok());
+        let asides = &self.asides[self.asides.partition_point(|&at| at < from)..];
+        let run = asides.iter().zip(from..from + MAX_PHRASE_STEP).take_while(|&(&at, wanted)| at == wanted);
+        from + run.count() as u32
     }
 
     /// Lengthens each span by a word at one of `positions`, and drops those that no such word follows.
     ///
+    /// Asides are passed over only from one word of the text to the next, so that no phrase is made of the text's
+    /// words and some from the middle of a header. If `is_page`, the word is no aside unless the one before is too.
+    ///
     /// It passes each list once. The spans are in the order of their last words, and stay so.
-    fn extend(&self, spans: &mut Vec<Span>, mut positions: &[u32]) {
+    fn extend(&self, spans: &mut Vec<Span>, mut positions: &[u32], is_page: bool) {
         if self.asides.is_empty() && self.rejoined.is_empty() {
             return spans.retain_mut(|span| {
                 span.last += 1;
@@ -56,10 +63,15 @@ impl Interruptions {
         spans.retain_mut(|span| {
             let last = span.last;
             skip_before(&mut positions, last + 1);
-            let near = positions.iter().take_while(|&&position| position - last <= MAX_PHRASE_STEP);
+            if positions.first().is_none_or(|&position| position - last > MAX_PHRASE_STEP) {
+                return false;
+            }
+            let in_text = if self.is_aside(last) { last + 1 } else { self.next_in_text(last) };
+            // The whole of a broken word stands after its first half.
+            let near = positions.iter().take_while(|&&at| at <= in_text + 1 && at - last <= MAX_PHRASE_STEP);
             let mut next = near
                 .map(|&position| self.cover(position))
-                .filter(|word| word.first > last && self.are_neighbours(last, word.first));
+                .filter(|word| word.first == in_text || (word.first == last + 1 && !is_page));
             let Some(word) = next.next() else { return false };
             span.last = word.last;
             further.extend(next.map(|word| Span { last: word.last, ..*span }));
@@ -70,7 +82,13 @@ impl Interruptions {
     }
 
     /// Where a run of terms is found: anywhere, or as the continuation of `before`.
-    fn run(&self, before: Option<&[Span]>, terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
+    fn run(
+        &self,
+        before: Option<&[Span]>,
+        terms: &[TermId],
+        is_page: bool,
+        places: &mut impl Places,
+    ) -> Vec<Span> {
         let (mut spans, rest) = match (before, terms) {
             (Some(before), _) => (before.to_vec(), terms),
             (None, []) => return Vec::new(),
@@ -86,9 +104,26 @@ impl Interruptions {
             if spans.is_empty() {
                 break;
             }
-            self.extend(&mut spans, places.positions(term));
+            self.extend(&mut spans, places.positions(term), is_page);
         }
         spans
+    }
+
+    /// Where a list's first member follows a span, adds the span as it is when stretched up to each later member.
+    fn add_later_members(&self, spans: &mut Vec<Span>, list: List, places: &mut impl Places) {
+        let [first, later] = list.marks();
+        let firsts = places.marked(first).to_vec();
+        if firsts.is_empty() {
+            return;
+        }
+        let laters = places.marked(later);
+        for span in spans.clone() {
+            let Ok(place) = firsts.binary_search(&self.next_in_text(span.last)) else { continue };
+            let members = laters[laters.partition_point(|&at| at <= firsts[place])..].iter();
+            let members = members.take_while(|&at| firsts.get(place + 1).is_none_or(|next| at < next));
+            spans.extend(members.map(|&at| Span { last: at - 1, ..span }));
+        }
+        order_by_ends(spans);
     }
 }
 
@@ -104,7 +139,7 @@ fn order_by_ends(spans: &mut Vec<Span>) {
 
 /// Where the terms stand side by side, in order.
 pub(crate) fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Span> {
-    let mut spans = Interruptions::of(places).run(None, terms, places);
+    let mut spans = Interruptions::of(places).run(None, terms, false, places);
     spans.sort();
     spans
 }
@@ -116,22 +151,30 @@ pub(crate) fn spelled_spans(slots: &[Slot], places: &mut impl Places) -> Vec<Spa
     for (index, slot) in slots.iter().enumerate() {
         let mut spans = Vec::new();
         for spelling in &slot.spellings {
-            spans.extend(interruptions.run(before.as_deref(), spelling, places));
+            spans.extend(interruptions.run(before.as_deref(), spelling, slot.is_page, places));
             order_by_ends(&mut spans);
         }
         if let (Some(sign), Some(before)) = (slot.sign, &before) {
             let marked = places.marked(sign);
-            spans.extend(before.iter().filter(|span| marked.binary_search(&(span.last + 1)).is_ok()));
+            let is_signed = |at: u32| marked.binary_search(&at).is_ok();
+            let signed =
+                |span: &&Span| is_signed(span.last + 1) || is_signed(interruptions.next_in_text(span.last));
+            spans.extend(before.iter().filter(signed));
             order_by_ends(&mut spans);
         }
         // The phrase may also begin with this slot, after the sign that stands for the first.
         if let Some(sign) = slots[0].sign.filter(|_| index == 1) {
             for spelling in &slot.spellings {
-                let alone = interruptions.run(None, spelling, places);
-                let marked = places.marked(sign);
-                spans.extend(alone.iter().filter(|span| marked.binary_search(&span.first).is_ok()));
+                let alone = interruptions.run(None, spelling, false, places);
+                for mark in [sign].into_iter().chain(slots[0].list.map(|list| list.marks()[1])) {
+                    let marked = places.marked(mark);
+                    spans.extend(alone.iter().filter(|span| marked.binary_search(&span.first).is_ok()));
+                }
             }
             order_by_ends(&mut spans);
+        }
+        if let Some(list) = slot.list {
+            interruptions.add_later_members(&mut spans, list, places);
         }
         if spans.is_empty() && (index > 0 || slot.sign.is_none()) {
             return spans;

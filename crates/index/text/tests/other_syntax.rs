@@ -27,6 +27,28 @@ fn other_services_operators_mean_what_they_do_there() {
 }
 
 #[test]
+fn lower_case_operators_work_in_a_query_that_is_plainly_connectors() {
+    let words = ["habeas", "corpus", "capital", "bail"];
+    let text =
+        |bits: usize| Vec::from_iter((0..4).filter(|at| bits >> at & 1 == 1).map(|at| words[at])).join(" ");
+    for (lower, upper) in [
+        ("\"habeas corpus\" but not capital", "\"habeas corpus\" BUT NOT capital"),
+        ("habeas /s corpus but not capital bail", "habeas /s corpus BUT NOT capital bail"),
+        ("habeas AND corpus But Not capital", "habeas AND corpus BUT NOT capital"),
+        ("habea! and not capital", "habea! AND NOT capital"),
+        ("habea! AND not capital", "habea! AND NOT capital"),
+        ("\"habeas\" not \"capital\"", "\"habeas\" NOT \"capital\""),
+        ("\"habeas corpus\" or \"bail\"", "\"habeas corpus\" OR \"bail\""),
+        ("(habeas or bail) and capital", "(habeas OR bail) AND capital"),
+        ("habeas /5 capital or bail and corpus", "habeas /5 capital OR bail AND corpus"),
+    ] {
+        let (parsed, expected) = (parse(lower), parse(upper));
+        assert_eq!((parsed.binds(), parsed.sought()), (true, expected.sought()), "{lower}");
+        assert!((0..16).map(text).all(|text| parsed.matches(&text) == expected.matches(&text)), "{lower}");
+    }
+}
+
+#[test]
 fn what_has_no_meaning_here_is_refused() {
     let connectors = [
         "a w/5 b",
@@ -67,6 +89,9 @@ fn what_has_no_meaning_here_is_refused() {
                 "1983 % prison",
                 "lien ! bail",
                 "lien EXCEPT bail",
+                "habeas but not capital",
+                "habeas corpus and not capital murder",
+                "plea not guilty /s withdraw!",
             ],
         ),
         (Problem::UnknownOperator, &["a XOR b", "lien|bail", "lien&&bail", "lien& bail", "lien%bail"]),
@@ -94,6 +119,14 @@ fn prose_is_words_and_requires_nothing() {
         "Roe v. Wade, 410 U.S. 113",
         "ANSWER WITHIN 30 DAYS EXCEPT ON THE SAME TERMS, for US$ 5",
         "2020 me 5 times",
+        "including but not limited to",
+        "necessary but not sufficient",
+        "binds the state but not its officers",
+        "may ship goods, but not people",
+        "the act covers vessels bound to a French port but not vessels leaving one",
+        "search and seizure",
+        "guilty or not guilty",
+        "a claim (or defense) and more",
         "12 March 2010",
         "5 Jan. 2010",
         "3 strikes 1994",
@@ -160,10 +193,11 @@ fn a_citation_or_docket_number_alone_is_required_of_every_hit() {
 
 #[test]
 fn every_listed_spelling_has_its_verdict() {
-    for line in include_str!("spellings.jsonl").lines() {
+    let is_wrong = |line: &&str| {
         let (query, text, verdict): (String, String, bool) = serde_json::from_str(line).unwrap();
-        assert_eq!(parse(&query).matches(&text), verdict, "{line}");
-    }
+        parse(&query).matches(&text) != verdict
+    };
+    assert_eq!(Vec::from_iter(include_str!("spellings.jsonl").lines().filter(is_wrong)).join("\n"), "");
 }
 
 #[test]

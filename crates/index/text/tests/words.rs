@@ -76,6 +76,7 @@ fn digest_of_every_character(rules: Rules) -> u64 {
 fn every_character_reads_as_it_always_has() {
     assert_eq!(digest_of_every_character(Rules::First), 5_839_347_299_357_448_750);
     assert_eq!(digest_of_every_character(Rules::Second), 14_866_834_475_070_062_222);
+    assert_eq!(digest_of_every_character(Rules::Third), 14_866_834_475_070_062_222);
 }
 
 #[test]
@@ -97,9 +98,15 @@ fn awkward_text() -> impl Strategy<Value = String> {
     prop::collection::vec(piece, 0..80).prop_map(|pieces| pieces.concat())
 }
 
+/// The same, among page marks, headers and lists.
+fn printed_text() -> impl Strategy<Value = String> {
+    let piece = r"\*12|\[\*3\]|\n[1-4] |\n8\n\x0c|\x0cCite as |§§ [1-9]|, [1-9]|\([ab12]\)| \(1 Pet\.\) 2|[a-zA-J]{1,4}| |-|-\n|\u{ad}|\. |\n|\x0c|\nTHOMAS, J\.\n|’s| and |é|\PC";
+    prop_oneof![awkward_text(), prop::collection::vec(piece, 0..60).prop_map(|pieces| pieces.concat())]
+}
+
 proptest! {
     #[test]
-    fn each_word_is_what_its_own_stretch_of_text_folds_to(text in awkward_text()) {
+    fn each_word_is_what_its_own_stretch_of_text_folds_to(text in printed_text()) {
         let (mut reader, mut end) = (Words::new(&text), 0);
         while let Some((word, marks)) = reader.next_with_marks() {
             if marks.has(Mark::Rejoined) {
@@ -121,7 +128,7 @@ proptest! {
     }
 
     #[test]
-    fn any_query_parses_or_names_a_place_and_any_snippet_is_sound(query in awkward_text(), text in awkward_text()) {
+    fn any_query_parses_or_names_a_place_and_any_snippet_is_sound(query in printed_text(), text in printed_text()) {
         let parsed = Query::parse(&query, Syntax::Legal).unwrap_or_else(|error| {
             assert!(query.chars().skip(error.character - 1).collect::<String>().starts_with(&error.excerpt));
             Query::parse(&query, Syntax::Plain).unwrap()

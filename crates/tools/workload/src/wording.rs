@@ -1,5 +1,7 @@
 //! A search's text together with what it means, so that a checker needs no parser.
 
+use tidemark_text::{Query, Syntax};
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Term {
     pub text: String,
@@ -89,7 +91,10 @@ impl Wording {
         parts.extend(optional.iter().map(Term::written));
         parts.extend(excluded.iter().map(|term| format!("NOT {}", term.written())));
         let text = parts.join(if required.iter().all(Chain::is_phrase) { " " } else { " AND " });
-        Self { text, is_plain: false, required, optional, excluded }
+        // A few words of prose, such as "men but not women", may be refused as an unclear exclusion.
+        let is_plain =
+            required.is_empty() && text.contains(" not ") && Query::parse(&text, Syntax::Legal).is_err();
+        Self { text, is_plain, required, optional, excluded }
     }
 
     pub(crate) fn pasted(text: String) -> Self {

@@ -74,6 +74,10 @@ impl Batch {
         Mask::MAX.unbounded_shr((ROWS - rows.len()) as u32)
     }
 
+    pub fn loaded(&self, column: usize) -> Mask {
+        self.columns[column].loaded
+    }
+
     /// They must have been loaded.
     #[inline(always)]
     pub fn positions(&self, column: usize, slot: usize) -> &[u32] {

@@ -14,7 +14,7 @@ use super::{
 use crate::{Stop, encoding::ones};
 
 /// The whole of a broken word stands up to this many positions before the end of its second half.
-const BROKEN_WORD_GAP: u32 = 2;
+const BROKEN_WORD_GAP: u32 = MAX_PHRASE_STEP;
 /// A link that passes over more positions than this is followed by a look at the clock.
 const LONG_PASS: usize = 1 << 14;
 
@@ -57,7 +57,7 @@ fn distinct(mut terms: Vec<TermId>) -> Vec<TermId> {
     terms
 }
 
-/// Whether a condition is a single link, so that its sieve decides every row that has no broken word.
+/// Whether a condition is a single link, so that its sieve decides every row that has no broken word or aside.
 pub(super) fn is_one_link(condition: &Condition) -> bool {
     match condition {
         Condition::Has(Pattern::Phrase(terms)) => terms.len() == 2,

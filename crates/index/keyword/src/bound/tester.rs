@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use tidemark_segment::Stopped;
-use tidemark_text::{Condition, Mark, Pattern, Query, Reach, TermId};
+use tidemark_text::{Condition, Mark, Pattern, Query, Reach, Slot, TermId};
 
 use super::{
     batch::{Batch, Loaded, Mask, ROWS, Row},
@@ -48,7 +48,7 @@ fn add_columns(condition: &Condition, terms: &mut Vec<TermId>, marks: &mut Vec<M
 fn add_marks(pattern: &Pattern, marks: &mut Vec<Mark>) {
     match pattern {
         Pattern::Phrase(_) => {}
-        Pattern::Spelled(slots) => marks.extend(slots.iter().filter_map(|slot| slot.sign)),
+        Pattern::Spelled(slots) => marks.extend(slots.iter().flat_map(Slot::marks)),
         Pattern::Either(parts) => parts.iter().for_each(|part| add_marks(part, marks)),
         Pattern::Chain(sides, connectors) => {
             sides.iter().for_each(|side| add_marks(side, marks));
@@ -114,7 +114,9 @@ impl<'a> Tester<'a> {
             if self.open.iter().all(|condition| is_one_link(condition)) {
                 let rejoined = self.batch.column_of(Mark::Rejoined);
                 self.batch.load(parts, &[rejoined], passed);
-                undecided = having(&self.batch, rejoined, passed);
+                // The sieve also lets a phrase begin or end inside a header. It reads asides only where they matter.
+                let past_asides = passed & self.batch.loaded(self.batch.column_of(Mark::Aside));
+                undecided = having(&self.batch, rejoined, passed) | past_asides;
             }
             self.batch.load(parts, &self.columns, undecided);
             for (slot, &(part, row)) in self.batch.rows.iter().enumerate() {

@@ -40,6 +40,10 @@ fn mark_word(mark: Mark) -> &'static [u8] {
         Mark::Rejoined => b".rejoined",
         Mark::Ampersand => b".ampersand",
         Mark::Section => b".section",
+        Mark::FirstSection => b".sections",
+        Mark::LaterSection => b".sections+",
+        Mark::FirstSubsection => b".parts",
+        Mark::LaterSubsection => b".parts+",
     }
 }
 

@@ -124,6 +124,19 @@ fn a_citations_words_score_only_where_they_stand_together() {
 }
 
 #[test]
+fn a_citation_outranks_any_number_of_its_scattered_parts_however_the_query_is_put() {
+    let texts = [
+        "42 clerks, 42 days, USC, USC, in 1983, 1983, 1985, 1985: immunity".to_owned(),
+        "Immunity is no defence to a suit under 42 U.S.C.A. §§ 1983, 1985".to_owned(),
+    ];
+    for citation in ["42 U.S.C. § 1983", "42 usc 1985"] {
+        for query in ["? immunity", "immunity (?)", "immunity OR ?", "\"immunity\" ?", "immun! ? NOT tax"] {
+            assert_eq!(found(&texts, &query.replace('?', citation)), [1, 0], "{query}");
+        }
+    }
+}
+
+#[test]
 fn the_index_agrees_with_the_text_on_every_spelling() {
     let cases = include_str!("../../../text/tests/spellings.jsonl");
     let cases: Vec<(String, String, bool)> =

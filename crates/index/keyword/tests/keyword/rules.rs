@@ -37,6 +37,21 @@ fn each_row_is_found_by_the_rules_that_it_was_put_under() {
 }
 
 #[test]
+fn a_row_of_the_second_rules_keeps_its_words() {
+    let texts = vec!["immu*692nity under 42 U.S.C. §§ 1983, 1985".to_owned(); 2];
+    let parts = [Part::build_under(Rules::Second, &texts, &[0]), Part::build(&texts, &[1])];
+    let parts = [Part::merge(&parts, |_| true)];
+    let searcher = Searcher::new(&parts, &[true; 2]);
+    for (query, expected) in [("692nity", 0), ("immunity", 1), ("42 U.S.C. § 1985", 1)] {
+        assert_eq!(
+            Vec::from_iter(searcher.best(&parse(query), 9).iter().map(|hit| hit.0)),
+            [expected],
+            "{query}"
+        );
+    }
+}
+
+#[test]
 fn a_dying_row_takes_away_the_words_that_it_brought() {
     let (parts, query) = (mixed(), parse("qualified immu nity immunity harlow 合同"));
     let (part, segments) = (&parts[0], segments(&parts));

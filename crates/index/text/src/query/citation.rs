@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use super::terms::Written;
-use crate::{Mark, words::is_abbreviation};
+use crate::{
+    Mark,
+    words::{is_abbreviation, nominative_end},
+};
 
 /// Names of reporters and codes that count in any case and without dots.
 const REPORTERS: &[&str] = &[
@@ -15,10 +18,6 @@ const NEUTRAL_COURTS: &[&str] =
     &["CO", "COA", "IL", "ME", "MT", "ND", "NMCA", "NMSC", "OK", "PA", "SD", "UT", "VT", "WI", "WY"];
 /// The last words of the names of publications whose page numbers have a comma, as in `85 Fed. Reg. 12,345`.
 pub(super) const LONG_PAGED: &[&str] = &["fr", "rec", "reg"];
-/// The first volumes of the United States Reports are also cited by their reporters' own names and volumes, as in
-/// `5 U.S. (1 Cranch) 137`. Each name is given with its last volume in the Reports.
-pub(super) const EARLY_REPORTERS: &[(&str, u32)] =
-    &[("dall", 4), ("cranch", 13), ("wheat", 25), ("pet", 41), ("how", 65), ("black", 67), ("wall", 90)];
 /// Parts of such names that are ordinary words or letters too, and so prove nothing.
 const REPORTER_PARTS: &[&str] = &[
     "a", "app", "c", "e", "ed", "f", "fed", "how", "l", "led", "n", "p", "pet", "r", "reg", "s", "so", "u",
@@ -151,35 +150,29 @@ pub(super) fn has_thousands(words: &[Written<'_>]) -> bool {
         if high.is_number() && high.text.len() <= 3 && low.is_number() && low.text.len() == 3 && low.gap == ",")
 }
 
-/// Whether a citation may have these words in parentheses between its name, which ends in `name`, and its page:
-/// `5 U.S. (1 Cranch) 137`, `2020 IL App (1st) 123456`.
-fn is_insert(name: &str, inside: &[&str]) -> bool {
-    match (name, inside) {
-        ("us", [volume, reporter]) => {
-            volume.parse::<u8>().is_ok() && EARLY_REPORTERS.iter().any(|(early, _)| early == reporter)
-        }
-        ("app", [district]) => matches!(*district, "1st" | "2d" | "2nd" | "3d" | "3rd" | "4th" | "5th"),
-        _ => false,
-    }
+/// Whether the words are an appellate district between a citation's name and its page: `2020 IL App (1st) 123456`.
+fn is_district(name: &str, inside: &str) -> bool {
+    name == "app" && matches!(inside, "1st" | "2d" | "2nd" | "3d" | "3rd" | "4th" | "5th")
 }
 
-/// The place of the `)` that ends such an insert, if the `(` at `open` begins one and not a group.
+/// The place of the `)` that ends a district or a reporter's own name, if the `(` at `open` begins one and not a group.
 pub(super) fn insert_end(query: &str, open: usize) -> Option<usize> {
     const NEARBY_BYTES: usize = 24;
-    let close = open + query[open..].bytes().take(NEARBY_BYTES).position(|byte| byte == b')')?;
-    let before = crate::words(&query[query.floor_char_boundary(open.saturating_sub(NEARBY_BYTES))..open]);
-    let inside = crate::words(&query[open..close]);
-    let has_page = query[close + 1..].trim_start().starts_with(|first: char| first.is_ascii_digit());
-    let inside = Vec::from_iter(inside.iter().map(String::as_str));
-    (has_page && is_insert(before.last()?, &inside)).then_some(close)
+    nominative_end(query, open).or_else(|| {
+        let close = open + query[open..].bytes().take(NEARBY_BYTES).position(|byte| byte == b')')?;
+        let before = crate::words(&query[query.floor_char_boundary(open.saturating_sub(NEARBY_BYTES))..open]);
+        let has_page = query[close + 1..].trim_start().starts_with(|first: char| first.is_ascii_digit());
+        (has_page && is_district(before.last()?, &crate::words(&query[open..close]).join(" ")))
+            .then_some(close)
+    })
 }
 
 /// The number of words in the insert that follows the first of `words`, if one does.
 fn insert_length(words: &[Written<'_>]) -> Option<usize> {
-    words.get(1).filter(|first| first.gap.ends_with('('))?;
-    let length = 1 + words[2..].iter().take(2).position(|next| next.gap.contains(')'))?;
-    let inside = Vec::from_iter(words[1..=length].iter().map(|word| word.text.as_str()));
-    (is_insert(&words[0].text, &inside) && words[1..=length].iter().all(|word| !word.root)).then_some(length)
+    let first = words.get(1).filter(|first| first.gap.ends_with('('))?;
+    let length = 1 + words[2..].iter().take(MAX_NAME_WORDS).position(|next| next.gap.contains(')'))?;
+    let is_insert = first.marks.has(Mark::Aside) || (length == 1 && is_district(&words[0].text, &first.text));
+    (is_insert && words[1..=length].iter().all(|word| !word.root)).then_some(length)
 }
 
 /// A volume, a name and a page or section: `410 U.S. 113`, `42 U.S.C. § 1983`, `2019 WL 123456`.

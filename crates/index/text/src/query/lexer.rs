@@ -8,11 +8,12 @@ use std::ops::Range;
 use tidemark_core::limits::MAX_QUERY_WORDS;
 
 use super::{
-    Connector, Problem, QueryError, citation,
+    Connector, Problem, QueryError, citation, lower_case,
     operator::{self, Context},
     spelling::{self, Phrase},
     terms::{Terms, Written},
 };
+use crate::Mark;
 
 /// Far more than the longest sensible query has; it bounds the memory that a run of operators can take.
 const MAX_TOKENS: usize = 16 * MAX_QUERY_WORDS;
@@ -75,6 +76,7 @@ pub(super) fn tokenize(text: &str) -> Result<(Vec<(usize, Token)>, Terms), Query
         };
     }
     lexer.flush(text.len())?;
+    lower_case::read_operators(text, &mut lexer.tokens, lexer.terms.list.iter().any(|term| term.root))?;
     Ok((lexer.tokens, lexer.terms))
 }
 
@@ -190,7 +192,9 @@ impl<'a> Lexer<'a> {
     /// The words in `place`, unless a wildcard stands before or inside one.
     fn words(&mut self, place: Range<usize>) -> Result<Vec<Written<'a>>, QueryError> {
         let mut words = self.terms.read(self.text, place)?;
-        for (index, word) in words.iter_mut().enumerate() {
+        for index in 0..words.len() {
+            let is_broken = words.get(index + 1).is_some_and(|next| next.marks.has(Mark::Rejoined));
+            let word = &mut words[index];
             // A star before digits is a page mark, as in *692.
             let is_in_link = || {
                 self.text[..word.place.start]
@@ -203,7 +207,7 @@ impl<'a> Lexer<'a> {
             if is_wild && word.text.starts_with(char::is_alphabetic) && !word.is_unspaced() {
                 return Err(self.error(word.place.start - 1, Problem::MisplacedWildcard));
             }
-            word.root = self.text[word.place.end..].starts_with(['!', '*']);
+            word.root = !is_broken && self.text[word.place.end..].starts_with(['!', '*']);
             if word.root {
                 self.terms.note_root(&word.text).map_err(|problem| self.error(word.place.start, problem))?;
             }

@@ -3,6 +3,7 @@
 mod citation;
 mod error;
 mod lexer;
+mod lower_case;
 mod operator;
 mod parser;
 mod spelling;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use error::{Problem, QueryError};
 
-use crate::{Mark, Rules, Unit, scan::Scan, words::is_unspaced_word};
+use crate::{List, Mark, Rules, Unit, scan::Scan, words::is_unspaced_word};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Syntax {
@@ -61,15 +62,24 @@ pub enum Pattern {
 }
 
 /// One part of a [`Pattern::Spelled`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slot {
     /// Each is a run of terms, perhaps of none. The first is as the query has it.
     pub spellings: Vec<Vec<TermId>>,
     /// The part may also be a sign, which gives the next word this mark.
     pub sign: Option<Mark>,
+    /// If such a list follows, the next part may be any of its members. Only a slot that may be empty has one.
+    pub list: Option<List>,
+    /// It is a citation's page or section, which a page mark or the volume in `5 U.S. (1 Cranch) 137` is not.
+    pub is_page: bool,
 }
 
 impl Slot {
+    /// The marks that matching it reads, beside those that every phrase does.
+    pub fn marks(&self) -> impl Iterator<Item = Mark> {
+        self.sign.into_iter().chain(self.list.into_iter().flat_map(List::marks))
+    }
+
     /// Whether a text can fill it with no word.
     pub fn may_be_empty(&self) -> bool {
         self.sign.is_some() || self.spellings.iter().any(Vec::is_empty)

@@ -2,10 +2,10 @@
 
 use super::{
     Pattern, Slot, TermId,
-    citation::{self, EARLY_REPORTERS, Kind, SECTION_WORDS},
+    citation::{self, Kind, SECTION_WORDS},
     terms::{Terms, Written},
 };
-use crate::{Mark, Rules, Words};
+use crate::{List, Mark, Rules, Words, words::EARLY_REPORTERS};
 
 const VERSUS: &[&str] = &["v", "vs", "versus"];
 /// Words of names, with the full form last. A space stands where an apostrophe splits the word.
@@ -78,6 +78,7 @@ struct Variants {
     length: usize,
     spellings: Vec<String>,
     sign: Option<Mark>,
+    list: Option<List>,
 }
 
 impl Variants {
@@ -85,7 +86,7 @@ impl Variants {
         Self {
             length,
             spellings: spellings.iter().map(|&spelling| spelling.to_owned()).collect(),
-            sign: None,
+            ..Self::default()
         }
     }
 }
@@ -113,8 +114,7 @@ fn early_spelling(volume: &str) -> Option<String> {
 }
 
 fn reporter_spellings(volume: &Written<'_>, name: &[Written<'_>]) -> Vec<String> {
-    let has_early_name = name.get(1).is_some_and(|next| next.gap.ends_with('(') && next.is_number());
-    let name = joined(if has_early_name { &name[..1] } else { name });
+    let name = joined(&name[..name.iter().take_while(|word| !word.marks.has(Mark::Aside)).count().max(1)]);
     let (base, series) =
         citation::split_series(&name).map_or((&name[..], ""), |(base, series)| (base.trim_end(), series));
     let alone = [base];
@@ -170,7 +170,11 @@ fn variants(words: &[Written<'_>], at: usize, is_name: bool) -> Variants {
     } else if is_inside && word.is_one_of(VERSUS) && !word.is_attached() {
         Variants::of(1, VERSUS)
     } else if word.is_one_of(SECTION_WORDS) && next.is_some_and(Written::starts_with_digit) {
-        let mut variants = Variants { sign: Some(Mark::Section), ..Variants::of(1, SECTION_WORDS) };
+        let mut variants = Variants {
+            sign: Some(Mark::Section),
+            list: Some(List::Sections),
+            ..Variants::of(1, SECTION_WORDS)
+        };
         variants.spellings.extend((at > 0 && words[at - 1].is_one_of(CODES)).then(String::new));
         variants
     } else if word.is_one_of(&["no", "nos"])
@@ -189,14 +193,16 @@ fn variants(words: &[Written<'_>], at: usize, is_name: bool) -> Variants {
     }
 }
 
-/// The words that a text may have for the sign, or the lack of one, before `word`.
-fn for_sign(previous: &Written<'_>, word: &Written<'_>) -> &'static [&'static str] {
+/// What a text may have before `word` that the query does not: words for a sign, or the earlier members of a list.
+fn between(previous: &Written<'_>, word: &Written<'_>) -> Option<Variants> {
     if word.marks.has(Mark::Ampersand) {
-        &["and"]
+        Some(Variants::of(0, &["and"]))
     } else if word.marks.has(Mark::Section) || (previous.is_one_of(CODES) && word.starts_with_digit()) {
-        SECTION_WORDS
+        Some(Variants { list: Some(List::Sections), ..Variants::of(0, SECTION_WORDS) })
+    } else if word.gap == ")(" || (word.gap == "(" && previous.starts_with_digit()) {
+        Some(Variants { list: Some(List::Subsections), ..Variants::default() })
     } else {
-        &[]
+        None
     }
 }
 
@@ -232,7 +238,7 @@ impl Builder<'_> {
                 spellings.push(ids);
             }
         }
-        self.slots.push(Slot { spellings, sign: variants.sign });
+        self.slots.push(Slot { spellings, sign: variants.sign, list: variants.list, is_page: false });
     }
 
     /// Adds a broken word, or a run of unspaced characters, if `words` begin with one. Returns its length.
@@ -240,7 +246,7 @@ impl Builder<'_> {
         let touching =
             1 + words.windows(2).take_while(|pair| pair[0].place.end == pair[1].place.start).count();
         let (length, spellings) = if words.get(1).is_some_and(|next| next.marks.has(Mark::Rejoined)) {
-            let second = 2 + usize::from(words.get(2)?.marks.has(Mark::Aside));
+            let second = 2 + words[2..].iter().take_while(|word| word.marks.has(Mark::Aside)).count();
             // A word that is broken twice has no whole; its parts are read one by one.
             let halves = [&words[0], words.get(second)?].map(|half| self.scoring(&half.text, half.root));
             let is_broken_again = words.get(second + 1).is_some_and(|next| next.marks.has(Mark::Rejoined));
@@ -254,12 +260,13 @@ impl Builder<'_> {
                 Vec::from_iter(unsplit.iter().enumerate().map(|(at, word)| self.scoring(word, is_root(at))));
             (touching, [split, unsplit].into_iter().filter(|spelling| !spelling.is_empty()).collect())
         };
-        self.slots.push(Slot { spellings, sign: None });
+        self.slots.push(Slot { spellings, ..Slot::default() });
         Some(length)
     }
 
     fn finish(mut self) -> Phrase {
-        let is_fixed = |slot: &Slot| slot.spellings.len() == 1 && slot.sign.is_none();
+        let is_fixed =
+            |slot: &Slot| slot.spellings.len() == 1 && slot.marks().next().is_none() && !slot.is_page;
         let pattern = if self.slots.iter().all(is_fixed) {
             Pattern::Phrase(self.slots.iter().flat_map(|slot| &slot.spellings[0]).copied().collect())
         } else {
@@ -287,23 +294,23 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
     let mut builder = Builder { terms, group, slots: Vec::new(), scoring: Vec::new() };
     let is_name =
         words[1..].iter().any(|word| word.is_one_of(&["v", "vs"]) || word.marks.has(Mark::Ampersand));
-    let (mut at, mut cited) = (0, None);
+    let (mut at, mut cited, mut page) = (0, None, None);
     while let Some(word) = words.get(at) {
         if let Some(found) =
             citation::find(&words[at..]).filter(|found| cited.is_none() && !found.variable.is_empty())
         {
             cited = Some((at + found.variable.start..at + found.variable.end, found.kind));
         }
-        let spoken = if at > 0 { for_sign(&words[at - 1], word) } else { &[] };
-        if !spoken.is_empty() {
-            builder.push(&[], &Variants::of(0, spoken));
+        if let Some(unwritten) = words[..at].last().and_then(|previous| between(previous, word)) {
+            builder.push(&[], &unwritten);
         }
         let variants = if let Some((place, kind)) = cited.take_if(|(place, _)| place.start == at) {
             let spellings = match kind {
                 Kind::Docket => docket_spellings(&words[place.clone()]),
                 Kind::Authority => reporter_spellings(&words[at - 1], &words[place.clone()]),
             };
-            Variants { length: place.len(), spellings, sign: None }
+            page = (kind == Kind::Authority).then_some(place.end);
+            Variants { length: place.len(), spellings, ..Variants::default() }
         } else if let Some(length) = builder.push_two_readings(query, &words[at..]) {
             at += length;
             continue;
@@ -314,6 +321,9 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
             variants(words, at, is_name)
         };
         builder.push(&words[at..at + variants.length], &variants);
+        if page == Some(at) && word.starts_with_digit() {
+            builder.slots.last_mut().expect("it was just added").is_page = true;
+        }
         at += variants.length;
     }
     builder.finish()

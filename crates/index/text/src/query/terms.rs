@@ -62,6 +62,7 @@ impl Terms {
     pub fn read<'a>(&mut self, query: &'a str, place: Range<usize>) -> Result<Vec<Written<'a>>, QueryError> {
         let text = &query[place.clone()];
         let (mut words, mut all, mut previous_end) = (Words::new(text), Vec::new(), 0);
+        let mut broken_end = 0;
         while let Some((word, marks)) = words.next_with_marks() {
             let at = place.start + word.start;
             self.written += 1;
@@ -69,10 +70,11 @@ impl Terms {
                 return Err(QueryError::new(query, at, Problem::TooManyWords));
             }
             let mut gap = "";
-            if !marks.has(Mark::Rejoined) {
+            if marks.has(Mark::Rejoined) {
+                broken_end = word.end;
+            } else {
                 // The halves of a broken word stay together, as those of any hyphenated word do.
-                let is_broken = all.iter().rev().take(2).any(|whole: &Written<'_>| whole.place.end > at);
-                gap = if is_broken { "-" } else { &text[previous_end..word.start] };
+                gap = if word.start < broken_end { "-" } else { &text[previous_end..word.start] };
                 previous_end = word.end;
             }
             let (raw, place) = (&text[word.start..word.end], at..place.start + word.end);

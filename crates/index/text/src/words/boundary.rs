@@ -72,10 +72,27 @@ impl Boundary {
             | Marks::when(self == Self::Paragraph, Mark::Paragraph)
     }
 
+    /// As [`Self::between`], where a header or the like begins at `gap_end`. The blank lines around that end nothing.
+    pub fn across(text: &str, previous: Range<usize>, gap_end: usize, next: usize) -> Self {
+        let gap = &text[previous.end..gap_end];
+        let is_stopped =
+            gap.contains(['?', '!']) || (gap.contains('.') && !is_abbreviation(&text[previous.clone()]));
+        if is_stopped || gap.starts_with(']') {
+            Self::of_gap(text, previous, gap_end, next)
+        } else {
+            Self::None
+        }
+    }
+
     /// Judges the gap between the word at `previous` and the one that starts at `next`.
+    #[inline]
     pub fn between(text: &str, previous: Range<usize>, next: usize) -> Self {
-        let (word, gap, following) = (&text[previous.clone()], &text[previous.end..next], &text[next..]);
-        if word.is_empty() || gap == ", " {
+        Self::of_gap(text, previous, next, next)
+    }
+
+    fn of_gap(text: &str, previous: Range<usize>, gap_end: usize, next: usize) -> Self {
+        let (word, gap, following) = (&text[previous.clone()], &text[previous.end..gap_end], &text[next..]);
+        if word.is_empty() || gap.len() < 2 || gap == ", " {
             return Self::None;
         }
         // A footnote mark is a word, which may stand between a sentence's stop and the space after it.

@@ -4,14 +4,14 @@ use std::ops::{BitOr, Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Unit, fold};
+use super::{Rules, Unit, boundary::Boundary, fold, pages};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
     /// The word begins a sentence, other than the first.
     Sentence,
     Paragraph,
-    /// It is the number of a page or a footnote, which phrases and distances pass over.
+    /// It interrupts the text, as a page mark or a running header does. Phrases and distances pass over it.
     Aside,
     /// It is the whole of a word that a hyphen broke at a line end, and stands between the two halves.
     /// Nothing in the text tells `immu-nity` from `well-known`, so both readings are kept.
@@ -20,11 +20,45 @@ pub enum Mark {
     Ampersand,
     /// It follows `§`.
     Section,
+    /// It begins the first member of a [`List`], or a later one.
+    FirstSection,
+    LaterSection,
+    FirstSubsection,
+    LaterSubsection,
+}
+
+/// A list whose later members leave out what they share with the first. Each belongs to the nearest first one before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum List {
+    /// `42 U.S.C. §§ 1983, 1985`
+    Sections,
+    /// `12(b)(1) and (6)`
+    Subsections,
+}
+
+impl List {
+    /// The marks of its first member and of its later ones.
+    pub fn marks(self) -> [Mark; 2] {
+        match self {
+            Self::Sections => [Mark::FirstSection, Mark::LaterSection],
+            Self::Subsections => [Mark::FirstSubsection, Mark::LaterSubsection],
+        }
+    }
 }
 
 impl Mark {
-    pub const ALL: [Self; 6] =
-        [Self::Sentence, Self::Paragraph, Self::Aside, Self::Rejoined, Self::Ampersand, Self::Section];
+    pub const ALL: [Self; 10] = [
+        Self::Sentence,
+        Self::Paragraph,
+        Self::Aside,
+        Self::Rejoined,
+        Self::Ampersand,
+        Self::Section,
+        Self::FirstSection,
+        Self::LaterSection,
+        Self::FirstSubsection,
+        Self::LaterSubsection,
+    ];
 }
 
 impl From<Unit> for Mark {
@@ -38,14 +72,19 @@ impl From<Unit> for Mark {
 
 /// The marks of one word.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Marks(u8);
+pub struct Marks(u16);
 
 impl Marks {
     pub const NONE: Self = Self(0);
 
     #[inline]
     pub(super) fn when(holds: bool, mark: Mark) -> Self {
-        Self(u8::from(holds) << mark as u8)
+        Self(u16::from(holds) << mark as u8)
+    }
+
+    #[inline]
+    pub(super) fn of(mark: Mark) -> Self {
+        Self::when(true, mark)
     }
 
     #[inline]
@@ -55,23 +94,34 @@ impl Marks {
 
     #[inline]
     pub fn iter(self) -> impl Iterator<Item = Mark> {
-        Mark::ALL.into_iter().filter(move |&mark| self.has(mark))
+        let mut left = self.0;
+        std::iter::from_fn(move || {
+            let mark = *Mark::ALL.get(left.trailing_zeros() as usize)?;
+            left &= left - 1;
+            Some(mark)
+        })
     }
 
-    /// Those that the signs around the word at `word` give it. The word before it ends at `previous_end`.
+    /// Those of the word at `start` if a sentence or a paragraph ends between `previous` and it.
     #[inline]
-    pub(super) fn of_signs(text: &str, previous_end: usize, word: Range<usize>) -> Self {
-        let bytes = text.as_bytes();
-        let sign = match bytes[previous_end..word.start].trim_ascii_end() {
-            [.., b'&'] | [.., b'&', 0xc2, 0xa0] => Self::when(true, Mark::Ampersand),
-            _ => Self::NONE,
-        };
-        if !bytes[word.start].is_ascii_digit() {
-            return sign;
+    pub(super) fn of_stops(text: &str, previous: Range<usize>, start: usize) -> Self {
+        let gap = &text[previous.end..start];
+        if gap.len() < 2 {
+            return Self::NONE;
         }
-        let gap = &text[previous_end..word.start];
-        sign | Self::when(gap.trim_end().ends_with('§'), Mark::Section)
-            | Self::when(is_aside(text, word), Mark::Aside)
+        // These stops have no space after them.
+        let ends_sentence = previous.end > 0 && !gap.is_ascii() && gap.contains(['。', '！', '？']);
+        Boundary::between(text, previous, start).marks() | Self::when(ends_sentence, Mark::Sentence)
+    }
+
+    /// Those that a sign gives the word at `start`. The word before it ends at `previous_end`.
+    #[inline]
+    pub(super) fn of_signs(text: &str, previous_end: usize, start: usize) -> Self {
+        let bytes = text.as_bytes();
+        let is_joined =
+            matches!(bytes[previous_end..start].trim_ascii_end(), [.., b'&'] | [.., b'&', 0xc2, 0xa0]);
+        let is_section = bytes[start].is_ascii_digit() && text[previous_end..start].trim_end().ends_with('§');
+        Self::when(is_joined, Mark::Ampersand) | Self::when(is_section, Mark::Section)
     }
 }
 
@@ -88,7 +138,7 @@ impl BitOr for Marks {
 const MAX_BREAK_BYTES: usize = 256;
 
 /// Recognises `*692`, `[*692]`, a footnote's `[6]`, and `-8-` at the foot of a page.
-fn is_aside(text: &str, word: Range<usize>) -> bool {
+pub(super) fn is_aside(text: &str, word: Range<usize>) -> bool {
     let (before, number, after) = (&text[..word.start], &text[word.clone()], &text[word.end..]);
     if number.len() > 5 || !number.bytes().all(|byte| byte.is_ascii_digit()) {
         return false;
@@ -113,16 +163,27 @@ pub(super) struct Break {
     pub is_certain: bool,
 }
 
-/// The break after the word that ends at `end`, if a hyphen and a line's or page's end part it from more letters.
-pub(super) fn break_after(text: &str, end: usize) -> Option<Break> {
+/// The break after the word that ends at `end`, if a hyphen and a line's or page's end part it from more letters,
+/// or a page mark alone does.
+pub(super) fn break_after(text: &str, end: usize, rules: Rules) -> Option<Break> {
+    if text[..end].trim_end_matches('\u{ad}').ends_with(|last: char| last.is_ascii_digit()) {
+        return None;
+    }
+    let resuming = |resumes: usize| {
+        let goes_on = rules == Rules::Third && text[resumes..].starts_with(fold::is_spaced_letter);
+        goes_on.then_some(Break { resumes, is_certain: false })
+    };
     // A soft hyphen is read as part of the first half.
     let (rest, is_soft) = match text[end..].strip_prefix(['-', '‐', '‑']) {
         Some(rest) => (rest, false),
         None if text[..end].ends_with('\u{ad}') => (&text[end..], true),
-        None => return None,
+        None => return resuming(pages::page_mark_end(text, end)?),
     };
-    if text[..end].trim_end_matches('\u{ad}').ends_with(|last: char| last.is_ascii_digit()) {
-        return None;
+    if rules == Rules::Third {
+        let resumes = pages::skip_printed(text, text.len() - rest.len());
+        if text[end..resumes].contains(char::is_alphanumeric) {
+            return resuming(resumes);
+        }
     }
     let limit = text.len() - rest.len() + rest.floor_char_boundary(MAX_BREAK_BYTES);
     let skip =

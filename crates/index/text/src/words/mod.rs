@@ -6,8 +6,12 @@
 
 mod boundary;
 mod fold;
+mod layout;
+mod lists;
 mod marks;
+mod nominative;
 mod ordinary;
+mod pages;
 mod unicode;
 
 use std::ops::RangeInclusive;
@@ -16,7 +20,10 @@ use boundary::Boundary;
 pub use boundary::Unit;
 pub(crate) use boundary::is_abbreviation;
 pub(crate) use fold::is_unspaced_word;
-pub use marks::{Mark, Marks};
+use layout::Layout;
+pub use marks::{List, Mark, Marks};
+pub(crate) use nominative::{EARLY_REPORTERS, nominative_end};
+pub(crate) use pages::MAX_PRINTED_WORDS;
 
 /// A version of the rules for words. A stored filing keeps the one that it was put under, so none may ever change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,13 +31,15 @@ pub enum Rules {
     /// Marks only sentences and paragraphs.
     First,
     /// Rejoins words that a hyphen broke at a line end, makes a word of each character in scripts without
-    /// spaces, and gives every [`Mark`].
+    /// spaces, and marks page marks and signs.
     Second,
+    /// Also reads running headers, page marks inside words, reporters' own names, and lists of sections.
+    Third,
 }
 
 impl Rules {
     /// Those of new filings and of queries.
-    pub const NEWEST: Self = Self::Second;
+    pub const NEWEST: Self = Self::Third;
 }
 
 /// One word, with where it stood in the text.
@@ -61,6 +70,7 @@ pub struct Words<'a> {
     last: (usize, usize),
     head: u128,
     folded: String,
+    layout: Layout,
 }
 
 /// For each of 16 bytes that is ASCII and within `range`, its top bit. It tests all at once.
@@ -91,6 +101,7 @@ impl<'a> Words<'a> {
             last: (0, 0),
             head: 0,
             folded: String::new(),
+            layout: Layout::default(),
         }
     }
 
@@ -104,33 +115,31 @@ impl<'a> Words<'a> {
     pub fn next_with_marks(&mut self) -> Option<(Word<'_>, Marks)> {
         let previous = self.last;
         let plain = self.advance()?;
-        let is_ordinary = matches!(self.text.as_bytes().get(previous.1..self.last.0), Some(b" " | b", "));
+        let is_ordinary = matches!(self.text.as_bytes().get(previous.1..self.last.0), Some(b" " | b", "))
+            && !(self.head as u8).is_ascii_digit()
+            && !self.layout.is_interrupted();
         let marks = if is_ordinary { Marks::NONE } else { self.marks_after(previous) };
         Some((self.current(plain), marks))
     }
 
     /// The marks of the word last read.
-    fn marks_after(&self, (previous_start, previous_end): (usize, usize)) -> Marks {
-        let (start, end) = self.last;
-        if start < self.break_end {
+    fn marks_after(&mut self, (previous_start, previous_end): (usize, usize)) -> Marks {
+        let (text, (start, end)) = (self.text, self.last);
+        let is_in_break = start < self.break_end;
+        let is_rejoined = is_in_break && start == previous_start;
+        match self.rules {
+            Rules::Third if is_rejoined => self.layout.rejoined(start, self.resumes),
+            Rules::Third => self.layout.marks(text, previous_start..previous_end, start..end, is_in_break),
+            Rules::Second if is_rejoined => Marks::of(Mark::Rejoined),
             // Only a page's number stands between the halves of a broken word, and nothing ends there.
-            let is_number = self.text.as_bytes()[start].is_ascii_digit() && start != previous_start;
-            return Marks::when(start == previous_start, Mark::Rejoined)
-                | Marks::when(is_number, Mark::Aside);
+            Rules::Second if is_in_break => Marks::when(text.as_bytes()[start].is_ascii_digit(), Mark::Aside),
+            Rules::Second => {
+                Marks::of_stops(text, previous_start..previous_end, start)
+                    | Marks::of_signs(text, previous_end, start)
+                    | Marks::when(marks::is_aside(text, start..end), Mark::Aside)
+            }
+            Rules::First => Boundary::between(text, previous_start..previous_end, start).marks(),
         }
-        let gap = &self.text[previous_end..start];
-        let boundary = match gap.len() {
-            0 | 1 => Marks::NONE,
-            _ => Boundary::between(self.text, previous_start..previous_end, start).marks(),
-        };
-        if self.rules == Rules::First {
-            return boundary;
-        }
-        // These stops have no space after them.
-        let ends_sentence = previous_end > 0 && !gap.is_ascii() && gap.contains(['。', '！', '？']);
-        boundary
-            | Marks::when(ends_sentence, Mark::Sentence)
-            | Marks::of_signs(self.text, previous_end, start..end)
     }
 
     #[inline]
@@ -160,9 +169,13 @@ impl<'a> Words<'a> {
         let simple = match ahead[length] {
             b'.' => length > 1 && ends_plainly(ahead[length + 1]),
             b'-' => ahead[length + 1].is_ascii_alphanumeric(),
+            b'*' => false,
+            b'[' => ahead[length + 1] != b'*',
             next => ends_plainly(next),
         };
-        if !simple || !(1..16).contains(&length) {
+        // A page mark may be written against the next word.
+        let is_starred = ahead[0].is_ascii_digit() && rest[..gap].ends_with(b"*");
+        if !simple || is_starred || !(1..16).contains(&length) {
             return None;
         }
         let mask = (1 << (8 * length)) - 1;
@@ -186,25 +199,38 @@ impl<'a> Words<'a> {
         let mut start = self.at;
         while self.folded.is_empty() {
             start = self.at + self.text[self.at..].find(fold::starts_word)?;
-            self.at = start + fold::fold_word(&self.text[start..], self.rules, &mut self.folded);
+            let end = self.page_mark_end(start).unwrap_or(self.text.len());
+            self.at = start + fold::fold_word(&self.text[start..end], self.rules, &mut self.folded);
         }
         let bytes = self.text.as_bytes();
         let may_be_broken =
-            !bytes[self.at - 1].is_ascii() || matches!(bytes.get(self.at), Some(b'-' | 0x80..));
-        if may_be_broken && self.rules != Rules::First && !is_unspaced_word(&self.folded) {
+            !bytes[self.at - 1].is_ascii() || matches!(bytes.get(self.at), Some(b'-' | b'*' | b'[' | 0x80..));
+        // The words of a header between two halves are neither broken nor joined to the second half.
+        let is_between_halves = start < self.resumes;
+        if may_be_broken
+            && self.rules != Rules::First
+            && !is_between_halves
+            && !is_unspaced_word(&self.folded)
+        {
             self.at = self.over_soft_breaks(self.at);
-            if let Some(found) = marks::break_after(self.text, self.at) {
+            if let Some(found) = marks::break_after(self.text, self.at, self.rules) {
                 (self.resumes, self.quick) = (found.resumes, &[]);
             }
         }
         if let [letter] = *self.folded.as_bytes()
             && letter.is_ascii_alphabetic()
         {
-            self.join_initials();
+            self.join_initials(if is_between_halves { self.resumes } else { self.text.len() });
         }
         self.note_folded(start, self.at);
         self.skip_possessive();
         Some(())
+    }
+
+    /// The end of the page's number that starts at `start`, if it is a word by itself whatever follows.
+    fn page_mark_end(&self, start: usize) -> Option<usize> {
+        (self.rules == Rules::Third && self.text[..start].ends_with('*'))
+            .then(|| pages::starred_end(self.text, start))?
     }
 
     fn note_folded(&mut self, start: usize, end: usize) {
@@ -214,7 +240,9 @@ impl<'a> Words<'a> {
 
     /// Extends the word that ends at `end` over each soft hyphen at a line end, and returns its new end.
     fn over_soft_breaks(&mut self, mut end: usize) -> usize {
-        while let Some(found) = marks::break_after(self.text, end).filter(|found| found.is_certain) {
+        while let Some(found) =
+            marks::break_after(self.text, end, self.rules).filter(|found| found.is_certain)
+        {
             end = found.resumes + fold::fold_word(&self.text[found.resumes..], self.rules, &mut self.folded);
         }
         end
@@ -228,9 +256,9 @@ impl<'a> Words<'a> {
         self.note_folded(self.last.0, end);
     }
 
-    /// Extends a single letter over the initials after it: `U.S.C`, `U.S.C.` and `U. S. C.` alike.
-    fn join_initials(&mut self) {
-        while let Some(after_dot) = self.text[self.at..].strip_prefix('.') {
+    /// Extends a single letter over the initials after it: `U.S.C`, `U.S.C.` and `U. S. C.` alike. None is past `end`.
+    fn join_initials(&mut self, end: usize) {
+        while let Some(after_dot) = self.text[self.at..end].strip_prefix('.') {
             let rest = after_dot.trim_start();
             let gap = &after_dot[..after_dot.len() - rest.len()];
             if matches!(rest.as_bytes(), [b'0'..=b'9', ..] | [_, b'a'..=b'z', ..]) {

@@ -1,6 +1,6 @@
 //! Reads runs of ordinary words 64 bytes at a time. It is only a short cut: the words are those of [`Words`].
 //!
-//! An ordinary word is short and ASCII, follows a space or a comma and a space, and is followed by a space or a
+//! An ordinary word is short and ASCII, begins with a letter, follows a space or a comma and a space, and is followed by a space or a
 //! comma. No rule can join, split or mark it.
 
 use super::Words;
@@ -13,6 +13,7 @@ const LOADED: usize = WINDOW + size_of::<u128>();
 #[derive(Debug, Default, PartialEq)]
 struct Classes {
     alphanumeric: u64,
+    digits: u64,
     spaces: u64,
     commas: u64,
 }
@@ -22,7 +23,12 @@ impl Classes {
     fn portable(bytes: &[u8; LOADED]) -> Self {
         let bits = |test: fn(&u8) -> bool| (0..WINDOW).map(|at| u64::from(test(&bytes[at])) << at).sum();
         let alphanumeric = bits(u8::is_ascii_alphanumeric);
-        Self { alphanumeric, spaces: bits(|&byte| byte == b' '), commas: bits(|&byte| byte == b',') }
+        Self {
+            alphanumeric,
+            digits: bits(u8::is_ascii_digit),
+            spaces: bits(|&byte| byte == b' '),
+            commas: bits(|&byte| byte == b','),
+        }
     }
 
     #[cfg(not(target_arch = "x86_64"))]
@@ -46,7 +52,9 @@ impl Classes {
                 };
                 let bits = |matches| u64::from(_mm_movemask_epi8(matches) as u16) << at;
                 let letters = within(_mm_or_si128(part, each(0x20)), b'a', b'z');
-                classes.alphanumeric |= bits(_mm_or_si128(letters, within(part, b'0', b'9')));
+                let digits = bits(within(part, b'0', b'9'));
+                classes.alphanumeric |= bits(letters) | digits;
+                classes.digits |= digits;
                 classes.spaces |= bits(_mm_cmpeq_epi8(part, each(b' ')));
                 classes.commas |= bits(_mm_cmpeq_epi8(part, each(b',')));
             }
@@ -73,6 +81,9 @@ impl Words<'_> {
     /// marks. It may stop sooner, so call it before each [`Self::next_word`] or [`Self::next_with_marks`].
     #[inline(always)]
     pub fn read_ordinary(&mut self, mut visit: impl FnMut(u128)) {
+        if self.layout.is_interrupted() {
+            return;
+        }
         while self.at == self.last.1 && matches!(self.quick.get(self.at), Some(b' ' | b',')) {
             let (base, mut padded) = (self.at, [0; LOADED]);
             let rest = &self.quick[base..];
@@ -80,12 +91,12 @@ impl Words<'_> {
                 padded[..rest.len()].copy_from_slice(rest);
                 &padded
             });
-            let Classes { alphanumeric, spaces, commas } = Classes::of(bytes);
+            let Classes { alphanumeric, digits, spaces, commas } = Classes::of(bytes);
             // The window starts at the end of the last word.
             let (starts, ends) = (alphanumeric & !(alphanumeric << 1), !alphanumeric & (alphanumeric << 1));
             let commas_between = commas & (ends | 1) & (spaces >> 1);
             let spaces_between = spaces & (ends | 1 | commas_between << 1);
-            let run = (alphanumeric | commas_between | spaces_between).trailing_ones();
+            let run = (alphanumeric & !(starts & digits) | commas_between | spaces_between).trailing_ones();
             let through_run = u64::MAX >> (u64::BITS - 1).saturating_sub(run);
             let (mut starts, mut ends) = (starts, ends & (spaces | commas) & through_run);
             if ends == 0 {
@@ -126,7 +137,7 @@ mod tests {
     #[test]
     fn the_short_cut_changes_no_word_or_mark() {
         let words = "the Court a U v I 347 2d twelveletter thirteenchars unconstitutionality Inc Smith's café 法院 immu-\nnity \
-                     im\u{ad}mune *692 [6] § & s";
+                     im\u{ad}mune *692 [6] § & s sections and (b) 12(a) \u{c}8\n \nCite as";
         let words: Vec<&str> = words.split(' ').collect();
         let gaps = [
             " ", " ", " ", " ", " ", " ", " ", ", ", ", ", ". ", ".", ",", "  ", " ,", ",, ", "\n\n", "-",
@@ -145,7 +156,7 @@ mod tests {
             }
             let mut read = |short_cut: bool| {
                 let (mut reader, mut all) =
-                    (Words::under([Rules::First, Rules::Second][round % 2], &text), Vec::new());
+                    (Words::under([Rules::First, Rules::Second, Rules::Third][round % 3], &text), Vec::new());
                 loop {
                     if short_cut {
                         let before = all.len();

@@ -3,7 +3,9 @@
 //! Only the splitting into marked words, and the choice of a phrase's other spellings, are the product's own code.
 
 use foldhash::HashMap;
-use tidemark_text::{Condition, MAX_PHRASE_STEP, Mark, Marks, Pattern, Query, Slot, Syntax, Unit, Words};
+use tidemark_text::{
+    Condition, List, MAX_PHRASE_STEP, Mark, Marks, Pattern, Query, Slot, Syntax, Unit, Words,
+};
 use tidemark_workload::{Chain, Reach, Term, Wording};
 
 /// Numbers the different terms of some searches.
@@ -38,21 +40,19 @@ impl Terms {
 
     /// Every way to fill the slots.
     fn spell(&mut self, query: &Query, slots: &[Slot]) -> Vec<Phrase> {
-        let mut phrases = vec![(Phrase::new(), None)];
+        let mut phrases = vec![(Phrase::new(), Step::default())];
         for slot in slots {
             let mut longer = Vec::new();
-            for (phrase, sign) in phrases {
+            for (phrase, next) in phrases {
                 for spelling in &slot.spellings {
-                    let (mut phrase, mut sign) = (phrase.clone(), sign);
+                    let (mut phrase, mut next) = (phrase.clone(), next);
                     for term in spelling.iter().map(|&id| &query.terms()[id]) {
-                        phrase.push((
-                            self.number(&Term { text: term.text.clone(), is_root: term.root }),
-                            sign.take(),
-                        ));
+                        let term = self.number(&Term { text: term.text.clone(), is_root: term.root });
+                        phrase.push(Step { term, is_page: slot.is_page, ..std::mem::take(&mut next) });
                     }
-                    longer.push((phrase, sign));
+                    longer.push((phrase, Step { list: slot.list, ..next }));
                 }
-                longer.extend(slot.sign.map(|sign| (phrase, Some(sign))));
+                longer.extend(slot.sign.map(|_| (phrase, Step { sign: slot.sign, list: slot.list, ..next })));
             }
             phrases = longer;
         }
@@ -72,7 +72,9 @@ impl Terms {
             };
             match spelled.iter().find(is_written) {
                 Some(slots) => self.spell(&query, slots),
-                None => vec![phrase.iter().map(|term| (self.number(term), None)).collect()],
+                None => vec![
+                    phrase.iter().map(|term| Step { term: self.number(term), ..Step::default() }).collect(),
+                ],
             }
         };
         let chain = |chain: &Chain| Linked {
@@ -147,32 +149,52 @@ impl Reading {
         self.marks.get(place).is_some_and(|marks| marks.has(mark))
     }
 
-    /// The whole of a broken word stands between its halves, and covers both and any page mark.
+    /// The whole of a broken word stands between its halves, and covers both and any asides.
     fn cover(&self, place: usize) -> (usize, usize) {
         match self.is(place, Mark::Rejoined) {
-            true => (place - 1, place + 1 + usize::from(self.is(place + 1, Mark::Aside))),
+            true => (place - 1, self.after(place)),
             false => (place, place),
         }
     }
 
+    /// The next place that belongs to the text itself.
+    fn after(&self, place: usize) -> usize {
+        let is_passed = |&at: &usize| self.is(at, Mark::Aside) || self.is(at, Mark::Rejoined);
+        place + 1 + (place + 1..).take_while(is_passed).count()
+    }
+
+    /// Where the list begins that the word at `place` is a later member of.
+    fn first_of(&self, list: List, place: usize) -> Option<usize> {
+        let [first, later] = list.marks();
+        self.is(place, later).then(|| (0..place).rfind(|&at| self.is(at, first)))?
+    }
+
+    /// Whether the step's word at `place` goes on with a phrase that ends at `last`.
+    fn follows(&self, last: usize, step: Step, place: usize) -> bool {
+        let (start, in_text) = (self.cover(place).0, self.after(last));
+        let is_next = match self.is(last, Mark::Aside) {
+            true => start == last + 1,
+            false => start == in_text || (start == last + 1 && !step.is_page),
+        };
+        let is_listed = step.list.and_then(|list| self.first_of(list, start)) == Some(in_text);
+        (is_listed || (is_next && place - last <= MAX_PHRASE_STEP as usize))
+            && step.sign.is_none_or(|sign| self.is(last + 1, sign) || self.is(in_text, sign))
+    }
+
     /// The first and last place of each occurrence of any of the phrases.
     fn spans(&self, phrases: &[Phrase]) -> Vec<(usize, usize)> {
-        let is_passed = |place| self.is(place, Mark::Aside) || self.is(place, Mark::Rejoined);
         let mut all = Vec::new();
         for phrase in phrases {
             let mut spans = Vec::new();
-            for (number, &(term, sign)) in phrase.iter().enumerate() {
+            for (number, &step) in phrase.iter().enumerate() {
                 let mut longer = Vec::new();
-                for &place in &self.places[term] {
+                for &place in &self.places[step.term] {
                     let (start, end) = self.cover(place);
-                    let is_signed = |place| sign.is_none_or(|sign| self.is(place, sign));
-                    let leads_here = |&&(_, last): &&(usize, usize)| {
-                        last < start
-                            && place - last <= MAX_PHRASE_STEP as usize
-                            && (last + 1..start).all(is_passed)
-                            && is_signed(last + 1)
-                    };
-                    longer.extend((number == 0 && is_signed(start)).then_some((start, end)));
+                    let may_begin = step.sign.is_none_or(|sign| self.is(start, sign))
+                        || step.list.is_some_and(|list| self.first_of(list, start).is_some());
+                    let leads_here =
+                        |&&(_, last): &&(usize, usize)| last < start && self.follows(last, step, place);
+                    longer.extend((number == 0 && may_begin).then_some((start, end)));
                     longer.extend(spans.iter().filter(leads_here).map(|&(first, _)| (first, end)));
                 }
                 spans = longer;
@@ -206,8 +228,17 @@ impl Reading {
     }
 }
 
-/// Numbered terms, each with the mark that a sign before it must have given it.
-type Phrase = Vec<(usize, Option<Mark>)>;
+/// A numbered term of a phrase, and how it may follow the one before.
+#[derive(Clone, Copy, Default)]
+struct Step {
+    term: usize,
+    /// The mark that a sign before it must have given it.
+    sign: Option<Mark>,
+    list: Option<List>,
+    is_page: bool,
+}
+
+type Phrase = Vec<Step>;
 
 /// A [`Chain`] of numbered terms.
 struct Linked {
@@ -227,7 +258,7 @@ impl Meaning {
     pub fn admits(&self, text: &Reading) -> bool {
         let has = |&term: &usize| text.occurrences(term) > 0;
         let has_terms =
-            |side: &Vec<Phrase>| side.iter().any(|phrase| phrase.iter().all(|(term, _)| has(term)));
+            |side: &Vec<Phrase>| side.iter().any(|phrase| phrase.iter().all(|step| has(&step.term)));
         self.required.iter().all(|chain| chain.sides.iter().all(has_terms))
             && !self.excluded.iter().any(has)
             && self.required.iter().all(|chain| text.has(chain))
@@ -268,6 +299,11 @@ mod tests {
             ("42 U. S. C. § 1983", "Under 42 U.S.C.A. Sec. 1983.", true),
             ("365 U. S. 167", "See 365 U. S. *44 167.", true),
             ("365 U. S. 167", "See 365 U. S., at 167.", false),
+            ("42 U. S. C. § 1985", "Under 42 U.S.C. §§ 1981(a), 1983 and 1985.", true),
+            ("42 U. S. C. § 1985", "Under 42 U.S.C. §§ 1981, 1983 and 28 U.S.C. §§ 1, 1985.", false),
+            ("5 U. S. 1", "See 5 U.S. (1 Cranch) 137.", false),
+            ("\"the jury\"", "the\n8\n\u{c}Opinion of the Court\njury", true),
+            ("\"the jury\"", "a\n8\n\u{c}Opinion of the Court\njury", false),
             ("\"cease and desist\"", "They must cease & desist.", true),
             ("\"cease and desist\"", "They must cease, desist.", false),
         ] {

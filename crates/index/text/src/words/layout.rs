@@ -1,0 +1,166 @@
+//! Gives the marks that depend on more than a word's own neighbours: runs of asides, and members of lists.
+
+use std::ops::Range;
+
+use super::{
+    Mark, Marks,
+    boundary::Boundary,
+    lists::{self, Lead},
+    marks::is_aside,
+    nominative::nominative_end,
+    pages,
+};
+
+/// A gap has a byte that may end a sentence.
+const STOP: u8 = 1;
+/// A gap has a byte that may begin an aside or be a sign. Few do.
+const MAY_INTERRUPT: u8 = 2;
+const GAP_CLASSES: [u8; 256] = {
+    let (mut classes, mut byte) = ([0; 256], 0);
+    while byte < 256 {
+        classes[byte] = match byte as u8 {
+            b'.' | b'?' | b'!' | b']' => STOP,
+            b'\n' | b'\r' | 0x0c | b'(' | b'[' | b'*' | b'-' | b'&' | 0x80.. => MAY_INTERRUPT,
+            _ => 0,
+        };
+        byte += 1;
+    }
+    classes
+};
+
+/// Words that interrupt the text. The word after them is marked as if they were not there.
+struct Interruption {
+    end: usize,
+    /// The word before them, and the end of the gap after that word.
+    previous: Range<usize>,
+    gap_end: usize,
+}
+
+/// What [`Rules::Third`](super::Rules::Third) remembers from word to word.
+#[derive(Default)]
+pub(super) struct Layout {
+    interruption: Option<Interruption>,
+    /// The starts and marks of the members of lists that are still to come, the last first.
+    members: Vec<(usize, Mark)>,
+    lists_end: usize,
+}
+
+impl Layout {
+    /// Whether the next word has marks however ordinary it looks.
+    #[inline]
+    pub fn is_interrupted(&self) -> bool {
+        self.interruption.is_some()
+    }
+
+    /// The marks of a rejoined word, whose second half starts at `resumes`.
+    pub fn rejoined(&mut self, start: usize, resumes: usize) -> Marks {
+        self.interruption = Some(Interruption { end: resumes, previous: start..start, gap_end: start });
+        Marks::of(Mark::Rejoined)
+    }
+
+    /// The marks of `word`. The second half of a broken word is never an aside.
+    #[inline(always)]
+    pub fn marks(&mut self, text: &str, previous: Range<usize>, word: Range<usize>, is_half: bool) -> Marks {
+        let bytes = text.as_bytes();
+        // What follows a rejoined word starts inside it, and is interrupted.
+        let gap = bytes.get(previous.end..word.start).unwrap_or_default();
+        let gap = gap.iter().fold(0, |all, &byte| all | GAP_CLASSES[usize::from(byte)]);
+        if self.is_interrupted() || gap & MAY_INTERRUPT != 0 {
+            return self.marks_near_interruption(text, previous, word, is_half);
+        }
+        let mut marks = Marks::NONE;
+        if gap & STOP != 0 {
+            marks = Boundary::between(text, previous.clone(), word.start).marks();
+        }
+        if bytes[word.start].is_ascii_digit() {
+            self.read_lists(
+                text,
+                &word,
+                Lead::of_word(&text[previous.clone()], &text[previous.end..word.start]),
+            );
+        }
+        marks | self.member_marks(word.start)
+    }
+
+    #[inline(never)]
+    fn marks_near_interruption(
+        &mut self,
+        text: &str,
+        previous: Range<usize>,
+        word: Range<usize>,
+        is_half: bool,
+    ) -> Marks {
+        if self.interruption.as_ref().is_some_and(|it| word.start < it.end) {
+            return Marks::of(Mark::Aside);
+        }
+        let passed = self.interruption.take();
+        if is_half {
+            return Marks::NONE;
+        }
+        if let Some(end) = interruption_end(text, previous.end, &word) {
+            let first = Interruption { end, previous, gap_end: word.start };
+            self.interruption = Some(Interruption { end, ..passed.unwrap_or(first) });
+            return Marks::of(Mark::Aside);
+        }
+        let mut marks = Marks::of_signs(text, previous.end, word.start);
+        let own_gap = &text[previous.end..word.start];
+        let (before, gap) = match passed {
+            None => {
+                marks = marks | Marks::of_stops(text, previous.clone(), word.start);
+                (previous, own_gap)
+            }
+            Some(Interruption { previous, gap_end, .. }) => {
+                let gap = text[previous.end..gap_end].trim_end_matches(['*', '[', '-', ' ']).trim_end();
+                marks = marks
+                    | Boundary::across(text, previous.clone(), gap_end, word.start).marks()
+                    | Marks::when(gap.ends_with('§'), Mark::Section)
+                    | Marks::when(gap.ends_with('&'), Mark::Ampersand);
+                (previous, gap)
+            }
+        };
+        if text.as_bytes()[word.start].is_ascii_digit() {
+            if is_aside(text, word.clone()) || pages::starred_end(text, word.start) == Some(word.end) {
+                return marks | Marks::of(Mark::Aside);
+            }
+            let lead = Lead::of_sign(own_gap).or_else(|| Lead::of_sign(gap));
+            self.read_lists(text, &word, lead.or_else(|| Lead::of_word(&text[before], gap)));
+        }
+        marks | self.member_marks(word.start)
+    }
+
+    #[inline]
+    fn member_marks(&mut self, word_start: usize) -> Marks {
+        let mut marks = Marks::NONE;
+        while let Some((start, mark)) = self.members.pop_if(|(start, _)| *start <= word_start) {
+            marks = marks | Marks::when(start == word_start, mark);
+        }
+        marks
+    }
+
+    #[inline]
+    fn read_lists(&mut self, text: &str, number: &Range<usize>, lead: Option<Lead>) {
+        if number.start >= self.lists_end
+            && (lead.is_some() || text.as_bytes().get(number.end) == Some(&b'('))
+        {
+            self.members.clear();
+            self.lists_end = lists::read(text, number.start, lead, &mut self.members);
+            self.members.sort_unstable_by_key(|&(start, _)| !start);
+        }
+    }
+}
+
+/// The end of the interruption that begins with `word`, if one does.
+#[inline]
+fn interruption_end(text: &str, previous_end: usize, word: &Range<usize>) -> Option<usize> {
+    let gap = &text[previous_end..word.start];
+    let found = match gap.bytes().rposition(pages::is_line_end).filter(|_| previous_end > 0) {
+        Some(line_end) => pages::printed_end(text, previous_end + gap[..line_end].trim_end().len()),
+        None => None,
+    };
+    found.filter(|&end| end > word.start).or_else(|| match gap.as_bytes() {
+        [.., b'('] if gap.len() > 1 => nominative_end(text, word.start - 1),
+        // A page mark hides the sign before it from the word after it.
+        [.., b'*'] if gap.contains(['§', '&']) => pages::starred_end(text, word.start),
+        _ => None,
+    })
+}
