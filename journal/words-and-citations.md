@@ -34,6 +34,35 @@ A bonus for the phrase would break the score bounds that the search skips rows b
 phrase is absent only lowers scores, so every bound holds and a citation alone scores as it does in quotes. The price is
 that a short filing with the query's other words can still outrank a long one that has the citation.
 
+The contract says both that a citation ranks above its scattered parts and that scores are exact BM25. Three ways to make
+the first absolute were weighed, and none was built. A bonus, or a discount on the other filings, gives scores that are not BM25.
+Requiring the citation of keyword hits keeps the scores, but drops filings that have only the other words, where any one
+plain word is to be enough. So the parts earn nothing, and the other words keep their exact worth.
+
+## Lists, headers and reporters' names
+
+`42 U.S.C. § 1985` missed `§§ 1983, 1985`, `5 U.S. 1` found `5 U.S. (1 Cranch) 137`, and headers broke phrases. The opinions
+have about 1,600 later members of lists, 1,660 slip opinions' headers and 11 reporters' names in parentheses.
+
+| Option for lists | Outcome |
+| --- | --- |
+| Read the citation as `"42 U.S.C." +10 1985` | Finds years, and other titles' sections |
+| Repeat `42 usc` in the index before each member | Changes lengths and counts, and so every score |
+| **Mark the first and the later members, and let a phrase jump from one to the other** | Words stay as they are |
+
+The usual number after `§ 9,` is a volume, as in `78 Stat. 997`, so the words after a number decide. In a model-read sample
+of 115 marked members, three were wrong, all tax regulations such as `§ 1.167(a)-2`; a dash now joins only subsections.
+
+The guess was that a header without a form feed cannot be known. In the opinions, all 916 form feeds are in one court's
+files, and the 1,660 headers have none, but two fixed shapes. Dropping a header's words would lose the docket
+number that only its stamp has, so they are asides. That alone made `"federal court"` match `federal`, a header that ends
+in `Opinion of the Court`, and `statute`. So a phrase passes over all of a header or none.
+
+Rejoining a word across a header adds a word, and a delete reads the text again. So these are a third version of the rules.
+
+Lower-case operators follow the rest of the query. Reading `but not` as an operator everywhere would spoil the 328 places
+where the opinions have it as prose, and reading it as words ranks first what was to be left out. A terse query is refused.
+
 ## Unicode
 
 The compiler had Unicode 17, and the guess was that the ICU4X data already in the build matched it. It has Unicode 18, and
@@ -57,6 +86,11 @@ Nanoseconds a word to split the opinions on one core of a busy machine, best of 
 
 The first draft was 13% slower with marks. Skipping `, ` at once, and judging sentence ends on bytes with no allocation,
 won that back.
+
+The third rules must look at every number and line start. Their first draft took 53% longer on the opinions as published,
+and 38% on the same text as passages without line ends. Sorting each gap by a table, and keeping the place of the next form
+feed, brought that to 19.4 against 23.2 ns a word as published, and 19.3 against 20.2 as passages, measured the same way but
+with runs of ordinary words read together. Words alone, and lower-case text, take as long as before.
 
 ## Memory
 

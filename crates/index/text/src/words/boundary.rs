@@ -46,23 +46,48 @@ const LOWER_CASE_ABBREVIATIONS: &[&str] =
 const FULL_LINE: Range<usize> = 40..120;
 
 pub(super) fn has_blank_line(gap: &str) -> bool {
+    if gap.len() < 3 {
+        return matches!(gap, "\n\n" | "\r\r");
+    }
     let count = |end| gap.bytes().filter(|&byte| byte == end).count();
     count(b'\n').max(count(b'\r')) >= 2 || (!gap.is_ascii() && gap.contains('\u{2029}'))
 }
 
-pub(crate) fn is_abbreviation(word: &str) -> bool {
-    if word.len() > 6 || !word.is_ascii() || word.bytes().any(|byte| byte.is_ascii_digit()) {
-        return word.contains('.');
+/// A word of up to eight bytes as a number. Those of sorted words ascend.
+const fn key(word: &[u8]) -> u64 {
+    let (mut key, mut at) = (0, 0);
+    while at < word.len() {
+        key |= (word[at] as u64) << (56 - 8 * at);
+        at += 1;
     }
-    let mut lower = [0; 6];
-    let lower = &mut lower[..word.len()];
-    lower.copy_from_slice(word.as_bytes());
-    lower.make_ascii_lowercase();
-    let listed = if lower == word.as_bytes() { LOWER_CASE_ABBREVIATIONS } else { ABBREVIATIONS };
+    key
+}
+
+const fn keys<const N: usize>(words: &[&str]) -> [u64; N] {
+    let (mut keys, mut at) = ([0; N], 0);
+    while at < N {
+        keys[at] = key(words[at].as_bytes());
+        at += 1;
+    }
+    keys
+}
+
+pub(crate) fn is_abbreviation(word: &str) -> bool {
+    const KEYS: &[u64; ABBREVIATIONS.len()] = &keys(ABBREVIATIONS);
+    const LOWER_CASE_KEYS: &[u64; LOWER_CASE_ABBREVIATIONS.len()] = &keys(LOWER_CASE_ABBREVIATIONS);
+    let has = |test: fn(&u8) -> bool| word.as_bytes().iter().any(test);
+    if has(|&byte| byte == b'.') {
+        return true;
+    }
+    if word.len() > 6 || has(|byte| !byte.is_ascii() || byte.is_ascii_digit()) {
+        return false;
+    }
+    let written = key(word.as_bytes());
+    let lower = u64::from_be_bytes(written.to_be_bytes().map(|byte| byte.to_ascii_lowercase()));
+    let listed: &[u64] = if lower == written { LOWER_CASE_KEYS } else { KEYS };
     word.len() == 1
-        || word.contains('.')
-        || !lower.iter().any(|letter| b"aeiouy".contains(letter))
-        || listed.binary_search_by(|known| known.bytes().cmp(lower.iter().copied())).is_ok()
+        || !has(|letter| matches!(letter.to_ascii_lowercase(), b'a' | b'e' | b'i' | b'o' | b'u' | b'y'))
+        || listed.binary_search(&lower).is_ok()
 }
 
 impl Boundary {
@@ -103,7 +128,9 @@ impl Boundary {
             return if has_blank_line(gap) { Self::Paragraph } else { Self::Sentence };
         }
         let stop = gap.bytes().rposition(|byte| matches!(byte, b'.' | b'?' | b'!')).map(|at| &gap[at..]);
-        let spaced = |stop: &&str| stop.contains(char::is_whitespace) && !stop.contains([',', ';', ':']);
+        let spaced = |stop: &&str| {
+            *stop == ". " || (stop.contains(char::is_whitespace) && !stop.contains([',', ';', ':']))
+        };
         let lower_case = |text: &str| text.starts_with(unicode::is_lowercase);
         let ends_sentence = stop.filter(spaced).is_some_and(|stop| {
             let continues = lower_case(following) && !lower_case(word);

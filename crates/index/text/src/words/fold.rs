@@ -18,6 +18,10 @@ pub(super) fn starts_word(character: char) -> bool {
     if character.is_ascii() {
         return character.is_ascii_alphanumeric();
     }
+    // The commonest signs, dashes and quotes need no table.
+    if matches!(character, '\u{80}'..='©' | '\u{2000}'..='\u{206f}') {
+        return false;
+    }
     // Footnote marks and fractions count as numeric, but would spoil the word that they touch.
     let raised = matches!(character, '²' | '³' | '¹' | '¼'..='¾' | '\u{2070}'..='\u{209f}' | '⅐'..='⅟');
     unicode::is_alphanumeric(character) && !raised && !is_apostrophe(character) && !is_ignored(character)

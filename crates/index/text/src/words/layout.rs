@@ -11,16 +11,22 @@ use super::{
     pages,
 };
 
-/// A gap has a byte that may end a sentence.
+// What a gap has: a byte that may end a sentence or a paragraph, a line end, a sign that may make an aside of a number
+// after it, `(`, or a rare sign.
 const STOP: u8 = 1;
-/// A gap has a byte that may begin an aside or be a sign. Few do.
-const MAY_INTERRUPT: u8 = 2;
+const LINE_END: u8 = 2;
+const BEFORE_NUMBER: u8 = 4;
+const PARENTHESIS: u8 = 8;
+const RARE: u8 = 16;
 const GAP_CLASSES: [u8; 256] = {
     let (mut classes, mut byte) = ([0; 256], 0);
     while byte < 256 {
         classes[byte] = match byte as u8 {
             b'.' | b'?' | b'!' | b']' => STOP,
-            b'\n' | b'\r' | 0x0c | b'(' | b'[' | b'*' | b'-' | b'&' | 0x80.. => MAY_INTERRUPT,
+            b'\n' | b'\r' => STOP | LINE_END,
+            b'[' | b'*' | b'-' => BEFORE_NUMBER,
+            b'(' => PARENTHESIS,
+            b'&' | 0x0c | 0x80.. => RARE,
             _ => 0,
         };
         byte += 1;
@@ -43,6 +49,8 @@ pub(super) struct Layout {
     /// The starts and marks of the members of lists that are still to come, the last first.
     members: Vec<(usize, Mark)>,
     lists_end: usize,
+    /// No form feed stands between the last line and this place.
+    feed: usize,
 }
 
 impl Layout {
@@ -65,7 +73,16 @@ impl Layout {
         // What follows a rejoined word starts inside it, and is interrupted.
         let gap = bytes.get(previous.end..word.start).unwrap_or_default();
         let gap = gap.iter().fold(0, |all, &byte| all | GAP_CLASSES[usize::from(byte)]);
-        if self.is_interrupted() || gap & MAY_INTERRUPT != 0 {
+        let telling = match bytes[word.start] {
+            b'0'..=b'9' => RARE | PARENTHESIS | BEFORE_NUMBER | LINE_END,
+            b'C' => RARE | PARENTHESIS | LINE_END,
+            b'a'..=b'z' => RARE,
+            _ => RARE | PARENTHESIS,
+        };
+        if self.is_interrupted()
+            || gap & telling != 0
+            || (gap & LINE_END != 0 && self.is_near_feed(bytes, word.start))
+        {
             return self.marks_near_interruption(text, previous, word, is_half);
         }
         let mut marks = Marks::NONE;
@@ -80,6 +97,15 @@ impl Layout {
             );
         }
         marks | self.member_marks(word.start)
+    }
+
+    /// Whether a footer could begin at `at`.
+    #[inline]
+    fn is_near_feed(&mut self, text: &[u8], at: usize) -> bool {
+        if self.feed <= at {
+            self.feed = memchr::memchr(pages::FORM_FEED, &text[at..]).map_or(usize::MAX, |ahead| at + ahead);
+        }
+        self.feed - at <= pages::MAX_SPACE_BYTES
     }
 
     #[inline(never)]

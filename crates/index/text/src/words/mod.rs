@@ -174,7 +174,7 @@ impl<'a> Words<'a> {
             next => ends_plainly(next),
         };
         // A page mark may be written against the next word.
-        let is_starred = ahead[0].is_ascii_digit() && rest[..gap].ends_with(b"*");
+        let is_starred = rest[..gap].last() == Some(&b'*');
         if !simple || is_starred || !(1..16).contains(&length) {
             return None;
         }
@@ -184,8 +184,12 @@ impl<'a> Words<'a> {
         self.at = self.last.1;
         let plain = self.head == written & mask;
         if !plain {
-            self.text[self.last.0..self.last.1].clone_into(&mut self.folded);
-            self.folded.make_ascii_lowercase();
+            // A copy of fixed length needs no call.
+            let bytes = self.head.to_le_bytes();
+            self.folded.clear();
+            // SAFETY: the head has only ASCII letters, digits and zeros.
+            self.folded.push_str(unsafe { str::from_utf8_unchecked(&bytes) });
+            self.folded.truncate(length);
         }
         Some(plain)
     }

@@ -8,7 +8,7 @@ use memchr::{memchr, memchr3, memrchr, memrchr3};
 
 use super::fold;
 
-const FORM_FEED: u8 = 0x0c;
+pub(super) const FORM_FEED: u8 = 0x0c;
 /// Two courts' filing stamps and a page's number have fewer. It bounds how far a phrase may skip.
 pub(crate) const MAX_PRINTED_WORDS: u32 = 40;
 const MAX_FOOTER_LINES: usize = 3;
@@ -16,7 +16,7 @@ const MAX_HEADER_LINES: usize = 5;
 /// A longer line is a paragraph.
 const MAX_LINE_BYTES: usize = 200;
 /// The most space between two lines of a footer or header.
-const MAX_SPACE_BYTES: usize = 512;
+pub(super) const MAX_SPACE_BYTES: usize = 512;
 /// Ruled paper numbers no more lines on a page.
 const MAX_LINE_NUMBER: u8 = 32;
 /// The words of the line that says which opinion a page belongs to, apart from a judge's name.
@@ -112,7 +112,7 @@ impl<'a> Line<'a> {
 
     /// `Case 1:20-cv-00417 Document 12 Filed 01/02/20 Page 3 of 20`, and the like.
     fn is_stamp(self) -> bool {
-        let has = |word| self.text.contains(word);
+        let has = |word| self.text.len() > "PageID".len() && self.text.contains(word);
         let signs =
             [has("Case"), has("Doc") || has("DOC") || has("ECF"), has("Filed") || has("FILED"), has("Page")];
         has("PageID") || signs.into_iter().filter(|&sign| sign).count() >= 3
@@ -128,8 +128,8 @@ impl<'a> Line<'a> {
         let words = || {
             self.text.split(|next: char| next == ',' || next.is_whitespace()).filter(|word| !word.is_empty())
         };
-        words().all(|word| is_listed(word) || !word.contains(char::is_lowercase))
-            && words().any(|word| matches!(word, "Opinion" | "Syllabus" | "Curiam" | "Decree" | "J." | "JJ."))
+        words().any(|word| matches!(word, "Opinion" | "Syllabus" | "Curiam" | "Decree" | "J." | "JJ."))
+            && words().all(|word| is_listed(word) || !word.contains(char::is_lowercase))
     }
 
     /// It is in capitals, as a title is.
@@ -158,12 +158,12 @@ impl<'a> Line<'a> {
             && self.text.split_whitespace().all(is_named)
     }
 
-    /// Whether the two differ only in their numbers and spaces, and are no part of a sentence.
-    fn repeats(self, other: Self) -> bool {
+    /// Whether it is no part of a sentence, and differs from one of the `others` only in its numbers and spaces.
+    fn repeats(self, mut others: impl Iterator<Item = Self>) -> bool {
         let letters = |line: Self| line.text.bytes().filter(|byte| !byte.is_ascii_digit() && *byte != b' ');
         !self.text.starts_with(char::is_lowercase)
             && !self.text.ends_with(['.', ',', ';', ':'])
-            && letters(self).eq(letters(other))
+            && others.any(|other| letters(self).eq(letters(other)))
     }
 
     /// The number that ruled paper or a transcript has in its margin.
@@ -214,7 +214,7 @@ fn footer_end(text: &str, first: Line<'_>) -> Option<usize> {
         line.is_short()
             && (line.is_page_number()
                 || line.is_stamp()
-                || other_feeds(text, feed).filter_map(on_page).any(|other| line.repeats(other)))
+                || line.repeats(other_feeds(text, feed).filter_map(on_page)))
     };
     lines().take(count).enumerate().all(is_printed).then_some(last?.end())
 }
@@ -246,9 +246,7 @@ fn header_end(text: &str, first: Line<'_>) -> Option<usize> {
             || (line.is_numbered() && (is_slip || !line.is_ruled(text)))
             || (place == 0 && line.is_caption())
             || (line.is_title() && line.next(text).is_some_and(interrupts))
-            || feed.is_some_and(|feed| {
-                other_feeds(text, feed).filter_map(on_page).any(|other| line.repeats(other))
-            });
+            || feed.is_some_and(|feed| line.repeats(other_feeds(text, feed).filter_map(on_page)));
         if !is_printed || !line.is_short() || (place > 0 && line.begins_page) {
             break;
         }
