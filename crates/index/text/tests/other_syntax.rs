@@ -143,6 +143,7 @@ fn a_citation_or_docket_number_alone_is_required_of_every_hit() {
         "42 usc 1983",
         "42 U.S.C. § 2000e-2(a) et seq.",
         "29 C.F.R. § 1604.11",
+        "42 U.S.C. §§ 1981(a), 1983 and 1985",
         "§ 1983",
         "410 U.S. 113, 93 S. Ct. 705 (1973)",
         "312 F.3d 1052, 1055 (9th Cir. 2002)",

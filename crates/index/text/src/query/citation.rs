@@ -59,14 +59,27 @@ pub(super) fn find(words: &[Written<'_>]) -> Option<Citation> {
     docket(words).or_else(|| reported(words)).or_else(|| named(words)).or_else(|| section(words))
 }
 
+/// If `words` begin with a later section of a list, its length and its whole citation. `first` is the list's first.
+pub(super) fn later_section<'q>(
+    first: &[Written<'q>],
+    words: &[Written<'q>],
+) -> Option<(usize, Vec<Written<'q>>)> {
+    let length = number_end(words, 0).filter(|_| words[0].marks.has(Mark::LaterSection))?;
+    let place = first.iter().position(|word| word.marks.has(Mark::FirstSection))?;
+    let mut whole = [&first[..place], &words[..length]].concat();
+    (whole[place].gap, whole[place].marks) = (first[place].gap, first[place].marks);
+    Some((length, whole))
+}
+
 /// Whether a word may go with a citation. `cited` is the kind of the last one before it.
 pub(super) fn goes_with(cited: Option<Kind>, word: &Written<'_>) -> bool {
     let is_initials = word.text.len() <= 4
         && (word.text.len() <= 3
             || word.is_attached()
             || word.raw.bytes().all(|byte| byte.is_ascii_uppercase()));
-    let is_detail =
-        word.starts_with_digit() || is_abbreviation(word.raw) || word.is_one_of(&["at", "cir", "et", "seq"]);
+    let is_detail = word.starts_with_digit()
+        || is_abbreviation(word.raw)
+        || word.is_one_of(&["and", "at", "cir", "et", "or", "seq"]);
     word.is_one_of(LEADS)
         || (!word.root && cited.is_some_and(|kind| is_detail || (kind == Kind::Docket && is_initials)))
 }

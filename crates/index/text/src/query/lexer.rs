@@ -157,7 +157,17 @@ impl<'a> Lexer<'a> {
         let mut words = self.words(self.pending..end)?;
         citation::part_initials(&mut words);
         let mut rest = &words[..];
+        let mut last_citation = &words[..0];
         while let Some(first) = rest.first() {
+            if let Some((length, whole)) = citation::later_section(last_citation, rest) {
+                self.terms
+                    .count(whole.len() - length)
+                    .map_err(|problem| self.error(first.place.start, problem))?;
+                let phrase = spelling::phrase(self.text, &whole, true, &mut self.terms);
+                self.tokens.push((first.place.start, Token::Bare(phrase, Role::Citation)));
+                rest = &rest[length..];
+                continue;
+            }
             let (length, role) = match citation::find(rest) {
                 Some(found) => {
                     self.cited = Some(found.kind);
@@ -174,6 +184,9 @@ impl<'a> Lexer<'a> {
                 }
             };
             let (unit, after) = rest.split_at(length);
+            if role == Role::Citation {
+                last_citation = unit;
+            }
             let is_group = role == Role::Citation || unit.iter().any(Written::is_unspaced);
             let mut phrase = spelling::phrase(self.text, unit, is_group, &mut self.terms);
             if let Some(initials) = after

@@ -12,6 +12,7 @@ use super::{
 use crate::{Mark, Marks, Words, words::is_unspaced_word};
 
 /// A word of a query.
+#[derive(Clone)]
 pub(super) struct Written<'a> {
     /// Folded.
     pub text: String,
@@ -65,10 +66,7 @@ impl Terms {
         let mut broken_end = 0;
         while let Some((word, marks)) = words.next_with_marks() {
             let at = place.start + word.start;
-            self.written += 1;
-            if self.written > MAX_QUERY_WORDS {
-                return Err(QueryError::new(query, at, Problem::TooManyWords));
-            }
+            self.count(1).map_err(|problem| QueryError::new(query, at, problem))?;
             let mut gap = "";
             if marks.has(Mark::Rejoined) {
                 broken_end = word.end;
@@ -81,6 +79,12 @@ impl Terms {
             all.push(Written { text: word.text.to_owned(), raw, gap, place, marks, root: false });
         }
         Ok(all)
+    }
+
+    /// Counts words toward the query's limit.
+    pub fn count(&mut self, words: usize) -> Result<(), Problem> {
+        self.written += words;
+        if self.written > MAX_QUERY_WORDS { Err(Problem::TooManyWords) } else { Ok(()) }
     }
 
     pub fn note_root(&mut self, text: &str) -> Result<(), Problem> {
