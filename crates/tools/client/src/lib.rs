@@ -1,7 +1,7 @@
 //! A client for the HTTP API.
 //!
-//! A [`Client`] spreads requests over its gateways and tries the next when one fails or falls silent. It keeps no session:
-//! pass each response's `session` to the next request.
+//! A [`Client`] spreads requests over its gateways, the quicker ones getting more, and tries the next when one fails or
+//! falls silent. It keeps no session: pass each response's `session` to the next request.
 
 mod clock;
 mod connections;
@@ -11,6 +11,7 @@ mod liveness;
 mod load;
 mod options;
 mod routes;
+mod speed;
 mod transport;
 
 pub use deliver::Delivered;

@@ -4,7 +4,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -21,6 +21,7 @@ use crate::{
     clock::CommitTimes,
     connections::{Connections, tls_config},
     liveness::Liveness,
+    speed::{Speed, choose},
 };
 
 /// Long enough for the largest batch on a slow link.
@@ -60,11 +61,12 @@ struct Gateway {
     url: String,
     connections: Connections,
     liveness: Liveness,
+    speed: Speed,
 }
 
 struct Shared {
     gateways: Vec<Arc<Gateway>>,
-    turn: AtomicUsize,
+    turn: AtomicU64,
     authorization: Option<HeaderValue>,
     commit_times: CommitTimes,
 }
@@ -90,7 +92,7 @@ impl Client {
             return Err(Error::Options("name at least one gateway".into()));
         }
         let authorization = options.key.as_deref().map(bearer).transpose()?;
-        let turn = AtomicUsize::new(rand::random_range(0..gateways.len()));
+        let turn = AtomicU64::new(rand::random());
         Ok(Self {
             shared: Arc::new(Shared { gateways, turn, authorization, commit_times: CommitTimes::default() }),
             timeout: None,
@@ -166,12 +168,13 @@ impl Client {
         Err(failure.expect("there is at least one gateway"))
     }
 
-    /// Every gateway: those that answered lately first, taking turns at the front. Also how many those are.
+    /// Every gateway: those that answered lately first, taking turns at the front by their speed. Also how many those are.
     fn line(&self) -> (VecDeque<&Arc<Gateway>>, usize) {
         let (mut line, avoided): (Vec<_>, Vec<_>) = (self.shared.gateways.iter()).partition(|gateway| {
             self.shared.gateways.len() == 1 || !gateway.liveness.is_avoided(|| self.probe(gateway))
         });
-        let first = self.shared.turn.fetch_add(1, Ordering::Relaxed) % line.len().max(1);
+        let turn = self.shared.turn.fetch_add(1, Ordering::Relaxed);
+        let first = choose(line.iter().map(|gateway| &gateway.speed), turn);
         line.rotate_left(first);
         let live = line.len();
         (line.into_iter().chain(avoided).collect(), live)
@@ -221,6 +224,9 @@ impl Client {
             body.collect().await.map_err(|error| Error::NoAnswer { url: url(), cause: root_cause(&error) });
         let body = body?.to_bytes();
         if head.status.is_success() {
+            if request.is_search() {
+                gateway.speed.note_search(asked.elapsed());
+            }
             return Ok(body);
         }
         let status = head.status.as_u16();
@@ -239,8 +245,12 @@ impl Client {
 }
 
 impl Request {
+    fn is_search(&self) -> bool {
+        self.path.ends_with("/search")
+    }
+
     fn changes_state(&self) -> bool {
-        self.method != Method::GET && !self.path.ends_with("/search") && !self.path.ends_with("/read")
+        self.method != Method::GET && !self.is_search() && !self.path.ends_with("/read")
     }
 }
 
@@ -256,7 +266,12 @@ fn gateway(url: &str, tls: &rustls::ClientConfig, http1: bool) -> Result<Gateway
     match url.parse::<Uri>() {
         Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) => {
             let connections = Connections::new(tls.clone(), url.starts_with("https:") && !http1);
-            Ok(Gateway { url: url.into(), connections, liveness: Liveness::default() })
+            Ok(Gateway {
+                url: url.into(),
+                connections,
+                liveness: Liveness::default(),
+                speed: Speed::default(),
+            })
         }
         _ => Err(Error::Options(format!("{url:?} is not a gateway's URL, such as http://127.0.0.1:7400"))),
     }
