@@ -32,6 +32,19 @@ With five voters, closing the last gap would mean taking back an acknowledgement
 Its heartbeats are answered, so Raft is content. The voters already called each other four times a second for their clocks. A leader that no
 majority has called hands over, which needs only its outgoing calls.
 
+## A leader that only the gateways cannot reach
+
+Its peers hear it and call it, so it kept its place while every write failed.
+
+| Option | Verdict |
+| --- | --- |
+| A follower passes calls on to the leader | Also helps one cut gateway among several. But each kind of call needs it, the map's too, and clients already leave a gateway that fails |
+| Hand over when barriers stop arriving | Misses a cut that drops only the answers |
+| Gateways report which voters answer their barriers | A barrier stops at the first majority. The leader, being busiest, would often go unheard, and so would the next |
+| Gateways hail every voter, and say if the last hail was answered | Chosen. Six small calls a second from each gateway |
+
+A leader stays if any gateway reaches it, or if none reaches any voter, so gateways that see different halves cause no back and forth.
+
 ## Batches that were never synced
 
 A second sync is not enough: after a failed one, Linux marks the pages clean and goes on serving them. Reading every file past the cache would

@@ -33,8 +33,10 @@ The four came from requests that had waited out a 5 s cut of their gateway: 10,9
 for a tight measure only during a request's first second. The first response was wrong: it documented the limit, and had the judge
 hold only prompt answers to the bound. b286e88 gave that wait its own second, except in a request's last 500 ms. With the judge
 restored, 130 s of cuts (`--faults cut_many --seed 42`) still showed 2 stages in 5,183, both answered after more than 1.5 s of their 2 s.
-Since f6be576 such a request waits or gets 503, and the same run showed none in 5,178. The wait stays bounded, since on a link that is
-always slow every request would otherwise be refused.
+Since f6be576 such a request waits or gets 503, and the same run showed none in 5,178. That wait was still bounded by half of the
+timeout, for fear of refusing every request on a link that is always slow, and it ended 400 ms after the cut even if no commit had come. Both left
+overstated answers. The bound went once the doubt was measured properly: from the last barrier that lacked the commit to the commit's own time, and not to
+the barrier that showed it. A slow link does not lengthen that.
 
 A release build with the first speed work (batched gateways, sketches, the log's archive) passed 4.2 million checks in seven minutes of faults
 and wrong clocks.

@@ -11,6 +11,7 @@ mod admin;
 mod barrier;
 mod claims;
 mod clock;
+mod contact;
 mod error;
 mod format;
 mod group;

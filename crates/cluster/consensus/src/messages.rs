@@ -1,6 +1,6 @@
 //! The calls to a voter. They hold openraft's types, so they live here rather than in `tidemark-wire`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use openraft::raft::{
@@ -236,9 +236,22 @@ pub(crate) struct Greeting {
     pub claim: Claim,
     /// Of the voters.
     pub claims: Known,
+    /// How long ago it was in touch with a gateway, if that was lately.
+    pub gateway_contact: Option<Duration>,
 }
 
 impl Call for Greet {
     const METHOD: u16 = 131;
     type Reply = Greeting;
+}
+
+/// From a gateway, which hails every voter all the while.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hail {
+    pub last_was_answered: bool,
+}
+
+impl Call for Hail {
+    const METHOD: u16 = 132;
+    type Reply = ();
 }

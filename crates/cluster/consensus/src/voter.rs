@@ -18,7 +18,7 @@ use crate::{
     AddressTaken, AdminError, Group, GroupId, OpenError, Retention, StateMachine, admin,
     claims::Claims,
     clock::{self, Clocks},
-    messages::{Answer, Ask, Greet, Greeting},
+    messages::{Answer, Ask, Greet, Greeting, Hail},
     replica::{self, Host, Replica},
     storage::{Storage, reserve},
 };
@@ -43,7 +43,15 @@ impl Voter {
 
     pub fn with_retention(env: Env, rpc: Rpc, me: Address, retention: Retention) -> Self {
         let claims = Arc::new(Claims::new(&env, me.clone()));
-        let host = Host { env: env.clone(), rpc, me, claims, greetings: Arc::default(), retention };
+        let host = Host {
+            env: env.clone(),
+            rpc,
+            me,
+            claims,
+            greetings: Arc::default(),
+            contact: Arc::default(),
+            retention,
+        };
         let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
         env.spawn(reserve::keep_filled(env.clone()));
         env.spawn(voter.clone().greet_voters());
@@ -69,6 +77,14 @@ impl Voter {
         replica::routes(self, router);
         let voter = self.clone();
         router.route(move |Greet { from }, _| std::future::ready(Ok(voter.greeted(from))));
+        let voter = self.clone();
+        router.route(move |Hail { last_was_answered }, _| {
+            let Host { me, contact, .. } = &voter.0.host;
+            if last_was_answered {
+                contact.note(me, Duration::ZERO);
+            }
+            std::future::ready(Ok(()))
+        });
         let voter = self.clone();
         router.route(move |_: Ask, _| {
             let mut answer = Answer { clock: voter.0.host.env.now(), ..Answer::default() };
@@ -148,10 +164,13 @@ impl Voter {
     async fn greet_voters(self) {
         loop {
             let deadline = Instant::now() + clock::INTERVAL;
-            let Parts { host: Host { rpc, me, claims, .. }, clocks, .. } = &*self.0;
+            let Parts { host: Host { rpc, me, claims, contact, .. }, clocks, .. } = &*self.0;
             let greet = |voter: Address| async move {
                 if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
                     claims.learn(greeting.claims);
+                    if let Some(ago) = greeting.gateway_contact {
+                        contact.note(&voter, ago);
+                    }
                     clocks.note(voter, greeting.clock);
                 }
             };
@@ -177,11 +196,16 @@ impl Voter {
     }
 
     fn greeted(&self, from: Address) -> Greeting {
-        let Host { env, claims, greetings, .. } = &self.0.host;
+        let Host { env, me, claims, greetings, contact, .. } = &self.0.host;
         let voters = self.voters();
         let mut greetings = greetings.lock();
         greetings.retain(|node, _| voters.contains(node));
         greetings.insert(from, Instant::now());
-        Greeting { clock: env.now(), claim: *claims.own.borrow(), claims: claims.about(&voters) }
+        Greeting {
+            clock: env.now(),
+            claim: *claims.own.borrow(),
+            claims: claims.about(&voters),
+            gateway_contact: contact.ago(me),
+        }
     }
 }

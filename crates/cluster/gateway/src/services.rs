@@ -47,6 +47,7 @@ impl Services {
         let ingest = Ingest::start(env.clone(), log.clone(), views.clone(), &metrics, settings.lag_bound_ms);
         let ring = Ring::new(env.clone(), rpc.clone(), keeper.clone());
         keeper.set_report(Report { ready: true, ..Report::default() });
+        env.spawn(barrier.clone().hail_voters());
         env.spawn(follow_map(map.clone(), keeper.clone(), shards.clone(), barrier));
         Ok(Self { cluster, settings, rpc, keeper, map, log, shards, views, ingest, ring })
     }

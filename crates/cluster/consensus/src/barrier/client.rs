@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tidemark_core::{PerIndex, ReadTerms};
 use tidemark_rpc::Rpc;
@@ -16,7 +16,8 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use super::{Knowledge, Passed, rule};
 use crate::{
     BarrierError,
-    messages::{Answer, Ask},
+    contact::HAIL_INTERVAL,
+    messages::{Answer, Ask, Hail},
 };
 
 /// How soon a node that was down or recovering is asked again.
@@ -44,6 +45,20 @@ impl Barrier {
     /// Replaces the nodes that are asked when the known voters don't answer.
     pub fn set_seeds(&self, seeds: Vec<Address>) {
         *self.seeds.lock() = seeds;
+    }
+
+    /// Shows the voters which of them a gateway can reach, so that one of those leads. It never returns.
+    pub async fn hail_voters(self) {
+        let mut answered = BTreeSet::new();
+        loop {
+            let (voters, deadline) = (self.voters.lock().clone(), Instant::now() + HAIL_INTERVAL);
+            let hail = async |voter: Address| {
+                let request = Hail { last_was_answered: answered.contains(&voter) };
+                self.rpc.call(&voter, &request, deadline).await.ok().map(|()| voter)
+            };
+            answered = join_all(voters.into_iter().map(hail)).await.into_iter().flatten().collect();
+            sleep_until(deadline).await;
+        }
     }
 
     /// Asks at once, with one call to each voter. The result serves every request that arrived before this

@@ -165,7 +165,8 @@ impl Replica {
         let mut uncalled_rounds = 0;
         loop {
             sleep(HEARTBEAT).await;
-            uncalled_rounds = if self.is_called_by_quorum() { 0 } else { uncalled_rounds + 1 };
+            let is_reached = self.is_called_by_quorum() && !self.is_cut_off_from_gateways();
+            uncalled_rounds = if is_reached { 0 } else { uncalled_rounds + 1 };
             if self.storage.log.contents().bytes > self.retention.log_bytes {
                 raft.trigger().snapshot().await?;
                 let applied = self.storage.machine.applied().log_id.clone();
@@ -195,7 +196,13 @@ impl Replica {
         })
     }
 
-    /// Asks the voter that is furthest along to lead, and waits until another node does.
+    /// Whether gateways reach another voter, and not this one.
+    fn is_cut_off_from_gateways(&self) -> bool {
+        !self.contact.is_in_touch(&self.me)
+            && self.roster().voters().iter().any(|voter| self.contact.is_in_touch(voter))
+    }
+
+    /// Asks the voter that is furthest along, among those that gateways reach, to lead. Waits until another node does.
     pub(super) async fn hand_over(&self) {
         let Ok(raft) = self.raft() else { return };
         let metrics = raft.metrics().borrow_watched().clone();
@@ -204,7 +211,9 @@ impl Replica {
             heard.is_some_and(|heard| heard.elapsed() < LEASE)
         };
         let others = metrics.membership_config.voter_ids().filter(|voter| voter.0 != self.me);
-        let heir = others.filter(is_alive).max_by_key(|voter| metrics.replication.as_ref()?.get(voter));
+        let heir = others.filter(is_alive).max_by_key(|voter| {
+            (self.contact.is_in_touch(&voter.0), metrics.replication.as_ref().and_then(|it| it.get(voter)))
+        });
         if let Some(heir) = heir
             && raft.trigger().transfer_leader(heir).await.is_ok()
         {

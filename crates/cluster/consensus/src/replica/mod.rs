@@ -28,6 +28,7 @@ use crate::{
     GroupId, Retention, Status,
     barrier::Knowledge,
     claims::{Claim, Claims},
+    contact::Contact,
     messages::Lineage,
     raft::{LogId, Raft},
     recovery::{Holding, Wait},
@@ -46,6 +47,7 @@ pub(crate) struct Host {
     pub me: Address,
     pub claims: Arc<Claims>,
     pub greetings: Arc<Greetings>,
+    pub contact: Arc<Contact>,
     pub retention: Retention,
 }
 
@@ -61,6 +63,7 @@ pub(crate) struct Replica {
     rpc: Rpc,
     claims: Arc<Claims>,
     greetings: Arc<Greetings>,
+    contact: Arc<Contact>,
     retention: Retention,
     state: Mutex<State>,
     orders: mpsc::Sender<(Order, oneshot::Sender<()>)>,
@@ -90,7 +93,7 @@ struct Running {
 
 impl Replica {
     pub fn start(host: Host, group: GroupId, storage: Storage) -> Arc<Self> {
-        let Host { env, rpc, me, claims, greetings, retention } = host;
+        let Host { env, rpc, me, claims, greetings, contact, retention } = host;
         // Orders are rare, and a sender that finds no room waits or tries again.
         let (orders, queue) = mpsc::channel(1);
         let state = State {
@@ -109,6 +112,7 @@ impl Replica {
             rpc,
             claims,
             greetings,
+            contact,
             retention,
             state: Mutex::new(state),
             orders,

@@ -56,6 +56,7 @@ enum Kind {
     ClonedVoter,
     DeafLeader,
     DisksFilledByAnother,
+    LeaderCutFromGateways,
 }
 
 /// Longer than the log is kept, and than a dead node keeps its place.
@@ -144,6 +145,7 @@ impl Faults {
             Kind::SlowRecovery => return self.recover_slowly().await,
             Kind::ClonedVoter => return self.clone_voter().await,
             Kind::DeafLeader => return self.deafen_leader().await,
+            Kind::LeaderCutFromGateways => return self.cut_leader_from_gateways().await,
             Kind::DisksFilledByAnother => return self.fill_log_disks().await,
             Kind::AddNode => return self.add_node(),
             Kind::SwappedDisks => return self.swap_disks().await,

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidemark_api::WriteRequest;
+use tidemark_check::Gateway;
 use tidemark_core::Index;
 use tidemark_wire::{
     Address,
     log::{GetSequencer, SequencerStatus},
     map::Role,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Faults, Kind, Victim, announce};
 
@@ -50,6 +52,31 @@ impl Faults {
         self.cluster.bed.network.deafen(address);
         self.expect_commits(Kind::DeafLeader, index, is_alone && self.cluster.shape.voters > 1).await;
         self.cluster.bed.network.reconnect(address);
+    }
+
+    /// The gateways and a leader are cut from each other, in one direction or both. Its peers still hear it.
+    pub(super) async fn cut_leader_from_gateways(&self) {
+        let (is_alone, index) = (self.strikes_alone().await, self.pick(&Index::ALL));
+        let leader = self.sequencer(index).await.and_then(|status| self.claim(status.leader));
+        let Some(Victim { address, .. }) = &leader else { return };
+        let (kind, network, clients) =
+            (Kind::LeaderCutFromGateways, &self.cluster.bed.network, self.cluster.clients());
+        announce(kind, address, RESUME_TIME + WATCH_TIME);
+        let directions = self.pick(&[0..1, 1..2, 0..2]);
+        let both_ways = clients.iter().map(|it| [(&it.address, address), (address, &it.address)]);
+        let cuts = Vec::from_iter(both_ways.flat_map(|cuts| cuts[directions.clone()].to_vec()));
+        cuts.iter().for_each(|(from, to)| network.cut(from, to));
+        sleep(RESUME_TIME).await;
+        let written = timeout(WATCH_TIME, clients[0].write(index, WriteRequest::default())).await;
+        if is_alone && self.cluster.shape.voters > 1 {
+            tracing::info!("judging service under {kind:?} alone");
+            if !matches!(written, Ok(Ok(_))) {
+                self.outages
+                    .borrow_mut()
+                    .push(format!("the {index} index took no write under {kind:?} alone"));
+            }
+        }
+        cuts.iter().for_each(|(from, to)| network.mend(from, to));
     }
 
     /// Another program takes all the free space on the log nodes' disks.

@@ -2,15 +2,15 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tidemark_api::{ErrorCode, HoldRequest, ReadRequest};
+use tidemark_api::{ErrorCode, HoldRequest, ReadRequest, SearchRequest};
 use tidemark_check::{Gateway, Options};
-use tidemark_core::{DocKey, Index};
+use tidemark_core::{DocKey, Index, PerIndex};
 use tidemark_sim::{Client, Cluster, DIMENSIONS, Shape, filings};
 use tidemark_wire::{
     Address, Call,
     shard::{Fetch, Gather, Prepare},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -159,4 +159,38 @@ async fn a_read_at_a_kept_commit_is_not_expired_by_another_indexs_old_watermark(
         ReadRequest { ids: Vec::from_iter(in_the_other), at: Some(at.dense), ..ReadRequest::default() };
     let outcome = client.read(Index::Dense, request).await;
     assert_ne!(outcome.err().and_then(|failure| failure.code()), Some(ErrorCode::ViewExpired));
+}
+
+async fn leaders(client: &Client) -> PerIndex<Option<String>> {
+    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    status.indexes.map(|index| index.leader.clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_no_gateway_reaches_hands_over_and_then_none_does() {
+    let (cluster, client) =
+        loaded(Shape { partitions: 1, replicas: 1, gateways: 1, ..Shape::default() }).await;
+    let network = &cluster.bed.network;
+    for (number, directions) in (0..).zip([0..1, 1..2, 0..2]) {
+        let leader = Address::from(leaders(&client).await.keyword.unwrap());
+        let cuts = &[(&client.address, &leader), (&leader, &client.address)][directions];
+        cuts.iter().for_each(|(from, to)| network.cut(from, to));
+        let began = Instant::now();
+        delete(&client, number).await.unwrap();
+        assert!(began.elapsed() < seconds(4), "{:?} under {cuts:?}", began.elapsed());
+        // The map has moved too, or it could not give the key.
+        sleep(seconds(4)).await;
+        client.search(SearchRequest { receipt: true, ..filings::query(0) }).await.unwrap();
+
+        let settled = leaders(&client).await;
+        cuts.iter().for_each(|(from, to)| network.mend(from, to));
+        sleep(seconds(5)).await;
+        cluster.bed.speed(&client.address).pause();
+        sleep(seconds(5)).await;
+        cluster.bed.speed(&client.address).resume();
+        for _ in 0..5 {
+            sleep(seconds(1)).await;
+            assert_eq!(leaders(&client).await, settled);
+        }
+    }
 }
