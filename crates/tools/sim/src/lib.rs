@@ -9,11 +9,12 @@ mod faults;
 pub mod filings;
 pub mod growth;
 mod holdings;
+mod rules;
 mod run;
 mod shape;
 pub mod trace;
 
 pub use client::Client;
 pub use cluster::{Cluster, within};
-pub use run::{Outcome, block_on, simulate};
+pub use run::{Load, Outcome, block_on, simulate};
 pub use shape::{DIMENSIONS, Shape};

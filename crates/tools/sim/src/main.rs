@@ -6,7 +6,7 @@ mod sweep;
 use std::{ops::Range, process::ExitCode, time::Duration};
 
 use clap::Parser;
-use tidemark_sim::{block_on, growth, simulate, trace};
+use tidemark_sim::{Load, block_on, growth, simulate, trace};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,6 +16,15 @@ const HANG: Duration = Duration::from_secs(600);
 
 /// Runs a whole cluster in one thread, with its faults drawn from a seed
 #[derive(Parser)]
+struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// What the clients do while the faults strike
+    #[arg(long, global = true, value_enum, default_value_t)]
+    load: Load,
+}
+
+#[derive(clap::Subcommand)]
 enum Command {
     /// Run a range of seeds in parallel, and print those that fail
     Seeds {
@@ -46,16 +55,17 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let passed = match Command::parse() {
-        Command::Seeds { range, jobs } => sweep::run(range, jobs)?,
+    let Args { command, load } = Args::parse();
+    let passed = match command {
+        Command::Seeds { range, jobs } => sweep::run(range, load, jobs)?,
         Command::Replay { seed, log } => {
-            let outcome = run_seed(seed, Some(&log));
+            let outcome = run_seed(seed, load, Some(&log));
             outcome.failures.iter().for_each(|failure| println!("FAILED: {failure}"));
             println!("Seed {seed}: {:.1?} simulated, digest {:016x}", outcome.simulated, outcome.digest);
             outcome.failures.is_empty()
         }
         Command::Outcome { seed } => {
-            println!("{}", serde_json::to_string(&run_seed(seed, None))?);
+            println!("{}", serde_json::to_string(&run_seed(seed, load, None))?);
             true
         }
         Command::Growth { nodes, searches } => {
@@ -68,7 +78,7 @@ fn main() -> anyhow::Result<ExitCode> {
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_seed(seed: u64, log: Option<&str>) -> tidemark_sim::Outcome {
+fn run_seed(seed: u64, load: Load, log: Option<&str>) -> tidemark_sim::Outcome {
     // tokio would catch a task's panic, where a real node stops.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
@@ -81,7 +91,7 @@ fn run_seed(seed: u64, log: Option<&str>) -> tidemark_sim::Outcome {
     });
     trace::start(log);
     // Each new hash map moves its thread's keys on, and tokio's seed with them. Setting up the log made some.
-    std::thread::spawn(move || block_on(simulate(seed))).join().expect("a panic ends the process")
+    std::thread::spawn(move || block_on(simulate(seed, load))).join().expect("a panic ends the process")
 }
 
 fn range(text: &str) -> anyhow::Result<Range<u64>> {

@@ -1,6 +1,6 @@
 //! One seed's run: a cluster, load, faults, and then the wait for service to return.
 
-use std::{cell::RefCell, pin::pin, time::Duration};
+use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::{
     Cluster, DIMENSIONS, Shape,
     faults::Faults,
-    holdings,
+    holdings, rules,
     trace::{self, Counts},
     within,
 };
@@ -19,7 +19,7 @@ use crate::{
 /// So that every run has answers from before its first fault.
 const WARM_UP: Duration = Duration::from_secs(1);
 /// From the last fault's end until every node is ready, and again until the last write is saved and read.
-const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcome {
@@ -36,7 +36,17 @@ pub fn block_on<T>(work: impl Future<Output = T>) -> T {
     runtime.expect("a runtime without I/O needs nothing from the system").block_on(work)
 }
 
-pub async fn simulate(seed: u64) -> Outcome {
+/// What the clients do while the faults strike.
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+pub enum Load {
+    /// The writes, searches, reads and holds of `tidemark check`
+    #[default]
+    Check,
+    /// Seal rules that are made and lifted while matching filings arrive
+    Rules,
+}
+
+pub async fn simulate(seed: u64, load: Load) -> Outcome {
     let (began, mut random) = (Instant::now(), StdRng::seed_from_u64(seed));
     let shape = Shape::draw(&mut random);
     tracing::info!(?shape, "starting a cluster");
@@ -78,21 +88,35 @@ pub async fn simulate(seed: u64) -> Outcome {
         failures.borrow_mut().extend(faults.outages.take());
     };
 
-    let clients = cluster.clients();
+    let (broken, digest) = match load {
+        Load::Check => check(&cluster, &options, faults).await,
+        Load::Rules => rules::run(&cluster, seed, faults).await,
+    };
+    cluster.all().iter().for_each(|address| cluster.kill(address));
+    let failures = [failures.into_inner(), broken].concat();
+    Outcome { failures, digest, simulated: began.elapsed(), counts: trace::take() }
+}
+
+/// Runs for as long as `faults` does, and returns what went wrong and a digest of the history.
+async fn check(
+    cluster: &Arc<Cluster>,
+    options: &Options,
+    faults: impl Future<Output = ()>,
+) -> (Vec<String>, u64) {
+    let (clients, mut failures) = (cluster.clients(), Vec::new());
     let (mut oracle, mut digest) = (Oracle::new(options.header(&clients)), Xxh3::new());
-    drive(&clients, &options, faults, |entry| {
+    drive(&clients, options, faults, |entry| {
         let json = serde_json::to_string(&entry).expect("a history can be written");
         tracing::trace!(target: "history", "{json}");
         digest.update(json.as_bytes());
         if let Entry::Finished(undone) = &entry {
-            failures.borrow_mut().extend_from_slice(undone);
+            failures.extend_from_slice(undone);
         }
         oracle.feed(entry);
     })
     .await;
-    cluster.all().iter().for_each(|address| cluster.kill(address));
 
-    let (report, mut failures) = (oracle.finish(), failures.into_inner());
+    let report = oracle.finish();
     failures.extend(
         report
             .violations
@@ -112,5 +136,5 @@ pub async fn simulate(seed: u64) -> Outcome {
     ] {
         trace::add(name.into(), count);
     }
-    Outcome { failures, digest: digest.digest(), simulated: began.elapsed(), counts: trace::take() }
+    (failures, digest.digest())
 }

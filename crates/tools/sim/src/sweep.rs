@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, ops::Range, process::Command, time::Duration};
 
 use anyhow::{Result, ensure};
+use clap::ValueEnum;
 use parking_lot::Mutex;
 use rayon::{ThreadPoolBuilder, prelude::*};
-use tidemark_sim::Outcome;
+use tidemark_sim::{Load, Outcome};
 
 const PROGRESS_EVERY: u64 = 250;
 
@@ -19,14 +20,14 @@ struct Totals {
 }
 
 /// Returns whether every seed passed.
-pub fn run(seeds: Range<u64>, jobs: Option<usize>) -> Result<bool> {
+pub fn run(seeds: Range<u64>, load: Load, jobs: Option<usize>) -> Result<bool> {
     let totals = Mutex::new(Totals::default());
     let pool = ThreadPoolBuilder::new().num_threads(jobs.unwrap_or_default()).build()?;
     pool.install(|| {
         seeds.par_bridge().for_each(|seed| {
             let crashed =
                 |error: anyhow::Error| Outcome { failures: vec![error.to_string()], ..Outcome::default() };
-            let outcome = outcome_of(seed).unwrap_or_else(crashed);
+            let outcome = outcome_of(seed, load).unwrap_or_else(crashed);
             totals.lock().add(seed, outcome);
         });
     });
@@ -46,9 +47,13 @@ pub fn run(seeds: Range<u64>, jobs: Option<usize>) -> Result<bool> {
     Ok(totals.failed.is_empty())
 }
 
-fn outcome_of(seed: u64) -> Result<Outcome> {
+fn outcome_of(seed: u64, load: Load) -> Result<Outcome> {
+    let load = load.to_possible_value().expect("every load has a name");
     let mut command = Command::new(std::env::current_exe()?);
-    let output = command.args(["outcome", &seed.to_string()]).env("RUST_BACKTRACE", "0").output()?;
+    let output = command
+        .args(["outcome", &seed.to_string(), "--load", load.get_name()])
+        .env("RUST_BACKTRACE", "0")
+        .output()?;
     ensure!(
         output.status.success(),
         "{}: {}",

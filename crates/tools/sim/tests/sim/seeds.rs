@@ -25,6 +25,14 @@ fn the_quick_seeds_pass_and_reach_the_rare_paths() {
 }
 
 #[test]
+fn seal_rules_hold_under_the_faults() {
+    let summary = simulator(&["seeds", "0..12", "--load", "rules"]);
+    for path in ["seal rules made", "seal rules lifted", "hits judged against seal rules"] {
+        assert!(summary.contains(path), "no seed reached {path:?}:\n{summary}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let runs =
         ["100", "100", "101", "101"].map(|seed| simulator(&["replay", seed, "--log", "debug,history=trace"]));

@@ -1,0 +1,264 @@
+//! A load of seal rules, and its check.
+//!
+//! Rules are made and lifted for one docket after another, while writers file into those very dockets and move
+//! filings out of them. Every call is repeated until it succeeds, so faults leave late copies of each kind.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    sync::Arc,
+    time::Duration,
+};
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::{Value, json};
+use tidemark_api::{ErrorCode, Fields, Op, SealRuleRequest, SearchRequest, SearchResponse, Session};
+use tidemark_check::{Failure, Gateway};
+use tidemark_core::{Index, Revision};
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{Client, Cluster, filings, run::RECOVERY_PATIENCE, trace};
+
+/// No rule matches it.
+const OPEN_DOCKET: u64 = 0;
+const WRITERS: usize = 3;
+/// With this many at most, one search lists every filing.
+const MAX_FILINGS: u64 = 1000;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// When one revision was first sent to the keyword index, and when it was acknowledged.
+struct Filed {
+    docket: u64,
+    sent: Instant,
+    saved: Option<Instant>,
+}
+
+struct Rule {
+    begun: Instant,
+    swept: Option<Instant>,
+    lift_begun: Option<Instant>,
+    /// Left out if an attempt to make the rule failed, since a late copy of that may make it again.
+    gone: Option<Instant>,
+}
+
+struct Load {
+    clients: Vec<Client>,
+    random: RefCell<StdRng>,
+    /// By id and revision.
+    filed: RefCell<BTreeMap<(String, Revision), Filed>>,
+    filings: Cell<u64>,
+    /// The rule for docket 1 is first.
+    rules: RefCell<Vec<Rule>>,
+    session: Cell<Session>,
+    /// When the faults ended.
+    calm_since: Cell<Option<Instant>>,
+    failures: RefCell<Vec<String>>,
+    digest: RefCell<Xxh3>,
+}
+
+/// Runs for as long as `faults` does, and returns what went wrong and a digest of the answers.
+pub async fn run(cluster: &Arc<Cluster>, seed: u64, faults: impl Future<Output = ()>) -> (Vec<String>, u64) {
+    let load = Load {
+        clients: cluster.clients(),
+        random: RefCell::new(StdRng::seed_from_u64(!seed)),
+        filed: RefCell::default(),
+        filings: Cell::default(),
+        rules: RefCell::default(),
+        session: Cell::default(),
+        calm_since: Cell::default(),
+        failures: RefCell::default(),
+        digest: RefCell::default(),
+    };
+    let faults = async {
+        faults.await;
+        load.calm_since.set(Some(Instant::now()));
+        Ok(())
+    };
+    let writers = futures::future::try_join_all((0..WRITERS).map(|_| load.file()));
+    let outcome = match futures::try_join!(faults, writers, load.seal(), load.search()) {
+        Ok(_) => load.check_the_end().await,
+        Err(failure) => Err(failure),
+    };
+    let mut failures = load.failures.take();
+    failures.extend(outcome.err().map(|failure| format!("service did not return: {failure}")));
+    (failures, load.digest.borrow().digest())
+}
+
+fn everything() -> SearchRequest {
+    SearchRequest { text: Some("filing".into()), limit: Some(MAX_FILINGS as _), ..SearchRequest::default() }
+}
+
+fn in_docket(docket: u64) -> Value {
+    json!({"docket": format!("docket-{docket}")})
+}
+
+impl Load {
+    /// Waits a random time, and says whether the load goes on.
+    async fn pause(&self, longest_ms: u64) -> bool {
+        let pause_ms = self.random.borrow_mut().random_range(0..longest_ms);
+        sleep(Duration::from_millis(pause_ms)).await;
+        self.calm_since.get().is_none()
+    }
+
+    fn any_client(&self) -> &Client {
+        self.clients.choose(&mut self.random.borrow_mut()).expect("a cluster has a gateway")
+    }
+
+    async fn insist<T>(&self, call: impl AsyncFn(&Client) -> Result<T, Failure>) -> Result<T, Failure> {
+        loop {
+            let outcome = call(self.any_client()).await;
+            if outcome.is_ok() || self.calm_since.get().is_some_and(|calm| calm.elapsed() > RECOVERY_PATIENCE)
+            {
+                return outcome;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn write(&self, index: Index, op: Op) -> Result<(), Failure> {
+        let saved = self.insist(async |client| client.write(index, vec![op.clone()].into()).await).await?;
+        self.session.set(self.session.get().merge(saved.session));
+        Ok(())
+    }
+
+    async fn put(&self, id: &str, revision: Revision, docket: u64) -> Result<(), Failure> {
+        let (key, fields) = ((id.to_owned(), revision), Fields::from_value(&in_docket(docket)));
+        self.filed.borrow_mut().insert(key.clone(), Filed { docket, sent: Instant::now(), saved: None });
+        self.write(Index::Keyword, Op::put_text(id, revision, "filing", fields.ok())).await?;
+        self.filed.borrow_mut().entry(key).and_modify(|filed| filed.saved = Some(Instant::now()));
+        Ok(())
+    }
+
+    async fn file(&self) -> Result<(), Failure> {
+        while self.pause(200).await && self.filings.get() < MAX_FILINGS {
+            let number = self.filings.replace(self.filings.get() + 1);
+            let (id, newest) = (filings::id(number), self.rules.borrow().len() as u64);
+            // The other indexes get it first, so that only the rule stands between it and a search.
+            let vectors =
+                [Index::Dense, Index::Token].map(|index| self.write(index, filings::put(index, number, 1)));
+            futures::future::try_join_all(vectors).await?;
+            let docket = self.random.borrow_mut().random_range(newest.saturating_sub(1)..=newest + 1);
+            self.put(&id, Revision(1), docket).await?;
+            if number.is_multiple_of(3) {
+                self.put(&id, Revision(2), OPEN_DOCKET).await?;
+                // The other indexes' first revisions are sealed with the keyword index's.
+                for index in [Index::Dense, Index::Token] {
+                    self.write(index, filings::put(index, number, 2)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn seal(&self) -> Result<(), Failure> {
+        while self.pause(600).await {
+            let place = self.rules.borrow().len();
+            self.rules.borrow_mut().push(Rule {
+                begun: Instant::now(),
+                swept: None,
+                lift_begun: None,
+                gone: None,
+            });
+            let (filter, attempts) = (in_docket(place as u64 + 1), Cell::new(0));
+            let add = async |client: &Client| {
+                attempts.set(attempts.get() + 1);
+                let request: SealRuleRequest =
+                    serde_json::from_value(json!({"filter": filter})).expect("it is a request");
+                client.call(|gateway| async move { gateway.add_seal_rule(request).await }).await
+            };
+            let rule = self.insist(add).await?.rule;
+            assert!(rule.swept, "one request sweeps more filings than a run has");
+            self.rules.borrow_mut()[place].swept = Some(Instant::now());
+            trace::add("seal rules made".into(), 1);
+            if place % 2 == 1 && self.pause(600).await {
+                self.rules.borrow_mut()[place].lift_begun = Some(Instant::now());
+                self.insist(async |client| lift(client, rule.id.clone()).await).await?;
+                self.rules.borrow_mut()[place].gone = (attempts.get() == 1).then(Instant::now);
+                trace::add("seal rules lifted".into(), 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Half of the searches look back at the commits of an earlier one, which a rule binds just the same.
+    async fn search(&self) -> Result<(), Failure> {
+        let mut earlier = Vec::new();
+        while self.pause(100).await {
+            let at = {
+                let mut random = self.random.borrow_mut();
+                earlier.choose(&mut random).copied().filter(|_| random.random())
+            };
+            let began = Instant::now();
+            if let Ok(answer) = self.any_client().search(SearchRequest { at, ..everything() }).await {
+                self.check_nothing_sealed(&answer, began);
+                earlier.extend(at.is_none().then(|| answer.at()));
+            }
+        }
+        Ok(())
+    }
+
+    /// A swept rule covers every matching put, except one that may have landed after it was lifted.
+    fn check_nothing_sealed(&self, answer: &SearchResponse, began: Instant) {
+        let (filed, rules) = (self.filed.borrow(), self.rules.borrow());
+        for hit in &answer.hits {
+            self.digest.borrow_mut().update(hit.id.as_bytes());
+            let put = &filed[&(hit.id.clone(), hit.revisions.keyword)];
+            let is_sealed = rule_for(&rules, put).is_some_and(|rule| {
+                rule.swept.is_some_and(|swept| swept < began)
+                    && rule.lift_begun.is_none_or(|lift| put.saved.is_some_and(|saved| saved < lift))
+            });
+            if is_sealed {
+                self.fail(format!("{} is shown, though a rule has sealed docket {}", hit.id, put.docket));
+            }
+        }
+        trace::add("hits judged against seal rules".into(), answer.hits.len() as u64);
+    }
+
+    /// Also requires every filing that no rule can have sealed, and every rule that was not lifted.
+    async fn check_the_end(&self) -> Result<(), Failure> {
+        let (request, began) =
+            (SearchRequest { session: Some(self.session.get()), ..everything() }, Instant::now());
+        let answer = self.insist(async |client| client.search(request.clone()).await).await?;
+        let list =
+            async |client: &Client| client.call(|gateway| async move { gateway.seal_rules().await }).await;
+        let listed = self.insist(list).await?.rules;
+        self.check_nothing_sealed(&answer, began);
+
+        let (filed, rules) = (self.filed.borrow(), self.rules.borrow());
+        for ((id, _), first) in filed.iter().filter(|((_, revision), _)| *revision == Revision(1)) {
+            let moved = filed.get(&(id.clone(), Revision(2))).and_then(|moved| moved.saved);
+            let is_spared = rule_for(&rules, first).is_none_or(|rule| {
+                moved.is_some_and(|moved| moved < rule.begun)
+                    || rule.gone.is_some_and(|gone| gone < first.sent)
+            });
+            if is_spared && !answer.hits.iter().any(|hit| hit.id == *id) {
+                self.fail(format!("{id} is hidden, though no rule covers it"));
+            }
+        }
+        for (docket, rule) in (1..).zip(rules.iter()) {
+            let is_listed = listed.iter().any(|it| it.filter.0.matches_json(&in_docket(docket).to_string()));
+            if (rule.lift_begun.is_none() && !is_listed) || (rule.gone.is_some() && is_listed) {
+                self.fail(format!("the list of rules is wrong about docket {docket}"));
+            }
+        }
+        Ok(())
+    }
+
+    fn fail(&self, failure: String) {
+        tracing::error!(failure, "a seal rule was broken");
+        self.failures.borrow_mut().push(failure);
+    }
+}
+
+fn rule_for<'a>(rules: &'a [Rule], put: &Filed) -> Option<&'a Rule> {
+    rules.get(put.docket.checked_sub(1)? as usize)
+}
+
+/// A rule that is not found was lifted by an earlier attempt.
+async fn lift(client: &Client, id: String) -> Result<(), Failure> {
+    match client.call(|gateway| async move { gateway.lift_seal_rule(&id).await }).await {
+        Err(failure) if failure.code() != Some(ErrorCode::NotFound) => Err(failure),
+        _ => Ok(()),
+    }
+}
