@@ -158,13 +158,8 @@ async fn run_part(
         ledger = load::prepare(&client, &options.source, part).await?;
     }
     let ledger = ledger.context(EMPTY)?;
-    let mut plan = Plan::new(&ledger, traffic, start.unwrap_or_default())?;
-    // A run that is cut short must have noted its blocks, or the next would take them for new.
-    if part == Part::WHOLE {
-        ledger.with_run(&plan).write(&client).await?;
-    }
     let soon = Timestamp(since_epoch().as_millis() as i64).plus_millis(START_DELAY_MS);
-    plan.start = start.unwrap_or(soon);
+    let plan = Plan::new(&ledger, traffic, start.unwrap_or(soon))?;
     drive::drive(&options.connection, &options.source, &ledger, plan, part).await
 }
 

@@ -3,20 +3,22 @@
 //! The ledger is one more document, with no words and zero vectors, so no search finds it. All three indexes
 //! hold it, or two of them would count as stale.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidemark_api::{Fields, Op, ReadRequest, Session, Tokens, Wait, WriteRequest};
 use tidemark_client::Client;
 use tidemark_core::{Index, Revision};
 use tidemark_workload::{Block, CorpusShape};
+use tokio::time::{Instant, sleep};
 
 use crate::{drive::PATIENCE, plan::Plan};
 
 pub const LEDGER_ID: &str = "bench-ledger";
 /// Covers the generator too: what one version loaded, another cannot check.
 const VERSION: u32 = 1;
+const READ_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Burst {
@@ -78,6 +80,21 @@ impl Ledger {
             "another version of `tidemark bench` loaded this cluster; use a new one"
         );
         Ok(Some(serde_json::from_str(&stored.ledger)?))
+    }
+
+    /// Returns once the saved ledger has this run.
+    pub async fn wait_for_run(client: &Client, plan: &Plan) -> Result<()> {
+        let give_up = Instant::now() + PATIENCE;
+        loop {
+            match Self::read(client, Session::default()).await {
+                Ok(Some(ledger)) if ledger.last_run == plan.blocks() => return Ok(()),
+                _ if Instant::now() < give_up => sleep(READ_PAUSE).await,
+                Ok(_) => {
+                    bail!("part 1 has not noted this run in the ledger; start it, with the same options")
+                }
+                Err(error) => return Err(error.context("cannot read the benchmark's ledger")),
+            }
+        }
     }
 
     pub async fn write(&self, client: &Client) -> Result<()> {

@@ -188,10 +188,13 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(plan: &Plan) -> Self {
-        Self {
-            set_at: Instant::now(),
-            time_when_set: since_epoch().as_secs_f64() - plan.start.0 as f64 / 1000.0,
-        }
+        // If the thread is put aside between the two readings, the clock is ahead by that long. So the tightest counts.
+        let read = || {
+            let (set_at, wall) = (Instant::now(), since_epoch());
+            (set_at.elapsed(), set_at, wall)
+        };
+        let (_, set_at, wall) = read().min(read()).min(read());
+        Self { set_at, time_when_set: wall.as_secs_f64() - plan.start.0 as f64 / 1000.0 }
     }
 
     pub fn now(&self) -> Seconds {

@@ -18,10 +18,11 @@ use tokio::{
 };
 
 use super::{
-    Driver, PATIENCE,
+    Driver, LEDGER_TIME, PATIENCE,
     load::{remove_writer, wait_until_searchable},
 };
 use crate::{
+    ledger::Ledger,
     options::{Part, Source},
     plan::{Plan, Seconds, tick},
     record::Batch,
@@ -69,6 +70,8 @@ pub async fn serve(client: Client) -> Result<()> {
         std::process::exit(1);
     });
     let driver = Driver::new(client, &source, plan, part)?;
+    driver.clock.sleep_until(LEDGER_TIME).await;
+    Ledger::wait_for_run(&driver.client, &driver.plan).await?;
     let writers = part.share(driver.plan.traffic.writers).map(|number| {
         let writer = Writer { driver: driver.clone(), index, number };
         async { tokio::spawn(writer.run()).await? }

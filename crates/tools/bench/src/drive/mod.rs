@@ -18,12 +18,15 @@ use tidemark_workload::Corpus;
 use crate::{
     ledger::Ledger,
     options::{Part, Source},
-    plan::{Clock, Plan},
+    plan::{Clock, Plan, Seconds},
     record::{RECORD_VERSION, Record},
 };
 
 /// How long one write is retried, and how long after the end a fleet may go on catching up.
 pub const PATIENCE: Duration = Duration::from_secs(150);
+
+/// When the run is noted in the ledger. Every part of a split run must have read the ledger before then.
+const LEDGER_TIME: Seconds = -1.0;
 
 /// What every task of a run needs.
 pub struct Driver {
@@ -54,17 +57,22 @@ pub async fn drive(
     part: Part,
 ) -> Result<Record> {
     raise_file_limit();
+    let ahead = -Clock::new(&plan).now();
+    ensure!(
+        -ahead < LEDGER_TIME,
+        "the start is {ahead:.1} s away, which is too soon; choose a later --start-at"
+    );
     let driver = Driver::new(Client::new(connection)?, source, plan.clone(), part)?;
     let late = driver.clock.now();
     ensure!(late < 0.0, "the start time passed {late:.1} s ago; choose a later --start-at");
-    // Every part of a split run has read the ledger by the start, so only then may it change.
-    let note_run = async {
-        driver.clock.sleep_until(0.0).await;
-        if part.is_first() && part != Part::WHOLE {
-            ledger.with_run(&plan).write(&driver.client).await
-        } else {
-            Ok(())
+    // Nothing is written before the ledger is saved, or the next run would take an interrupted one's blocks for new.
+    // The fleets wait for it themselves.
+    let note_run_and_seal = async {
+        if part.is_first() {
+            driver.clock.sleep_until(LEDGER_TIME).await;
+            ledger.with_run(&plan).write(&driver.client).await?;
         }
+        upsets::mass_seal(&driver).await
     };
     let fleet = |index| {
         fleet::run_process(
@@ -72,10 +80,9 @@ pub async fn drive(
             fleet::Orders { plan: plan.clone(), source: source.clone(), part, index },
         )
     };
-    let ((), (), mass_seals, keyword, dense, token, searches, snapshots) = tokio::try_join!(
-        note_run,
+    let ((), mass_seals, keyword, dense, token, searches, snapshots) = tokio::try_join!(
         upsets::loss(&driver),
-        upsets::mass_seal(&driver),
+        note_run_and_seal,
         fleet(Index::Keyword),
         fleet(Index::Dense),
         fleet(Index::Token),

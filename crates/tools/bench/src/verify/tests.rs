@@ -317,6 +317,25 @@ fn staleness_and_deletes_are_held_to_what_the_writers_know() {
 }
 
 #[test]
+fn a_writer_whose_first_batch_was_sent_twice_counts_from_the_commit_that_acknowledged_it() {
+    // The two writers' first batches are commits 1 and 2. No other index has anything that the token index lacks.
+    let understated = |token_commit: u64| {
+        let mut stages = stages(view(&format!("0.0.{token_commit}"), "40.40.40"), 20_000);
+        (stages.token.commit_time, stages.token.staleness_ms) = (Timestamp(10_550), 100);
+        let mut run = MODEL.run(
+            Vec::new(),
+            vec![Observation { sent: 10.6, received: 10.7, stages, refused: false, paged: false }],
+        );
+        for batch in &mut run.batches.token {
+            batch.unsure_after = (batch.commit <= Commit(2)).then_some(Commit::ZERO);
+            batch.commit.0 += 10;
+        }
+        verify(&run).violations.0.contains_key("staleness is understated")
+    };
+    assert_eq!([10, 11].map(understated), [false, true]);
+}
+
+#[test]
 fn a_document_that_an_edit_brought_early_is_not_missing() {
     // One block a batch. The token index gets a new document last of all, and an edit of it first.
     let (shape, blocks) = (&MODEL.plan.corpus, MODEL.plan.blocks());

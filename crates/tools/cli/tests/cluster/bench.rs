@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde_json::Value;
-use tidemark_core::Timestamp;
+use tidemark_core::{PerIndex, Timestamp};
 use tidemark_wire::map::Settings;
 use tokio::{
     process::Command,
@@ -105,4 +105,20 @@ async fn a_run_splits_into_parts_and_merges() {
     tokio::try_join!(run(1), run(2)).unwrap();
     assert!(bench.run("report FILES/1").await.unwrap_err().contains("2 parts"));
     bench.assert_checked("report FILES/2 FILES/1").await;
+}
+
+#[tokio::test]
+async fn no_writer_starts_before_the_ledger_has_the_run() {
+    let bench = Bench::start().await;
+    bench.run("load URL --documents 2000").await.unwrap();
+    let start = Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64).plus_millis(8000);
+    // Part 1, which would note the run, never starts.
+    let part = format!("run URL {TRAFFIC} --seconds 3 --part 2/2 --start-at {start} --record FILES/2");
+    let ended = timeout(Duration::from_secs(11), bench.run(&part)).await;
+    assert!(ended.is_err(), "{ended:?}");
+    let indexes = bench.cluster.client.status().await.unwrap().indexes;
+    assert_eq!(
+        indexes.map(|index| (index.documents, index.source_time)),
+        PerIndex::from_fn(|_| (2001, None))
+    );
 }
