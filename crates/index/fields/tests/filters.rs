@@ -1,9 +1,12 @@
 //! Filters on built and merged segments agree with their definition, which tests one document's JSON.
 
+mod strategies;
+
 use std::{io, ops::Bound};
 
 use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
+use strategies::{PLAIN_TEXT, as_json, condition, plain_scalar};
 use tidemark_core::{Condition, Filter, Scalar};
 use tidemark_fields::FieldsSegment;
 use tidemark_segment::{Origin, RowFilter, SectionWriter, Sections};
@@ -58,21 +61,15 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
 
 fn scalar() -> impl Strategy<Value = Scalar> {
     prop_oneof![
-        any::<bool>().prop_map(Scalar::Bool),
-        (-3_i128..4).prop_map(Scalar::Integer),
-        (-2_i128..3).prop_map(|step| Scalar::Integer((1 << 63) + step)),
-        (-6..7).prop_map(|halves| Scalar::Float(f64::from(halves) / 2.0)),
-        prop::sample::select(&[-0.0, 9_223_372_036_854_775_808.0, -1e30]).prop_map(Scalar::Float),
-        (2018_i128..2021).prop_map(Scalar::Integer),
-        text().prop_map(Scalar::Text),
-        text().prop_map(Scalar::Text),
-        text().prop_map(Scalar::Text),
+        6 => plain_scalar(),
+        1 => (2018_i128..2021).prop_map(Scalar::Integer),
+        3 => text().prop_map(Scalar::Text),
     ]
 }
 
 fn text() -> impl Strategy<Value = String> {
     prop_oneof![
-        "[aé\0]{0,2}",
+        PLAIN_TEXT,
         " ?(-?0?[0-3](\\.[05]0?)?|true|9223372036854775808|4/2/1950|2019-CV-1|24-1) ?",
         "20(18|19|20)(-(01|12)(-(01|02|30|31))?)? ?",
         " ?20(19-12-(2[6-9]|3[01])|20-01-0[1-5])([T ](00|10|23):(00|15)(:00(\\.000)?)?(Z|\\+00|-08:00|\\+14:00|x)?|-1)?",
@@ -80,31 +77,13 @@ fn text() -> impl Strategy<Value = String> {
 }
 
 fn row() -> impl Strategy<Value = Value> {
-    let value = || {
-        scalar().prop_map(|scalar| match scalar {
-            Scalar::Bool(value) => json!(value),
-            Scalar::Integer(value) => json!(value),
-            Scalar::Float(value) => json!(value),
-            Scalar::Text(value) => json!(value),
-        })
-    };
+    let value = || scalar().prop_map(as_json);
     (prop::option::of(value()), prop::option::weighted(0.1, value()), vec(text(), 0..4))
         .prop_map(|(common, rare, list)| json!({"common": common, "rare": rare, "list": list}))
 }
 
 fn filter() -> impl Strategy<Value = Filter> {
-    let bound = || {
-        prop_oneof![
-            scalar().prop_map(Bound::Included),
-            scalar().prop_map(Bound::Excluded),
-            Just(Bound::Unbounded)
-        ]
-    };
-    let condition = prop_oneof![
-        vec(scalar(), 0..16).prop_map(Condition::AnyOf),
-        (bound(), bound()).prop_map(|(low, high)| Condition::Range(low, high)),
-    ];
-    vec(("common|common|rare|list|absent", condition), 0..3).prop_map(Filter)
+    vec(("common|common|rare|list|absent", condition(scalar)), 0..3).prop_map(Filter)
 }
 
 proptest! {

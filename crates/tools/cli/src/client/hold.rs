@@ -4,25 +4,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidemark_client::{
-    Client, ClientOptions,
+    Client,
     api::{Hold, HoldList, HoldRequest},
 };
 use tidemark_core::Commits;
 
-use super::output::{Format, or_dash, table};
+use super::output::{or_dash, table};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    client: ClientOptions,
-}
+pub type Args = super::Subcommands<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Place a hold
     Add {
         /// Who needs it, and why

@@ -12,3 +12,14 @@ pub mod seals;
 pub mod search;
 pub mod staleness;
 pub mod status;
+
+/// The arguments of a command that has commands of its own.
+#[derive(clap::Args)]
+pub struct Subcommands<Command: clap::Subcommand> {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: output::Format,
+    #[command(flatten)]
+    client: tidemark_client::ClientOptions,
+}

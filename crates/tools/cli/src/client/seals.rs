@@ -6,13 +6,13 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tidemark_client::{
-    Client, ClientOptions,
+    Client,
     api::{SealImport, SealRule, SealRuleList},
 };
 use tidemark_core::limits::MAX_BATCH_OPS;
 
 use super::{
-    output::{Format, count, table},
+    output::{count, table},
     seal::{add_rule, patiently},
     seal_file::{self, Entry, Totals},
 };
@@ -20,18 +20,10 @@ use super::{
 /// The rules that an import makes at once. They share commits.
 const RULES_AT_ONCE: usize = 8;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    client: ClientOptions,
-}
+pub type Args = super::Subcommands<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// List the rules that `seal --where … --forever` has left
     Rules,
     /// Stop a rule from sealing later filings. What it has sealed stays sealed

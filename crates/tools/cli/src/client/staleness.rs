@@ -2,26 +2,18 @@
 
 use anyhow::Result;
 use tidemark_client::{
-    Client, ClientOptions,
+    Client,
     api::{MissingDocument, MissingResponse, WaiverRequest},
 };
 use tidemark_core::{Index, Timestamp};
 use tidemark_wire::log::RESTORED_BACKUP;
 
-use super::output::{Format, or_dash, print, table};
+use super::output::{or_dash, print, table};
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    client: ClientOptions,
-}
+pub type Args = super::Subcommands<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// List the filings that an index lacks and another has, oldest first
     Missing {
         index: Index,
