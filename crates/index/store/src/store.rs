@@ -213,9 +213,7 @@ impl Store {
                 // Without its copy of the fields, a large segment makes filtered searches several times dearer.
                 self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))
             }
-            (Index::Keyword, Tier::Disk) => {
-                self.keyword.merge_on_disk(self.bytes(), |merged| merged.format.text.warm())
-            }
+            (Index::Keyword, Tier::Disk) => self.keyword.merge_on_disk(self.bytes(), |_| ()),
             (Index::Token, Tier::Disk) => self.token.merge_on_disk(self.bytes(), |_| ()),
         })?
     }

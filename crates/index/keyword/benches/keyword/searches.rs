@@ -66,7 +66,6 @@ fn load(corpus: &Corpus, options: &Options) -> Vec<(KeywordSegment, FieldsSegmen
             write_documents(corpus, start(place)..start(place + 1), file)
         });
         let segment = open(file);
-        segment.warm();
         let fields = mapped(options.folder.join(format!("{place}.fields")), |file| {
             write_to(file, |out| {
                 FieldsSegment::build((0..segment.rows()).map(|row| segment.fields(row)), out)

@@ -20,6 +20,7 @@ mod bitmap;
 mod blocks;
 mod positions;
 mod sketch;
+mod sketch_in_memory;
 mod writer;
 #[cfg(target_arch = "x86_64")]
 mod x86;
@@ -31,7 +32,8 @@ use zerocopy::little_endian::U32;
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
 pub(crate) use positions::append_positions;
-pub(crate) use sketch::{CLASS_TFS, QUAD, STRETCH, STRIP_ROWS, Sketch, Sketches, Stretch, Strip, class_in};
+pub(crate) use sketch::{CLASS_TFS, QUAD, STRETCH, STRIP_ROWS, Sketch, Stretch, Strip, class_in};
+pub(crate) use sketch_in_memory::{SKETCH_ALIGNMENT, SketchInMemory};
 pub(crate) use writer::{NewList, PADDING};
 
 use crate::{

@@ -67,7 +67,7 @@ impl Finalists {
         let mut places = [0; BATCH];
         places[first..].iter_mut().zip(rows).for_each(|(place, &row)| *place = (row % 64) as u8);
         for (list, cells) in plan.lists.iter().zip(&mut self.cells) {
-            let Some(sketch) = list.sketch else { continue };
+            let Some(sketch) = &list.sketch else { continue };
             let (mut picked, mut next) = (*cells, first);
             for &(strip, own) in strips {
                 let finalists = u64::MAX >> (BATCH - own.len()) << next;

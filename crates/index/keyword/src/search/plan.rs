@@ -22,7 +22,7 @@ pub(super) struct List<'a> {
     pub group: Option<usize>,
     pub postings: Postings<'a>,
     /// A list without one is *rare*.
-    pub sketch: Option<&'a Sketch>,
+    pub sketch: Option<Sketch<'a>>,
 }
 
 /// One segment's part in a search.
@@ -34,7 +34,7 @@ pub(super) struct Plan<'a> {
     pub lists: Vec<List<'a>>,
     /// The places and rows of the rare lists, and the others' sketches and weights.
     pub rare: Vec<(usize, Blocks<'a>)>,
-    pub sketches: Vec<(&'a Sketch, f32)>,
+    pub sketches: Vec<(Sketch<'a>, f32)>,
     pub filter: Option<&'a dyn RowFilter>,
     pub groups: Option<Groups<'a>>,
     /// About what share of the rows pass the filter.
@@ -111,13 +111,11 @@ pub(super) fn plan<'a>(
     for Source { segment, .. } in sources {
         for &hash in &hashes {
             segment.dictionary.prefetch_slot(hash);
-            segment.sketches.prefetch_link(hash);
         }
     }
     for Source { segment, .. } in sources {
         for &hash in &hashes {
             segment.dictionary.prefetch_entry(hash);
-            segment.sketches.prefetch_sketch(hash);
         }
     }
     let mut plans = Vec::with_capacity(sources.len());
@@ -132,7 +130,7 @@ pub(super) fn plan<'a>(
                 lists.extend(root.lists().map(list));
             } else if let Some(entry) = segment.dictionary.find(word(id), hash) {
                 let postings = segment.postings(entry);
-                lists.push(list((postings, segment.sketch(hash, entry, &postings))));
+                lists.push(list((postings, segment.sketch(entry, &postings))));
             }
         }
         if !lists.is_empty() && source.filter.is_none_or(|filter| filter.share() > 0.0) {

@@ -12,8 +12,8 @@ use tidemark_text::Term;
 
 use crate::{
     KeywordSegment, Stop,
-    postings::{NewList, PADDING, Postings, Sketch},
-    segment::{Entry, WordHash},
+    postings::{NewList, PADDING, Postings, Sketch, SketchInMemory},
+    segment::Entry,
 };
 
 /// With more common words than this, too many rows have several, and the sum of their bounds is too loose.
@@ -25,30 +25,31 @@ pub(super) struct Root<'a> {
     common: Vec<(Entry<'a>, Postings<'a>)>,
     /// The record of the merged list, which has no positions.
     merged: Option<Vec<u8>>,
-    sketch: OnceCell<Sketch>,
+    sketch: OnceCell<SketchInMemory>,
 }
 
 impl<'a> Root<'a> {
     pub fn new(segment: &'a KeywordSegment, root: &Term, stop: Stop<'_>) -> Result<Self, Stopped> {
         let words = || segment.dictionary.of_root(root.text.as_bytes()).map(|it| (it, segment.postings(it)));
-        let common = words().filter(|(_, list)| Sketch::suits(list, segment.rows()));
+        let common = words().filter(|(_, list)| Sketch::suits(list.count(), segment.rows()));
         let mut common = Vec::from_iter(common.take(MOST_KEPT_APART + 1));
         if common.len() > MOST_KEPT_APART {
             common.clear();
         }
-        let is_merged = |list: &Postings<'_>| common.is_empty() || !Sketch::suits(list, segment.rows());
+        let is_merged =
+            |list: &Postings<'_>| common.is_empty() || !Sketch::suits(list.count(), segment.rows());
         let merged = merge(segment, || words().map(|(_, list)| list).filter(is_merged), stop)?;
         Ok(Self { segment, common, merged, sketch: OnceCell::new() })
     }
 
     /// Each with its sketch, unless it is rare.
-    pub fn lists(&self) -> impl Iterator<Item = (Postings<'_>, Option<&Sketch>)> {
+    pub fn lists(&self) -> impl Iterator<Item = (Postings<'_>, Option<Sketch<'_>>)> {
         let (segment, rows) = (self.segment, self.segment.rows());
-        let sketch = move |entry: Entry<'_>, list| segment.sketch(WordHash::of(entry.word), entry, list);
-        let common = self.common.iter().map(move |(entry, list)| (*list, sketch(*entry, list)));
+        let common = self.common.iter().map(move |(entry, list)| (*list, segment.sketch(*entry, list)));
         common.chain(self.merged.iter().map(move |record| {
             let list = Postings::read(record, Paged::empty(), &segment.lengths);
-            (list, Sketch::suits(&list, rows).then(|| self.sketch.get_or_init(|| Sketch::new(&list, rows))))
+            let made = || self.sketch.get_or_init(|| SketchInMemory::new(&list, rows)).bytes();
+            (list, Sketch::suits(list.count(), rows).then(|| Sketch::read(made(), list.count(), rows)))
         }))
     }
 }

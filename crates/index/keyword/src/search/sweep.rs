@@ -166,7 +166,7 @@ impl Sweep {
         let scattered: &mut [Sums; STRETCH] = self.scattered.first_chunk_mut().expect("a search has begun");
         let streams = &mut self.streams[..plan.rare.len()];
         let (mut full, mut packed) = (Vec::with_capacity(swept), Vec::with_capacity(swept));
-        let (next, mut prefetched) = (plan.sketches.get(swept).map(|&(sketch, _)| sketch), 0);
+        let (next, mut prefetched) = (plan.sketches.get(swept).map(|(sketch, _)| sketch), 0);
         let ahead = strips_ahead(swept);
         for (zone, strips) in window.strips_by_zone().enumerate() {
             let first_row = window.rows.start + strips.start as u32 * STRIP_ROWS;
@@ -266,7 +266,7 @@ impl Sweep {
     /// Adds one sketch to the strips that are alive, and drops those that then are not.
     #[inline(always)]
     fn probe(&mut self, kernels: impl Kernels, plan: &Plan<'_>, window: &Window, place: usize) {
-        let (sketch, tables, rest) = (plan.sketches[place].0, window.tables(place), window.rest(place + 1));
+        let (sketch, tables, rest) = (&plan.sketches[place].0, window.tables(place), window.rest(place + 1));
         let mut count = 0;
         for at in 0..self.alive.len() {
             let alive = self.alive[at];

@@ -143,7 +143,7 @@ impl Window {
             let mut rest = [0; STRETCH];
             // A zone of fewer strips writes past them, where the next zone then writes.
             self.rests[sketches * run + strips.start..][..STRETCH].copy_from_slice(&rest);
-            for (place, &(sketch, weight)) in plan.sketches.iter().enumerate().rev() {
+            for (place, &(ref sketch, weight)) in plan.sketches.iter().enumerate().rev() {
                 let table = kernels.table(&shares, weight);
                 let own = kernels.look_up(sketch.peaks(self.first_strip() + strips.start), &table);
                 rest = array::from_fn(|strip| rest[strip].saturating_add(own[strip]));

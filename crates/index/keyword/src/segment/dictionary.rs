@@ -3,6 +3,8 @@
 //! Each word is stored just before its list, so a look-up costs two cache misses: the slot, then the word with
 //! the head of its list. Lists and positions share a section, so that a merge can write both in one pass,
 //! but in alternate stretches of about a megabyte, so that a plain search never pages positions in.
+//!
+//! A common word's sketch comes just before the word, and ends in its own length.
 
 use std::io::{self, Write};
 
@@ -12,16 +14,19 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 use super::{
     Lengths,
     guide::{self, Guide},
+    is_mark,
 };
 use crate::{
     encoding::{Reader, U40, array, prefetch, push_varint},
-    postings::{NewList, PADDING},
+    postings::{NewList, PADDING, SKETCH_ALIGNMENT, Sketch},
     word_key::WordKey,
 };
 
 const LISTS: &str = "k.lists";
 const ORDER: &str = "k.order";
 const SLOTS: &str = "k.slots";
+/// The [`Sketch::LAYOUT`] of the stored sketches. Files of 2dc3b9e have none.
+const SKETCH_LAYOUT: &str = "k.sketch";
 const STRETCH_BYTES: usize = 1 << 20;
 
 /// A word's hash. Part of the stored format.
@@ -39,7 +44,7 @@ impl WordHash {
         (self.0 as u8).max(1)
     }
 
-    pub fn first_slot(self, slots: usize) -> usize {
+    fn first_slot(self, slots: usize) -> usize {
         ((u128::from(self.0) * slots as u128) >> 64) as usize
     }
 
@@ -63,6 +68,8 @@ pub(crate) struct Entry<'a> {
     pub record: &'a [u8],
     /// From the word to the end of the section.
     padded: &'a [u8],
+    /// Where it starts in the section.
+    pub(super) at: usize,
 }
 
 impl Entry<'_> {
@@ -96,6 +103,19 @@ impl Dictionary {
         })
     }
 
+    /// Whether the file has sketches, in the form that searches read.
+    pub(super) fn has_sketches(sections: &Sections) -> bool {
+        sections.get(SKETCH_LAYOUT).is_ok_and(|layout| layout[..] == Sketch::LAYOUT.to_le_bytes())
+    }
+
+    /// The stored sketch of an entry that has one.
+    #[inline]
+    pub(super) fn sketch_before(&self, entry: Entry<'_>) -> &[u8] {
+        let before = &self.lists.unnoted()[..entry.at];
+        let (before, length) = U40::read_from_suffix(before).expect("a sketch comes first");
+        &self.lists.read(before.len() - length.get()..entry.at)[..length.get()]
+    }
+
     pub fn section(&self) -> &Paged {
         &self.lists
     }
@@ -109,7 +129,7 @@ impl Dictionary {
         let stored = &self.lists.unnoted()[at.get()..];
         let mut reader = Reader(stored);
         let length = reader.varint();
-        let entry = Entry { padded: reader.0, word: reader.array(length), record: reader.0 };
+        let entry = Entry { at: at.get(), padded: reader.0, word: reader.array(length), record: reader.0 };
         self.lists.note(&stored[..stored.len() - entry.record.len()]);
         entry
     }
@@ -145,7 +165,8 @@ impl Dictionary {
 
     pub fn prefetch_entry(&self, hash: WordHash) {
         if let Some(at) = self.tagged(hash, |_| (), |_| true) {
-            self.lists.prefetch(at.get()..at.get() + 128);
+            let start = at.get().saturating_sub(size_of::<U40>());
+            self.lists.prefetch(start..start + 128);
         }
     }
 
@@ -233,6 +254,9 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
         if list.rows.is_empty() {
             return Ok(());
         }
+        if Sketch::suits(list.rows.len(), self.lengths.rows()) && !is_mark(word) {
+            self.add_sketch(list);
+        }
         self.order.push(U40::new(self.entries.len()));
         self.hashes.push(WordHash::of(word));
         push_varint(&mut self.entries, word.len());
@@ -247,6 +271,13 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
         Ok(())
     }
 
+    fn add_sketch(&mut self, list: NewList<'_>) {
+        let start = self.entries.len().next_multiple_of(SKETCH_ALIGNMENT);
+        self.entries.resize(start, 0);
+        Sketch::write(list, self.lengths.rows(), &mut self.entries);
+        self.entries.extend_from_slice(U40::new(self.entries.len() - start).as_bytes());
+    }
+
     fn write_positions(&mut self) -> io::Result<()> {
         self.out.write_all(&self.positions)?;
         self.written += self.positions.len();
@@ -255,6 +286,8 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
     }
 
     fn write_entries(&mut self) -> io::Result<()> {
+        let end = (self.written + self.positions.len()).next_multiple_of(SKETCH_ALIGNMENT);
+        self.positions.resize(end - self.written, 0);
         self.write_positions()?;
         for at in &mut self.order[self.placed..] {
             *at = U40::new(self.written + at.get());
@@ -269,6 +302,7 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
     pub fn finish(mut self) -> io::Result<()> {
         self.write_entries()?;
         self.out.write_all(&PADDING)?;
+        self.out.section(SKETCH_LAYOUT, &Sketch::LAYOUT.to_le_bytes())?;
         self.out.section(ORDER, self.order.as_bytes())?;
         let mut slots = vec![Slot::default(); self.order.len() * 3 / 2 + 1];
         for (hash, &entry) in self.hashes.iter().zip(&self.order) {

@@ -13,6 +13,7 @@ mod vocabulary;
 use std::io;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections, undecodable};
 use tidemark_text::{Mark, Rules, Term};
 
@@ -22,7 +23,7 @@ pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
 
 use crate::{
     content,
-    postings::{Postings, Sketch, Sketches},
+    postings::{Postings, Sketch, SketchInMemory},
     tally::VisibleRows,
     word_key::WordKey,
 };
@@ -47,10 +48,15 @@ fn mark_word(mark: Mark) -> &'static [u8] {
     }
 }
 
+fn is_mark(word: &[u8]) -> bool {
+    word[0] == b'.'
+}
+
 pub struct KeywordSegment {
     pub(crate) lengths: Lengths,
     pub(crate) dictionary: Dictionary,
-    pub(crate) sketches: Sketches,
+    /// Only for an [outdated](Self::is_outdated) file: the sketches, by where their entries are.
+    made_sketches: Option<HashMap<usize, SketchInMemory>>,
     fields: Column,
     texts: Column,
     pub(crate) visible_rows: VisibleRows,
@@ -101,19 +107,27 @@ impl KeywordSegment {
         self.texts.get(row)
     }
 
-    /// Makes the sketches of all its common words, which the first searches for them would otherwise wait for.
-    pub fn warm(&self) {
-        for entry in self.dictionary.starting_with(b"").filter(|entry| entry.word[0] != b'.') {
-            self.sketch(WordHash::of(entry.word), entry, &self.postings(entry));
-        }
+    /// Whether its file lacks the sketches that searches read. They are then kept in memory, until a merge rewrites it.
+    pub fn is_outdated(&self) -> bool {
+        self.made_sketches.is_some()
     }
 
-    /// The sketch of an entry's list, unless that is rare.
+    fn make_sketches(&self) -> HashMap<usize, SketchInMemory> {
+        let lists = self.word_entries().map(|entry| (entry.at, self.postings(entry)));
+        let common = lists.filter(|(_, list)| Sketch::suits(list.count(), self.rows()));
+        common.map(|(at, list)| (at, SketchInMemory::new(&list, self.rows()))).collect()
+    }
+
+    /// The sketch of a word's list, unless that is rare.
     #[inline]
-    pub(crate) fn sketch(&self, hash: WordHash, entry: Entry<'_>, list: &Postings<'_>) -> Option<&Sketch> {
-        // The list is read again, so that only it is verified, and not all that the search has read so far.
-        let make = || tidemark_segment::checked_apart(|| Sketch::new(&self.postings(entry), self.rows()));
-        Sketch::suits(list, self.rows()).then(|| self.sketches.get(hash, list, make))
+    pub(crate) fn sketch(&self, entry: Entry<'_>, list: &Postings<'_>) -> Option<Sketch<'_>> {
+        Sketch::suits(list.count(), self.rows()).then(|| {
+            let bytes = match &self.made_sketches {
+                Some(made) => made[&entry.at].bytes(),
+                None => self.dictionary.sketch_before(entry),
+            };
+            Sketch::read(bytes, list.count(), self.rows())
+        })
     }
 
     #[inline]
@@ -142,8 +156,11 @@ impl KeywordSegment {
 
     /// Every word with its list.
     pub(crate) fn words(&self) -> impl Iterator<Item = (WordKey, Postings<'_>)> {
-        let words = self.dictionary.starting_with(b"").filter(|entry| entry.word[0] != b'.');
-        words.map(|entry| (entry.key(), self.postings(entry)))
+        self.word_entries().map(|entry| (entry.key(), self.postings(entry)))
+    }
+
+    fn word_entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        self.dictionary.starting_with(b"").filter(|entry| !is_mark(entry.word))
     }
 }
 
@@ -158,14 +175,16 @@ impl Format for KeywordSegment {
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
         let lengths = Lengths::new(sections.get(LENGTHS)?);
-        Ok(Self {
+        let mut segment = Self {
             dictionary: Dictionary::open(sections)?,
-            sketches: Sketches::new(&lengths),
+            made_sketches: None,
             fields: Column::open(FIELDS, sections, lengths.rows())?,
             texts: Column::open(TEXTS, sections, lengths.rows())?,
             visible_rows: VisibleRows::default(),
             lengths,
-        })
+        };
+        segment.made_sketches = (!Dictionary::has_sketches(sections)).then(|| segment.make_sketches());
+        Ok(segment)
     }
 
     fn row_bytes(&self, row: u32) -> u64 {

@@ -7,7 +7,7 @@ use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{Commit, limits::MAX_TEXT_BYTES};
 use tidemark_keyword::{Change, KeywordSegment, Tally, encode, fields_of};
-use tidemark_segment::{Damaged, Format, SectionWriter};
+use tidemark_segment::{Damaged, Format, SectionWriter, Sections};
 use tidemark_text::{Query, Syntax, words};
 
 use crate::support::*;
@@ -53,6 +53,34 @@ fn long_texts_of_few_words_keep_their_positions_through_a_merge() {
         let hits = Searcher::new(&parts, &[true; 30]).best(&query, 30);
         let having = (0..30).filter(|&document| document % 4 != 0 && texts[document].contains(&phrase));
         assert_eq!(BTreeSet::from_iter(hits.iter().map(|hit| hit.0)), having.collect(), "{phrase}");
+    }
+}
+
+#[test]
+fn a_file_without_sketches_answers_alike_and_a_merge_brings_it_up_to_date() {
+    let random = &mut StdRng::seed_from_u64(5);
+    let texts = Vec::from_iter((0..3000).map(|document| random_text(random, 300, 5 + document % 40)));
+    let current = one_segment(&texts);
+    let mut file = Vec::new();
+    let mut out = SectionWriter::new(&mut file);
+    KeywordSegment::merge(&[(&current[0].segment, &current[0].rows(|_| true))], &mut out).unwrap();
+    out.finish().unwrap();
+    let name = file.windows(8).rposition(|name| name == b"k.sketch").unwrap();
+    file[name] = b'x';
+    let (body, checksum) = file.split_last_chunk_mut().unwrap();
+    *checksum = crc32fast::hash(body).to_le_bytes();
+    let segment = KeywordSegment::open(&Sections::open(file.into()).unwrap()).unwrap();
+    let outdated = [Part { segment, documents: current[0].documents.clone() }];
+    let rewritten = [Part::merge(&outdated, |_| true)];
+    assert_eq!(
+        [&current[..], &outdated, &rewritten].map(|it| it[0].segment.is_outdated()),
+        [false, true, false]
+    );
+
+    for text in (1..20).map(|words| random_text(random, 300, words)) {
+        let query = Query::parse(&text, Syntax::Plain).unwrap();
+        let best = |parts: &[Part]| Searcher::new(parts, &[true; 3000]).best(&query, 20);
+        assert_eq!([best(&outdated), best(&rewritten)], [best(&current), best(&current)], "{text}");
     }
 }
 

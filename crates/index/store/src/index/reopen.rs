@@ -115,7 +115,6 @@ impl File {
     fn into_any_segment(self, commit: Commit) -> Result<AnySegment, StoreError> {
         match self.sorted.index {
             Index::Keyword => self.into_segment::<KeywordFormat>().map(|segment| {
-                segment.format.text.warm();
                 let share = Tally::share(&segment.format.text, &segment.visible_set(commit));
                 AnySegment::Keyword(segment, share)
             }),
