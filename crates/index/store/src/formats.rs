@@ -12,9 +12,15 @@ use tidemark_vector::{DenseSegment, TokenSegment};
 
 pub trait IndexFormat: Format {
     const INDEX: Index;
-    /// A row is merged only into a segment this many times the size of its own. A higher figure means less
-    /// rewriting and more segments to search.
+    /// While nobody searches, a row is merged only into a segment this many times the size of its own.
     const GROWTH: u64;
+    /// Merging this many bytes takes as long as one more segment adds to a search.
+    const VISIT_BYTES: u64;
+
+    /// Whether it should be rewritten, though it answers rightly as it is.
+    fn is_outdated(&self) -> bool {
+        false
+    }
 
     /// The row as a client reads it.
     fn read(&self, row: u32) -> Content;
@@ -60,8 +66,12 @@ impl Format for KeywordFormat {
 
 impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
-    /// Merging is dear, and a few more segments slow a search by less than can be measured.
     const GROWTH: u64 = 7;
+    const VISIT_BYTES: u64 = 3000;
+
+    fn is_outdated(&self) -> bool {
+        self.text.is_outdated()
+    }
 
     fn read(&self, row: u32) -> Content {
         Content::Keyword { text: self.text.text(row), fields: self.text.fields(row).into() }
@@ -76,6 +86,7 @@ impl IndexFormat for DenseSegment {
     const INDEX: Index = Index::Dense;
     /// Rows are small, and each segment adds to the cost of every probe.
     const GROWTH: u64 = 3;
+    const VISIT_BYTES: u64 = 1500;
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vector(row))
@@ -90,6 +101,7 @@ impl IndexFormat for TokenSegment {
     const INDEX: Index = Index::Token;
     /// Rows are only looked up, which takes no longer with more segments.
     const GROWTH: u64 = 8;
+    const VISIT_BYTES: u64 = 0;
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vectors(row))

@@ -1,10 +1,16 @@
 //! Merging segments, in memory and on disk.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
 
 use tidemark_segment::Sections;
 
-use super::{IndexStore, Snapshot, files, policy};
+use super::{
+    IndexStore, Snapshot, files,
+    policy::{self, Weight},
+};
 use crate::{
     StoreError,
     formats::IndexFormat,
@@ -21,9 +27,11 @@ impl<F: IndexFormat> IndexStore<F> {
     pub fn merge_in_memory(&self) -> bool {
         let frozen = self.frozen.lock();
         let snapshot = self.snapshot.load_full();
-        let segments = &snapshot.segments[snapshot.count_through(*frozen)..];
-        let weights: Vec<_> = segments.iter().map(|segment| weigh(segment, &snapshot.retention)).collect();
-        let Some(run) = policy::in_memory(&weights, F::GROWTH, self.config.max_memory_merge_bytes) else {
+        let first = snapshot.count_through(*frozen);
+        let segments = &snapshot.segments[first..];
+        let weights = self.weigh(&snapshot, first..snapshot.segments.len(), &snapshot.retention);
+        // The next checkpoint merges them all anyway, so only searches make a merge urgent.
+        let Some(run) = policy::in_memory(&weights, 2 * F::GROWTH, self.config.max_memory_merge_bytes) else {
             return false;
         };
 
@@ -52,9 +60,9 @@ impl<F: IndexFormat> IndexStore<F> {
         let snapshot = self.snapshot.load_full();
         let retention = snapshot.retention.keeping(checkpointed);
         let segments = snapshot.segments[..snapshot.count_through(checkpointed)].to_vec();
+        let weights = self.weigh(&snapshot, 0..segments.len(), &retention);
         drop(snapshot);
 
-        let weights: Vec<_> = segments.iter().map(|segment| weigh(segment, &retention)).collect();
         let held_bytes = segments.iter().map(|segment| segment.waste(&retention).held_bytes).sum();
         self.held_bytes.store(held_bytes, Ordering::Relaxed);
 
@@ -92,9 +100,20 @@ impl<F: IndexFormat> IndexStore<F> {
         next.segments = segments.into();
         self.snapshot.store(Arc::new(next));
     }
-}
 
-fn weigh<F: IndexFormat>(segment: &Segment<F>, retention: &Retention) -> policy::Weight {
-    let garbage_bytes = segment.waste(retention).garbage_bytes.min(segment.bytes);
-    policy::Weight { span: segment.span(), kept_bytes: segment.bytes - garbage_bytes, garbage_bytes }
+    fn weigh(&self, snapshot: &Snapshot<F>, places: Range<usize>, retention: &Retention) -> Vec<Weight> {
+        let searches = self.demand.searches_since(snapshot.segments.iter().map(|it| it.span().first));
+        let weigh = |place: usize| {
+            let segment = &snapshot.segments[place];
+            let garbage_bytes = segment.waste(retention).garbage_bytes.min(segment.bytes);
+            Weight {
+                span: segment.span(),
+                kept_bytes: segment.bytes - garbage_bytes,
+                garbage_bytes,
+                searched_bytes: searches[place] * F::VISIT_BYTES,
+                is_outdated: segment.format.is_outdated(),
+            }
+        };
+        places.map(weigh).collect()
+    }
 }

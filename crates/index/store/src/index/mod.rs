@@ -16,6 +16,7 @@
 mod apply;
 mod checkpoint;
 mod compact;
+mod demand;
 mod files;
 mod join;
 mod open;
@@ -32,6 +33,7 @@ use std::sync::{
 pub use apply::{Outcome, Step};
 use arc_swap::ArcSwap;
 use checkpoint::Saved;
+use demand::Demand;
 pub use files::{FOLDER, is_manifest, verify_on_device};
 pub use open::{Shared, saved_shape};
 use parking_lot::{Mutex, RwLock};
@@ -131,6 +133,7 @@ pub struct IndexStore<F> {
     checkpointed: AtomicU64,
     next_file: AtomicU64,
     held_bytes: AtomicU64,
+    pub demand: Demand,
 }
 
 impl<F: IndexFormat> IndexStore<F> {

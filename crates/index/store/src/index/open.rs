@@ -73,6 +73,7 @@ impl<F: IndexFormat> IndexStore<F> {
             checkpointed: AtomicU64::new(applied.commit.0),
             next_file: AtomicU64::new(manifest.segments.iter().max().map_or(1, |last| last + 1)),
             held_bytes: AtomicU64::new(0),
+            demand: Default::default(),
             saved: Mutex::new(Saved::new(manifest, paths)),
             disk,
             guard,

@@ -1,4 +1,8 @@
 //! Which neighbouring segments to merge next.
+//!
+//! A run is merged once the result is some number of times its largest input. A high *growth* rewrites each row less
+//! often, and a low one leaves fewer segments to search. So the growth follows the load: it is highest while nobody
+//! searches, and falls towards 1 as searches outweigh writes. `journal/merging-by-demand.md` has the figures.
 
 use std::ops::Range;
 
@@ -10,6 +14,10 @@ pub struct Weight {
     /// What a merge would write.
     pub kept_bytes: u64,
     pub garbage_bytes: u64,
+    /// What searches have spent on one segment since this one began, as the bytes that merging does in that time.
+    pub searched_bytes: u64,
+    /// It is in an older form, which costs memory or time.
+    pub is_outdated: bool,
 }
 
 /// What merging a run of segments would write, if it may be merged.
@@ -19,11 +27,20 @@ fn output_bytes(run: &[Weight], cap_bytes: u64) -> Option<u64> {
     (bytes <= cap_bytes && commits <= Span::MAX_COMMITS).then_some(bytes)
 }
 
-/// The longest run for which `is_worthwhile(output, largest input)` holds; of those, the smallest.
+/// The growth at which searching and merging together cost least, at the load since a run's second segment began.
+fn best_growth(run: &[Weight], output_bytes: u64) -> f64 {
+    let ratio = (output_bytes - run[0].kept_bytes + 1) as f64 / run[1].searched_bytes as f64;
+    // Each level costs `ratio` in merging and (g - 1) / 2 in segments, and there are 1 / ln g levels. The least
+    // sum is where g ln g - g + 1 = 2 * ratio. This is within 3% of that, up to a growth of 7.
+    1.0 + 2.0 * ratio.sqrt() + 0.6 * ratio
+}
+
+/// The longest run for which `is_worthwhile(output, largest input, growth)` holds; of those, the smallest.
 fn longest_run(
     weights: &[Weight],
+    most_growth: u64,
     cap_bytes: u64,
-    is_worthwhile: impl Fn(u64, u64) -> bool,
+    is_worthwhile: impl Fn(f64, f64, f64) -> bool,
 ) -> Option<Range<usize>> {
     let mut best: Option<(Range<usize>, u64)> = None;
     for start in 0..weights.len() {
@@ -32,7 +49,8 @@ fn longest_run(
             let Some(bytes) = output_bytes(&weights[start..end], cap_bytes) else { break };
             largest = largest.max(weights[end - 1].kept_bytes);
             let is_better = |(run, least): &(Range<usize>, u64)| (end - start, *least) > (run.len(), bytes);
-            if is_worthwhile(bytes, largest) && best.as_ref().is_none_or(is_better) {
+            let growth = best_growth(&weights[start..end], bytes).min(most_growth as f64);
+            if is_worthwhile(bytes as f64, largest as f64, growth) && best.as_ref().is_none_or(is_better) {
                 best = Some((start..end, bytes));
             }
         }
@@ -40,31 +58,34 @@ fn longest_run(
     best.map(|(run, _)| run)
 }
 
-pub fn in_memory(weights: &[Weight], growth: u64, cap_bytes: u64) -> Option<Range<usize>> {
-    longest_run(weights, cap_bytes, |output, largest| output >= growth * largest)
+pub fn in_memory(weights: &[Weight], most_growth: u64, cap_bytes: u64) -> Option<Range<usize>> {
+    longest_run(weights, most_growth, cap_bytes, |output, largest, growth| output >= growth * largest)
 }
 
 /// `cap_bytes` is the size that files should not grow past.
 pub fn on_disk(
     weights: &[Weight],
-    growth: u64,
+    most_growth: u64,
     cap_bytes: u64,
     free_bytes: u64,
     max_garbage_percent: u64,
 ) -> Option<Range<usize>> {
     // A file that ends up near the cap is not merged again, so a third of the growth, or 1.5, will do for that step.
-    let last_growth_in_sixths = (2 * growth).max(9);
-    let grows = |output, largest| {
-        output >= growth * largest
-            || (output > cap_bytes / 2 && 6 * output >= last_growth_in_sixths * largest)
+    let grows = |output: f64, largest: f64, growth: f64| {
+        let is_last = output > cap_bytes as f64 / 2.0;
+        output >= largest * if is_last { (growth / 3.0).max(1.5).min(growth) } else { growth }
     };
     // Room is left for checkpoints and the other indexes; but little of it by a merge that frees space.
     let (limit, free_bytes) = (cap_bytes.min(free_bytes / 2), free_bytes / 8 * 7);
-    let by_size = longest_run(weights, limit, grows);
+    let by_size = longest_run(weights, most_growth, limit, grows);
     let by_garbage =
         most_wasteful(weights, free_bytes, max_garbage_percent).map(|place| widen(weights, place, limit));
     // The cheaper goes first, so that small files don't pile up while garbage is collected, nor the reverse.
-    by_size.into_iter().chain(by_garbage).min_by_key(|run| output_bytes(&weights[run.clone()], u64::MAX))
+    let runs = by_size.into_iter().chain(by_garbage);
+    runs.min_by_key(|run| output_bytes(&weights[run.clone()], u64::MAX)).or_else(|| {
+        let is_due = |weight: &Weight| weight.is_outdated && weight.kept_bytes <= free_bytes / 2;
+        weights.iter().rposition(is_due).map(|place| widen(weights, place, limit))
+    })
 }
 
 /// If there is too much garbage, the segment that frees the most for each byte written.
@@ -105,7 +126,7 @@ mod tests {
     const SPAN: Span = Span { first: Commit(1), last: Commit(1) };
 
     fn weight(kept_bytes: u64, garbage_bytes: u64) -> Weight {
-        Weight { span: SPAN, kept_bytes, garbage_bytes }
+        Weight { span: SPAN, kept_bytes, garbage_bytes, searched_bytes: 0, is_outdated: false }
     }
 
     #[test]
@@ -123,6 +144,43 @@ mod tests {
             assert!(weights.len() <= 14, "{weights:?}");
         }
         assert!(written <= 4 * loaded, "{written} written for {loaded}");
+    }
+
+    /// The mean number of files, and the times that each byte is rewritten, over many checkpoints of 100 bytes.
+    fn steady_state(searched_bytes_each: u64) -> (f64, f64) {
+        let (mut weights, mut files, mut written) = (Vec::<Weight>::new(), 0, 0);
+        for _ in 0..343 {
+            weights.iter_mut().for_each(|weight| weight.searched_bytes += searched_bytes_each);
+            weights.push(weight(100, 0));
+            while let Some(run) = on_disk(&weights, 7, u64::MAX, u64::MAX, 15) {
+                let kept_bytes = output_bytes(&weights[run.clone()], u64::MAX).expect("there is no cap");
+                weights.splice(run.clone(), [Weight { kept_bytes, ..weights[run.start] }]);
+                written += kept_bytes;
+            }
+            files += weights.len();
+        }
+        (files as f64 / 343.0, written as f64 / 34_300.0)
+    }
+
+    #[test]
+    fn more_searches_buy_fewer_files_and_lower_the_whole_cost() {
+        let idle = steady_state(0);
+        assert!(idle.1 <= 3.0, "{idle:?}");
+        let mut most_files = idle.0;
+        for searched in [100, 400, 3000] {
+            let cost = |(files, rewrites): (f64, f64)| files * searched as f64 + rewrites * 100.0;
+            let busy = steady_state(searched);
+            assert!(busy.0 < most_files && cost(busy) < cost(idle), "{searched}: {busy:?}, idle {idle:?}");
+            most_files = busy.0;
+        }
+    }
+
+    #[test]
+    fn an_outdated_file_is_rewritten_when_nothing_else_is_due_and_there_is_room() {
+        let outdated = Weight { is_outdated: true, ..weight(90, 0) };
+        assert_eq!(on_disk(&[outdated, weight(90, 0)], 3, 100, u64::MAX, 15), Some(0..1));
+        assert_eq!(on_disk(&[outdated, weight(50, 40)], 3, 100, u64::MAX, 15), Some(1..2));
+        assert_eq!(on_disk(&[outdated, weight(90, 0)], 3, 100, 150, 15), None);
     }
 
     #[test]

@@ -27,6 +27,7 @@ impl Store {
             let (mut keyword, mut dense) = (Stage::default(), Stage::default());
             let mut required = None;
             if let Some(stage) = &request.keyword {
+                self.keyword.demand.count_search();
                 let (filters, scarcity) = (filters.as_ref(), scarcity.as_ref());
                 let mut matches = keyword::matches(reader, stage, filters, stop)?;
                 let collector =
@@ -36,6 +37,7 @@ impl Store {
                 lap(Index::Keyword);
             }
             if let Some(stage) = &request.dense {
+                self.dense.demand.count_search();
                 let conditions = Conditions::new(reader, filters.as_ref(), required, stop);
                 let segments = &reader.dense.snapshot.segments;
                 let mut collector = StageCollector::new(reader, segments, request, conditions, stop);
