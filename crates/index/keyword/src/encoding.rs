@@ -26,6 +26,19 @@ pub(crate) fn array<T: FromBytes + Immutable + Unaligned>(bytes: &[u8]) -> &[T] 
     Reader(bytes).array(bytes.len() / size_of::<T>())
 }
 
+/// Appends the first `length` of `bytes`. Up to `N`, that is a copy of a fixed size, which is far quicker than any other.
+#[inline(always)]
+pub(crate) fn append<const N: usize>(out: &mut Vec<u8>, bytes: &[u8], length: usize) {
+    match bytes.first_chunk::<N>() {
+        Some(chunk) if length <= N => {
+            out.extend_from_slice(chunk);
+            out.truncate(out.len() - N + length);
+        }
+        _ => out.extend_from_slice(&bytes[..length]),
+    }
+}
+
+#[inline(always)]
 pub(crate) fn push_varint(out: &mut Vec<u8>, mut value: usize) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);

@@ -12,6 +12,7 @@ mod postings;
 mod search;
 mod segment;
 mod tally;
+mod wide;
 mod word_key;
 
 pub use bound::{Matches, matching_rows};

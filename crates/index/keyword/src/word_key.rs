@@ -60,6 +60,12 @@ impl WordKey {
         Self(*bits.to_le_bytes().first_chunk().expect("16 bytes hold 12"))
     }
 
+    #[inline(always)]
+    pub fn padded(self) -> [u8; 16] {
+        let (low, high) = self.halves();
+        (u128::from(high) << 64 | u128::from(low)).to_le_bytes()
+    }
+
     pub fn first_bytes(self) -> [u8; 8] {
         *self.0.first_chunk().expect("12 bytes hold 8")
     }

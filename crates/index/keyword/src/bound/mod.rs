@@ -23,11 +23,11 @@ mod row_set;
 mod score;
 mod sieve;
 mod tester;
-mod wide;
 
 use tidemark_segment::Stopped;
 use tidemark_text::{Condition, Mark, Pattern, Query, Statistics};
 
+use crate::wide::{self, wide};
 use batch::Row;
 pub use every::matching_rows;
 use lists::Lists;
@@ -38,7 +38,6 @@ pub(crate) use roots::count_root;
 use row_set::RowSet;
 use score::{Scorer, Step};
 use tester::Tester;
-use wide::wide;
 
 use crate::{
     KeywordSegment, Source, Stop,

@@ -67,6 +67,27 @@ impl<'a> Bitmap<'a> {
         count(self.words, bits)
     }
 
+    /// Fills the start of `rows` with the list's, each plus `base`. It writes up to eight more.
+    #[inline(always)]
+    pub(super) fn unpack_all(&self, base: u32, rows: &mut [u32]) {
+        let mut count = 0;
+        for (first, word) in (base..).step_by(64).zip(self.words) {
+            let (mut bits, mut next) = (word.get(), count);
+            count += bits.count_ones() as usize;
+            // Eight at a time, so that for all but the commonest words the number of steps is always one.
+            loop {
+                for row in &mut rows[next..next + 8] {
+                    *row = first + bits.trailing_zeros();
+                    bits &= bits.wrapping_sub(1);
+                }
+                next += 8;
+                if bits == 0 {
+                    break;
+                }
+            }
+        }
+    }
+
     /// Visits each posting and its row within a range of words that is not empty.
     #[inline(always)]
     pub fn for_each(&self, words: Range<usize>, mut visit: impl FnMut(usize, u32)) {

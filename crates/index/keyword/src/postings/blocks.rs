@@ -9,6 +9,8 @@ use zerocopy::little_endian::U32;
 use crate::encoding::{Reader, prefetch};
 
 pub(crate) const BLOCK: usize = BitPacker4x::BLOCK_LEN;
+/// A short block of this width holds its rows themselves, and not their gaps. No gap needs so many bits.
+pub(super) const PLAIN_WIDTH: u8 = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Blocks<'a> {
@@ -98,6 +100,12 @@ impl<'a> Blocks<'a> {
         let at_most = entries + 1 + (count * (segment_rows.max(1).ilog2() as usize + 1)).div_ceil(8);
         reader.array::<u8>(at_most.min(packed.len()));
         Self { count, last_rows, ends, packed }
+    }
+
+    /// A list of one block, which `packed` starts with.
+    #[inline]
+    pub(super) fn single(count: usize, packed: &'a [u8]) -> Self {
+        Self { count, last_rows: &[], ends: &[], packed }
     }
 
     pub(super) fn prefetch(&self) {
@@ -212,13 +220,14 @@ fn read_short_block(
     count: usize,
     mut visit: impl FnMut(usize, u32),
 ) {
+    let kept = if width == PLAIN_WIDTH { 0 } else { u32::MAX };
     let (mask, width) = ((1u64 << width) - 1, usize::from(width));
     let packed = &packed[..count * width / 8 + 8];
     for index in 0..count {
         let bit = index * width;
         // SAFETY: `bit` is below `count * width`, so the 8 bytes are within `packed`.
         let window = unsafe { packed.as_ptr().add(bit / 8).cast::<u64>().read_unaligned() };
-        previous += (u64::from_le(window) >> (bit % 8) & mask) as u32;
+        previous = (previous & kept) + (u64::from_le(window) >> (bit % 8) & mask) as u32;
         visit(index, previous);
     }
 }

@@ -1,6 +1,6 @@
 //! One word's rows in one segment, with how often and where it stands in each.
 //!
-//! A list is stored as this record, with its positions elsewhere:
+//! A list of a few postings has a [short] record. Any other is stored as this one, with its positions elsewhere:
 //!
 //! | Part | Form |
 //! | --- | --- |
@@ -19,6 +19,7 @@
 mod bitmap;
 mod blocks;
 mod positions;
+mod short;
 mod sketch;
 mod sketch_in_memory;
 mod writer;
@@ -32,6 +33,7 @@ use zerocopy::little_endian::U32;
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
 pub(crate) use positions::append_positions;
+pub(crate) use short::{NewShort, SHORT_POSITION_BYTES, SHORT_POSTINGS, Short};
 pub(crate) use sketch::{CLASS_TFS, QUAD, STRETCH, STRIP_ROWS, Sketch, Stretch, Strip, class_in};
 pub(crate) use sketch_in_memory::{SKETCH_ALIGNMENT, SketchInMemory};
 pub(crate) use writer::{NewList, PADDING};
@@ -71,6 +73,9 @@ impl<'a> Postings<'a> {
     /// Reads the list that `record` starts with. Its positions are in `section`.
     #[inline(always)]
     pub fn read(record: &'a [u8], section: &'a Paged, lengths: &Lengths) -> Self {
+        if let Some(short) = Short::read(record) {
+            return Self::of_short(short, section);
+        }
         let mut reader = Reader(record);
         let head = reader.varint();
         let (count, dense) = (head >> 1, head & 1 == 1);
@@ -96,6 +101,23 @@ impl<'a> Postings<'a> {
             marks,
             section,
             positions_at,
+            one_byte_positions,
+            two_byte_positions,
+        }
+    }
+
+    #[inline(always)]
+    fn of_short(short: Short<'a>, section: &'a Paged) -> Self {
+        let [one_byte_positions, two_byte_positions] = short.narrow_positions();
+        section.note(short.postings());
+        Self {
+            rows: Rows::Sparse(Blocks::single(short.count, short.block())),
+            count: short.count,
+            small_tfs: short.tfs(),
+            large_tfs: &[],
+            marks: &[],
+            section,
+            positions_at: short.positions_at(section),
             one_byte_positions,
             two_byte_positions,
         }
@@ -168,6 +190,24 @@ impl<'a> Postings<'a> {
             Rows::Dense(bitmap) => bitmap.for_each(0..bitmap.words.len(), visit),
             Rows::Sparse(blocks) => blocks.for_each(visit),
         }
+    }
+
+    /// Fills the starts of two arrays with its rows, each plus `base`, and their tfs. `rows` has a [`BLOCK`] to spare.
+    #[inline(always)]
+    pub fn unpack_all(&self, base: u32, rows: &mut [u32], tfs: &mut [u32]) {
+        match &self.rows {
+            Rows::Dense(bitmap) => bitmap.unpack_all(base, rows),
+            Rows::Sparse(blocks) => {
+                for (block, rows) in rows.as_chunks_mut().0[..blocks.blocks()].iter_mut().enumerate() {
+                    blocks.unpack(block, rows);
+                    rows.iter_mut().for_each(|row| *row = row.wrapping_add(base));
+                }
+            }
+        }
+        for (tf, &small) in tfs[..self.count].iter_mut().zip(self.small_tfs) {
+            *tf = small.into();
+        }
+        self.large_tfs.iter().for_each(|[posting, tf]| tfs[posting.get() as usize] = tf.get());
     }
 
     pub fn add_rows_to(&self, set: &mut FixedBitSet) {

@@ -26,13 +26,6 @@ impl NewList<'_> {
     /// Appends the record.
     #[inline(always)]
     pub fn write(self, lengths: &Lengths, positions_at: usize, out: &mut Vec<u8>) {
-        match (self.rows, self.tfs) {
-            (&[row], &[tf]) if tf < 0x80 => write_single(row, tf, lengths, positions_at, out),
-            _ => self.write_any(lengths, positions_at, out),
-        }
-    }
-
-    fn write_any(self, lengths: &Lengths, positions_at: usize, out: &mut Vec<u8>) {
         let Self { rows, tfs } = self;
         let dense = rows.len() > BLOCK && rows.len() * DENSE_ONE_IN >= lengths.rows() as usize;
         let (mut large, mut narrow, mut middling) = (0, 0, 0);
@@ -61,35 +54,6 @@ impl NewList<'_> {
             Bitmap::write(rows, lengths.rows(), out);
         } else {
             Blocks::write(rows, out);
-        }
-    }
-}
-
-/// The same bytes with no loop, for most of a small segment's words. `tf` fits one byte of a varint.
-#[inline(always)]
-fn write_single(row: u32, tf: u32, lengths: &Lengths, positions_at: usize, out: &mut Vec<u8>) {
-    out.extend_from_slice(&[1 << 1, 0, 0]);
-    push_varint(out, positions_at);
-    let (width, bits) = (lengths.position_width(row), (u32::BITS - row.leading_zeros()) as u8);
-    let (tf, [a, b, c, d]) = (tf as u8, row.to_le_bytes());
-    let end = out.len() + 4 + usize::from(bits.div_ceil(8));
-    out.extend_from_slice(&[tf * u8::from(width == 1), tf * u8::from(width == 2), tf, bits, a, b, c, d]);
-    out.truncate(end);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_single_posting_is_written_as_any_other_list_is() {
-        let lengths = Lengths::from_sorted(0..70_000);
-        for (row, tf) in [(0, 1), (1, 1), (255, 127), (256, 3), (257, 3), (65_536, 9), (65_537, 1)] {
-            let (list, mut quick, mut general) =
-                (NewList { rows: &[row], tfs: &[tf] }, Vec::new(), Vec::new());
-            list.write(&lengths, 300, &mut quick);
-            list.write_any(&lengths, 300, &mut general);
-            assert_eq!(quick, general, "row {row}");
         }
     }
 }

@@ -9,7 +9,13 @@ use tidemark_text::{Mark, Marks, Rules, Words};
 use super::{
     Column, FIELDS, LENGTHS, Lengths, TEXTS, dictionary::DictionaryWriter, mark_word, vocabulary::Vocabulary,
 };
-use crate::{content, encoding::prefetch, postings::NewList, word_key::WordKey};
+use crate::{
+    content,
+    encoding::prefetch,
+    postings::{NewList, NewShort, SHORT_POSTINGS},
+    wide::wide,
+    word_key::WordKey,
+};
 
 /// The most distinct words to make room for at first: those of some two thousand short filings.
 const EXPECTED_WORDS: usize = 1 << 16;
@@ -45,6 +51,7 @@ impl Texts {
     }
 
     /// Returns the number of words in `text`.
+    #[inline(never)]
     fn read(&mut self, rules: Rules, text: &str) -> u32 {
         let mut words = Words::under(rules, text);
         self.keys.clear();
@@ -63,6 +70,7 @@ impl Texts {
     }
 
     /// Every occurrence, by word in the given order and then by row and position; and where each word's occurrences end.
+    #[inline(never)]
     fn invert(&self, filings: &[Filing<'_>], order: &[u32]) -> (Vec<Occurrence>, Vec<u32>) {
         assert!(
             self.numbers.len() + self.marks.len() < u32::MAX as usize,
@@ -120,23 +128,68 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     let order = texts.vocabulary.sorted();
     let (occurrences, ends) = texts.invert(&filings, &order);
     let mut writer = DictionaryWriter::new(&lengths, out)?;
-    let (mut rows, mut tfs, mut start) = (vec![0; filings.len()], vec![0; filings.len()], 0);
-    for (place, (&number, end)) in order.iter().zip(ends.into_iter().map(|end| end as usize)).enumerate() {
-        order.get(place + 4).inspect(|&&ahead| texts.vocabulary.prefetch_spelling(ahead));
-        let (mut count, mut last_row, mut tf) = (0, u32::MAX, 0);
-        let positions = writer.positions();
-        for &Occurrence { row, position } in &occurrences[std::mem::replace(&mut start, end)..end] {
-            count += usize::from(row != last_row);
-            tf = tf * u32::from(row == last_row) + 1;
-            (rows[count - 1], tfs[count - 1], last_row) = (row, tf, row);
-            positions.extend_from_slice(&position.to_le_bytes());
-            positions.truncate(positions.len() - 4 + lengths.position_width(row));
-        }
-        writer.end_word(
-            texts.vocabulary.spelling(number),
-            NewList { rows: &rows[..count], tfs: &tfs[..count] },
-        )?;
-    }
+    write_words(&texts.vocabulary, &order, &occurrences, &ends, &lengths, &mut writer)?;
     writer.finish()?;
     Ok(filings.iter().map(|filing| filing.place).collect())
+}
+
+/// `ends` has where each word's occurrences end, in the `order` of the words.
+#[inline(never)]
+fn write_words(
+    vocabulary: &Vocabulary,
+    order: &[u32],
+    occurrences: &[Occurrence],
+    ends: &[u32],
+    lengths: &Lengths,
+    writer: &mut DictionaryWriter<'_, '_>,
+) -> io::Result<()> {
+    wide(
+        #[inline(always)]
+        || {
+            let (mut rows, mut tfs) = (vec![0; lengths.rows() as usize], vec![0; lengths.rows() as usize]);
+            let (mut short, mut room, mut start) = (NewShort::EMPTY, [0; _], 0);
+            for (place, (&number, &end)) in order.iter().zip(ends).enumerate() {
+                order.get(place + 16).inspect(|&&ahead| vocabulary.prefetch_spelling(ahead));
+                let own = &occurrences[std::mem::replace(&mut start, end as usize)..end as usize];
+                let word = vocabulary.padded_spelling(number, &mut room);
+                if (1..=SHORT_POSTINGS).contains(&own.len()) {
+                    let (mut end, mut sizes) = (0, 0);
+                    short.count = each_posting(own, |posting, tf, Occurrence { row, position }| {
+                        let width = lengths.position_width(row);
+                        (short.rows[posting], short.tfs[posting]) = (row.into(), tf as u8);
+                        short.positions[end..][..4].copy_from_slice(&position.to_le_bytes());
+                        (end, sizes) = (end + width, sizes + NewShort::size(width, width as u32 / 2));
+                    });
+                    short.sizes = sizes;
+                    writer.add_short(word, &short)?;
+                } else {
+                    let positions = writer.positions();
+                    let mut end = positions.len();
+                    positions.resize(end + 4 * own.len(), 0);
+                    let room = &mut positions[..];
+                    let count = each_posting(own, |posting, tf, Occurrence { row, position }| {
+                        (rows[posting], tfs[posting]) = (row, tf);
+                        room[end..][..4].copy_from_slice(&position.to_le_bytes());
+                        end += lengths.position_width(row);
+                    });
+                    positions.truncate(end);
+                    writer.end_word(word, NewList { rows: &rows[..count], tfs: &tfs[..count] })?;
+                }
+            }
+            Ok(())
+        },
+    )
+}
+
+/// Visits each of a word's occurrences, with its posting and that posting's tf so far. Returns how many postings there are.
+#[inline(always)]
+fn each_posting(occurrences: &[Occurrence], mut visit: impl FnMut(usize, u32, Occurrence)) -> usize {
+    let (mut count, mut last_row, mut tf) = (0, u32::MAX, 0);
+    for &occurrence in occurrences {
+        count += usize::from(occurrence.row != last_row);
+        tf = tf * u32::from(occurrence.row == last_row) + 1;
+        last_row = occurrence.row;
+        visit(count - 1, tf, occurrence);
+    }
+    count
 }

@@ -17,12 +17,15 @@ use super::{
     is_mark,
 };
 use crate::{
-    encoding::{Reader, U40, array, prefetch, push_varint},
-    postings::{NewList, PADDING, SKETCH_ALIGNMENT, Sketch},
+    encoding::{Reader, U40, append, array, prefetch, push_varint},
+    postings::{NewList, NewShort, PADDING, SKETCH_ALIGNMENT, Sketch},
+    wide::wide,
     word_key::WordKey,
 };
 
-const LISTS: &str = "k.lists";
+const LISTS: &str = "k.words";
+/// The same section in files of 2dc3b9e, which have no short records. No program that reads only those takes the other.
+const EARLIER_LISTS: &str = "k.lists";
 const ORDER: &str = "k.order";
 const SLOTS: &str = "k.slots";
 /// The [`Sketch::LAYOUT`] of the stored sketches. Files of 2dc3b9e have none.
@@ -72,7 +75,23 @@ pub(crate) struct Entry<'a> {
     pub(super) at: usize,
 }
 
-impl Entry<'_> {
+/// A word to be written. It is copied quickest if other bytes follow it.
+#[derive(Clone, Copy)]
+pub(super) struct Spelling<'a> {
+    pub padded: &'a [u8],
+    pub length: usize,
+}
+
+impl Spelling<'_> {
+    pub const PADDED_BYTES: usize = 16;
+}
+
+impl<'a> Entry<'a> {
+    #[inline(always)]
+    pub(super) fn spelling(&self) -> Spelling<'a> {
+        Spelling { padded: self.padded, length: self.word.len() }
+    }
+
     #[inline]
     pub(super) fn key(&self) -> WordKey {
         WordKey::of_padded(self.padded, self.word.len())
@@ -96,7 +115,7 @@ pub(crate) struct Dictionary {
 impl Dictionary {
     pub(super) fn open(sections: &Sections) -> Result<Self, Damaged> {
         Ok(Self {
-            lists: sections.paged(LISTS)?,
+            lists: sections.paged(LISTS).or_else(|_| sections.paged(EARLIER_LISTS))?,
             order: sections.paged(ORDER)?,
             slots: sections.paged(SLOTS)?,
             guide: Guide::default(),
@@ -124,7 +143,7 @@ impl Dictionary {
         self.lists.len() + self.order.len() + self.slots.len()
     }
 
-    #[inline]
+    #[inline(always)]
     fn entry(&self, at: U40) -> Entry<'_> {
         let stored = &self.lists.unnoted()[at.get()..];
         let mut reader = Reader(stored);
@@ -249,19 +268,39 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
     }
 
     /// Adds the word whose positions were appended since the last call. A word with no rows is left out.
-    #[inline(always)]
-    pub fn end_word(&mut self, word: &[u8], list: NewList<'_>) -> io::Result<()> {
+    pub fn end_word(&mut self, word: Spelling<'_>, list: NewList<'_>) -> io::Result<()> {
         if list.rows.is_empty() {
             return Ok(());
         }
-        if Sketch::suits(list.rows.len(), self.lengths.rows()) && !is_mark(word) {
+        if Sketch::suits(list.rows.len(), self.lengths.rows()) && !is_mark(word.padded) {
             self.add_sketch(list);
         }
+        self.begin_entry(word);
+        wide(
+            #[inline(always)]
+            || list.write(self.lengths, self.positions_at, &mut self.entries),
+        );
+        self.end_entry()
+    }
+
+    /// Adds a word whose positions are in its list.
+    #[inline(always)]
+    pub fn add_short(&mut self, word: Spelling<'_>, list: &NewShort) -> io::Result<()> {
+        self.begin_entry(word);
+        list.write(&mut self.entries);
+        self.end_entry()
+    }
+
+    #[inline(always)]
+    fn begin_entry(&mut self, Spelling { padded, length }: Spelling<'_>) {
         self.order.push(U40::new(self.entries.len()));
-        self.hashes.push(WordHash::of(word));
-        push_varint(&mut self.entries, word.len());
-        self.entries.extend_from_slice(word);
-        list.write(self.lengths, self.positions_at, &mut self.entries);
+        self.hashes.push(WordHash::of(&padded[..length]));
+        push_varint(&mut self.entries, length);
+        append::<{ Spelling::PADDED_BYTES }>(&mut self.entries, padded, length);
+    }
+
+    #[inline(always)]
+    fn end_entry(&mut self) -> io::Result<()> {
         if self.entries.len() >= STRETCH_BYTES {
             self.write_entries()?;
         } else if self.positions.len() >= STRETCH_BYTES {
@@ -305,7 +344,8 @@ impl<'a, 'w> DictionaryWriter<'a, 'w> {
         self.out.section(SKETCH_LAYOUT, &Sketch::LAYOUT.to_le_bytes())?;
         self.out.section(ORDER, self.order.as_bytes())?;
         let mut slots = vec![Slot::default(); self.order.len() * 3 / 2 + 1];
-        for (hash, &entry) in self.hashes.iter().zip(&self.order) {
+        for (place, (hash, &entry)) in self.hashes.iter().zip(&self.order).enumerate() {
+            self.hashes.get(place + 32).inspect(|ahead| prefetch(&slots, ahead.first_slot(slots.len())));
             let free = hash.probes(slots.len()).find(|&slot| slots[slot].tag == 0);
             slots[free.expect("there are more slots than words")] = Slot { tag: hash.tag(), entry };
         }

@@ -9,9 +9,10 @@ use tidemark_segment::{Origin, SectionWriter};
 
 use super::{
     Column, FIELDS, KeywordSegment, LENGTHS, Lengths, TEXTS,
-    dictionary::{DictionaryWriter, Entry},
+    dictionary::{DictionaryWriter, Entry, Spelling},
     moving::Moving,
 };
+use crate::wide::wide;
 
 pub(super) fn merge(
     inputs: &[(&KeywordSegment, &[u32])],
@@ -27,10 +28,15 @@ pub(super) fn merge(
     out.section(LENGTHS, lengths.stored())?;
     Column::write(FIELDS, origins.iter().map(|origin| source(origin).fields.get(origin.row)), out)?;
     Column::write(TEXTS, origins.iter().map(|origin| source(origin).texts.get(origin.row)), out)?;
-    merge_words(&Vec::from_iter(inputs.iter().map(|input| input.0)), &origins, &lengths, out)?;
+    let segments = Vec::from_iter(inputs.iter().map(|input| input.0));
+    wide(
+        #[inline(always)]
+        || merge_words(&segments, &origins, &lengths, out),
+    )?;
     Ok(origins)
 }
 
+#[inline(always)]
 fn merge_words(
     inputs: &[&KeywordSegment],
     origins: &[Origin],
@@ -73,7 +79,7 @@ impl<'a, I: Iterator<Item = Entry<'a>>> Heads<'a, I> {
 
     /// The least word, and the inputs that have it. `room` has a place for each input and one more.
     #[inline(always)]
-    fn least<'r>(&self, room: &'r mut [usize]) -> Option<(&'a [u8], &'r [usize])> {
+    fn least<'r>(&self, room: &'r mut [usize]) -> Option<(Spelling<'a>, &'r [usize])> {
         let least = self.starts.iter().copied().min().filter(|&least| least != u64::MAX)?;
         let mut count = 0;
         for (input, &start) in self.starts.iter().enumerate() {
@@ -86,7 +92,7 @@ impl<'a, I: Iterator<Item = Entry<'a>>> Heads<'a, I> {
             room[..count].sort_unstable_by_key(|&input| word(input));
             count = room[..count].partition_point(|&input| word(input) == word(room[0]));
         }
-        Some((word(room[0]), &room[..count]))
+        Some((self.entries[room[0]]?.spelling(), &room[..count]))
     }
 
     #[inline(always)]

@@ -9,10 +9,14 @@ use tidemark_segment::Origin;
 
 use super::{
     KeywordSegment,
-    dictionary::{DictionaryWriter, Entry},
+    dictionary::{DictionaryWriter, Entry, Spelling},
     ranks::Ranks,
 };
-use crate::{encoding::prefetch, postings::NewList};
+use crate::{
+    encoding::{append, prefetch},
+    postings::{BLOCK, NewList, NewShort, SHORT_POSITION_BYTES, SHORT_POSTINGS, Short},
+    wide::wide,
+};
 
 /// Words are written once they have this many postings, which still fit the first-level cache.
 const BATCH_POSTINGS: usize = 1024;
@@ -53,7 +57,7 @@ struct List {
 }
 
 struct Word<'a> {
-    spelling: &'a [u8],
+    spelling: Spelling<'a>,
     end: usize,
     /// It has one list, so its postings are in order already.
     is_sorted: bool,
@@ -123,21 +127,44 @@ impl<'a> Moving<'a> {
     /// Adds an input's list of the word that [`Self::end_word`] will name.
     #[inline(always)]
     pub fn add_list(&mut self, input: usize, entry: Entry<'a>) {
-        let (segment, first_row) = (self.inputs[input], self.first_rows[input]);
-        let list = segment.postings(entry);
-        let (added, positions_at) = (self.count..self.count + list.count(), list.position_offset(0));
-        if added.end > self.rows.len() {
-            self.grow(added.end);
-        }
-        // There are too many streams of positions for the processor to follow them itself.
-        prefetch(segment.dictionary.section().unnoted(), positions_at + 64);
-        self.count = added.end;
-        self.lists.push(List { input, positions_at, start: added.start, end: added.end });
-        let (rows, tfs) = (&mut self.rows[added.clone()], &mut self.tfs[added]);
-        list.for_each(
+        let Some(short) = Short::read(entry.record) else { return self.add_long_list(input, entry) };
+        let (section, first_row) = (self.inputs[input].dictionary.section(), self.first_rows[input]);
+        section.note(short.postings());
+        let start = self.add_room(input, short.count, short.positions_at(section));
+        let tfs: &[u8; SHORT_POSTINGS] = short.tfs().first_chunk().expect("the section is padded");
+        let rows = short.rows().map(|row| row.get().wrapping_add(first_row));
+        self.rows[start..][..SHORT_POSTINGS].copy_from_slice(&rows);
+        self.tfs[start..][..SHORT_POSTINGS].copy_from_slice(&tfs.map(u32::from));
+    }
+
+    #[inline(never)]
+    fn add_long_list(&mut self, input: usize, entry: Entry<'a>) {
+        wide(
             #[inline(always)]
-            |posting, row| (rows[posting], tfs[posting]) = (first_row + row, list.tf(posting)),
-        );
+            || {
+                let (segment, first_row) = (self.inputs[input], self.first_rows[input]);
+                let list = segment.postings(entry);
+                let positions_at = list.position_offset(0);
+                // There are too many streams of positions for the processor to follow them itself.
+                (0..3).for_each(|line| {
+                    prefetch(segment.dictionary.section().unnoted(), positions_at + 64 * line)
+                });
+                let start = self.add_room(input, list.count(), positions_at);
+                list.unpack_all(first_row, &mut self.rows[start..], &mut self.tfs[start..]);
+            },
+        )
+    }
+
+    /// Returns where the list's postings go. The arrays have room past them.
+    #[inline(always)]
+    fn add_room(&mut self, input: usize, postings: usize, positions_at: usize) -> usize {
+        let (start, end) = (self.count, self.count + postings);
+        if end + BLOCK > self.rows.len() {
+            self.grow(end + BLOCK);
+        }
+        self.count = end;
+        self.lists.push(List { input, positions_at, start, end });
+        start
     }
 
     #[cold]
@@ -149,12 +176,21 @@ impl<'a> Moving<'a> {
 
     /// Returns whether it is time to [write](Self::write).
     #[inline(always)]
-    pub fn end_word(&mut self, spelling: &'a [u8], lists: usize) -> bool {
+    pub fn end_word(&mut self, spelling: Spelling<'a>, lists: usize) -> bool {
         self.words.push(Word { spelling, end: self.count, is_sorted: lists == 1 });
         self.count >= BATCH_POSTINGS
     }
 
+    #[inline(never)]
     pub fn write(&mut self, writer: &mut DictionaryWriter<'_, '_>) -> io::Result<()> {
+        wide(
+            #[inline(always)]
+            || self.write_batch(writer),
+        )
+    }
+
+    #[inline(always)]
+    fn write_batch(&mut self, writer: &mut DictionaryWriter<'_, '_>) -> io::Result<()> {
         if self.count == 0 {
             return Ok(());
         }
@@ -162,8 +198,16 @@ impl<'a> Moving<'a> {
         self.rows[..self.count].iter_mut().for_each(|row| *row = fates[*row as usize].0);
         self.gather_positions();
         let (mut words, mut start) = (std::mem::take(&mut self.words), 0);
+        let mut short = NewShort::EMPTY;
         for word in words.drain(..) {
-            self.write_word(std::mem::replace(&mut start, word.end), &word, writer)?;
+            let start = std::mem::replace(&mut start, word.end);
+            let is_short = (word.end - start <= SHORT_POSTINGS)
+                & (self.starts[word.end] - self.starts[start] <= SHORT_POSITION_BYTES);
+            if is_short && !self.positions.is_empty() {
+                self.write_short_word(start, &word, &mut short, writer)?;
+            } else {
+                self.write_word(start, &word, writer)?;
+            }
         }
         (self.words, self.count) = (words, 0);
         self.lists.clear();
@@ -185,16 +229,66 @@ impl<'a> Moving<'a> {
             let stored = &section.unnoted()[positions_at..];
             section.note(&stored[..length]);
             if gathers {
-                append(&mut self.positions, stored, length);
+                append::<SHORT_POSITION_BYTES>(&mut self.positions, stored, length);
             }
         }
         if gathers {
-            self.positions.extend_from_slice(&[0; SHORT_BYTES]);
+            self.positions.extend_from_slice(&[0; SHORT_POSITION_BYTES]);
         }
     }
 
     #[inline(always)]
+    fn write_short_word(
+        &self,
+        start: usize,
+        word: &Word<'_>,
+        short: &mut NewShort,
+        writer: &mut DictionaryWriter<'_, '_>,
+    ) -> io::Result<()> {
+        let window: &[u32; SHORT_POSTINGS] = self.rows[start..].first_chunk().expect("there is room");
+        let own = (word.end - start) as u32;
+        let fates: [u32; SHORT_POSTINGS] =
+            std::array::from_fn(|at| if (at as u32) < own { window[at] } else { u32::MAX });
+        let count_below =
+            |fate: u32| fates.iter().map(|&other| u32::from(other < fate)).sum::<u32>() as usize;
+        short.count = count_below(Fate::new(Fate::DROPPED, 1).0);
+        if short.count == 0 {
+            return Ok(());
+        }
+        // Dropped rows all go after the others.
+        let mut order = [0; SHORT_POSTINGS];
+        for (at, &fate) in (0_u8..).zip(&window[..own as usize]) {
+            order[count_below(fate) % SHORT_POSTINGS] = at;
+        }
+        let (mut end, mut sizes) = (0, 0);
+        for (rank, &at) in order[..short.count].iter().enumerate() {
+            let place = start + usize::from(at);
+            let (fate, tf) = (Fate(self.rows[place]), self.tfs[place]);
+            (short.rows[rank], short.tfs[rank]) = (fate.row().into(), tf as u8);
+            short.positions[end..][..SHORT_POSITION_BYTES]
+                .copy_from_slice(&self.positions[self.starts[place]..][..SHORT_POSITION_BYTES]);
+            end += fate.position_bytes(tf);
+            sizes += NewShort::size(fate.position_bytes(tf), fate.0 & 3);
+        }
+        short.sizes = sizes;
+        writer.add_short(word.spelling, short)
+    }
+
+    #[inline(never)]
     fn write_word(
+        &mut self,
+        start: usize,
+        word: &Word<'_>,
+        writer: &mut DictionaryWriter<'_, '_>,
+    ) -> io::Result<()> {
+        wide(
+            #[inline(always)]
+            || self.write_long_word(start, word, writer),
+        )
+    }
+
+    #[inline(always)]
+    fn write_long_word(
         &mut self,
         start: usize,
         word: &Word<'_>,
@@ -240,17 +334,5 @@ impl<'a> Moving<'a> {
         }
         positions.truncate(end);
         writer.end_word(word.spelling, NewList { rows: new_rows, tfs: new_tfs })
-    }
-}
-
-/// Appends the first `length` bytes.
-#[inline(always)]
-fn append(out: &mut Vec<u8>, bytes: &[u8], length: usize) {
-    match bytes.first_chunk::<{ 4 * SHORT_BYTES }>() {
-        Some(chunk) if length <= chunk.len() => {
-            out.extend_from_slice(chunk);
-            out.truncate(out.len() - chunk.len() + length);
-        }
-        _ => out.extend_from_slice(&bytes[..length]),
     }
 }

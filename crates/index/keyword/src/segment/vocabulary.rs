@@ -6,6 +6,7 @@
 use foldhash::HashMap;
 use tidemark_text::Word;
 
+use super::dictionary::Spelling;
 use crate::{encoding::prefetch, word_key::WordKey};
 
 #[derive(Clone, Copy, Default)]
@@ -99,8 +100,23 @@ impl Vocabulary {
         prefetch(&self.keys, number as usize);
     }
 
+    /// `room` is for a word that is its own key.
+    #[inline(always)]
+    pub fn padded_spelling<'a>(
+        &'a self,
+        number: u32,
+        room: &'a mut [u8; Spelling::PADDED_BYTES],
+    ) -> Spelling<'a> {
+        let key = self.keys[number as usize];
+        *room = key.padded();
+        match key.spelling() {
+            Ok(word) => Spelling { padded: room, length: word.len() },
+            Err(_) => Spelling { padded: self.spelling(number), length: self.spelling(number).len() },
+        }
+    }
+
     #[inline]
-    pub fn spelling(&self, number: u32) -> &[u8] {
+    fn spelling(&self, number: u32) -> &[u8] {
         self.keys[number as usize]
             .spelling()
             .unwrap_or_else(|place| self.long_words[place as usize].as_bytes())
