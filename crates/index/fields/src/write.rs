@@ -4,9 +4,10 @@ use std::{
     cell::OnceCell,
     collections::BTreeMap,
     io::{self, Write},
+    ops::Range,
 };
 
-use serde_json::{Map, Value};
+use serde_json::value::RawValue;
 use tidemark_core::Scalar;
 use tidemark_segment::{Origin, SectionWriter};
 use zerocopy::{IntoBytes, little_endian::U32};
@@ -24,19 +25,23 @@ const DROPPED: u32 = u32::MAX;
 impl FieldsSegment {
     /// Writes the sections for these rows, each a JSON object or empty.
     pub fn build<'a>(rows: impl IntoIterator<Item = &'a str>, out: &mut SectionWriter<'_>) -> io::Result<()> {
-        let mut fields = BTreeMap::<String, Vec<(Vec<u8>, u32)>>::new();
-        let mut row = 0;
+        let (mut gathered, mut count) = (Gathered::default(), 0);
         for json in rows {
-            // The gateway has checked the JSON. Failing here would stop the index at this commit for good.
-            for (name, value) in serde_json::from_str::<Map<String, Value>>(json).unwrap_or_default() {
-                let values = fields.entry(name).or_default();
-                values.extend(Scalar::all_of(&value).iter().map(|scalar| (term::of_scalar(scalar), row)));
+            // A name can be borrowed unless it has an escape. The gateway has checked the JSON, and failing here
+            // would stop the index at this commit for good.
+            match serde_json::from_str::<BTreeMap<&str, &RawValue>>(json) {
+                Ok(fields) => fields.iter().for_each(|(name, value)| gathered.add(name, value, count)),
+                Err(_) => {
+                    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json).unwrap_or_default();
+                    fields.iter().for_each(|(name, value)| gathered.add(name, value, count));
+                }
             }
-            row += 1;
+            count += 1;
         }
-        let mut writer = Writer::new(row as usize, out)?;
-        for (name, values) in fields {
-            let (terms, places) = dictionary(values.iter().map(|(term, _)| &term[..]).collect());
+        let mut writer = Writer::new(count as usize, out)?;
+        for (name, values) in gathered.fields {
+            let (terms, places) =
+                dictionary(values.iter().map(|(term, _)| &gathered.terms[term.clone()]).collect());
             let mut values: Vec<_> = values.iter().map(|&(_, row)| row).zip(places).collect();
             values.sort_unstable();
             values.dedup();
@@ -88,6 +93,36 @@ impl FieldsSegment {
             writer.field(parts[0].0.name, &terms, &values)?;
         }
         writer.finish()
+    }
+}
+
+/// New rows' values.
+#[derive(Default)]
+struct Gathered {
+    /// For each value of each field, where it is in `terms`, and its row.
+    fields: BTreeMap<String, Vec<(Range<usize>, u32)>>,
+    terms: Vec<u8>,
+}
+
+impl Gathered {
+    fn add(&mut self, name: &str, value: &RawValue, row: u32) {
+        let values = match self.fields.get_mut(name) {
+            Some(values) => values,
+            None => self.fields.entry(name.into()).or_default(),
+        };
+        let mut add = |parts: [&[u8]; 2]| {
+            let start = self.terms.len();
+            parts.iter().for_each(|part| self.terms.extend_from_slice(part));
+            values.push((start..self.terms.len(), row));
+        };
+        // Most values are text that stands for itself, and those need no allocation.
+        match value.get().as_bytes() {
+            [b'"', text @ .., b'"'] if !text.contains(&b'\\') => add([&[term::TEXT], text]),
+            _ => {
+                let scalars = Scalar::all_of(&serde_json::from_str(value.get()).unwrap_or_default());
+                scalars.iter().for_each(|scalar| add([&term::of_scalar(scalar), &[]]));
+            }
+        }
     }
 }
 
