@@ -147,11 +147,10 @@ fn write_words(
         #[inline(always)]
         || {
             let (mut rows, mut tfs) = (vec![0; lengths.rows() as usize], vec![0; lengths.rows() as usize]);
-            let (mut short, mut room, mut start) = (NewShort::EMPTY, [0; _], 0);
-            for (place, (&number, &end)) in order.iter().zip(ends).enumerate() {
-                order.get(place + 16).inspect(|&&ahead| vocabulary.prefetch_spelling(ahead));
+            let (mut short, mut start) = (NewShort::EMPTY, 0);
+            for (key, &end) in vocabulary.keys(order).iter().zip(ends) {
                 let own = &occurrences[std::mem::replace(&mut start, end as usize)..end as usize];
-                let word = vocabulary.padded_spelling(number, &mut room);
+                let word = vocabulary.spelling_of(key);
                 if (1..=SHORT_POSTINGS).contains(&own.len()) {
                     let (mut end, mut sizes) = (0, 0);
                     short.count = each_posting(own, |posting, tf, Occurrence { row, position }| {

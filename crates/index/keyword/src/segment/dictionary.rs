@@ -220,21 +220,39 @@ impl Dictionary {
         entries.take_while(move |entry| entry.word.starts_with(root))
     }
 
-    /// The entries whose words start with `prefix`, in order.
-    pub fn starting_with(&self, prefix: &[u8]) -> impl ExactSizeIterator<Item = Entry<'_>> + use<'_> {
-        let order: &[U40] = array(self.order.unnoted());
-        let word = |at: &U40| {
-            self.order.note(at.as_bytes());
-            self.entry(*at).word
-        };
-        let order = &order[order.partition_point(|at| word(at) < prefix)..];
-        let order = &order[..order.partition_point(|at| word(at).starts_with(prefix))];
-        self.order.note(order.as_bytes());
-        order.iter().enumerate().map(move |(place, &at)| {
-            prefetch(order, place + 32);
-            order.get(place + 4).inspect(|ahead| prefetch(self.lists.unnoted(), ahead.get()));
-            self.entry(at)
-        })
+    /// Every entry, in order.
+    pub fn entries(&self) -> Entries<'_> {
+        Entries { dictionary: self, order: array(self.order.read_all()) }
+    }
+}
+
+pub(crate) struct Entries<'a> {
+    dictionary: &'a Dictionary,
+    /// Of those that are yet to come.
+    order: &'a [U40],
+}
+
+impl<'a> Entries<'a> {
+    #[inline(always)]
+    pub fn peek(&self) -> Option<Entry<'a>> {
+        Some(self.dictionary.entry(*self.order.first()?))
+    }
+}
+
+impl<'a> Iterator for Entries<'a> {
+    type Item = Entry<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Entry<'a>> {
+        let entry = self.peek()?;
+        // A merge reads too many dictionaries at once for the processor to follow them itself.
+        prefetch(self.order, 64);
+        if let Some(ahead) = self.order.get(12) {
+            prefetch(self.dictionary.lists.unnoted(), ahead.get());
+            prefetch(self.dictionary.lists.unnoted(), ahead.get() + 64);
+        }
+        self.order = &self.order[1..];
+        Some(entry)
     }
 }
 

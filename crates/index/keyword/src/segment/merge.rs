@@ -9,10 +9,13 @@ use tidemark_segment::{Origin, SectionWriter};
 
 use super::{
     Column, FIELDS, KeywordSegment, LENGTHS, Lengths, TEXTS,
-    dictionary::{DictionaryWriter, Entry, Spelling},
+    dictionary::{DictionaryWriter, Entries, Entry, Spelling},
     moving::Moving,
 };
-use crate::wide::wide;
+use crate::{encoding::ones, wide::wide};
+
+/// The inputs whose next words are compared in one SIMD step.
+const LANES: usize = 8;
 
 pub(super) fn merge(
     inputs: &[(&KeywordSegment, &[u32])],
@@ -44,11 +47,14 @@ fn merge_words(
     out: &mut SectionWriter<'_>,
 ) -> io::Result<()> {
     let mut writer = DictionaryWriter::new(lengths, out)?;
-    let mut heads = Heads::new(inputs.iter().map(|segment| segment.dictionary.starting_with(b"")));
-    let (mut moving, mut least) = (Moving::new(inputs, origins), vec![0; inputs.len() + 1]);
-    while let Some((word, holders)) = heads.least(&mut least) {
+    let mut heads = Heads::new(inputs.iter().map(|segment| segment.dictionary.entries()));
+    let (mut moving, mut least) = (Moving::new(inputs, origins), vec![0; inputs.len()]);
+    while let Some(holders) = heads.least(&mut least) {
+        let mut word = Spelling { padded: &[], length: 0 };
         for &input in holders {
-            moving.add_list(input, heads.take(input));
+            let entry = heads.take(input);
+            word = entry.spelling();
+            moving.add_list(input, entry);
         }
         if moving.end_word(word, holders.len()) {
             moving.write(&mut writer)?;
@@ -59,46 +65,58 @@ fn merge_words(
 }
 
 /// Each input's next entry. Inputs are few, so looking at them all is quicker than keeping a heap.
-struct Heads<'a, I> {
-    unread: Vec<I>,
-    entries: Vec<Option<Entry<'a>>>,
-    /// [`Entry::start`], or `u64::MAX` at an input's end. No UTF-8 starts so.
-    starts: Vec<u64>,
+struct Heads<'a> {
+    unread: Vec<Entries<'a>>,
+    /// [`Entry::start`], or `u64::MAX` at an input's end and past the last input. No UTF-8 starts so.
+    starts: Vec<[u64; LANES]>,
 }
 
-impl<'a, I: Iterator<Item = Entry<'a>>> Heads<'a, I> {
-    fn new(inputs: impl Iterator<Item = I>) -> Self {
-        let mut unread: Vec<I> = inputs.collect();
-        let entries: Vec<_> = unread.iter_mut().map(Iterator::next).collect();
-        Self { unread, starts: entries.iter().map(Self::start).collect(), entries }
+impl<'a> Heads<'a> {
+    fn new(inputs: impl Iterator<Item = Entries<'a>>) -> Self {
+        let unread = Vec::from_iter(inputs);
+        let mut heads = Self { starts: vec![[u64::MAX; LANES]; unread.len().div_ceil(LANES)], unread };
+        (0..heads.unread.len()).for_each(|input| heads.look_ahead(input));
+        heads
     }
 
-    fn start(entry: &Option<Entry<'_>>) -> u64 {
-        entry.as_ref().map_or(u64::MAX, Entry::start)
-    }
-
-    /// The least word, and the inputs that have it. `room` has a place for each input and one more.
     #[inline(always)]
-    fn least<'r>(&self, room: &'r mut [usize]) -> Option<(Spelling<'a>, &'r [usize])> {
-        let least = self.starts.iter().copied().min().filter(|&least| least != u64::MAX)?;
-        let mut count = 0;
-        for (input, &start) in self.starts.iter().enumerate() {
-            room[count] = input;
-            count += usize::from(start == least);
+    fn look_ahead(&mut self, input: usize) {
+        self.starts.as_flattened_mut()[input] =
+            self.unread[input].peek().map_or(u64::MAX, |next| next.start());
+    }
+
+    /// The inputs that have the least word. `room` has a place for each input.
+    #[inline(always)]
+    fn least<'r>(&self, room: &'r mut [usize]) -> Option<&'r [usize]> {
+        let mut least = [u64::MAX; LANES];
+        for starts in &self.starts {
+            least = std::array::from_fn(|lane| least[lane].min(starts[lane]));
         }
-        let word = |input: usize| self.entries[input].expect("it has a start").word;
+        let (least, mut count) = (least.into_iter().min().filter(|&least| least != u64::MAX)?, 0);
+        for (first, some) in (0..).step_by(64).zip(self.starts.chunks(64 / LANES)) {
+            let mut having = 0;
+            for starts in some.iter().rev() {
+                having = having << LANES
+                    | (0..LANES).fold(0, |bits, lane| bits | u64::from(starts[lane] == least) << lane);
+            }
+            for input in ones(having) {
+                room[count] = first + input as usize;
+                count += 1;
+            }
+        }
         // Only words that fill their start can differ after it.
-        if least as u8 != 0 && count > 1 {
+        if (least as u8 != 0) & (count > 1) {
+            let word = |input: usize| self.unread[input].peek().expect("it has a start").word;
             room[..count].sort_unstable_by_key(|&input| word(input));
             count = room[..count].partition_point(|&input| word(input) == word(room[0]));
         }
-        Some((self.entries[room[0]]?.spelling(), &room[..count]))
+        Some(&room[..count])
     }
 
     #[inline(always)]
     fn take(&mut self, input: usize) -> Entry<'a> {
-        let taken = std::mem::replace(&mut self.entries[input], self.unread[input].next());
-        self.starts[input] = Self::start(&self.entries[input]);
-        taken.expect("it had a start")
+        let taken = self.unread[input].next().expect("it had a start");
+        self.look_ahead(input);
+        taken
     }
 }

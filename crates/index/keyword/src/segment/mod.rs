@@ -160,7 +160,7 @@ impl KeywordSegment {
     }
 
     fn word_entries(&self) -> impl Iterator<Item = Entry<'_>> {
-        self.dictionary.starting_with(b"").filter(|entry| !is_mark(entry.word))
+        self.dictionary.entries().filter(|entry| !is_mark(entry.word))
     }
 }
 

@@ -21,7 +21,7 @@ use crate::{
 /// Words are written once they have this many postings, which still fit the first-level cache.
 const BATCH_POSTINGS: usize = 1024;
 /// Nearly every posting's positions are this short, and a copy of a fixed size is far quicker than any other.
-const SHORT_BYTES: usize = 16;
+const SHORT_BYTES: usize = 32;
 /// A batch whose postings average more bytes of positions than this is copied straight from the inputs. Gathering
 /// would gain nothing there, and would hold the positions of a word that fills long texts twice.
 const MOST_GATHERED_BYTES: usize = 64;
@@ -82,8 +82,7 @@ pub(super) struct Moving<'a> {
     /// Empty if the batch's are too long to gather.
     positions: Vec<u8>,
 
-    /// One word's postings that are kept, as places in the batch: as they came, and in their new order.
-    kept: Vec<u32>,
+    /// One word's postings that are kept, in their new order: their places among the word's, their rows and tfs.
     order: Vec<u32>,
     new_rows: Vec<u32>,
     new_tfs: Vec<u32>,
@@ -103,7 +102,7 @@ impl<'a> Moving<'a> {
             fates[(first_rows[segment as usize] + row) as usize] = Fate::new(new_row, width);
         }
         let (words, lists, count, rows, tfs, starts, positions) = Default::default();
-        let (kept, order, new_rows, new_tfs) = Default::default();
+        let (order, new_rows, new_tfs) = Default::default();
         let ranks = Ranks::new(origins.len() as u32);
         Self {
             inputs,
@@ -117,7 +116,6 @@ impl<'a> Moving<'a> {
             tfs,
             starts,
             positions,
-            kept,
             order,
             new_rows,
             new_tfs,
@@ -169,8 +167,8 @@ impl<'a> Moving<'a> {
 
     #[cold]
     fn grow(&mut self, postings: usize) {
-        let Self { rows, tfs, kept, order, new_rows, new_tfs, .. } = self;
-        [rows, tfs, kept, order, new_rows, new_tfs].into_iter().for_each(|array| array.resize(postings, 0));
+        let Self { rows, tfs, order, new_rows, new_tfs, .. } = self;
+        [rows, tfs, order, new_rows, new_tfs].into_iter().for_each(|array| array.resize(postings, 0));
         self.starts.resize(postings + 1, 0);
     }
 
@@ -294,37 +292,33 @@ impl<'a> Moving<'a> {
         word: &Word<'_>,
         writer: &mut DictionaryWriter<'_, '_>,
     ) -> io::Result<()> {
-        let (fates, tfs, starts) = (&self.rows[..], &self.tfs[..], &self.starts[..]);
-        let (kept, new_rows, mut count) = (&mut self.kept[..], &mut self.new_rows[..], 0);
-        for (place, &fate) in (start as u32..).zip(&fates[start..word.end]) {
-            (kept[count], new_rows[count]) = (place, Fate(fate).row());
-            count += usize::from(Fate(fate).row() != Fate::DROPPED);
-        }
-        let order = if word.is_sorted {
-            &kept[..count]
+        let postings = start..word.end;
+        let (fates, tfs, starts) =
+            (&self.rows[postings.clone()], &self.tfs[postings], &self.starts[start..=word.end]);
+        let (new_rows, order, mut count) = (&mut self.new_rows[..fates.len()], &mut self.order[..], 0);
+        if word.is_sorted {
+            for (place, &fate) in (0..).zip(fates) {
+                order[count] = place;
+                count += usize::from(Fate(fate).row() != Fate::DROPPED);
+            }
         } else {
-            let order = &mut self.order[..count];
-            self.ranks.each(
-                &new_rows[..count],
-                #[inline(always)]
-                |place, rank| order[rank] = kept[place],
-            );
-            order
-        };
+            new_rows.iter_mut().zip(fates).for_each(|(row, &fate)| *row = Fate(fate).row());
+            count = self.ranks.sort(new_rows, order);
+        }
 
         let positions = writer.positions();
         let (new_rows, new_tfs, mut end) =
             (&mut new_rows[..count], &mut self.new_tfs[..count], positions.len());
-        positions.resize(end + starts[word.end] - starts[start] + SHORT_BYTES, 0);
+        positions.resize(end + starts[fates.len()] - starts[0] + SHORT_BYTES, 0);
         let (from, to) = (&self.positions[..], &mut positions[..]);
         for ((&place, row), tf) in order.iter().zip(&mut *new_rows).zip(&mut *new_tfs) {
             let (fate, at) = (Fate(fates[place as usize]), starts[place as usize]);
             (*row, *tf) = (fate.row(), tfs[place as usize]);
             let length = fate.position_bytes(*tf);
             if from.is_empty() {
-                let list = &self.lists[self.lists.partition_point(|list| list.end <= place as usize)];
+                let list = &self.lists[self.lists.partition_point(|list| list.end <= start + place as usize)];
                 let stored = &self.inputs[list.input].dictionary.section().unnoted()[list.positions_at..];
-                to[end..][..length].copy_from_slice(&stored[at - starts[list.start]..][..length]);
+                to[end..][..length].copy_from_slice(&stored[at - self.starts[list.start]..][..length]);
             } else if length <= SHORT_BYTES {
                 to[end..][..SHORT_BYTES].copy_from_slice(&from[at..][..SHORT_BYTES]);
             } else {

@@ -3,10 +3,14 @@
 use crate::encoding::ones;
 
 /// Up to this many rows are each compared with all the others, in a few SIMD steps.
-const FEW: usize = 16;
+const FEW: usize = 64;
+/// With a row for this many words of bits, going through all the words is quicker than noting which are used.
+const WORDS_A_ROW: usize = 4;
 
 /// A set of a segment's rows, empty between calls.
 pub(super) struct Ranks {
+    /// It stands for every row that is past the segment's.
+    end: u32,
     bits: Vec<u64>,
     /// A bit for each word of `bits` that has any.
     used: Vec<u64>,
@@ -16,39 +20,66 @@ pub(super) struct Ranks {
 
 impl Ranks {
     pub fn new(rows: u32) -> Self {
-        let words = rows.div_ceil(64) as usize;
-        Self { bits: vec![0; words], used: vec![0; words.div_ceil(64)], before: vec![0; words] }
+        let words = rows as usize / 64 + 1;
+        Self { end: rows, bits: vec![0; words], used: vec![0; words.div_ceil(64)], before: vec![0; words] }
     }
 
-    /// Visits each row's place in `rows`, with the number of rows that are less.
+    /// Fills `order` with the places in `rows` of those that the segment has, least row first, and returns how many
+    /// those are. `order` has one place more than `rows`.
     #[inline(always)]
-    pub fn each(&mut self, rows: &[u32], mut visit: impl FnMut(usize, usize)) {
+    pub fn sort(&mut self, rows: &[u32], order: &mut [u32]) -> usize {
+        let (end, bits, before) = (self.end, &mut self.bits[..], &mut self.before[..]);
         if rows.len() <= FEW {
-            let padded: [u32; FEW] =
-                std::array::from_fn(|place| rows.get(place).copied().unwrap_or(u32::MAX));
-            for (place, &row) in rows.iter().enumerate() {
-                visit(place, padded.iter().map(|&other| u32::from(other < row)).sum::<u32>() as usize);
+            let mut padded = [u32::MAX; FEW];
+            padded[..rows.len()].copy_from_slice(rows);
+            let rank = |row: u32| padded.iter().map(|&other| u32::from(other < row)).sum::<u32>() as usize;
+            for (place, &row) in (0..).zip(rows) {
+                order[rank(row)] = place;
             }
-            return;
+            return rank(end);
         }
-        for &row in rows {
-            self.bits[row as usize / 64] |= 1 << (row % 64);
-            self.used[row as usize / 4096] |= 1 << (row / 64 % 64);
-        }
-        let mut count = 0;
-        for (group, used) in self.used.iter_mut().enumerate() {
-            for word in ones(std::mem::take(used)).map(|word| 64 * group + word as usize) {
-                self.before[word] = count;
-                count += self.bits[word].count_ones();
+        let split = |row: u32| (row.min(end) as usize / 64, 1 << (row.min(end) % 64));
+        let (is_sparse, mut count) = (rows.len() * WORDS_A_ROW < bits.len(), 0);
+        if is_sparse {
+            each_apart(rows, |row| {
+                let (word, bit) = split(row);
+                bits[word] |= bit;
+                self.used[word / 64] |= 1 << (word % 64);
+            });
+            for (group, used) in self.used.iter_mut().enumerate() {
+                for word in ones(std::mem::take(used)).map(|word| 64 * group + word as usize) {
+                    before[word] = count;
+                    count += bits[word].count_ones();
+                }
+            }
+        } else {
+            each_apart(rows, |row| bits[split(row).0] |= split(row).1);
+            for (before, bits) in before.iter_mut().zip(&*bits) {
+                *before = count;
+                count += bits.count_ones();
             }
         }
-        for (place, &row) in rows.iter().enumerate() {
-            let word = row as usize / 64;
-            visit(
-                place,
-                (self.before[word] + (self.bits[word] & ((1 << (row % 64)) - 1)).count_ones()) as usize,
-            );
+        for (place, &row) in (0..).zip(rows) {
+            let (word, bit) = split(row);
+            order[(before[word] + (bits[word] & (bit - 1)).count_ones()) as usize] = place;
         }
-        rows.iter().for_each(|&row| self.bits[row as usize / 64] = 0);
+        let (last, past) = split(end);
+        count -= u32::from(bits[last] & past != 0);
+        if is_sparse {
+            rows.iter().for_each(|&row| bits[split(row).0] = 0);
+        } else {
+            bits.fill(0);
+        }
+        count as usize
     }
+}
+
+/// Visits four far parts of `rows` in turn. Neighbours mostly change one word, and each would wait for the last.
+#[inline(always)]
+fn each_apart(rows: &[u32], mut visit: impl FnMut(u32)) {
+    let part = rows.len() / 4;
+    for place in 0..part {
+        (0..4).for_each(|nth| visit(rows[nth * part + place]));
+    }
+    rows[4 * part..].iter().for_each(|&row| visit(row));
 }

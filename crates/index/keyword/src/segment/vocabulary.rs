@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use tidemark_text::Word;
 
 use super::dictionary::Spelling;
-use crate::{encoding::prefetch, word_key::WordKey};
+use crate::word_key::WordKey;
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
@@ -96,22 +96,20 @@ impl Vocabulary {
         }
     }
 
-    pub fn prefetch_spelling(&self, number: u32) {
-        prefetch(&self.keys, number as usize);
+    /// The keys of these words. In a loop of their own, the cache misses overlap.
+    pub fn keys(&self, numbers: &[u32]) -> Vec<[u8; Spelling::PADDED_BYTES]> {
+        numbers.iter().map(|&number| self.keys[number as usize].padded()).collect()
     }
 
-    /// `room` is for a word that is its own key.
+    /// The word that has one of [these keys](Self::keys).
     #[inline(always)]
-    pub fn padded_spelling<'a>(
-        &'a self,
-        number: u32,
-        room: &'a mut [u8; Spelling::PADDED_BYTES],
-    ) -> Spelling<'a> {
-        let key = self.keys[number as usize];
-        *room = key.padded();
-        match key.spelling() {
-            Ok(word) => Spelling { padded: room, length: word.len() },
-            Err(_) => Spelling { padded: self.spelling(number), length: self.spelling(number).len() },
+    pub fn spelling_of<'a>(&'a self, key: &'a [u8; Spelling::PADDED_BYTES]) -> Spelling<'a> {
+        match WordKey::of_ordinary(u128::from_le_bytes(*key)).spelling() {
+            Ok(word) => Spelling { padded: key, length: word.len() },
+            Err(place) => {
+                let word = self.long_words[place as usize].as_bytes();
+                Spelling { padded: word, length: word.len() }
+            }
         }
     }
 
