@@ -30,9 +30,11 @@ const SCRUB_REST: u32 = 100;
 const LONGEST_SCRUB_REST: Duration = Duration::from_secs(300);
 
 pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -> Ended {
+    // Every larger file is made of a number of checkpoints. At one pace, all replicas would make each merge together.
+    let percent = 80 + shard.env.random() % 41;
     loop {
-        let due = Instant::now() + CHECKPOINT_EVERY;
-        while Instant::now() < due && replica.store.unsaved_bytes(index) < CHECKPOINT_BYTES {
+        let due = Instant::now() + CHECKPOINT_EVERY * percent as u32 / 100;
+        while Instant::now() < due && replica.store.unsaved_bytes(index) < CHECKPOINT_BYTES * percent / 100 {
             sleep(POLL).await;
         }
         let job = move |store: &Store| store.checkpoint(index);

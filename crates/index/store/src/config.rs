@@ -19,8 +19,8 @@ pub struct StoreConfig {
     pub max_memory_merge_bytes: u64,
     /// A file may always grow to this size, however small the store is.
     pub min_file_cap_bytes: u64,
-    /// A merge needs room for its output beside its inputs, and the three indexes may merge at once.
-    /// So no file may grow past this share of the store.
+    /// No file may grow past this share of the store. A merge needs room for its output beside its inputs, and a shard
+    /// keeps an eighth of the store free.
     pub file_cap_permille: u64,
     /// An index is compacted once this much of its files is garbage. Halving it about doubles the rewriting.
     pub max_garbage_percent: u64,
@@ -35,14 +35,14 @@ pub struct StoreConfig {
 
 impl StoreConfig {
     /// Keeps offsets within 32 bits, and a merge under a minute.
-    const MAX_FILE_BYTES: u64 = 2 << 30;
+    const MAX_FILE_BYTES: u64 = 3 << 30;
 
     pub fn new(slots: SlotRange, dense_dims: usize, token_dims: usize) -> Self {
         Self {
             shape: Shape { slots, dense_dims, token_dims },
             max_memory_merge_bytes: 16 << 20,
             min_file_cap_bytes: 16 << 20,
-            file_cap_permille: 100,
+            file_cap_permille: 120,
             max_garbage_percent: 15,
             min_projected_rows: 4096,
             scarce_documents: 16_384,
@@ -54,7 +54,7 @@ impl StoreConfig {
     /// at the same moment.
     pub fn staggered(self, random: u64) -> Self {
         Self {
-            file_cap_permille: self.file_cap_permille * (75 + random % 26) / 100,
+            file_cap_permille: self.file_cap_permille * (85 + random % 16) / 100,
             max_garbage_percent: (self.max_garbage_percent + (random >> 32) % 5).saturating_sub(2),
             ..self
         }

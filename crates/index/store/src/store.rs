@@ -86,9 +86,10 @@ impl Store {
     }
 
     fn read_files(disk: Arc<dyn Disk>, guard: Arc<Guard>, config: StoreConfig) -> Result<Self, StoreError> {
-        let shared = Shared { disk, guard, config, documents: Arc::default() };
+        let shared =
+            Shared { disk, guard, config, documents: Arc::default(), large_merge_turn: Arc::default() };
         let Reopened { keyword, dense, token, tally } = index::reopen(&shared)?;
-        let Shared { disk, guard, config, documents } = shared;
+        let Shared { disk, guard, config, documents, .. } = shared;
         let has_rows = !keyword.snapshot().segments.is_empty();
         Ok(Self {
             disk,

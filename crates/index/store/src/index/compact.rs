@@ -21,6 +21,8 @@ use crate::{
 /// Replaced files take up room until the searches that hold them end, and the next call lets go of them.
 /// After a merge this large, that should happen before another begins.
 const PAUSE_AFTER_BYTES: u64 = 64 << 20;
+/// A merge of more takes a core for over a second. The three indexes take turns at those, to leave searches the rest.
+const LARGE_BYTES: u64 = 256 << 20;
 
 impl<F: IndexFormat> IndexStore<F> {
     /// Makes one merge in memory, if one is due.
@@ -68,11 +70,21 @@ impl<F: IndexFormat> IndexStore<F> {
 
         let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes;
         let cap_bytes = self.config.file_cap_bytes(store_bytes);
-        let Some(run) =
-            policy::on_disk(&weights, F::GROWTH, cap_bytes, free_bytes, self.config.max_garbage_percent)
-        else {
-            return Ok(false);
+        let garbage_percent = self.config.max_garbage_percent;
+        let turn = self.large_merge_turn.try_lock();
+        let run = match turn {
+            Some(_) => policy::on_disk(&weights, F::GROWTH, cap_bytes, free_bytes, garbage_percent),
+            None => policy::meanwhile(
+                &weights,
+                F::GROWTH,
+                cap_bytes.min(LARGE_BYTES),
+                free_bytes,
+                garbage_percent,
+            ),
         };
+        let Some(run) = run else { return Ok(false) };
+        let _turn =
+            turn.filter(|_| weights[run.clone()].iter().map(|it| it.kept_bytes).sum::<u64>() > LARGE_BYTES);
         let inputs = segments[run].to_vec();
         drop(segments);
 

@@ -118,6 +118,8 @@ pub struct IndexStore<F> {
     /// Held through a merge on disk. It keeps replaced segments until no search has them, since freeing a
     /// large one would stall that search.
     replaced: Mutex<Vec<Arc<Segment<F>>>>,
+    /// Shared by the three indexes, and never waited for.
+    large_merge_turn: Arc<Mutex<()>>,
     /// Held through a merge in memory. Segments up to this commit belong to a checkpoint.
     frozen: Mutex<Commit>,
     saved: Mutex<Saved>,

@@ -29,12 +29,13 @@ pub struct Shared {
     pub guard: Arc<Guard>,
     pub config: StoreConfig,
     pub documents: Arc<Documents>,
+    pub large_merge_turn: Arc<Mutex<()>>,
 }
 
 impl<F: IndexFormat> IndexStore<F> {
     /// The table must have the segments' versions and tombstones, and `pruner` what can be forgotten of them.
     pub(super) fn open(
-        Shared { disk, guard, config, documents }: Shared,
+        Shared { disk, guard, config, documents, large_merge_turn }: Shared,
         manifest: Manifest,
         segments: Arc<[Arc<Segment<F>>]>,
         mut pruner: Pruner,
@@ -79,6 +80,7 @@ impl<F: IndexFormat> IndexStore<F> {
             guard,
             config,
             documents,
+            large_merge_turn,
         })
     }
 }

@@ -88,6 +88,20 @@ pub fn on_disk(
     })
 }
 
+/// What may not wait while another index makes a large merge: small merges, and garbage that is far over the limit.
+pub fn meanwhile(
+    weights: &[Weight],
+    most_growth: u64,
+    small_bytes: u64,
+    free_bytes: u64,
+    max_garbage_percent: u64,
+) -> Option<Range<usize>> {
+    let grows = |output, largest, growth| output >= growth * largest;
+    longest_run(weights, most_growth, small_bytes.min(free_bytes / 2), grows).or_else(|| {
+        most_wasteful(weights, free_bytes / 2, max_garbage_percent * 4 / 3).map(|place| place..place + 1)
+    })
+}
+
 /// If there is too much garbage, the segment that frees the most for each byte written.
 fn most_wasteful(weights: &[Weight], free_bytes: u64, max_garbage_percent: u64) -> Option<usize> {
     let is_wasteful = |kept: u64, garbage: u64| garbage * 100 > (kept + garbage) * max_garbage_percent;
@@ -190,6 +204,14 @@ mod tests {
             on_disk(&[weight(90, 10), weight(70, 40), weight(90, 20)], 3, 100, u64::MAX, 15),
             Some(1..2)
         );
+    }
+
+    #[test]
+    fn large_merges_wait_for_their_turn_unless_garbage_piles_up() {
+        let (small, large) = (weight(10, 0), weight(100, 0));
+        assert_eq!(meanwhile(&[large, large, large, small, small, small], 3, 50, u64::MAX, 15), Some(3..6));
+        assert_eq!(meanwhile(&[large, large, weight(100, 60)], 3, 50, u64::MAX, 15), None);
+        assert_eq!(meanwhile(&[large, large, weight(100, 90)], 3, 50, u64::MAX, 15), Some(2..3));
     }
 
     #[test]
