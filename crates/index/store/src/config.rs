@@ -22,7 +22,8 @@ pub struct StoreConfig {
     /// No file may grow past this share of the store. A merge needs room for its output beside its inputs, and a shard
     /// keeps an eighth of the store free.
     pub file_cap_permille: u64,
-    /// An index is compacted once this much of its files is garbage. Halving it about doubles the rewriting.
+    /// An index is compacted once this much of its files is garbage, or two thirds as much while it is
+    /// searched hard. Halving it about doubles the rewriting.
     pub max_garbage_percent: u64,
     /// A dense segment gets a copy of the common fields at this size. Smaller ones are soon merged away.
     pub min_projected_rows: u32,
