@@ -13,7 +13,10 @@ use bytes::Bytes;
 use tidemark_core::limits::MAX_TEXT_BYTES;
 use tidemark_segment::Damaged;
 use tidemark_text::Rules;
-use zstd::bulk::{Compressor, Decompressor};
+use zstd::{
+    bulk::Compressor,
+    zstd_safe::{DCtx, DDict},
+};
 
 const VERSION: u8 = 3;
 /// These precede the frame of a text under [`Rules::Second`] and [`Rules::Third`]. No zstd frame begins with either.
@@ -25,12 +28,45 @@ const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
 /// A longer text pays for tables of its own, which suit any language.
 const SHORT_TEXT_BYTES: usize = 4 << 10;
 
-// Without the dictionary, and with it.
 thread_local! {
+    /// Without the dictionary, and with it.
     static COMPRESSORS: RefCell<[Compressor<'static>; 2]> =
         RefCell::new([&[], DICTIONARY].map(|it| Compressor::with_dictionary(1, it).expect("it is sound")));
-    static DECOMPRESSORS: RefCell<[Decompressor<'static>; 2]> =
-        RefCell::new([&[], DICTIONARY].map(|it| Decompressor::with_dictionary(it).expect("it is sound")));
+    static UNPACKER: RefCell<Unpacker> = RefCell::new(Unpacker::new());
+}
+
+/// Unpacks a short text into the bytes just after a copy of the dictionary. zstd then takes the two for one text, and
+/// copies each match inline. From a dictionary that lies elsewhere, each is a call that takes several times as long.
+struct Unpacker {
+    context: DCtx<'static>,
+    /// Refers to the start of `bytes`, and is dropped before them.
+    dictionary: DDict<'static>,
+    bytes: Vec<u8>,
+}
+
+impl Unpacker {
+    /// zstd is quickest with some room past the text.
+    const ROOM_BYTES: usize = SHORT_TEXT_BYTES + 64;
+
+    fn new() -> Self {
+        let bytes = [DICTIONARY, &[0; Self::ROOM_BYTES]].concat();
+        // SAFETY: these bytes are never changed or moved, and outlive the dictionary.
+        let copy = unsafe { std::slice::from_raw_parts(bytes.as_ptr(), DICTIONARY.len()) };
+        Self { context: DCtx::create(), dictionary: DDict::create_by_reference(copy), bytes }
+    }
+
+    fn unpack(&mut self, frame: &[u8], size: usize) -> Option<Vec<u8>> {
+        if zstd::zstd_safe::get_dict_id_from_frame(frame).is_none() {
+            let mut text = Vec::with_capacity(size);
+            return self.context.decompress(&mut text, frame).ok().map(|_| text);
+        }
+        // SAFETY: the room is the rest of `bytes`, which nothing else refers to.
+        let room = unsafe {
+            std::slice::from_raw_parts_mut(self.bytes.as_mut_ptr().add(DICTIONARY.len()), Self::ROOM_BYTES)
+        };
+        let size = self.context.decompress_using_ddict(room, frame, &self.dictionary).ok()?;
+        Some(room[..size].to_vec())
+    }
 }
 
 /// Makes the content of a put. `fields_json` is kept as it is.
@@ -94,7 +130,6 @@ pub(crate) fn prefetch(stored: &[u8]) {
 pub(crate) fn decompress(stored: &[u8]) -> Result<String, Damaged> {
     let (_, frame) = rules_of(stored);
     let size = unpacked_bytes(frame)?;
-    let has_dictionary = usize::from(zstd::zstd_safe::get_dict_id_from_frame(frame).is_some());
-    let text = DECOMPRESSORS.with_borrow_mut(|zstd| zstd[has_dictionary].decompress(frame, size));
-    text.ok().and_then(|text| String::from_utf8(text).ok()).ok_or(MALFORMED)
+    let text = UNPACKER.with_borrow_mut(|unpacker| unpacker.unpack(frame, size));
+    text.and_then(|text| String::from_utf8(text).ok()).ok_or(MALFORMED)
 }
