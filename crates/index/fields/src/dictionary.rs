@@ -3,19 +3,17 @@
 //! Numbers, ISO days and plain text sort as they compare, so binary searches find them. The other terms, such as
 //! `"2019"` or `"1850-01"`, are usually few or none, and each is put to the definition in [`tidemark_core`].
 
-use std::{
-    collections::BTreeMap,
-    ops::{Bound, Range},
-    sync::Arc,
-};
+use std::ops::{Bound, Range};
 
-use parking_lot::RwLock;
 use tidemark_core::{
-    Between, Condition, Scalar,
+    Between, Condition, Filter, Scalar,
     spelling::{self, DAY_BYTES},
 };
 
 use crate::{segment::Field, term};
+
+/// The terms for each of [`Shapes::starts`].
+const SPACING: usize = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Shape {
@@ -28,36 +26,94 @@ enum Shape {
     Padded,
 }
 
-/// What a field's text terms look like.
+/// What a field's terms look like. It is made when a filter first names the field.
 #[derive(Default)]
-struct Shapes {
-    /// The places of neighbouring terms that have one shape.
+pub(crate) struct Shapes {
+    /// Flags come first, then numbers, and then texts.
+    numbers_from: usize,
+    texts: Range<usize>,
+    /// The [start](term::start) of every few terms, which leaves a search few of the terms themselves to wait for.
+    starts: Vec<u128>,
+    /// The places of neighbouring text terms that have one shape.
     runs: Vec<(Shape, Range<usize>)>,
     /// The places of the padded terms, in the order of their trimmed text.
     padded: Vec<u32>,
 }
 
-/// The shapes of the fields that filters have named, by the field's place.
-#[derive(Default)]
-pub(crate) struct KnownShapes(RwLock<BTreeMap<usize, Arc<Shapes>>>);
+/// A filter with its values spelled as terms, which is done once for all segments.
+pub struct Sought<'f>(pub(crate) Vec<(&'f str, SoughtTerms<'f>)>);
 
-impl KnownShapes {
-    fn get(&self, field: &Field<'_>) -> Arc<Shapes> {
-        let known = self.0.read().get(&field.place).cloned();
-        known.unwrap_or_else(|| {
-            let shapes = Arc::new(Shapes::of(field));
-            tidemark_segment::verify_reads();
-            self.0.write().insert(field.place, shapes.clone());
-            shapes
-        })
+pub(crate) enum SoughtTerms<'f> {
+    AnyOf(Vec<SoughtValue<'f>>),
+    Range(Box<SoughtRange>),
+}
+
+pub(crate) struct SoughtValue<'f> {
+    value: &'f Scalar,
+    typed: Option<Vec<u8>>,
+    /// The term of its spelling.
+    text: Vec<u8>,
+    is_day: bool,
+}
+
+type Ends = [Bound<Vec<u8>>; 2];
+
+pub(crate) struct SoughtRange {
+    between: Between,
+    numbers: Option<Ends>,
+    plain: Option<Ends>,
+    /// The days that are surely inside, and those that may be.
+    days: Option<[Ends; 2]>,
+}
+
+impl<'f> Sought<'f> {
+    pub fn new(filter: &'f Filter) -> Self {
+        let terms = |condition: &'f Condition| match condition {
+            Condition::AnyOf(values) => SoughtTerms::AnyOf(values.iter().map(SoughtValue::new).collect()),
+            Condition::Range(low, high) => {
+                SoughtTerms::Range(SoughtRange::new(Between::new(low, high)).into())
+            }
+        };
+        Self(filter.0.iter().map(|(name, condition)| (&name[..], terms(condition))).collect())
     }
+}
 
+impl<'f> SoughtValue<'f> {
+    fn new(value: &'f Scalar) -> Self {
+        let spelled = value.spelled();
+        Self {
+            value,
+            typed: value.typed().map(|typed| term::of_scalar(&typed)),
+            is_day: spelled.len() == DAY_BYTES && spelling::day(&spelled).is_some(),
+            text: term::of_scalar(&Scalar::Text(spelled)),
+        }
+    }
+}
+
+impl SoughtRange {
+    fn new(between: Between) -> Self {
+        let texts = |(low, high): (Bound<String>, Bound<String>)| {
+            [low, high].map(|end| end.map(|text| term::of_scalar(&Scalar::Text(text))))
+        };
+        Self {
+            numbers: between
+                .numbers
+                .as_ref()
+                .map(|(low, high)| [low, high].map(|end| end.as_ref().map(term::of_scalar))),
+            plain: between.texts.clone().filter(|_| between.is_plain_text()).map(texts),
+            days: between.dates.as_ref().map(|dates| dates.days().map(texts)),
+            between,
+        }
+    }
+}
+
+impl SoughtTerms<'_> {
     /// The places of the field's terms that meet the condition, as ranges that are disjoint and not empty.
-    pub fn terms_matching(&self, field: &Field<'_>, condition: &Condition) -> Vec<Range<usize>> {
-        let mut search = Search { field, shapes: &self.get(field), found: Vec::new() };
-        match condition {
-            Condition::AnyOf(values) => values.iter().for_each(|value| search.value(value)),
-            Condition::Range(low, high) => search.range(&Between::new(low, high)),
+    pub fn in_field(&self, field: &Field<'_>) -> Vec<Range<usize>> {
+        let mut search = Search { field, shapes: field.shapes(), found: Vec::new() };
+        match self {
+            Self::AnyOf(values) => values.iter().for_each(|value| search.value(value)),
+            Self::Range(range) => search.range(range),
         }
         let mut found = search.found;
         found.retain(|range| !range.is_empty());
@@ -72,9 +128,16 @@ impl KnownShapes {
 }
 
 impl Shapes {
-    fn of(field: &Field<'_>) -> Self {
-        let mut shapes = Self::default();
-        for place in of_kind(field, term::TEXT) {
+    pub fn of(field: &Field<'_>) -> Self {
+        let all = 0..field.term_count();
+        let first_of = |kind: u8| field.seek(all.clone(), |term| term < &[kind][..]);
+        let mut shapes = Self {
+            numbers_from: first_of(term::NUMBER),
+            texts: first_of(term::TEXT)..all.end,
+            starts: all.clone().step_by(SPACING).map(|place| term::start(field.term(place), 0)).collect(),
+            ..Self::default()
+        };
+        for place in shapes.texts.clone() {
             let text = term::text(field.term(place));
             let shape = match text {
                 _ if text.trim().len() < text.len() => Shape::Padded,
@@ -100,42 +163,44 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    fn value(&mut self, wanted: &Scalar) {
-        let (field, spelled) = (self.field, wanted.spelled());
-        self.found.extend(wanted.typed().map(|typed| locate(field, &term::of_scalar(&typed))));
+    fn value(&mut self, &SoughtValue { value, ref typed, ref text, is_day }: &SoughtValue<'_>) {
+        let (field, spelled) = (self.field, term::text(text));
+        if let Some(typed) = typed.as_ref().filter(|_| self.shapes.texts.start > 0) {
+            self.found.push(self.below(typed)..self.through(typed, usize::MAX));
+        }
         // The times of a day begin with it.
-        let is_day = spelled.len() == DAY_BYTES && spelling::day(&spelled).is_some();
-        let is_near = |text: &str| if is_day { text.starts_with(&spelled) } else { text == spelled };
+        let is_near = |text: &str| if is_day { text.starts_with(spelled) } else { text == spelled };
+        let first = self.below(text);
         let text = |place: usize| term::text(field.term(place));
-        let first = field.seek(|term| term::precedes_text(term, &spelled));
         let plain = (first..field.term_count()).take_while(|&place| is_near(text(place)));
         let padded = &self.shapes.padded;
-        let first = padded.partition_point(|&place| text(place as usize).trim() < spelled.as_str());
+        let first = padded.partition_point(|&place| text(place as usize).trim() < spelled);
         let padded = padded[first..].iter().map(|&place| place as usize);
         let near = plain.chain(padded.take_while(|&place| is_near(text(place).trim())));
-        self.test(near, |value| wanted.names(value));
+        self.test(near, |own| value.names(own));
     }
 
-    fn range(&mut self, range: &Between) {
-        let (field, contains) = (self.field, |value: &Scalar| range.contains(value));
-        if range.flags.is_some() {
-            self.test(of_kind(field, term::BOOL), contains);
+    fn range(&mut self, SoughtRange { between, numbers, plain, days }: &SoughtRange) {
+        let (shapes, contains) = (self.shapes, |value: &Scalar| between.contains(value));
+        if between.flags.is_some() {
+            self.test(0..shapes.numbers_from, contains);
         }
-        if let Some((low, high)) = &range.numbers {
-            let ends = [low, high].map(|end| end.as_ref().map(term::of_scalar));
-            self.found.push(within(field, term::NUMBER, ends, usize::MAX));
-        } else if range.dates.is_some() {
+        let all_numbers = shapes.numbers_from..shapes.texts.start;
+        if let Some(ends) = numbers {
+            self.found.push(self.within(all_numbers, ends, usize::MAX));
+        } else if days.is_some() && !all_numbers.is_empty() {
             let years = [1000, 9999].map(|year| Bound::Included(term::of_scalar(&Scalar::Integer(year))));
-            self.test(within(field, term::NUMBER, years, usize::MAX), contains);
+            self.test(self.within(all_numbers, &years, usize::MAX), contains);
         }
 
-        let texts = |(low, high): (Bound<String>, Bound<String>), compared_bytes| {
-            let ends = [low, high].map(|end| end.map(|text| term::of_scalar(&Scalar::Text(text))));
-            within(field, term::TEXT, ends, compared_bytes)
-        };
-        let plain = range.texts.clone().filter(|_| range.is_plain_text()).map(|ends| texts(ends, usize::MAX));
-        let days = range.dates.as_ref().map(|dates| dates.days().map(|ends| texts(ends, 1 + DAY_BYTES)));
-        for (shape, run) in &self.shapes.runs {
+        let plain = plain.as_ref().map(|ends| self.within(shapes.texts.clone(), ends, usize::MAX));
+        let days = days.as_ref().map(|[sure, possible]| {
+            let places = self.within(shapes.texts.clone(), sure, 1 + DAY_BYTES);
+            let wider =
+                (sure != possible).then(|| self.within(shapes.texts.clone(), possible, 1 + DAY_BYTES));
+            [places.clone(), wider.unwrap_or(places)]
+        });
+        for (shape, run) in &shapes.runs {
             let clip = |places: &Range<usize>| places.start.max(run.start)..places.end.min(run.end);
             match (shape, &plain, &days) {
                 (Shape::Figure | Shape::Word, Some(plain), _) => self.found.push(clip(plain)),
@@ -158,36 +223,57 @@ impl Search<'_> {
         let passing = places.filter(|&place| passes(&term::to_scalar(self.field.term(place))));
         self.found.extend(passing.map(|place| place..place + 1));
     }
+
+    /// The terms among `all`, which are those of the ends' kind, whose first `compared_bytes` lie between two ends.
+    fn within(&self, all: Range<usize>, [low, high]: &Ends, compared_bytes: usize) -> Range<usize> {
+        let start = match low {
+            Bound::Included(end) => self.below(end),
+            Bound::Excluded(end) => self.through(end, compared_bytes),
+            Bound::Unbounded => all.start,
+        };
+        let end = match high {
+            Bound::Included(end) => self.through(end, compared_bytes),
+            Bound::Excluded(end) => self.below(end),
+            Bound::Unbounded => all.end,
+        };
+        start..end
+    }
+
+    /// How many terms are less than `end`.
+    fn below(&self, end: &[u8]) -> usize {
+        let start = term::start(end, 0);
+        self.field.seek(self.around(start, start), |term| term < end)
+    }
+
+    /// How many terms' first `compared_bytes` are at most `end`.
+    fn through(&self, end: &[u8], compared_bytes: usize) -> usize {
+        let compared = &end[..end.len().min(compared_bytes)];
+        let filler = if compared.len() == compared_bytes { u8::MAX } else { 0 };
+        let places = self.around(term::start(compared, 0), term::start(compared, filler));
+        self.field.seek(places, |term| &term[..term.len().min(compared_bytes)] <= end)
+    }
+
+    /// Places before which all terms start with less than `least`, and after which with more than `most`.
+    fn around(&self, least: u128, most: u128) -> Range<usize> {
+        let starts = &self.shapes.starts;
+        let first = count_less(starts, least);
+        let mut count = starts[first..].iter().take(2).take_while(|&&start| start <= most).count();
+        if count == 2 {
+            count = starts[first..].partition_point(|&start| start <= most);
+        }
+        (first * SPACING).saturating_sub(SPACING - 1)
+            ..((first + count) * SPACING).min(self.field.term_count())
+    }
 }
 
-fn of_kind(field: &Field<'_>, kind: u8) -> Range<usize> {
-    within(field, kind, [Bound::Unbounded, Bound::Unbounded], 0)
-}
-
-/// The terms of one kind whose first `compared_bytes` lie between two ends.
-fn within(
-    field: &Field<'_>,
-    kind: u8,
-    [low, high]: [Bound<Vec<u8>>; 2],
-    compared_bytes: usize,
-) -> Range<usize> {
-    let below = |end: &[u8]| field.seek(|term| term < end);
-    let through = |end: &[u8]| field.seek(|term| &term[..term.len().min(compared_bytes)] <= end);
-    let start = match &low {
-        Bound::Included(end) => below(end),
-        Bound::Excluded(end) => through(end),
-        Bound::Unbounded => below(&[kind]),
-    };
-    let end = match &high {
-        Bound::Included(end) => through(end),
-        Bound::Excluded(end) => below(end),
-        Bound::Unbounded => below(&[kind + 1]),
-    };
-    start..end
-}
-
-/// The place of a term, or an empty range where it would be.
-fn locate(field: &Field<'_>, wanted: &[u8]) -> Range<usize> {
-    let place = field.seek(|term| term < wanted);
-    place..place + usize::from(place < field.term_count() && field.term(place) == wanted)
+/// Each step reads several places at once, since those wait for memory together.
+fn count_less(sorted: &[u128], wanted: u128) -> usize {
+    const WAYS: usize = 16;
+    let (mut first, mut rest) = (0, sorted);
+    while !rest.is_empty() {
+        let step = rest.len().div_ceil(WAYS);
+        let passed = step * rest.chunks_exact(step).filter(|part| part[step - 1] < wanted).count();
+        (first, rest) = (first + passed, &rest[passed..rest.len().min(passed + step - 1)]);
+    }
+    first
 }

@@ -13,6 +13,7 @@ mod term;
 mod values;
 mod write;
 
+pub use dictionary::Sought;
 pub use matcher::Matcher;
 pub use segment::FieldsSegment;
 pub use sweep::bytes_within;

@@ -7,7 +7,7 @@ use tidemark_core::Filter;
 use tidemark_segment::{RowFilter, prefetch, prefetch_far};
 
 use crate::{
-    FieldsSegment,
+    FieldsSegment, Sought,
     column_index::Recipe,
     segment::{Field, Layout},
     sweep::{self, Code, CodeRange},
@@ -70,12 +70,16 @@ enum Codes {
 }
 
 impl FieldsSegment {
-    /// Takes a few dictionary searches for a column, and a step for each matching row of any other field.
     pub fn matcher(&self, filter: &Filter) -> Matcher<'_> {
+        self.matcher_of(&Sought::new(filter))
+    }
+
+    /// Takes a few dictionary searches for a column, and a step for each matching row of any other field.
+    pub fn matcher_of(&self, sought: &Sought<'_>) -> Matcher<'_> {
         let (rows, mut tests) = (self.rows(), Vec::new());
         let mut listed: Option<(usize, FixedBitSet)> = None;
-        for (name, condition) in &filter.0 {
-            let wanted = self.field(name).map(|field| (field, self.shapes.terms_matching(&field, condition)));
+        for (name, condition) in &sought.0 {
+            let wanted = self.field(name).map(|field| (field, condition.in_field(&field)));
             let Some((field, terms)) = wanted.filter(|(_, terms)| !terms.is_empty()) else {
                 return Matcher { rows, at_most: 0, tests: vec![Test::Rows(FixedBitSet::new())] };
             };

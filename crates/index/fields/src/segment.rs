@@ -11,7 +11,7 @@ use zerocopy::{
 
 use crate::{
     column_index::{ColumnIndex, shared},
-    dictionary::KnownShapes,
+    dictionary::Shapes,
 };
 
 pub(crate) const ROWS: &str = "f.rows";
@@ -51,9 +51,15 @@ pub struct FieldsSegment {
     terms: Paged,
     term_bytes: Paged,
     data: Paged,
-    /// By the field's place, for the columns that filters have named.
-    indexes: Box<[OnceLock<Box<ColumnIndex>>]>,
-    pub(crate) shapes: KnownShapes,
+    /// By the field's place.
+    made: Box<[Made]>,
+}
+
+/// What is made of a field when a filter first needs it.
+#[derive(Default)]
+struct Made {
+    shapes: OnceLock<Box<Shapes>>,
+    index: OnceLock<Box<ColumnIndex>>,
 }
 
 /// A column holds each row's place in the dictionary, or its largest value where the row lacks the field.
@@ -67,7 +73,7 @@ pub(crate) enum Layout<'a> {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Field<'a> {
-    pub place: usize,
+    place: usize,
     pub name: &'a [u8],
     pub layout: Layout<'a>,
     segment: &'a FieldsSegment,
@@ -89,9 +95,8 @@ impl FieldsSegment {
             terms: sections.paged(TERMS)?,
             term_bytes: sections.paged(TERM_BYTES)?,
             data: sections.paged(DATA)?,
-            indexes: entries::<FieldEntry>(&fields).iter().map(|_| OnceLock::new()).collect(),
+            made: entries::<FieldEntry>(&fields).iter().map(|_| Made::default()).collect(),
             fields,
-            shapes: KnownShapes::default(),
         };
         let last = entries::<FieldEntry>(&segment.fields).last().copied().unwrap_or_default();
         let lengths = [segment.names.len(), segment.terms.count::<TermEntry>(), segment.data.len()];
@@ -166,7 +171,11 @@ impl<'a> Field<'a> {
 
     /// It must be a column.
     pub fn index(&self) -> &'a ColumnIndex {
-        shared::<Box<_>>(&self.segment.indexes[self.place], || Box::new(ColumnIndex::new(self)))
+        shared::<Box<_>>(&self.segment.made[self.place].index, || Box::new(ColumnIndex::new(self)))
+    }
+
+    pub fn shapes(&self) -> &'a Shapes {
+        shared::<Box<_>>(&self.segment.made[self.place].shapes, || Box::new(Shapes::of(self)))
     }
 
     pub fn term_count(&self) -> usize {
@@ -181,9 +190,15 @@ impl<'a> Field<'a> {
         self.segment.terms.span(self.first_term + place, |term: &TermEntry| term.bytes_end.get() as usize)
     }
 
-    /// The place of the first term that `before` rejects.
-    pub fn seek(&self, before: impl Fn(&[u8]) -> bool) -> usize {
-        first_not(self.term_count, |place| before(self.term(place)))
+    /// The first of these places whose term `before` rejects, or their end.
+    pub fn seek(&self, places: Range<usize>, before: impl Fn(&[u8]) -> bool) -> usize {
+        /// So few terms take a few cache lines, which are best asked for together.
+        const FEW: usize = 16;
+        if (1..=FEW).contains(&places.len()) {
+            let bytes = self.term_span(places.start).start..self.term_span(places.end - 1).end;
+            self.segment.term_bytes.prefetch(bytes.start..bytes.end.min(bytes.start + 64 * FEW));
+        }
+        places.start + first_not(places.len(), |place| before(self.term(places.start + place)))
     }
 
     /// Where these terms' rows lie in the field's lists. For a column, only its length has a meaning.

@@ -48,6 +48,9 @@ pub(crate) fn text(term: &[u8]) -> &str {
     term.get(1..).and_then(|bytes| str::from_utf8(bytes).ok()).unwrap_or_default()
 }
 
-pub(crate) fn precedes_text(term: &[u8], text: &str) -> bool {
-    term.split_first() < Some((&TEXT, text.as_bytes()))
+/// A term's first 16 bytes as a number, filled up if it is shorter. With zeros, these are in the order of their terms.
+pub(crate) fn start(term: &[u8], filler: u8) -> u128 {
+    let (mut bytes, length) = ([filler; 16], term.len().min(16));
+    bytes[..length].copy_from_slice(&term[..length]);
+    u128::from_be_bytes(bytes)
 }

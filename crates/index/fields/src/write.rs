@@ -165,18 +165,13 @@ impl Taken {
 /// The distinct terms in order, and the place among them of each term given.
 fn dictionary(terms: Vec<&[u8]>) -> (Vec<&[u8]>, Vec<u32>) {
     // Most terms differ in their first bytes, which compare as one number.
-    let start = |term: &[u8]| {
-        let (mut bytes, length) = ([0; 16], term.len().min(16));
-        bytes[..length].copy_from_slice(&term[..length]);
-        u128::from_be_bytes(bytes)
-    };
     let compare = |a: &(u128, u32), b: &(u128, u32)| {
         a.0.cmp(&b.0).then_with(|| match (terms[a.1 as usize], terms[b.1 as usize]) {
             (a, b) if a.len().max(b.len()) <= 16 => a.len().cmp(&b.len()),
             (a, b) => a.cmp(b),
         })
     };
-    let mut order = Vec::from_iter((0..).zip(&terms).map(|(given, term)| (start(term), given)));
+    let mut order = Vec::from_iter((0..).zip(&terms).map(|(given, term)| (term::start(term, 0), given)));
     // The terms come in a few sorted runs, which the stable sort merges.
     order.sort_by(compare);
     let (mut distinct, mut places) = (Vec::new(), vec![0; terms.len()]);

@@ -137,6 +137,26 @@ fn ranges_and_values_of_every_share_are_found_in_a_skewed_column() {
 }
 
 #[test]
+fn every_bound_is_found_among_thousands_of_values_that_start_alike() {
+    let spellings: [fn(usize) -> Value; 4] = [
+        |n| json!(format!("c{n}")),
+        |n| json!(format!("United States District Court {n}")),
+        |n| json!(format!("{}-0{}-11T{:02}:00:00Z", 1900 + n / 180, 1 + n / 20 % 9, n % 20)),
+        |n| json!(n),
+    ];
+    let rows = Vec::from_iter((0..6000).map(|n| json!({"value": spellings[n % 4](n / 4 * 2)})));
+    let (segment, _) = built(&rows);
+    let mut conditions = vec![any_of(json!("1903-02-11")), range(json!("1903-02-11"), json!("1911-05"))];
+    for (spell, n) in spellings.iter().flat_map(|spell| (0..3100).step_by(277).map(move |n| (spell, n))) {
+        conditions.extend([any_of(spell(n)), range(spell(n), spell(n + 301))]);
+    }
+    for filter in conditions.into_iter().map(|condition| Filter(vec![("value".into(), condition)])) {
+        let expected = (0..rows.len()).filter(|&row| filter.matches(rows[row].as_object().unwrap()));
+        assert!(segment.matcher(&filter).rows().ones().eq(expected), "{filter:?}");
+    }
+}
+
+#[test]
 fn size_follows_the_values_however_they_are_spread() {
     let bytes_a_row =
         |row: fn(usize) -> Value| built(&(0..20_000).map(row).collect::<Vec<_>>()).1.len() / 20_000;

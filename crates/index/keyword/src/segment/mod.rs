@@ -78,7 +78,7 @@ impl KeywordSegment {
 
     /// The part of all the rows' JSON that is this row's.
     pub fn share_of_fields(&self, row: u32) -> f64 {
-        self.fields.get(row).len() as f64 / self.fields.bytes().max(1) as f64
+        self.fields.span(row).len() as f64 / self.fields.bytes().max(1) as f64
     }
 
     pub fn text(&self, row: u32) -> String {

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Filter, Index};
-use tidemark_fields::Matcher;
+use tidemark_fields::{Matcher, Sought};
 use tidemark_keyword::Matches;
 use tidemark_segment::{RowFilter, Stopped};
 
@@ -25,9 +25,9 @@ pub struct SegmentFilters<'a> {
 impl<'a> SegmentFilters<'a> {
     /// Nothing, if the filter passes everything.
     pub(super) fn new(keyword: &'a Pinned<KeywordFormat>, filter: &Filter) -> Option<Self> {
-        let segments = keyword.snapshot.segments.iter();
+        let (segments, sought) = (keyword.snapshot.segments.iter(), Sought::new(filter));
         (!filter.0.is_empty()).then(|| Self {
-            matchers: segments.clone().map(|segment| segment.format.fields.matcher(filter)).collect(),
+            matchers: segments.clone().map(|segment| segment.format.fields.matcher_of(&sought)).collect(),
             rows: segments.map(|_| OnceCell::new()).collect(),
         })
     }
