@@ -10,7 +10,7 @@ mod sections;
 
 pub use collector::{Collector, Scored, Stopped};
 pub use format::{Format, Origin};
-pub use guard::{Guard, GuardedFile, checked, checked_apart, undecodable, verify_reads};
+pub use guard::{Guard, GuardedFile, checked, checked_apart, checked_in_order, undecodable, verify_reads};
 pub use paged::Paged;
 pub use prefetch::{prefetch, prefetch_far};
 pub use row_filter::RowFilter;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use zerocopy::{FromBytes, Immutable, Unaligned};
 
 use crate::{
-    guard::{CHUNK_BYTES, GuardedFile},
+    guard::{self, BLOCK_BYTES, GuardedFile},
     prefetch_far,
 };
 
@@ -90,8 +90,8 @@ impl Paged {
         /// Rows that are tested together, in a few SIMD steps.
         const GROUP: usize = 16;
         let Some(&first) = rows.first().filter(|_| self.file.is_some()) else { return &self.bytes };
-        // Rows less than a page apart are noted as one stretch, since there is no page between them.
-        let (mut stretch, near) = (first..first, (CHUNK_BYTES / width.max(1)).max(1) as u32);
+        // Rows less than a block apart are noted as one stretch, since there is no block between them.
+        let (mut stretch, near) = (first..first, (BLOCK_BYTES / width.max(1)).max(1) as u32);
         let note = |rows: &Range<u32>| self.read(rows.start as usize * width..rows.end as usize * width);
         for group in rows.chunks(GROUP) {
             let strays = (stretch.end..).zip(group).fold(0, |strays, (next, row)| strays | (next ^ row));
@@ -125,6 +125,27 @@ impl Paged {
         if let Some(file) = &self.file {
             file.read_ahead(part);
         }
+    }
+
+    /// Reads scattered rows that are seldom wanted again, each a range of a section. While data is being paged in, those
+    /// that are not in memory come from the disk together, into `copies`, and push nothing out of the cache.
+    pub fn read_scattered<'a>(
+        rows: impl Iterator<Item = (&'a Self, Range<usize>)>,
+        copies: &'a mut Vec<(usize, Bytes)>,
+    ) -> Vec<&'a [u8]> {
+        let rows = Vec::from_iter(rows.map(|(section, range)| (section, &section.bytes[range])));
+        let in_files = rows.iter().enumerate();
+        *copies = guard::read_uncached(
+            in_files.filter_map(|(place, &(section, row))| Some((place, &**section.file.as_ref()?, row))),
+        );
+        let mut copies = copies.iter().peekable();
+        let read = |(place, (section, row)): (usize, (&Self, &'a [u8]))| {
+            copies.next_if(|copy| copy.0 == place).map(|copy| &copy.1[..]).unwrap_or_else(|| {
+                section.note(row);
+                row
+            })
+        };
+        rows.into_iter().enumerate().map(read).collect()
     }
 
     /// The whole section: for prefetching, or for a reader that calls [`Self::note`] with what it uses.

@@ -2,9 +2,11 @@
 //!
 //! Each section starts at a multiple of 64 bytes. A table entry is an 8-byte name, an offset and a length.
 //! The footer holds the number of sections, the format version, a magic word and a CRC-32 of all before it.
+//! In a file, the last section has the checksums of the blocks before it.
 
 use std::{
     io::{self, Write},
+    ops::Range,
     sync::Arc,
 };
 
@@ -14,7 +16,10 @@ use zerocopy::{
     little_endian::{U32, U64},
 };
 
-use crate::{GuardedFile, Paged};
+use crate::{
+    GuardedFile, Paged,
+    guard::{BLOCK_BYTES, CHECKSUMS},
+};
 
 const VERSION: u32 = 1;
 const MAGIC: [u8; 4] = *b"TMSG";
@@ -59,17 +64,28 @@ pub struct SectionWriter<'a> {
     checksum: crc32fast::Hasher,
     written: u64,
     table: Vec<Entry>,
+    /// The checksum before each block so far. Empty, unless they are to be stored.
+    blocks: Vec<U32>,
 }
 
 impl<'a> SectionWriter<'a> {
     pub fn new(out: &'a mut dyn Write) -> Self {
-        Self { out, checksum: crc32fast::Hasher::new(), written: 0, table: Vec::new() }
+        Self { out, checksum: crc32fast::Hasher::new(), written: 0, table: Vec::new(), blocks: Vec::new() }
+    }
+
+    /// For a container that will be mapped from a file.
+    pub fn with_block_checksums(out: &'a mut dyn Write) -> Self {
+        Self { blocks: vec![U32::ZERO], ..Self::new(out) }
+    }
+
+    fn pad_to(&mut self, multiple: usize) -> io::Result<()> {
+        let padding = self.written.next_multiple_of(multiple as u64) - self.written;
+        self.emit(&[0; BLOCK_BYTES][..padding as usize])
     }
 
     /// Ends the current section and begins one with a name of at most 8 bytes.
     pub fn begin(&mut self, name: &'static str) -> io::Result<()> {
-        let padding = self.written.next_multiple_of(ALIGNMENT as u64) - self.written;
-        self.emit(&[0; ALIGNMENT][..padding as usize])?;
+        self.pad_to(ALIGNMENT)?;
         self.table.push(Entry { name: padded(name), offset: self.written.into(), length: 0.into() });
         Ok(())
     }
@@ -81,6 +97,11 @@ impl<'a> SectionWriter<'a> {
     }
 
     pub fn finish(mut self) -> io::Result<()> {
+        if !self.blocks.is_empty() {
+            self.pad_to(BLOCK_BYTES)?;
+            let blocks = std::mem::take(&mut self.blocks);
+            self.section(CHECKSUMS, blocks.as_bytes())?;
+        }
         let table = std::mem::take(&mut self.table);
         self.emit(table.as_bytes())?;
         self.emit(
@@ -91,7 +112,13 @@ impl<'a> SectionWriter<'a> {
     }
 
     fn emit(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.checksum.update(bytes);
+        let (mut rest, mut room) = (bytes, BLOCK_BYTES - self.written as usize % BLOCK_BYTES);
+        while !self.blocks.is_empty() && rest.len() >= room {
+            self.checksum.update(&rest[..room]);
+            self.blocks.push(self.checksum.clone().finalize().into());
+            (rest, room) = (&rest[room..], BLOCK_BYTES);
+        }
+        self.checksum.update(rest);
         self.written += bytes.len() as u64;
         self.out.write_all(bytes)
     }
@@ -106,6 +133,33 @@ impl Write for SectionWriter<'_> {
     fn flush(&mut self) -> io::Result<()> {
         self.out.flush()
     }
+}
+
+/// The footer and the table that end a container.
+fn ending(container: &[u8]) -> Result<(&Footer, &[Entry]), Damaged> {
+    let body = &container[..container.len().saturating_sub(size_of::<u32>())];
+    let (body, footer) = Footer::ref_from_suffix(body).map_err(|_| Damaged::Malformed("footer"))?;
+    if footer.magic != MAGIC {
+        return Err(Damaged::Malformed("footer"));
+    }
+    if footer.version.get() > VERSION {
+        return Err(Damaged::Newer(footer.version.get()));
+    }
+    let (_, table) = <[Entry]>::ref_from_suffix_with_elems(body, footer.sections.get() as usize)
+        .map_err(|_| Damaged::Malformed("section table"))?;
+    Ok((footer, table))
+}
+
+impl Entry {
+    fn range(&self, container_bytes: usize) -> Option<Range<usize>> {
+        let start = self.offset.get() as usize;
+        Some(start..start.checked_add(self.length.get() as usize).filter(|&end| end <= container_bytes)?)
+    }
+}
+
+/// Where a container that may be damaged says that a section is.
+pub(crate) fn find_unverified(container: &[u8], name: &str) -> Option<Range<usize>> {
+    ending(container).ok()?.1.iter().find(|entry| entry.name == padded(name))?.range(container.len())
 }
 
 /// A verified container. Its bytes have no particular alignment in memory.
@@ -130,17 +184,8 @@ impl Sections {
     }
 
     fn read_table(whole: Paged) -> Result<Self, Damaged> {
-        let body = &whole.unnoted()[..whole.len() - size_of::<u32>()];
-        let (body, footer) = Footer::ref_from_suffix(body).map_err(|_| Damaged::Malformed("footer"))?;
+        let (footer, table) = ending(whole.unnoted())?;
         whole.note(footer.as_bytes());
-        if footer.magic != MAGIC {
-            return Err(Damaged::Malformed("footer"));
-        }
-        if footer.version.get() > VERSION {
-            return Err(Damaged::Newer(footer.version.get()));
-        }
-        let (_, table) = <[Entry]>::ref_from_suffix_with_elems(body, footer.sections.get() as usize)
-            .map_err(|_| Damaged::Malformed("section table"))?;
         whole.note(table.as_bytes());
         Ok(Self { table: table.to_vec(), whole })
     }
@@ -155,10 +200,16 @@ impl Sections {
     pub fn paged(&self, name: &'static str) -> Result<Paged, Damaged> {
         let entry =
             self.table.iter().find(|entry| entry.name == padded(name)).ok_or(Damaged::Malformed(name))?;
-        let start = entry.offset.get() as usize;
-        let end = start.checked_add(entry.length.get() as usize).filter(|&end| end <= self.whole.len());
-        let bytes = self.whole.bytes.slice(start..end.ok_or(Damaged::Malformed(name))?);
+        let bytes = self.whole.bytes.slice(entry.range(self.whole.len()).ok_or(Damaged::Malformed(name))?);
         Ok(Paged { bytes, file: self.whole.file.clone() })
+    }
+
+    /// Brings all the sections but the `cold` ones into memory.
+    pub fn warm(&self, cold: &[&str]) {
+        let Some(file) = self.file() else { return };
+        let hot = self.table.iter().filter(|entry| cold.iter().all(|name| entry.name != padded(name)));
+        hot.filter_map(|entry| entry.range(self.whole.len()))
+            .for_each(|at| file.warm(&self.whole.unnoted()[at]));
     }
 
     /// The size of the whole container.

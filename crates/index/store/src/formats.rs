@@ -14,6 +14,8 @@ pub trait IndexFormat: Format {
     const INDEX: Index;
     /// While nobody searches, a row is merged only into a segment this many times the size of its own.
     const GROWTH: u64;
+    /// Sections of which a search reads only a few scattered rows. They are the first to be left out of memory.
+    const COLD_SECTIONS: &[&str];
     /// Merging this many bytes takes as long as one more segment adds to a search.
     const VISIT_BYTES: u64;
 
@@ -66,6 +68,7 @@ impl Format for KeywordFormat {
 
 impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
+    const COLD_SECTIONS: &[&str] = &["k.texts", "k.fields", "s.keys", "s.vers", "s.ids"];
     const GROWTH: u64 = 7;
     const VISIT_BYTES: u64 = 3000;
 
@@ -84,6 +87,7 @@ impl IndexFormat for KeywordFormat {
 
 impl IndexFormat for DenseSegment {
     const INDEX: Index = Index::Dense;
+    const COLD_SECTIONS: &[&str] = &["s.keys", "s.vers", "s.ids", "s.idends"];
     /// Rows are small, and each segment adds to the cost of every probe.
     const GROWTH: u64 = 3;
     const VISIT_BYTES: u64 = 1500;
@@ -99,6 +103,7 @@ impl IndexFormat for DenseSegment {
 
 impl IndexFormat for TokenSegment {
     const INDEX: Index = Index::Token;
+    const COLD_SECTIONS: &[&str] = &["t.data", "s.keys", "s.vers", "s.ids", "s.idends"];
     /// Rows are only looked up, which takes no longer with more segments.
     const GROWTH: u64 = 8;
     const VISIT_BYTES: u64 = 0;

@@ -173,6 +173,11 @@ impl Store {
         })
     }
 
+    /// How much of what they read searches and merges have had to verify. It stands still while the data is in memory.
+    pub fn verified_bytes(&self) -> u64 {
+        self.guard.verified_bytes()
+    }
+
     /// The size of the document table, in entries that are in use or wait to be used again.
     pub fn table_entries(&self) -> u32 {
         self.documents.table.length()
@@ -228,23 +233,13 @@ impl Store {
     /// Verifies one file against its checksum, on the device and as it is mapped. Successive calls go round them all.
     pub fn scrub(&self) -> Result<(), StoreError> {
         let mut scrubbed = self.scrubbed.lock();
-        for after in [std::mem::take(&mut *scrubbed), String::new()] {
-            let next = PerIndex::try_from_fn(|index| {
-                with_index!(self, index, |store| store.next_file_after(&after))
-            })?;
-            if let Some((path, file)) = next.values().flatten().min_by_key(|(path, _)| path) {
-                scrubbed.clone_from(path);
-                let path = scrubbed.as_str();
-                index::verify_on_device(path, &**file)?;
-                drop(next);
-                // Opening the file began a new epoch for it, in which searches would verify all that they read.
-                Index::ALL
-                    .into_iter()
-                    .for_each(|index| with_index!(self, index, |store| store.verify_mapped(path)));
-                return self.ensure_sound();
-            }
-        }
-        Ok(())
+        let next_after = |after: &str| {
+            let next = |index| Some((with_index!(self, index, |store| store.path_after(after))?, index));
+            Index::ALL.into_iter().filter_map(next).min()
+        };
+        let Some((path, index)) = next_after(&scrubbed).or_else(|| next_after("")) else { return Ok(()) };
+        scrubbed.clone_from(&path);
+        with_index!(self, index, |store| store.scrub(&path))
     }
 
     pub(crate) fn prune_gaps(&self) {

@@ -12,6 +12,7 @@ mod page_ins;
 mod real;
 mod spare_pages;
 pub mod state_file;
+mod uncached;
 mod watch;
 
 use std::{io, sync::Arc};
@@ -19,6 +20,7 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 pub use memory::{DiskImage, MemoryDisk};
 pub use real::RealDisk;
+pub use uncached::{Uncached, cached_parts};
 pub use watch::Watch;
 
 pub trait Disk: Send + Sync {
@@ -31,12 +33,17 @@ pub trait Disk: Send + Sync {
 
     /// A whole file, paged in on demand and aligned to at least 64 bytes. The file must never be appended to
     /// or truncated again. The bytes stay valid after it is removed. Nothing is read ahead, so before a pass
-    /// over a file that may not be cached, read it through with [`File::read_at`].
+    /// over a file that may not be cached, call [`Self::read_ahead`].
     fn map(&self, path: &str) -> io::Result<Bytes>;
 
     /// Starts reading in a part of a mapped file, and does not wait for it. It takes about a microsecond.
     /// It does nothing where [`Self::page_ins`] would miss those pages.
     fn read_ahead(&self, _mapped: &[u8]) {}
+
+    /// Opens a mapped file for reads past the cache, where the system has them.
+    fn open_uncached(&self, _path: &str) -> Option<Uncached> {
+        None
+    }
 
     /// Starts to follow who else uses a file that has just been mapped.
     fn watch(&self, path: &str) -> io::Result<Arc<Watch>>;
@@ -101,6 +108,10 @@ pub trait File: Send + Sync {
     /// Makes the contents and size survive a power loss. After an error, assume that unsynced data is lost,
     /// even if a later sync succeeds.
     fn sync(&self) -> io::Result<()>;
+
+    /// Starts writing a part of the file to the device, and does not wait. A sync then has little left to do, and
+    /// does not keep reads of the device waiting behind gigabytes.
+    fn start_sync(&self, _offset: u64, _length: usize) {}
 
     /// Grows the file to `size` with zeros that take room on the disk, without writing them if it can.
     fn allocate(&self, size: u64) -> io::Result<()>;

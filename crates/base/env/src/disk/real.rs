@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{
-    Disk, File, Space, Watch, check_path, folder_of,
+    Disk, File, Space, Uncached, Watch, check_path, folder_of,
     page_ins::{self, excused},
     spare_pages::SparePages,
     watch::Watcher,
@@ -112,6 +112,10 @@ impl Disk for RealDisk {
         let start = mapped.as_ptr().wrapping_sub(offset).cast_mut().cast();
         // SAFETY: this advice changes no memory. If it fails, the pages come in when they are read.
         let _ = unsafe { rustix::mm::madvise(start, offset + mapped.len(), rustix::mm::Advice::WillNeed) };
+    }
+
+    fn open_uncached(&self, path: &str) -> Option<Uncached> {
+        self.at(path, |path| Ok(Uncached::open(path))).ok().flatten()
     }
 
     fn watch(&self, path: &str) -> io::Result<Arc<Watch>> {
@@ -217,6 +221,13 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         excused(|| self.file.sync_data()).map_err(naming(&self.path))
+    }
+
+    #[cfg(target_os = "linux")]
+    fn start_sync(&self, offset: u64, length: usize) {
+        let (file, flags) = (std::os::fd::AsRawFd::as_raw_fd(&self.file), libc::SYNC_FILE_RANGE_WRITE);
+        // SAFETY: the call touches no memory of this process. If writing fails, the sync reports it.
+        excused(|| unsafe { libc::sync_file_range(file, offset as _, length as _, flags) });
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {

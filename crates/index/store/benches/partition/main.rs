@@ -247,6 +247,7 @@ impl Bench {
         let per_document = |bytes| bytes / progress.documents.keyword;
         let memory = per_document(self.env.process_usage().anonymous_bytes);
         println!("bytes a document: {} on disk, {memory} in memory", per_document(progress.disk_bytes));
+        println!("verified so far: {} MB", self.store.verified_bytes() / 1_000_000);
     }
 }
 

@@ -12,10 +12,12 @@ use std::{
 use bytes::Bytes;
 use tidemark_core::Commit;
 use tidemark_env::{File, state_file};
+use tidemark_segment::SectionWriter;
 
 use super::{
-    IndexStore, checked,
+    IndexStore,
     files::{self, Manifest, PageWriter},
+    soundness::checked_in_order,
 };
 use crate::{
     StoreError,
@@ -23,8 +25,6 @@ use crate::{
     formats::IndexFormat,
     segment::{Merge, Segment},
 };
-
-type NamedFile = (String, Arc<dyn File>);
 
 pub struct Saved {
     /// The last one known to be on disk.
@@ -79,36 +79,36 @@ impl<F: IndexFormat> IndexStore<F> {
 
     /// Writes a merge's result to a durable file, which no manifest names yet.
     pub(super) fn write_file(&self, merge: &mut Merge<'_, F>) -> Result<Segment<F>, StoreError> {
-        // This brings the inputs into the cache far faster than the merge's page faults would.
-        self.verify_files(merge.inputs)?;
+        // The check at the merge's end would find damage too, but nonsense might stop the process before then.
+        for input in merge.inputs.iter().filter_map(|input| input.mapped.as_ref()) {
+            input.verify_before_use().map_err(StoreError::io(input.path()))?;
+        }
         let number = self.next_file.fetch_add(1, Ordering::Relaxed);
         let path = files::segment_path(F::INDEX, number);
         let write = || {
             let file = self.disk.create(&path)?;
             let mut out = PageWriter::new(&*file);
-            merge.write(&mut out)?;
+            merge.write(SectionWriter::with_block_checksums(&mut out))?;
             out.flush()?;
             file.sync()?;
             self.disk.sync_dir(&files::folder(F::INDEX))
         };
         // Unchecked, damage to an input would be copied under a fresh checksum, and never be noticed.
-        let written = checked(&self.guard, write).and_then(|written| written.map_err(StoreError::io(&path)));
+        let written =
+            checked_in_order(&self.guard, write).and_then(|written| written.map_err(StoreError::io(&path)));
         let open = || {
             let sections = files::map_segment(&self.guard, &path)?;
+            // Where memory is short, a pass over all of it would make its cold parts seem to be in use.
+            if self.guard.is_paging() || !sections.file().is_some_and(|file| file.verify_cached()) {
+                sections.warm(F::COLD_SECTIONS);
+            }
             merge.open(&sections, Some(number)).map_err(StoreError::damaged(&path))
         };
-        let merged = written.and_then(|()| checked(&self.guard, open)?);
+        let merged = written.and_then(|()| checked_in_order(&self.guard, open)?);
         if merged.is_err() && self.disk.remove(&path).is_err() {
             self.saved.lock().paths.insert(path);
         }
         merged
-    }
-
-    fn verify_files(&self, segments: &[Arc<Segment<F>>]) -> Result<(), StoreError> {
-        segments.iter().filter_map(|segment| segment.file).try_for_each(|number| {
-            let path = files::segment_path(F::INDEX, number);
-            files::verify(&path, &*self.disk.open(&path).map_err(StoreError::reading(&path))?)
-        })
     }
 
     fn write_codebooks(&self, assignments: &Assignments, saved: &mut Saved) -> Result<(), StoreError> {
@@ -175,12 +175,20 @@ impl<F: IndexFormat> IndexStore<F> {
         saved.manifest.paths(F::INDEX).map(map).chain([Ok(manifest)]).collect()
     }
 
-    /// Opens the saved file whose path comes next after `after`.
-    pub fn next_file_after(&self, after: &str) -> Result<Option<NamedFile>, StoreError> {
+    /// The path of the saved file that comes next after `after`.
+    pub fn path_after(&self, after: &str) -> Option<String> {
+        self.saved_paths(&self.saved.lock()).filter(|path| path.as_str() > after).min()
+    }
+
+    /// Opens a saved file, unless it has been replaced.
+    pub fn open_saved(&self, path: &str) -> Result<Option<Arc<dyn File>>, StoreError> {
         let saved = self.saved.lock();
+        let is_saved = self.saved_paths(&saved).any(|own| own == path);
+        is_saved.then(|| self.disk.open(path).map_err(StoreError::reading(path))).transpose()
+    }
+
+    fn saved_paths(&self, saved: &Saved) -> impl Iterator<Item = String> {
         let manifest = (self.checkpointed() > Commit::ZERO).then(|| files::manifest_path(F::INDEX));
-        let path = saved.manifest.paths(F::INDEX).chain(manifest).filter(|path| path.as_str() > after).min();
-        path.map(|path| Ok((path.clone(), self.disk.open(&path).map_err(StoreError::reading(&path))?)))
-            .transpose()
+        saved.manifest.paths(F::INDEX).chain(manifest)
     }
 }

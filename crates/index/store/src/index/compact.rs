@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use tidemark_segment::Sections;
+use tidemark_segment::{SectionWriter, Sections};
 
 use super::{
     IndexStore, Snapshot, files,
@@ -39,7 +39,7 @@ impl<F: IndexFormat> IndexStore<F> {
 
         let mut merge = Merge::new(&segments[run], &snapshot.retention);
         let mut bytes = Vec::with_capacity(merge.inputs.iter().map(|input| input.bytes as usize).sum());
-        merge.write(&mut bytes).expect("writing to memory cannot fail");
+        merge.write(SectionWriter::new(&mut bytes)).expect("writing to memory cannot fail");
         let merged = Sections::open(bytes.into()).and_then(|sections| merge.open(&sections, None));
         let merged = merged.expect("a segment reads back as it was written");
         self.replace(&mut merge, Arc::new(merged));
@@ -65,6 +65,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let weights = self.weigh(&snapshot, 0..segments.len(), &retention);
         drop(snapshot);
 
+        segments.iter().flat_map(|segment| &segment.mapped).for_each(|file| file.verify_cached_if_due());
         let held_bytes = segments.iter().map(|segment| segment.waste(&retention).held_bytes).sum();
         self.held_bytes.store(held_bytes, Ordering::Relaxed);
 

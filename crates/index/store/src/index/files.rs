@@ -76,13 +76,14 @@ pub fn codebook_path(index: Index, generation: Generation) -> String {
 pub struct PageWriter<'a> {
     file: &'a dyn File,
     page: Vec<u8>,
+    written: u64,
 }
 
 impl<'a> PageWriter<'a> {
     const PAGE_BYTES: usize = 2 << 20;
 
     pub fn new(file: &'a dyn File) -> Self {
-        Self { file, page: Vec::new() }
+        Self { file, page: Vec::new(), written: 0 }
     }
 }
 
@@ -97,7 +98,11 @@ impl Write for PageWriter<'_> {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.append(&self.page).map(|()| self.page.clear())
+        self.file.append(&self.page)?;
+        self.file.start_sync(self.written, self.page.len());
+        self.written += self.page.len() as u64;
+        self.page.clear();
+        Ok(())
     }
 }
 
@@ -132,7 +137,7 @@ fn verify_reads(
     }
 }
 
-/// Maps a segment, and verifies it.
+/// Maps a segment. None of it counts as verified yet.
 pub fn map_segment(guard: &Arc<Guard>, path: &str) -> Result<Sections, StoreError> {
     let file = GuardedFile::open(guard, path).map_err(StoreError::reading(path))?;
     file.ok_or(Damaged::Checksum).and_then(Sections::of_file).map_err(StoreError::damaged(path))

@@ -34,7 +34,7 @@ pub use apply::{Outcome, Step};
 use arc_swap::ArcSwap;
 use checkpoint::Saved;
 use demand::Demand;
-pub use files::{FOLDER, is_manifest, verify_on_device};
+pub use files::{FOLDER, is_manifest};
 pub use open::{Shared, saved_shape};
 use parking_lot::{Mutex, RwLock};
 use pruner::Pruner;

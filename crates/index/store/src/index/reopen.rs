@@ -62,6 +62,10 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     let files = spread(threads, names, size, |(index, number)| read_file(shared, index, number));
     let mut files: Vec<File> = files.into_iter().collect::<Result<_, _>>()?;
 
+    // While files were being read in, no epoch lasted.
+    let mapped = files.iter().flat_map(|file| file.sections.file());
+    spread(threads, mapped, |file| file.bytes().len() as u64, |file| file.verify_cached());
+
     let retentions = manifests.map(|manifest| manifest.retention.clone());
     documents.gaps.prune(retentions.map(|retention| retention.oldest()));
     let mut sorted = Vec::from_iter(files.iter_mut().map(|file| &mut file.sorted));
@@ -124,13 +128,15 @@ impl File {
     }
 
     fn into_segment<F: IndexFormat>(self) -> Result<Arc<Segment<F>>, StoreError> {
+        // Where memory is short, reading the other files has pushed this one out.
+        self.sections.warm(F::COLD_SECTIONS);
         let segment = Segment::open(&self.sections, Some(self.number), self.sorted.into_lives().into_iter());
         segment.map(Arc::new).map_err(StoreError::damaged(&files::segment_path(F::INDEX, self.number)))
     }
 }
 
 /// Does `work` on every item, the heaviest first, on this thread and others. The results are in the items' order.
-fn spread<T: Send, R: Send>(
+fn spread<T: Send, R: Send + 'static>(
     threads: usize,
     items: impl IntoIterator<Item = T>,
     weight: impl Fn(&T) -> u64,
@@ -142,7 +148,7 @@ fn spread<T: Send, R: Send>(
     let (queue, results) = (Mutex::new(items.into_iter()), Mutex::new(Vec::new()));
     let serve = || {
         for (place, item) in std::iter::from_fn(|| queue.lock().next()) {
-            let result = tidemark_segment::checked(|| work(item));
+            let result = tidemark_segment::checked_in_order(|| work(item));
             results.lock().push((place, result));
         }
     };

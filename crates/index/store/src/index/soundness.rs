@@ -16,6 +16,11 @@ pub fn checked<T>(guard: &Guard, job: impl FnOnce() -> T) -> Result<T, StoreErro
     ensure_sound(guard).map(|()| result)
 }
 
+/// As [`checked`], for a job that goes through whole sections.
+pub fn checked_in_order<T: 'static>(guard: &Guard, job: impl FnOnce() -> T) -> Result<T, StoreError> {
+    checked(guard, || tidemark_segment::checked_in_order(job))
+}
+
 fn ensure_sound(guard: &Guard) -> Result<(), StoreError> {
     guard.damaged().map_or(Ok(()), |path| Err(StoreError::damaged(path)(Damaged::Checksum)))
 }
@@ -65,10 +70,13 @@ impl<F: IndexFormat> IndexStore<F> {
         }
     }
 
-    /// Verifies a file as it is mapped, if it is one of this index's segments.
-    pub fn verify_mapped(&self, path: &str) {
-        if let Some(file) = self.snapshot.load_full().mapped(path) {
-            file.verify_all();
+    /// Verifies a saved file on the device, and what is in memory of it.
+    pub fn scrub(&self, path: &str) -> Result<(), StoreError> {
+        if let Some(file) = self.open_saved(path)? {
+            files::verify_on_device(path, &*file)?;
         }
+        // This follows the closing, which begins an epoch in which searches would otherwise verify what they read.
+        self.snapshot.load_full().mapped(path).map(|file| file.verify_cached());
+        ensure_sound(&self.guard)
     }
 }

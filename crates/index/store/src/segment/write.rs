@@ -1,9 +1,6 @@
 //! Making segments: from the puts of some commits, or by merging neighbours.
 
-use std::{
-    io::{self, Write},
-    sync::Arc,
-};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use itertools::Itertools;
@@ -65,7 +62,7 @@ impl<'a, F: Format> Merge<'a, F> {
     }
 
     /// Writes exactly the rows and deletes that a readable commit can see.
-    pub fn write(&mut self, file: &mut dyn Write) -> io::Result<()> {
+    pub fn write(&mut self, mut out: SectionWriter<'_>) -> io::Result<()> {
         let visible = |input: &Arc<Segment<F>>| -> Vec<u32> {
             (0..input.rows()).filter(|&row| self.retention.sees(input.born(row), input.died(row))).collect()
         };
@@ -73,7 +70,6 @@ impl<'a, F: Format> Merge<'a, F> {
         let formats: Vec<_> =
             self.inputs.iter().zip(&kept).map(|(input, rows)| (&input.format, &rows[..])).collect();
 
-        let mut out = SectionWriter::new(file);
         self.origins = F::merge(&formats, &mut out)?;
         let versions = self.inputs.iter().map(|input| input.catalog.versions());
         let versions: Vec<_> = versions.collect::<Result<_, _>>().map_err(io::Error::other)?;

@@ -1,6 +1,7 @@
 //! Files that go bad under an open store.
 
 use std::{
+    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
@@ -19,6 +20,7 @@ use crate::{
 /// Enough that most sections have pages of their own, so that a read which nobody notes is found out.
 const DOCUMENTS: u32 = 2500;
 const PAGE_BYTES: u64 = 4096;
+const SECTOR_BYTES: u64 = 512;
 
 fn put(document: u32, revision: u64) -> Op {
     let mut filing = Filing::from_seed(u64::from(document) << 20 | revision);
@@ -77,9 +79,17 @@ fn pages(disk: &MemoryDisk) -> Vec<(String, u64)> {
 
 /// Damages a page all over, so that any use of it shows. A second call mends it.
 fn rot(disk: &MemoryDisk, path: &str, page: u64) {
-    for byte in (0..PAGE_BYTES).step_by(7) {
-        disk.rot_bit(path, (page * PAGE_BYTES + byte) * 8).unwrap();
-    }
+    rot_bytes(disk, path, page * PAGE_BYTES..(page + 1) * PAGE_BYTES);
+}
+
+/// Likewise for one of its sectors, which is as much as the guard verifies alone.
+fn rot_a_sector(disk: &MemoryDisk, path: &str, page: u64) {
+    let start = page * PAGE_BYTES + page * 3 % 8 * SECTOR_BYTES;
+    rot_bytes(disk, path, start..start + SECTOR_BYTES);
+}
+
+fn rot_bytes(disk: &MemoryDisk, path: &str, bytes: Range<u64>) {
+    bytes.step_by(7).for_each(|byte| disk.rot_bit(path, byte * 8).unwrap());
 }
 
 /// Nothing, if nonsense stopped the job. In a server that is a crash, and the restart finds the damage.
@@ -89,6 +99,15 @@ fn unless_stopped<T>(job: impl FnOnce() -> T) -> Option<T> {
 
 #[test]
 fn no_bad_page_reaches_an_answer() {
+    no_damage_reaches_an_answer(rot);
+}
+
+#[test]
+fn no_bad_sector_reaches_an_answer() {
+    no_damage_reaches_an_answer(rot_a_sector);
+}
+
+fn no_damage_reaches_an_answer(rot: fn(&MemoryDisk, &str, u64)) {
     let (history, disk) = saved();
     let (mut store, requests) = (open(&disk), requests(history.view()));
     let expected: Vec<_> = requests.iter().map(|request| request(&store).unwrap()).collect();

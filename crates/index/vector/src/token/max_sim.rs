@@ -1,5 +1,7 @@
 //! Late interaction: for each query vector its best dot product with a document's vectors, summed.
 
+use tidemark_segment::Paged;
+
 use super::segment::{TokenSegment, stored};
 use crate::{
     Vectors,
@@ -39,7 +41,9 @@ impl MaxSim {
     pub fn score(&self, rows: &[(&TokenSegment, u32)]) -> Vec<f32> {
         let kernel = Kernel::best();
         rows.iter().for_each(|&(segment, row)| segment.prefetch_span(row));
-        let contents: Vec<&[u8]> = rows.iter().map(|&(segment, row)| segment.bytes_for_later(row)).collect();
+        let mut copies = Vec::new();
+        let contents =
+            Paged::read_scattered(rows.iter().map(|&(segment, row)| segment.place_of(row)), &mut copies);
         // Each document is on a page of its own. Asking for one line of each lets the page walks overlap.
         contents.iter().for_each(|content| tidemark_segment::prefetch_far(content.as_ptr()));
         let mut ahead = contents.iter().map(|content| &content[..content.len().min(PREFETCH_BYTES)]);

@@ -41,10 +41,9 @@ impl TokenSegment {
         self.bounds.prefetch(row as usize * size_of::<U64>()..(row as usize + 2) * size_of::<U64>());
     }
 
-    pub(super) fn bytes_for_later(&self, row: u32) -> &[u8] {
-        let bytes = self.bytes(row);
-        self.contents.read_ahead(bytes);
-        bytes
+    /// Where a row is, for [`Paged::read_scattered`].
+    pub(super) fn place_of(&self, row: u32) -> (&Paged, Range<usize>) {
+        (&self.contents, self.span(row))
     }
 
     fn span(&self, row: u32) -> Range<usize> {

@@ -1,0 +1,269 @@
+//! One mapped file, and what is known to be sound in it.
+
+use std::{
+    io,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tidemark_env::disk::{Uncached, Watch, cached_parts};
+
+use super::{
+    BLOCK_BYTES, Guard, NEVER,
+    checksums::Checksums,
+    paging::{LastUses, WINDOW_BYTES},
+};
+use crate::prefetch_far;
+
+/// Scattered blocks are asked for this many turns before they are verified.
+const AHEAD: usize = 4;
+/// Looking up one run's marks takes about as long as verifying this much of a file in one pass.
+const BYTES_WORTH_A_LOOK: usize = 256;
+
+/// A mapped file that ends in the CRC-32 of all before it.
+pub struct GuardedFile {
+    pub(super) guard: Arc<Guard>,
+    /// Differs between most of the files that are open together.
+    pub(super) number: u8,
+    pub(super) uncached: Option<Uncached>,
+    pub(super) last_uses: LastUses,
+    path: String,
+    bytes: Bytes,
+    watch: Arc<Watch>,
+    checksums: Checksums,
+    /// The epoch in which all blocks were verified.
+    all_verified: AtomicU64,
+    marks: Mutex<Option<Arc<Marks>>>,
+}
+
+/// A bit for each block that has been verified in one epoch. They are kept only for an epoch that lasts.
+struct Marks {
+    epoch: u64,
+    words: Box<[AtomicU64]>,
+    /// How many runs have been looked up, since the last pass over the whole file.
+    looks: AtomicUsize,
+}
+
+impl Marks {
+    fn words_of(&self, blocks: Range<usize>) -> impl Iterator<Item = (&AtomicU64, u64)> {
+        (blocks.start / 64..blocks.end.div_ceil(64)).map(move |word| {
+            let (start, end) = (blocks.start.saturating_sub(word * 64), (blocks.end - word * 64).min(64));
+            (&self.words[word], u64::MAX << start & u64::MAX >> (64 - end))
+        })
+    }
+
+    fn has(&self, blocks: Range<usize>) -> bool {
+        self.words_of(blocks).all(|(word, bits)| word.load(Relaxed) & bits == bits)
+    }
+
+    fn add(&self, blocks: Range<usize>) {
+        self.words_of(blocks).for_each(|(word, bits)| _ = word.fetch_or(bits, Relaxed));
+    }
+}
+
+pub(super) fn blocks_of(bytes: Range<usize>) -> Range<usize> {
+    bytes.start / BLOCK_BYTES..bytes.end.div_ceil(BLOCK_BYTES)
+}
+
+impl GuardedFile {
+    /// Maps a file, and reads only its checksums. Nothing, if those are damaged.
+    pub fn open(guard: &Arc<Guard>, path: &str) -> io::Result<Option<Arc<Self>>> {
+        // The watch comes last, or it would take the others for another program.
+        let (bytes, uncached) = (guard.disk.map(path)?, guard.disk.open_uncached(path));
+        let watch = guard.disk.watch(path)?;
+        let Some(checksums) = Checksums::of(&bytes, |part| guard.disk.read_ahead(part)) else {
+            return Ok(None);
+        };
+        Ok(Some(Arc::new(Self {
+            guard: guard.clone(),
+            number: guard.opened_files.fetch_add(1, Relaxed) as u8,
+            uncached,
+            last_uses: LastUses::new(bytes.len()),
+            path: path.into(),
+            bytes,
+            watch,
+            checksums,
+            all_verified: NEVER.into(),
+            marks: Mutex::default(),
+        })))
+    }
+
+    pub fn path(&self) -> &str {
+        &self.path
+    }
+
+    /// Unchecked, for a reader that will test the file's own checksum.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Whether somebody has written to the file, as of the disk's last `foreign_writes`.
+    pub fn was_written(&self) -> bool {
+        self.watch.was_written()
+    }
+
+    #[inline]
+    pub(super) fn range_of(&self, part: &[u8]) -> Range<usize> {
+        let start = part.as_ptr().addr().wrapping_sub(self.bytes.as_ptr().addr());
+        start..start + part.len()
+    }
+
+    /// Where some blocks lie. The file's own checksum is in none.
+    pub(super) fn bytes_of(&self, blocks: &Range<usize>) -> Range<usize> {
+        let end = (blocks.end * BLOCK_BYTES).min(self.bytes.len() - size_of::<u32>());
+        (blocks.start * BLOCK_BYTES).min(end)..end
+    }
+
+    pub(super) fn blocks(&self) -> usize {
+        self.checksums.blocks()
+    }
+
+    pub(super) fn epoch(&self, page_ins: Option<u64>) -> Option<u64> {
+        self.watch.epoch(page_ins)
+    }
+
+    pub(super) fn is_verified(&self, epoch: Option<u64>) -> bool {
+        epoch == Some(self.all_verified.load(Relaxed))
+    }
+
+    /// Verifies the parts of the file that are in memory, and reads no others. Returns whether that was all of it,
+    /// which spares later jobs the work.
+    pub fn verify_cached(&self) -> bool {
+        let epoch = self.epoch(self.guard.page_ins());
+        let mut is_whole = true;
+        for window in windows(0..self.blocks()) {
+            is_whole &= self.verify_if_cached(window);
+        }
+        if is_whole {
+            self.all_verified.store(epoch.unwrap_or(NEVER), Relaxed);
+            *self.marks.lock() = None;
+        }
+        is_whole
+    }
+
+    /// Makes that pass, unless the whole file is known to be sound.
+    fn verify_cached_if_doubted(&self) {
+        if !self.is_verified(self.epoch(self.guard.page_ins())) {
+            self.verify_cached();
+        }
+    }
+
+    /// Makes that pass once the jobs of this epoch have spent as much as it costs on looking up marks.
+    pub fn verify_cached_if_due(&self) {
+        let is_due = |marks: &Marks| marks.looks.load(Relaxed) * BYTES_WORTH_A_LOOK > self.bytes.len();
+        let marks = self.marks.lock().clone();
+        if let Some(marks) = marks.filter(|marks| is_due(marks)) {
+            marks.looks.store(0, Relaxed);
+            self.verify_cached_if_doubted();
+        }
+    }
+
+    /// Verifies the whole file, unless it is in memory and known to be sound. A bad sector is an error here, where
+    /// through the mapping it would be a signal.
+    pub fn verify_before_use(&self) -> io::Result<()> {
+        self.verify_cached_if_doubted();
+        let mut absent = windows(0..self.blocks()).filter(|window| !self.is_cached(self.bytes_of(window)));
+        absent.try_for_each(|window| self.verify_on_device(window))
+    }
+
+    /// For blocks that were used long ago, and may have been evicted since. Those are not brought in again.
+    pub(super) fn verify_old(&self, blocks: Range<usize>) {
+        for window in windows(blocks) {
+            if !self.verify_if_cached(window.clone()) && self.verify_on_device(window.clone()).is_err() {
+                self.verify_in_place(window);
+            }
+        }
+    }
+
+    /// Verifies runs of blocks in place. `epoch` must have been read before this call, so that a page-in during it
+    /// outdates the result.
+    pub(super) fn verify(&self, runs: &[Range<usize>], epoch: Option<u64>) {
+        let marks = epoch.filter(|_| !self.guard.is_paging()).and_then(|epoch| self.marks_for(epoch));
+        marks.iter().for_each(|marks| _ = marks.looks.fetch_add(runs.len(), Relaxed));
+        let is_marked = |run: &&Range<usize>| marks.as_ref().is_some_and(|marks| marks.has((*run).clone()));
+        let unmarked = Vec::from_iter(runs.iter().filter(|run| !is_marked(run)));
+        let prefetch = |run: &&Range<usize>| {
+            self.checksums.prefetch(run.start);
+            self.bytes[self.bytes_of(run)].iter().step_by(64).take(32).for_each(|line| prefetch_far(line));
+        };
+        let mut ahead = unmarked.iter();
+        ahead.by_ref().take(AHEAD).for_each(prefetch);
+        for &run in &unmarked {
+            ahead.next().map(prefetch);
+            // A mark follows the verdict, so a job that relies on it finds any damage recorded.
+            if self.verify_in_place(run.clone()) {
+                marks.iter().for_each(|marks| marks.add(run.clone()));
+            }
+        }
+        let blocks: usize = unmarked.iter().map(|run| run.len()).sum();
+        if blocks > 0 {
+            self.guard.busy.verified_bytes.fetch_add((blocks * BLOCK_BYTES) as u64, Relaxed);
+        }
+    }
+
+    /// Nothing, if a later epoch has begun.
+    fn marks_for(&self, epoch: u64) -> Option<Arc<Marks>> {
+        let mut marks = self.marks.lock();
+        if marks.as_ref().is_none_or(|marks| marks.epoch < epoch) {
+            let words = (0..self.blocks().div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
+            *marks = Some(Arc::new(Marks { epoch, words, looks: 0.into() }));
+        }
+        marks.clone().filter(|marks| marks.epoch == epoch)
+    }
+
+    /// Condemns the file unless `bytes` are what these blocks should hold.
+    pub(super) fn judge(&self, blocks: Range<usize>, bytes: &[u8]) -> bool {
+        let is_sound = self.checksums.agree(blocks, bytes);
+        if !is_sound {
+            self.guard.condemn(&self.path);
+        }
+        is_sound
+    }
+
+    fn verify_in_place(&self, blocks: Range<usize>) -> bool {
+        self.judge(blocks.clone(), &self.bytes[self.bytes_of(&blocks)])
+    }
+
+    /// Where the file cannot be read past the cache, all of it counts as cached, and is read ahead instead.
+    fn cached_parts(&self, range: Range<usize>) -> Vec<Range<usize>> {
+        let part = &self.bytes[range];
+        if self.uncached.is_some() {
+            return cached_parts(part);
+        }
+        self.guard.disk.read_ahead(part);
+        Vec::from_iter(Some(0..part.len()))
+    }
+
+    pub(super) fn is_cached(&self, range: Range<usize>) -> bool {
+        self.cached_parts(range.clone()).iter().map(Range::len).sum::<usize>() == range.len()
+    }
+
+    /// Verifies those of the blocks that are in memory, and returns whether all were, and sound.
+    fn verify_if_cached(&self, blocks: Range<usize>) -> bool {
+        let range = self.bytes_of(&blocks);
+        let mut sound = 0;
+        for part in self.cached_parts(range.clone()) {
+            if self.verify_in_place(blocks_of(range.start + part.start..range.start + part.end)) {
+                sound += part.len();
+            }
+        }
+        sound == range.len()
+    }
+
+    fn verify_on_device(&self, blocks: Range<usize>) -> io::Result<()> {
+        if let Some(file) = &self.uncached {
+            self.judge(blocks.clone(), &Uncached::read_all(&[(file, self.bytes_of(&blocks))])?[0]);
+        }
+        Ok(())
+    }
+}
+
+fn windows(blocks: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    const STEP: usize = WINDOW_BYTES / BLOCK_BYTES;
+    blocks.clone().step_by(STEP).map(move |start| start..blocks.end.min(start + STEP))
+}

@@ -1,0 +1,135 @@
+//! Reading files that do not fit in memory, with few and overlapped reads of the disk.
+//!
+//! A fault reads one page and waits for it. So while data is being paged in, what a job is about to read is asked for
+//! early. Rows that are seldom wanted twice are read past the cache, so that they push nothing out of it.
+
+use std::{
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU8, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use tidemark_env::disk::Uncached;
+
+use super::{GuardedFile, file::blocks_of};
+
+pub(super) const PAGE_BYTES: usize = 4096;
+/// Passes over a file read this much at a time. A search that waits behind it loses under a millisecond.
+pub(super) const WINDOW_BYTES: usize = 1 << 20;
+/// A tick of the clock, in checks: about 300 searches.
+const TICK_CHECKS: u32 = 1024;
+/// A page that was used within this many ticks is not asked for: a system call for each read took a quarter of the CPU.
+const LIKELY_CACHED_TICKS: u8 = 16;
+/// A row whose page is wanted twice within this many ticks is let into the cache. So popular rows stay there, and
+/// memory that falls free is filled again.
+const POPULAR_TICKS: u8 = 2;
+
+/// The tick at which each page was last wanted while data was being paged in, or 0.
+pub(super) struct LastUses {
+    pages: usize,
+    ticks: OnceLock<Box<[AtomicU8]>>,
+}
+
+impl LastUses {
+    pub fn new(bytes: usize) -> Self {
+        Self { pages: bytes / PAGE_BYTES + 1, ticks: OnceLock::new() }
+    }
+}
+
+impl GuardedFile {
+    /// Notes a use of the page at `offset`, and returns how many ticks ago the last one was.
+    fn use_page(&self, offset: usize) -> u8 {
+        let LastUses { pages, ticks } = &self.last_uses;
+        let last =
+            &ticks.get_or_init(|| (0..*pages).map(|_| AtomicU8::new(0)).collect())[offset / PAGE_BYTES];
+        let now = ((self.guard.busy.checks.load(Relaxed) / TICK_CHECKS) as u8).max(1);
+        let before = last.load(Relaxed);
+        if before != now {
+            last.store(now, Relaxed);
+        }
+        if before == 0 { u8::MAX } else { now.wrapping_sub(before) }
+    }
+
+    /// While data is being paged in, asks for `part` early and whole.
+    #[inline]
+    pub(crate) fn read_ahead(&self, part: &[u8]) {
+        if self.guard.is_paging() && !part.is_empty() {
+            self.read_ahead_unless_recent(part);
+        }
+    }
+
+    fn read_ahead_unless_recent(&self, part: &[u8]) {
+        let Range { start, end } = self.range_of(part);
+        let mut age = self.use_page(start);
+        if (end - 1) / PAGE_BYTES != start / PAGE_BYTES {
+            age = age.max(self.use_page(end - 1));
+        }
+        if age >= LIKELY_CACHED_TICKS {
+            self.guard.disk.read_ahead(part);
+        }
+    }
+
+    /// Asks for the window of this number, if the file has one.
+    pub(super) fn read_window(&self, number: usize) {
+        if let Some(window) = self.bytes().chunks(WINDOW_BYTES).nth(number) {
+            self.guard.disk.read_ahead(window);
+        }
+    }
+
+    /// Brings a part of the file into memory in long reads, and marks it as in use, ahead of the searches that will want it.
+    pub(crate) fn warm(&self, part: &[u8]) {
+        let mut ahead = part.chunks(WINDOW_BYTES);
+        ahead.next().inspect(|window| self.guard.disk.read_ahead(window));
+        for window in part.chunks(WINDOW_BYTES) {
+            ahead.next().inspect(|window| self.guard.disk.read_ahead(window));
+            window.iter().step_by(PAGE_BYTES).for_each(|byte| _ = std::hint::black_box(*byte));
+        }
+    }
+
+    /// Whether `part` should be read past the cache. If not, it is on its way.
+    fn is_better_uncached(&self, part: &[u8]) -> bool {
+        let range = self.range_of(part);
+        if self.uncached.is_none() || part.is_empty() {
+            self.read_ahead(part);
+            return false;
+        } else if self.is_cached(range.clone()) {
+            return false;
+        }
+        self.guard.note_unrest();
+        let is_popular = self.use_page(range.start) < POPULAR_TICKS;
+        if is_popular {
+            self.guard.disk.read_ahead(part);
+        }
+        !is_popular
+    }
+}
+
+/// Verified copies of those of `parts` that are not in memory, each with its place among them. The caller reads the
+/// others in place.
+pub(crate) fn read_uncached<'a>(
+    parts: impl Iterator<Item = (usize, &'a GuardedFile, &'a [u8])>,
+) -> Vec<(usize, Bytes)> {
+    let absent = Vec::from_iter(
+        parts.filter(|(_, file, part)| file.guard.is_paging() && file.is_better_uncached(part)),
+    );
+    if absent.is_empty() {
+        return Vec::new();
+    }
+    let reads = Vec::from_iter(absent.iter().map(|(_, file, part)| {
+        (file.uncached.as_ref().expect("it was looked at"), file.bytes_of(&blocks_of(file.range_of(part))))
+    }));
+    let Ok(copies) = Uncached::read_all(&reads) else {
+        absent.iter().for_each(|(_, file, part)| file.guard.disk.read_ahead(part));
+        return Vec::new();
+    };
+    let verified =
+        absent.into_iter().zip(reads).zip(copies).map(|(((place, file, part), (_, read)), copy)| {
+            file.judge(blocks_of(read.clone()), &copy);
+            let start = file.range_of(part).start - read.start;
+            (place, copy.slice(start..start + part.len()))
+        });
+    verified.collect()
+}

@@ -1,0 +1,237 @@
+//! What the job on each thread has read.
+
+use std::{cell::RefCell, ops::Range, sync::Arc};
+
+use fixedbitset::FixedBitSet;
+
+use super::{
+    BLOCK_BYTES, Guard, GuardedFile,
+    file::blocks_of,
+    paging::{PAGE_BYTES, WINDOW_BYTES},
+};
+
+/// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in
+/// memory: read again, it might come back right.
+const READS_BETWEEN_CHECKS: u32 = 1 << 14;
+const BLOCKS_A_PAGE: usize = PAGE_BYTES / BLOCK_BYTES;
+
+struct Reads {
+    /// How many calls of [`checked`] are under way.
+    jobs: usize,
+    is_in_order: bool,
+    until_check: u32,
+    notes: Vec<Note>,
+    files: Vec<FileReads>,
+    /// By a file's number, where it may be in `files`.
+    places: [u8; 256],
+}
+
+/// Some blocks of the file at a place in [`Reads::files`].
+#[derive(Clone, Copy)]
+struct Note {
+    place: u32,
+    start: u32,
+    end: u32,
+}
+
+struct FileReads {
+    file: Arc<GuardedFile>,
+    /// Pages of a long job that were verified on the way. It may still be reading them.
+    earlier: FixedBitSet,
+    /// The windows that a job which reads in order has asked for.
+    asked: FixedBitSet,
+}
+
+thread_local! {
+    static READS: RefCell<Reads> = const { RefCell::new(Reads::NONE) };
+}
+
+impl GuardedFile {
+    /// Notes that this thread's job reads `part`, which lies in the file.
+    #[inline(never)]
+    pub(crate) fn note(self: &Arc<Self>, part: &[u8]) {
+        if !part.is_empty() {
+            READS.with_borrow_mut(|reads| reads.note(self, part));
+        }
+    }
+}
+
+impl Reads {
+    const NONE: Self = Self {
+        jobs: 0,
+        is_in_order: false,
+        until_check: READS_BETWEEN_CHECKS,
+        notes: Vec::new(),
+        files: Vec::new(),
+        places: [0; 256],
+    };
+
+    #[inline]
+    fn note(&mut self, file: &Arc<GuardedFile>, part: &[u8]) {
+        let range = file.range_of(part);
+        let mut place = usize::from(self.places[usize::from(file.number)]);
+        if !self.files.get(place).is_some_and(|reads| Arc::ptr_eq(&reads.file, file)) {
+            if self.jobs == 0 {
+                return file.verify(&[blocks_of(range)], None);
+            }
+            place = self.place_of(file);
+        }
+        if self.is_in_order {
+            self.files[place].read_on(&range);
+        } else if part.len() > PAGE_BYTES {
+            file.read_ahead(part);
+        }
+        let blocks = blocks_of(range);
+        self.notes.push(Note { place: place as u32, start: blocks.start as u32, end: blocks.end as u32 });
+        self.until_check -= 1;
+        if self.until_check == 0 {
+            self.set_notes_aside();
+        }
+    }
+
+    #[cold]
+    fn place_of(&mut self, file: &Arc<GuardedFile>) -> usize {
+        let place = self.files.iter().position(|reads| Arc::ptr_eq(&reads.file, file)).unwrap_or_else(|| {
+            let (earlier, asked) = Default::default();
+            self.files.push(FileReads { file: file.clone(), earlier, asked });
+            self.files.len() - 1
+        });
+        self.places[usize::from(file.number)] = place as u8;
+        place
+    }
+
+    #[cold]
+    fn set_notes_aside(&mut self) {
+        self.verify(false);
+        for Note { place, start, end } in self.notes.drain(..) {
+            let FileReads { file, earlier, .. } = &mut self.files[place as usize];
+            earlier.grow(file.blocks().div_ceil(BLOCKS_A_PAGE));
+            (start as usize / BLOCKS_A_PAGE..(end as usize).div_ceil(BLOCKS_A_PAGE))
+                .for_each(|page| earlier.insert(page));
+        }
+        self.until_check = READS_BETWEEN_CHECKS;
+    }
+
+    fn verify(&mut self, with_earlier: bool) {
+        let mut known: Option<(&Arc<Guard>, Option<u64>)> = None;
+        let mut doubted = Vec::new();
+        for (place, FileReads { file, .. }) in self.files.iter().enumerate() {
+            let same_disk = known.filter(|(guard, _)| Arc::ptr_eq(guard, &file.guard));
+            let (_, page_ins) =
+                *known.insert(same_disk.unwrap_or_else(|| (&file.guard, file.guard.page_ins())));
+            let epoch = file.epoch(page_ins);
+            if !file.is_verified(epoch) {
+                doubted.resize(self.files.len(), None);
+                doubted[place] = Some((epoch, Vec::new()));
+            }
+        }
+        if doubted.is_empty() {
+            return;
+        }
+        for &Note { place, start, end } in &self.notes {
+            if let Some((_, runs)) = &mut doubted[place as usize] {
+                runs.push(start as usize..end as usize);
+            }
+        }
+        for (FileReads { file, earlier, .. }, doubted) in self.files.iter().zip(doubted) {
+            let Some((epoch, mut runs)) = doubted else { continue };
+            if with_earlier {
+                let blocks = |page| page * BLOCKS_A_PAGE..file.blocks().min((page + 1) * BLOCKS_A_PAGE);
+                if self.is_in_order {
+                    joined(earlier.ones().map(blocks).collect(), WINDOW_BYTES / BLOCK_BYTES)
+                        .into_iter()
+                        .for_each(|run| file.verify_old(run));
+                } else {
+                    runs.extend(earlier.ones().map(blocks));
+                }
+            }
+            file.verify(&joined(runs, 0), epoch);
+        }
+    }
+}
+
+/// Sorts runs of blocks, and joins those that are at most `gap` apart.
+fn joined(mut runs: Vec<Range<usize>>, gap: usize) -> Vec<Range<usize>> {
+    runs.sort_unstable_by_key(|run| run.start);
+    runs.dedup_by(|next, last| {
+        let joins = next.start <= last.end + gap;
+        if joins {
+            last.end = last.end.max(next.end);
+        }
+        joins
+    });
+    runs
+}
+
+impl FileReads {
+    /// Asks for the windows of `range` and the one after, unless that has been done.
+    #[inline]
+    fn read_on(&mut self, range: &Range<usize>) {
+        for window in range.start / WINDOW_BYTES..range.end / WINDOW_BYTES + 2 {
+            if !self.asked.contains(window) {
+                self.asked.grow_and_insert(window);
+                self.file.read_window(window);
+            }
+        }
+    }
+}
+
+/// Runs a job, and then verifies what it read. Ask the [`Guard`] before using its result.
+pub fn checked<T>(job: impl FnOnce() -> T) -> T {
+    struct Running;
+    impl Drop for Running {
+        fn drop(&mut self) {
+            READS.with_borrow_mut(|reads| {
+                reads.verify(true);
+                reads.jobs -= 1;
+                if reads.jobs == 0 {
+                    reads.files.clear();
+                    reads.notes.clear();
+                    reads.until_check = READS_BETWEEN_CHECKS;
+                }
+            });
+        }
+    }
+    READS.with_borrow_mut(|reads| reads.jobs += 1);
+    let _running = Running;
+    job()
+}
+
+/// Runs a small job within another, and verifies only what it reads itself. So it must note all that it uses.
+///
+/// While pages are coming in, each [`verify_reads`] goes over all that its job has read. A long job that shares many
+/// things makes each of them in here, or its cost would be quadratic.
+pub fn checked_apart<T: 'static>(job: impl FnOnce() -> T) -> T {
+    apart(Reads::NONE, job)
+}
+
+/// As [`checked_apart`], for a job that goes through whole sections, such as a merge. They are read ahead of it.
+pub fn checked_in_order<T: 'static>(job: impl FnOnce() -> T) -> T {
+    apart(Reads { is_in_order: true, ..Reads::NONE }, job)
+}
+
+fn apart<T>(own: Reads, job: impl FnOnce() -> T) -> T {
+    struct SetAside(Reads);
+    impl Drop for SetAside {
+        fn drop(&mut self) {
+            READS.with_borrow_mut(|reads| std::mem::swap(reads, &mut self.0));
+        }
+    }
+    let _outer = SetAside(READS.replace(own));
+    checked(job)
+}
+
+/// Verifies what this thread's job has read so far. Call it before sharing anything made from that.
+pub fn verify_reads() {
+    READS.with_borrow_mut(|reads| reads.verify(true));
+}
+
+/// Stands in for a value that could not be decoded, and that will be thrown away with its job's result.
+/// With no damage to blame, that is a bug.
+#[cold]
+pub fn undecodable<T: Default>(what: &str) -> T {
+    verify_reads();
+    let is_damaged = |reads: &FileReads| reads.file.guard.damaged().is_some();
+    assert!(READS.with_borrow(|reads| reads.files.iter().any(is_damaged)), "a sound {what} can be decoded");
+    T::default()
+}
