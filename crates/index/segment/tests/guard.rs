@@ -108,7 +108,7 @@ fn a_long_job_answers_for_what_went_bad_after_it_was_noted() {
         let (guard, _, rows) = open(&disk).unwrap();
         let job = || {
             rows.read(0..1);
-            (0..100_000).for_each(|_| _ = rows.read(60 * BLOCK..61 * BLOCK));
+            (0..100_000).for_each(|turn| _ = rows.read(turn % 2 * 20_000 + 9000..turn % 2 * 20_000 + 9001));
             disk.rot_bit("file", 0).unwrap();
         };
         if is_in_order {

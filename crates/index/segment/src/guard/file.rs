@@ -171,12 +171,10 @@ impl GuardedFile {
         absent.try_for_each(|window| self.verify_on_device(window))
     }
 
-    /// For blocks that were used long ago, and may have been evicted since. Those are not brought in again.
-    pub(super) fn verify_old(&self, blocks: Range<usize>) {
-        for window in windows(blocks) {
-            if !self.verify_if_cached(window.clone()) && self.verify_on_device(window.clone()).is_err() {
-                self.verify_in_place(window);
-            }
+    /// For blocks that may have been evicted since they were used. Those are not brought in again.
+    pub(super) fn verify_window(&self, blocks: Range<usize>) {
+        if !self.verify_if_cached(blocks.clone()) && self.verify_on_device(blocks.clone()).is_err() {
+            self.verify_in_place(blocks);
         }
     }
 

@@ -12,14 +12,14 @@ use super::{
 
 /// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in
 /// memory: read again, it might come back right.
-const READS_BETWEEN_CHECKS: u32 = 1 << 14;
+const NOTES_BETWEEN_CHECKS: usize = 1 << 14;
+const WINDOWS_BETWEEN_CHECKS: usize = 16;
 const BLOCKS_A_PAGE: usize = PAGE_BYTES / BLOCK_BYTES;
 
 struct Reads {
     /// How many calls of [`checked`] are under way.
     jobs: usize,
     is_in_order: bool,
-    until_check: u32,
     notes: Vec<Note>,
     files: Vec<FileReads>,
     /// By a file's number, where it may be in `files`.
@@ -38,8 +38,8 @@ struct FileReads {
     file: Arc<GuardedFile>,
     /// Pages of a long job that were verified on the way. It may still be reading them.
     earlier: FixedBitSet,
-    /// The windows that a job which reads in order has asked for.
-    asked: FixedBitSet,
+    /// The same for a job that reads in order. It notes whole windows, so most of its reads need no note.
+    windows: FixedBitSet,
 }
 
 thread_local! {
@@ -57,14 +57,8 @@ impl GuardedFile {
 }
 
 impl Reads {
-    const NONE: Self = Self {
-        jobs: 0,
-        is_in_order: false,
-        until_check: READS_BETWEEN_CHECKS,
-        notes: Vec::new(),
-        files: Vec::new(),
-        places: [0; 256],
-    };
+    const NONE: Self =
+        Self { jobs: 0, is_in_order: false, notes: Vec::new(), files: Vec::new(), places: [0; 256] };
 
     #[inline]
     fn note(&mut self, file: &Arc<GuardedFile>, part: &[u8]) {
@@ -77,23 +71,56 @@ impl Reads {
             place = self.place_of(file);
         }
         if self.is_in_order {
-            self.files[place].read_on(&range);
-        } else if part.len() > PAGE_BYTES {
+            for window in range.start / WINDOW_BYTES..range.end.div_ceil(WINDOW_BYTES) {
+                if !self.files[place].windows.contains(window) {
+                    self.note_window(place, window);
+                }
+            }
+            return;
+        }
+        if part.len() > PAGE_BYTES {
             file.read_ahead(part);
         }
         let blocks = blocks_of(range);
-        self.notes.push(Note { place: place as u32, start: blocks.start as u32, end: blocks.end as u32 });
-        self.until_check -= 1;
-        if self.until_check == 0 {
+        if let Some(last) = self.notes.last_mut()
+            && last.place as usize == place
+            && (last.start..=last.end).contains(&(blocks.start as u32))
+        {
+            return last.end = last.end.max(blocks.end as u32);
+        }
+        self.push(place, blocks);
+        if self.notes.len() == NOTES_BETWEEN_CHECKS {
             self.set_notes_aside();
         }
+    }
+
+    #[inline]
+    fn push(&mut self, place: usize, blocks: Range<usize>) {
+        self.notes.push(Note { place: place as u32, start: blocks.start as u32, end: blocks.end as u32 });
+    }
+
+    /// Notes all of a window, and asks for the next.
+    #[cold]
+    fn note_window(&mut self, place: usize, window: usize) {
+        if self.notes.len() == WINDOWS_BETWEEN_CHECKS {
+            self.verify(false);
+            self.notes.clear();
+        }
+        let FileReads { file, windows, .. } = &mut self.files[place];
+        if !windows.contains(window.wrapping_sub(1)) {
+            file.read_window(window);
+        }
+        file.read_window(window + 1);
+        windows.grow_and_insert(window);
+        let blocks = blocks_of_window(file, window);
+        self.push(place, blocks);
     }
 
     #[cold]
     fn place_of(&mut self, file: &Arc<GuardedFile>) -> usize {
         let place = self.files.iter().position(|reads| Arc::ptr_eq(&reads.file, file)).unwrap_or_else(|| {
-            let (earlier, asked) = Default::default();
-            self.files.push(FileReads { file: file.clone(), earlier, asked });
+            let (earlier, windows) = Default::default();
+            self.files.push(FileReads { file: file.clone(), earlier, windows });
             self.files.len() - 1
         });
         self.places[usize::from(file.number)] = place as u8;
@@ -109,7 +136,6 @@ impl Reads {
             (start as usize / BLOCKS_A_PAGE..(end as usize).div_ceil(BLOCKS_A_PAGE))
                 .for_each(|page| earlier.insert(page));
         }
-        self.until_check = READS_BETWEEN_CHECKS;
     }
 
     fn verify(&mut self, with_earlier: bool) {
@@ -133,47 +159,40 @@ impl Reads {
                 runs.push(start as usize..end as usize);
             }
         }
-        for (FileReads { file, earlier, .. }, doubted) in self.files.iter().zip(doubted) {
+        for (FileReads { file, earlier, windows }, doubted) in self.files.iter().zip(doubted) {
             let Some((epoch, mut runs)) = doubted else { continue };
+            if self.is_in_order {
+                if with_earlier {
+                    runs = windows.ones().map(|window| blocks_of_window(file, window)).collect();
+                }
+                runs.into_iter().for_each(|window| file.verify_window(window));
+                continue;
+            }
             if with_earlier {
                 let blocks = |page| page * BLOCKS_A_PAGE..file.blocks().min((page + 1) * BLOCKS_A_PAGE);
-                if self.is_in_order {
-                    joined(earlier.ones().map(blocks).collect(), WINDOW_BYTES / BLOCK_BYTES)
-                        .into_iter()
-                        .for_each(|run| file.verify_old(run));
-                } else {
-                    runs.extend(earlier.ones().map(blocks));
-                }
+                runs.extend(earlier.ones().map(blocks));
             }
-            file.verify(&joined(runs, 0), epoch);
+            file.verify(&joined(runs), epoch);
         }
     }
 }
 
-/// Sorts runs of blocks, and joins those that are at most `gap` apart.
-fn joined(mut runs: Vec<Range<usize>>, gap: usize) -> Vec<Range<usize>> {
+fn blocks_of_window(file: &GuardedFile, window: usize) -> Range<usize> {
+    let blocks = blocks_of(window * WINDOW_BYTES..(window + 1) * WINDOW_BYTES);
+    blocks.start..blocks.end.min(file.blocks())
+}
+
+/// Sorts runs of blocks, and joins those that touch.
+fn joined(mut runs: Vec<Range<usize>>) -> Vec<Range<usize>> {
     runs.sort_unstable_by_key(|run| run.start);
     runs.dedup_by(|next, last| {
-        let joins = next.start <= last.end + gap;
-        if joins {
+        let touches = next.start <= last.end;
+        if touches {
             last.end = last.end.max(next.end);
         }
-        joins
+        touches
     });
     runs
-}
-
-impl FileReads {
-    /// Asks for the windows of `range` and the one after, unless that has been done.
-    #[inline]
-    fn read_on(&mut self, range: &Range<usize>) {
-        for window in range.start / WINDOW_BYTES..range.end / WINDOW_BYTES + 2 {
-            if !self.asked.contains(window) {
-                self.asked.grow_and_insert(window);
-                self.file.read_window(window);
-            }
-        }
-    }
 }
 
 /// Runs a job, and then verifies what it read. Ask the [`Guard`] before using its result.
@@ -187,7 +206,6 @@ pub fn checked<T>(job: impl FnOnce() -> T) -> T {
                 if reads.jobs == 0 {
                     reads.files.clear();
                     reads.notes.clear();
-                    reads.until_check = READS_BETWEEN_CHECKS;
                 }
             });
         }

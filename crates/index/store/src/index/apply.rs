@@ -191,7 +191,7 @@ impl<F: IndexFormat> IndexStore<F> {
         self.snapshot.store(Arc::new(next));
         self.timeline.write().prune(&retention);
         outcome.superseded.iter().for_each(|&(commit, ordinal)| pruner.note(commit, ordinal));
-        pruner.prune(&self.documents.table, F::INDEX, &retention);
+        pruner.prune(&self.documents.table, F::INDEX, &retention, outcome.span.last);
         drop(pruner);
         self.documents.free_deleted(outcome.tombstones.len());
     }

@@ -50,9 +50,8 @@ impl<F: IndexFormat> IndexStore<F> {
         let paths = manifest.paths(F::INDEX).collect();
         remove_others(&*disk, F::INDEX, &paths)?;
 
-        pruner.prune(&documents.table, F::INDEX, &manifest.retention);
-
         let applied = manifest.timeline.newest();
+        pruner.prune(&documents.table, F::INDEX, &manifest.retention, applied.commit);
         documents.tombstones.publish(F::INDEX, applied.commit, &segments);
         let snapshot = Snapshot {
             applied,

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Index};
 
 use crate::{
@@ -17,8 +18,10 @@ const RECHECKS_PER_COMMIT: usize = 4096;
 
 #[derive(Default)]
 pub struct Pruner {
-    /// Documents in which something was superseded, with the commit that did it, ascending.
+    /// Documents in which something was superseded, each with a commit by which that had happened, ascending.
     superseded: VecDeque<(Commit, Ordinal)>,
+    /// Those documents. Each waits there once, so a much-edited one is not gone through for every edit.
+    waiting: FixedBitSet,
     /// Documents that have something which only holds keep.
     held_back: BTreeSet<Ordinal>,
     /// The holds at the last call.
@@ -30,13 +33,18 @@ pub struct Pruner {
 
 impl Pruner {
     pub fn note(&mut self, commit: Commit, ordinal: Ordinal) {
-        self.superseded.push_back((commit, ordinal));
+        if !self.waiting.contains(ordinal.0 as usize) {
+            self.waiting.grow_and_insert(ordinal.0 as usize);
+            self.superseded.push_back((commit, ordinal));
+        }
     }
 
-    /// `retention` must already be published, so that readers of what is forgotten here are refused.
-    pub fn prune(&mut self, table: &Table, index: Index, retention: &Retention) {
+    /// `retention` must already be published, so that readers of what is forgotten here are refused. No commit
+    /// after `applied` may have been noted.
+    pub fn prune(&mut self, table: &Table, index: Index, retention: &Retention, applied: Commit) {
         let mut due = Vec::new();
         while let Some((_, ordinal)) = self.superseded.pop_front_if(|entry| entry.0 <= retention.floor) {
+            self.waiting.remove(ordinal.0 as usize);
             due.push(ordinal);
         }
         if self.superseded.len() < self.superseded.capacity() / 4 {
@@ -58,8 +66,14 @@ impl Pruner {
 
         for batch in due.chunks(32) {
             batch.iter().for_each(|&ordinal| table.prefetch(ordinal));
+            batch.iter().for_each(|&ordinal| table.prefetch_spilled(ordinal));
             for &ordinal in batch {
-                let is_held_back = table.lock(ordinal).prune(index, retention);
+                let mut document = table.lock(ordinal);
+                let is_held_back = document.prune(index, retention);
+                if document.successions(index).any(|commit| commit > retention.floor) {
+                    self.note(applied, ordinal);
+                }
+                drop(document);
                 if is_held_back {
                     self.held_back.insert(ordinal);
                 } else {

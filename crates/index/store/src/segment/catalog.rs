@@ -143,8 +143,8 @@ impl Catalog {
         str::from_utf8(self.ids.read(self.id_span(row))).unwrap_or_else(|_| undecodable("id"))
     }
 
-    pub fn row_bytes(&self, row: u32) -> u64 {
-        let version = self.versions.len() / self.rows();
-        (size_of::<DocKey>() + version + size_of::<U32>() + self.id_span(row).len()) as u64
+    /// The mean, since ids are short and finding one's length would miss the cache.
+    pub fn row_bytes(&self) -> u64 {
+        ((self.keys.len() + self.versions.len() + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
     }
 }

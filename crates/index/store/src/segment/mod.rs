@@ -135,7 +135,7 @@ impl<F: Format> Segment<F> {
     }
 
     fn row_bytes(&self, row: u32) -> u64 {
-        self.format.row_bytes(row) + self.catalog.row_bytes(row)
+        self.format.row_bytes(row) + self.catalog.row_bytes()
     }
 
     /// Takes time only for the rows that the floor has passed since the last call, unless the holds changed.

@@ -9,6 +9,7 @@ use std::ops::{Deref, DerefMut};
 
 use parking_lot::{Mutex, MutexGuard};
 use tidemark_core::{Commit, DocKey, Index, PerIndex, Revision, View};
+use tidemark_segment::prefetch;
 use zerocopy::{Unalign, little_endian::U32};
 
 use super::{
@@ -131,6 +132,22 @@ impl Entry {
             && outline.earlier() == 0
             && !outline.has(Outline::LATE_BIRTHS)
             && born.values().all(|born| born.get() == 0)
+    }
+
+    pub fn prefetch_spilled(&self) {
+        // SAFETY: a box is laid out as the pointer that it holds, and the copies are only prefetched.
+        let (start, bytes) = unsafe {
+            match &self.0.lock().body {
+                Body::Inline(_) => return,
+                Body::Long(bytes) => {
+                    (bytes.get_ptr().cast::<*const [u8]>().read_unaligned().cast::<u8>(), 65)
+                }
+                Body::Unpacked(document) => {
+                    (document.get_ptr().cast::<*const u8>().read_unaligned(), size_of::<Document>())
+                }
+            }
+        };
+        (0..bytes).step_by(64).for_each(|offset| prefetch(start.wrapping_add(offset)));
     }
 
     pub fn clear(&self) {
@@ -279,62 +296,90 @@ fn restored(born: Commit, differences: [i64; 4], like: Option<&Version>) -> Vers
     Version::from_numbers(born, std::array::from_fn(|place| base[place] + differences[place]))
 }
 
+/// Signed varints, for which there is always room.
+struct Packer<'a> {
+    buffer: &'a mut [u8],
+    length: usize,
+}
+
+impl Packer<'_> {
+    #[inline]
+    fn write<const N: usize>(&mut self, numbers: [i64; N]) {
+        for number in numbers {
+            let mut rest = (number << 1 ^ number >> 63) as u64;
+            while rest >= 0x80 {
+                self.buffer[self.length] = rest as u8 | 0x80;
+                (self.length, rest) = (self.length + 1, rest >> 7);
+            }
+            self.buffer[self.length] = rest as u8;
+            self.length += 1;
+        }
+    }
+}
+
+/// The next numbers that a [`Packer`] wrote. A general decoder took a fifth of the time of applying.
+#[inline]
+fn read<const N: usize>(bytes: &mut std::slice::Iter<'_, u8>) -> [i64; N] {
+    let mut numbers = [0; N];
+    for number in &mut numbers {
+        let (mut value, mut shift) = (0, 0);
+        for &byte in bytes.by_ref() {
+            value |= u64::from(byte & 0x7f) << shift;
+            shift += 7;
+            if byte < 0x80 {
+                break;
+            }
+        }
+        *number = (value >> 1) as i64 ^ -((value & 1) as i64);
+    }
+    numbers
+}
+
 /// Returns the length. Each latest version follows the one before; the past follows its index's latest version.
 fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
-    fn write(buffer: &mut [u8], length: &mut usize, value: impl serde::Serialize) {
-        *length += postcard::to_slice(&value, &mut buffer[*length..]).expect("the buffer has room").len();
-    }
-    let (mut length, mut like) = (0, None);
+    let (mut out, mut like) = (Packer { buffer, length: 0 }, None);
     for index in Index::ALL {
         if outline.has(Outline::LATE_BIRTHS) {
-            write(buffer, &mut length, document.latest[index].born().0);
+            out.write([document.latest[index].born().0 as i64]);
         }
         if let Some(version) = document.latest(index) {
-            write(buffer, &mut length, differences(version, like.replace(version)));
+            out.write(differences(version, like.replace(version)));
         }
     }
     for (index, version) in &document.earlier {
         let latest = &document.latest[*index];
-        let age = latest.born().0 - version.born().0;
-        write(buffer, &mut length, (*index as u8, age, differences(version, Some(latest))));
+        out.write([*index as i64, (latest.born().0 - version.born().0) as i64]);
+        out.write(differences(version, Some(latest)));
     }
     for &Tombstone { index, commit, revision } in &document.tombstones {
         let latest = &document.latest[index];
         let later = commit.get().0 as i64 - latest.born().0 as i64;
-        write(
-            buffer,
-            &mut length,
-            (index as u8, later, revision.get().0 as i64 - latest.revision().0 as i64),
-        );
+        out.write([index as i64, later, revision.get().0 as i64 - latest.revision().0 as i64]);
     }
-    length
+    out.length
 }
 
-fn unpack(stored: &Stored, mut bytes: &[u8], document: &mut Document) {
-    fn read<T: serde::de::DeserializeOwned>(bytes: &mut &[u8]) -> T {
-        let value;
-        (value, *bytes) = postcard::take_from_bytes(bytes).expect("an entry reads back as it was packed");
-        value
-    }
-    let (bytes, mut like) = (&mut bytes, None);
+fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
+    let (bytes, mut like) = (&mut bytes.iter(), None);
     document.key = stored.key;
     for index in Index::ALL {
         let is_late = stored.outline.has(Outline::LATE_BIRTHS);
-        let born = Commit(if is_late { read(bytes) } else { stored.born[index].get().into() });
+        let born = Commit(if is_late { read::<1>(bytes)[0] as u64 } else { stored.born[index].get().into() });
         if born > Commit::ZERO {
             document.latest[index] = restored(born, read(bytes), like.as_ref());
             like = Some(document.latest[index]);
         }
     }
     for _ in 0..stored.outline.earlier() {
-        let (index, age, differences): (u8, u64, _) = read(bytes);
-        let index = Index::ALL[usize::from(index)];
+        let [index, age] = read(bytes);
+        let index = Index::ALL[index as usize];
         let latest = &document.latest[index];
-        document.earlier.push((index, restored(Commit(latest.born().0 - age), differences, Some(latest))));
+        let born = Commit(latest.born().0 - age as u64);
+        document.earlier.push((index, restored(born, read(bytes), Some(latest))));
     }
     for _ in 0..stored.outline.tombstones() {
-        let (index, later, higher): (u8, i64, i64) = read(bytes);
-        let index = Index::ALL[usize::from(index)];
+        let [index, later, higher] = read(bytes);
+        let index = Index::ALL[index as usize];
         let latest = &document.latest[index];
         let commit = Commit(latest.born().0.strict_add_signed(later)).into();
         let revision = Revision(latest.revision().0.strict_add_signed(higher)).into();

@@ -105,6 +105,11 @@ impl Table {
         prefetch(self.entry(ordinal));
     }
 
+    /// Asks for what does not fit the entry's line. It reads that line, which should have been asked for earlier.
+    pub fn prefetch_spilled(&self, ordinal: Ordinal) {
+        self.entry(ordinal).prefetch_spilled();
+    }
+
     pub fn has_only_tombstones(&self, ordinal: Ordinal) -> bool {
         self.entry(ordinal).has_only_tombstones()
     }
@@ -171,7 +176,7 @@ impl Table {
         let find = |key| {
             far.next().into_iter().for_each(prefetch_slot);
             near.next().into_iter().for_each(prefetch_entry);
-            self.find(key)
+            self.find(key).inspect(|&ordinal| self.prefetch_spilled(ordinal))
         };
         keys.map(find).collect()
     }
