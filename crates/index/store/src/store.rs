@@ -219,7 +219,9 @@ impl Store {
                 // Without its copy of the fields, a large segment makes filtered searches several times dearer.
                 self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))
             }
-            (Index::Keyword, Tier::Disk) => self.keyword.merge_on_disk(self.bytes(), |_| ()),
+            (Index::Keyword, Tier::Disk) => {
+                Ok(self.keyword.merge_on_disk(self.bytes(), |_| ())? | self.maintain_tally())
+            }
             (Index::Token, Tier::Disk) => self.token.merge_on_disk(self.bytes(), |_| ()),
         })?
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fixedbitset::Block;
 use tidemark_segment::Stopped;
-use tidemark_text::{Term, TermId};
+use tidemark_text::TermId;
 
 use super::{
     join::{self, Found},
@@ -61,11 +61,13 @@ impl<'a> Lists<'a> {
     pub fn push_root(
         &mut self,
         segment: &'a KeywordSegment,
-        root: &Term,
+        root: &[u8],
         stop: Stop<'_>,
     ) -> Result<(), Stopped> {
         let (first, first_stray) = (self.all.len(), self.strays.len());
-        for (number, list) in segment.lists(root).enumerate() {
+        for (number, list) in
+            segment.dictionary.of_root(root).map(|entry| segment.postings(entry)).enumerate()
+        {
             if number % WORDS_BETWEEN_CHECKS == WORDS_BETWEEN_CHECKS - 1 {
                 stop()?;
             }

@@ -172,7 +172,7 @@ impl<'a> Matches<'a> {
         let mut lists = Lists::default();
         for (term, &hash) in self.query.terms().iter().zip(hashes) {
             if term.root {
-                lists.push_root(segment, term, stop)?;
+                lists.push_root(segment, term.text.as_bytes(), stop)?;
             } else {
                 lists.push_word(
                     segment.dictionary.find(term.text.as_bytes(), hash).map(|it| segment.postings(it)),

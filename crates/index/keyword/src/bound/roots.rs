@@ -2,7 +2,6 @@
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
-use tidemark_text::Term;
 
 use super::{join, lists::Lists};
 use crate::{KeywordSegment, Stop};
@@ -10,7 +9,7 @@ use crate::{KeywordSegment, Stop};
 /// How many of the `visible` rows have a word of the root.
 pub(crate) fn count_root(
     segment: &KeywordSegment,
-    root: &Term,
+    root: &[u8],
     visible: &FixedBitSet,
     stop: Stop<'_>,
 ) -> Result<u64, Stopped> {

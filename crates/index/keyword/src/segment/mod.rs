@@ -154,6 +154,11 @@ impl KeywordSegment {
         self.find(mark_word(mark)).map(|entry| self.postings(entry))
     }
 
+    /// As [`Self::words`], in order and spelled out.
+    pub(crate) fn spelled_words(&self) -> impl Iterator<Item = (&[u8], Postings<'_>)> {
+        self.word_entries().map(|entry| (entry.word, self.postings(entry)))
+    }
+
     /// Every word with its list.
     pub(crate) fn words(&self) -> impl Iterator<Item = (WordKey, Postings<'_>)> {
         self.word_entries().map(|entry| (entry.key(), self.postings(entry)))

@@ -2,7 +2,10 @@
 
 use tidemark_text::Words;
 
-use super::Totals;
+use super::{
+    Totals,
+    stems::{StemChange, StemCounter},
+};
 use crate::{KeywordSegment, content, word_key::WordKey};
 
 /// Slots in which dying rows' words are summed: few enough to stay in the processor's cache.
@@ -15,6 +18,7 @@ pub struct Change {
     pub(super) lost: Totals,
     /// Each word with the documents that it gains, and then those that it loses. A word may come more than once.
     pub(super) words: Vec<(WordKey, i32)>,
+    pub(super) stems: Option<StemChange>,
 }
 
 impl Change {
@@ -55,6 +59,7 @@ impl Change {
         let words = lengths.iter().map(|&length| length as usize).sum::<usize>();
         let mut sums = Sums::new((8 * words).min(SUM_SLOTS).max(2 * longest as usize + 1), &mut self.words);
         let mut keys = Vec::new();
+        let mut stems = self.stems.as_ref().map(|change| StemCounter::new(&change.stems));
         // In a loop of their own, the cache misses of finding the texts overlap.
         let packed = Vec::from_iter(rows.iter().map(|&(segment, row)| segment.packed_text(row)));
         for (place, (&(segment, row), &length)) in rows.iter().zip(&lengths).enumerate() {
@@ -63,15 +68,24 @@ impl Change {
             let mut words = Words::under(segment.rules(row), &text);
             keys.clear();
             loop {
-                words.read_ordinary(|head| keys.push(WordKey::of_ordinary(head)));
+                words.read_ordinary(|head| {
+                    keys.push(WordKey::of_ordinary(head));
+                    stems.iter_mut().for_each(|stems| stems.add_word(head));
+                });
                 let Some(word) = words.next_word() else { break };
                 keys.push(WordKey::of_read(&word));
+                stems.iter_mut().for_each(|stems| stems.add_word(word.head));
             }
             // Only a damaged text, whose result is thrown away, can be longer.
             keys.truncate(length as usize);
             sums.subtract_row(&keys);
+            stems.iter_mut().for_each(|stems| stems.end_row(-1));
         }
         sums.finish();
+        self.stems
+            .iter_mut()
+            .zip(&mut stems)
+            .for_each(|(change, stems)| change.gains.push(stems.take_gains()));
     }
 }
 

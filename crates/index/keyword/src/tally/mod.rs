@@ -9,22 +9,30 @@ mod changes;
 mod counts;
 mod recent;
 mod recount;
+mod roots;
+mod stems;
+
+use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use parking_lot::RwLock;
 use tidemark_core::Commit;
-use tidemark_segment::Stopped;
+use tidemark_segment::{Stopped, checked_apart};
 use tidemark_text::{Query, Statistics};
 
 pub use changes::Change;
 use recent::Recent;
 pub(crate) use recount::VisibleRows;
 use recount::{Recounts, length_of};
+use roots::Roots;
+use stems::{StemChange, Stems};
 
 use crate::{KeywordSegment, Stop, word_key::WordKey};
 
 /// Words changed under one taking of the lock, so that a large commit holds up no search for long.
 const WORDS_PER_LOCK: usize = 1024;
+/// Stems that one call of [`Tally::maintain`] counts: some tens of milliseconds.
+const STEMS_AT_ONCE: usize = 64;
 
 /// The size of a corpus.
 #[derive(Clone, Copy, Default)]
@@ -43,6 +51,7 @@ impl Totals {
 /// One partition's statistics. One thread applies commits while any number read.
 pub struct Tally {
     recent: RwLock<Recent>,
+    roots: RwLock<Roots>,
     recounts: Recounts,
 }
 
@@ -66,7 +75,8 @@ impl Tally {
 
     /// Starts at `commit`, from every segment's [share](Self::share).
     pub fn sum(commit: Commit, shares: impl IntoIterator<Item = Change>) -> Self {
-        let tally = Self { recent: RwLock::default(), recounts: Recounts::default() };
+        let roots = RwLock::new(Roots::starting_at(commit));
+        let tally = Self { recent: RwLock::default(), roots, recounts: Recounts::default() };
         let mut totals = Totals::default();
         for Change { gained, words, .. } in shares {
             totals.documents += gained.documents;
@@ -86,14 +96,30 @@ impl Tally {
         }
     }
 
+    /// [`Change::of_births`], with what the commits do to the frequencies of roots.
+    pub fn births(
+        &self,
+        segment: &KeywordSegment,
+        commits: usize,
+        commit_of: impl Fn(u32) -> usize,
+    ) -> Vec<Change> {
+        let mut changes = Change::of_births(segment, commits, &commit_of);
+        let stems = self.roots.read().stems();
+        let of_stems =
+            stems.iter().flat_map(|stems| StemChange::of_births(stems, segment, commits, &commit_of));
+        changes.iter_mut().zip(of_stems).for_each(|(change, own)| change.stems = Some(own));
+        changes
+    }
+
     /// Notes what `commit` changes, before any search can name it.
     /// Commits must ascend; one that changes nothing may be skipped.
     pub fn apply(&self, commit: Commit, change: &Change) {
-        let Change { gained, lost, words } = change;
+        let Change { gained, lost, words, stems } = change;
         if gained.documents + lost.documents == 0 {
             return;
         }
         self.change(words);
+        self.roots.write().apply(commit, stems.as_ref());
         let mut recent = self.recent.write();
         let before = recent.newest_totals();
         let totals = Totals {
@@ -116,23 +142,57 @@ impl Tally {
         let mut frequencies: Vec<Option<u64>> =
             query.terms().iter().map(|term| (term.repeats == 0).then_some(0)).collect();
         let mut totals = None;
-        if let Some(view) = self.recent.read().at(at) {
+        let keys = Vec::from_iter(query.terms().iter().map(|term| WordKey::of(term.text.as_bytes())));
+        let recent = self.recent.read();
+        keys.iter().for_each(|&key| recent.counts.prefetch(key));
+        if let Some(view) = recent.at(at) {
             totals = Some(view.totals());
-            for (term, frequency) in query.terms().iter().zip(&mut frequencies) {
+            for ((term, frequency), key) in query.terms().iter().zip(&mut frequencies).zip(keys) {
                 if frequency.is_none() && !term.root {
-                    *frequency = view.frequency(WordKey::of(term.text.as_bytes())).map(u64::from);
+                    *frequency = view.frequency(key).map(u64::from);
                 }
             }
         }
+        drop(recent);
         let recount = self.recounts.at(at, segments, visible);
         let totals = totals.map_or_else(|| recount.totals(), Ok)?;
-        let frequencies = query.terms().iter().zip(frequencies);
-        let frequencies =
-            frequencies.map(|(term, known)| known.map_or_else(|| recount.frequency(term, stop), Ok));
+        let frequencies = query.terms().iter().zip(frequencies).map(|(term, known)| {
+            let text = term.text.as_bytes();
+            match known.or_else(|| term.root.then(|| self.roots.read().frequency(text, at))?.map(u64::from)) {
+                Some(known) => Ok(known),
+                None if term.root => recount
+                    .frequency(term, stop)
+                    .inspect(|&counted| self.roots.write().learn(text, at, counted)),
+                None => recount.frequency(term, stop),
+            }
+        });
         Ok(Statistics {
             documents: totals.documents,
             total_length: totals.length,
             frequencies: frequencies.collect::<Result<_, _>>()?,
         })
+    }
+
+    /// Takes a step towards having the frequencies of the common roots at hand, if searches ask for them.
+    /// The arguments are as for [`Self::statistics`]. Returns whether there was a step to take.
+    pub fn maintain(
+        &self,
+        at: Commit,
+        segments: &[&KeywordSegment],
+        visible: impl Fn(usize) -> FixedBitSet,
+    ) -> bool {
+        let words = segments.iter().map(|segment| segment.lengths.total()).sum();
+        if self.roots.read().wants_stems(words) {
+            let stems = checked_apart(|| Stems::choose(segments));
+            self.roots.write().start_over(Some(Arc::new(stems)));
+            return true;
+        }
+        let uncounted = self.roots.read().uncounted(at, STEMS_AT_ONCE);
+        let recount = self.recounts.at(at, segments, visible);
+        for stem in &uncounted {
+            let Ok(counted) = recount.of_root(stem, &mut || Ok(())) else { unreachable!("nothing stops it") };
+            self.roots.write().learn(stem, at, counted);
+        }
+        !uncounted.is_empty()
     }
 }

@@ -1,4 +1,4 @@
-//! Counts statistics from the postings, for roots and for commits that the log does not reach.
+//! Counts statistics from the postings, for rare roots and for commits that the log does not reach.
 //!
 //! What is held at a commit never changes, so answers are remembered: a cursor or a hold asks the same
 //! question page after page, and while one partition lags, many searches name the same old commit.
@@ -73,8 +73,10 @@ impl Recounts {
 impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
     pub fn totals(&self) -> Result<Totals, Stopped> {
         Ok(Totals {
-            documents: self.sum(Question::Documents, |_, shown| Ok(shown.count_ones(..) as u64))?,
-            length: self.sum(Question::Length, |segment, shown| Ok(length_of(segment, shown)))?,
+            documents: self
+                .remembered(Question::Documents, || self.sum(|_, shown| Ok(shown.count_ones(..) as u64)))?,
+            length: self
+                .remembered(Question::Length, || self.sum(|segment, shown| Ok(length_of(segment, shown))))?,
         })
     }
 
@@ -82,28 +84,39 @@ impl<V: Fn(usize) -> FixedBitSet> Recount<'_, V> {
         // Before any rows are counted, for a caller that has time only for a look-up.
         stop()?;
         let question = Question::Frequency { word: WordKey::of(term.text.as_bytes()), root: term.root };
-        self.sum(question, |segment, shown| {
-            stop()?;
-            Ok(match term.root {
-                true => count_root(segment, term, shown, stop)?,
-                false => segment.lists(term).map(|list| u64::from(list.count_in(shown))).sum(),
-            })
+        self.remembered(question, || match term.root {
+            true => self.of_root(term.text.as_bytes(), stop),
+            false => self.sum(|segment, shown| {
+                stop()?;
+                Ok(segment.lists(term).map(|list| u64::from(list.count_in(shown))).sum())
+            }),
         })
+    }
+
+    pub fn of_root(&self, root: &[u8], stop: Stop<'_>) -> Result<u64, Stopped> {
+        self.sum(|segment, shown| stop().and_then(|()| count_root(segment, root, shown, stop)))
     }
 
     /// Adds up the shares of the segments, each given with its visible rows.
     fn sum(
         &self,
-        question: Question,
         mut share: impl FnMut(&KeywordSegment, &FixedBitSet) -> Result<u64, Stopped>,
+    ) -> Result<u64, Stopped> {
+        let shares = self.segments.iter().enumerate().map(|(place, segment)| {
+            share(segment, &segment.visible_rows.at(self.commit, || (self.visible)(place)))
+        });
+        checked_apart(|| shares.sum())
+    }
+
+    fn remembered(
+        &self,
+        question: Question,
+        count: impl FnOnce() -> Result<u64, Stopped>,
     ) -> Result<u64, Stopped> {
         if let Some(&answer) = self.answers.0.lock().get(&(self.commit, question)) {
             return Ok(answer);
         }
-        let shares = self.segments.iter().enumerate().map(|(place, segment)| {
-            share(segment, &segment.visible_rows.at(self.commit, || (self.visible)(place)))
-        });
-        let answer = checked_apart(|| shares.sum::<Result<u64, Stopped>>())?;
+        let answer = count()?;
         let mut answers = self.answers.0.lock();
         if answers.len() >= REMEMBERED_ANSWERS {
             answers.clear();

@@ -28,13 +28,17 @@ impl History {
     }
 
     /// The last part must hold just the rows that are born.
-    fn apply(&self, tally: &Tally, commit: u64) {
-        let mut change = Change::of_births(&self.parts.last().unwrap().segment, 1, |_| 0).remove(0);
-        let died = self.parts.iter().flat_map(|part| {
+    fn change(&self, tally: &Tally, commit: u64) -> Change {
+        let mut change = tally.births(&self.parts.last().unwrap().segment, 1, |_| 0).remove(0);
+        let died = Vec::from_iter(self.parts.iter().flat_map(|part| {
             part.rows(|n| self.lives[n].end == commit).into_iter().map(|row| (&part.segment, row))
-        });
-        change.add_deaths(&Vec::from_iter(died));
-        tally.apply(Commit(commit), &change);
+        }));
+        died.chunks(5).for_each(|some| change.add_deaths(some));
+        change
+    }
+
+    fn maintain(&self, tally: &Tally, at: u64) -> bool {
+        tally.maintain(Commit(at), &segments(&self.parts), self.visible(at))
     }
 
     fn check(&self, tally: &Tally, exact: &Exact, query: &str, at: u64) {
@@ -63,7 +67,12 @@ fn replay(seed: u64, commits: u64, births: usize, words: usize, restarts: f64) -
     for commit in 1..=commits {
         let born = Vec::from_iter((0..history.lives.len()).filter(|&n| history.lives[n].start == commit));
         history.parts.push(Part::build(&history.texts, &born));
-        history.apply(&tally, commit);
+        let change = history.change(&tally, commit);
+        // Upkeep may come between the two steps of a commit.
+        if words < 100 && random.random_bool(0.2) {
+            history.maintain(&tally, commit - 1);
+        }
+        tally.apply(Commit(commit), &change);
         if history.parts.len() > 8 {
             let inputs = history.parts.split_off(random.random_range(1..6));
             history.parts.push(Part::merge(&inputs, |_| true));
@@ -72,7 +81,9 @@ fn replay(seed: u64, commits: u64, births: usize, words: usize, restarts: f64) -
             tally = Tally::rebuild(Commit(commit), &segments(&history.parts), history.visible(commit));
         }
         for at in [commit, commit - 1, random.random_range(0..=commit), random.random_range(0..=commit)] {
-            let root = if words < 100 { "w2!" } else { "" };
+            let root = |random: &mut StdRng| format!("{}! ", random_word(random, 300));
+            let root =
+                if words < 100 { root(random) + &root(random) + "pe! pena! w1!" } else { String::new() };
             history.check(
                 &tally,
                 &exact,
@@ -89,6 +100,36 @@ fn every_commit_has_exact_statistics_across_merges_and_restarts() {
     for seed in 0..6 {
         replay(seed, 120, 1 + seed as usize * 2, 12, 0.02);
     }
+}
+
+#[test]
+fn common_roots_need_no_recount_once_searches_have_asked_for_roots() {
+    let random = &mut StdRng::seed_from_u64(9);
+    let long = "incontrovertibl incontrovertible incontrovertibly Übermaß überall ";
+    let texts =
+        Vec::from_iter((0..600).map(|n| random_text(random, 3000, 20) + &long[..long.len() * (n % 2)]));
+    let lives = (0..600).map(|n| n / 30 + 1).map(|born| born..born + random.random_range(0..9)).collect();
+    let (exact, mut history) =
+        (Exact::new(&texts), History { texts, lives, parts: Vec::new(), recounts: Cell::new(0) });
+    let tally = Tally::rebuild(Commit::ZERO, &[], |_| FixedBitSet::new());
+    let query = "w1! w12! w2! in! incontrovertib! uber! w3";
+    for commit in 1..=20 {
+        history.parts.push(Part::build(
+            &history.texts,
+            &Vec::from_iter(30 * commit as usize - 30..30 * commit as usize),
+        ));
+        tally.apply(Commit(commit), &history.change(&tally, commit));
+        if commit == 5 {
+            assert!(!history.maintain(&tally, commit));
+            history.check(&tally, &exact, query, commit);
+            while history.maintain(&tally, commit) {}
+            history.recounts.set(0);
+        }
+        (5..=commit).for_each(|at| history.check(&tally, &exact, query, at));
+    }
+    assert_eq!(history.recounts.get(), 0);
+    history.check(&tally, &exact, "incontrovertibl! incontrovertible!", 20);
+    history.check(&tally, &exact, query, 4);
 }
 
 #[test]

@@ -93,6 +93,8 @@ impl Bench {
             move_on(number);
             self.search(&query);
         }
+        // Upkeep prepares for the kinds of search that it has seen.
+        while self.store.maintain(Index::Keyword, Tier::Disk).unwrap() {}
         self.timings.lock().clear();
         let texts = self.options.texts.as_ref().map(|path| std::fs::read_to_string(path).unwrap());
         let mut texts =

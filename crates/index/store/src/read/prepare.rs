@@ -23,4 +23,12 @@ impl Store {
             })
         })
     }
+
+    /// Returns whether there was anything to do.
+    pub(crate) fn maintain_tally(&self) -> bool {
+        let snapshot = self.keyword.snapshot();
+        let (commit, segments) = (snapshot.applied.commit, &snapshot.segments);
+        let texts = Vec::from_iter(segments.iter().map(|segment| &segment.format.text));
+        self.tally.maintain(commit, &texts, |place| segments[place].visible_set(commit))
+    }
 }

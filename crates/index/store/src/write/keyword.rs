@@ -84,7 +84,7 @@ impl Store {
                 Statistics { changes: Vec::new(), uncounted: Vec::from_iter(0..outcome.ended.len()) };
             if let Some(new) = &segment {
                 let commit_of = |row| outcome.place_of(new.born(row));
-                statistics.changes = Change::of_births(&new.format.text, commits.len(), commit_of);
+                statistics.changes = self.tally.births(&new.format.text, commits.len(), commit_of);
                 let published = self.keyword.snapshot().segments.clone();
                 statistics.count_deaths(outcome, &Vec::from_iter(published.iter().chain([new]).cloned()));
             }

@@ -1,0 +1,256 @@
+//! The *stems*: the commonest beginnings of words, whose documents are counted as writes arrive.
+//!
+//! A root's frequency is not the sum of its words', because a document may have several of them. Counting it from the
+//! postings takes a third of a search with connectors, and nearly all of that is for roots that are stems.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use foldhash::HashMap;
+
+use crate::KeywordSegment;
+
+/// A stem's place among all, commonest first. 0 is none.
+pub(super) type StemId = u16;
+
+/// A root has two bytes at least. A longer one than this has few words, and leaves no room for its id in a slot.
+const LENGTHS: std::ops::RangeInclusive<usize> = 2..=14;
+/// A rarer root is counted from its postings in some tens of microseconds.
+const STEM_ONE_IN: u64 = 4096;
+const MOST_STEMS: usize = 1 << 15;
+const ID_SHIFT: usize = 8 * *LENGTHS.end();
+
+/// Up to 16 bytes of a word, little-endian and padded with zeros.
+fn head_of(word: &[u8]) -> u128 {
+    let mut head = [0; 16];
+    head.iter_mut().zip(word).for_each(|(own, &byte)| *own = byte);
+    u128::from_le_bytes(head)
+}
+
+#[inline(always)]
+fn length_of(head: u128) -> usize {
+    16 - head.leading_zeros() as usize / 8
+}
+
+#[inline(always)]
+fn first_bytes(head: u128, count: usize) -> u128 {
+    head & ((1 << (8 * count)) - 1)
+}
+
+/// Every beginning of a stem is a stem too, its *parent* if it is one byte shorter.
+pub(super) struct Stems {
+    /// A hash table of spellings, each with its id above it. At most half are taken.
+    slots: Box<[u128]>,
+    /// By id.
+    spellings: Vec<u128>,
+    parents: Vec<StemId>,
+    /// A root with this many documents would have been chosen.
+    pub certain_documents: u64,
+}
+
+impl Stems {
+    /// Goes by the postings of each beginning's words, so it reads only the dictionaries.
+    pub fn choose(segments: &[&KeywordSegment]) -> Self {
+        let mut postings = HashMap::<u128, u64>::default();
+        for segment in segments {
+            let least = u64::from(segment.rows()) / (2 * STEM_ONE_IN);
+            // For each beginning of the last word, by length: the postings so far.
+            let (mut last, mut sums) = (0, [0; *LENGTHS.end() + 1]);
+            let words = segment.spelled_words().map(|(word, list)| (head_of(word), list.count() as u64));
+            for (head, count) in words.chain([(0, 0)]) {
+                let shared = (head ^ last).trailing_zeros() as usize / 8;
+                for length in LENGTHS.filter(|&length| length > shared && length <= length_of(last)) {
+                    let sum = std::mem::take(&mut sums[length]);
+                    if sum > least {
+                        *postings.entry(first_bytes(last, length)).or_default() += sum;
+                    }
+                }
+                sums.iter_mut().take(length_of(head) + 1).for_each(|sum| *sum += count);
+                last = head;
+            }
+        }
+        let least = segments.iter().map(|segment| u64::from(segment.rows())).sum::<u64>() / STEM_ONE_IN;
+        let mut chosen = Vec::from_iter(postings.into_iter().filter(|&(_, sum)| sum > least));
+        // A parent has no fewer postings than its child, and is the lesser number.
+        chosen.sort_unstable_by_key(|&(spelling, sum)| (Reverse(sum), spelling));
+        let left_out = chosen.get(MOST_STEMS - 1).map_or(least, |&(_, sum)| sum);
+        chosen.truncate(MOST_STEMS - 1);
+
+        let mut stems = Self {
+            slots: vec![0; (2 * chosen.len() + 2).next_power_of_two()].into(),
+            spellings: vec![0],
+            parents: vec![0],
+            certain_documents: 2 * left_out + 1,
+        };
+        for (id, (spelling, _)) in (1_u128..).zip(chosen) {
+            stems.parents.push(stems.longest_in(spelling));
+            stems.spellings.push(spelling);
+            let slot = stems.slot(spelling);
+            stems.slots[slot] = id << ID_SHIFT | spelling;
+        }
+        stems
+    }
+
+    /// One more than the last id.
+    pub fn len(&self) -> usize {
+        self.spellings.len()
+    }
+
+    pub fn spelling(&self, id: StemId) -> Vec<u8> {
+        let spelling = self.spellings[usize::from(id)];
+        spelling.to_le_bytes()[..length_of(spelling)].to_vec()
+    }
+
+    pub fn could_have(root: &[u8]) -> bool {
+        LENGTHS.contains(&root.len())
+    }
+
+    pub fn find(&self, root: &[u8]) -> Option<StemId> {
+        Self::could_have(root).then(|| self.id(head_of(root))).filter(|&id| id != 0)
+    }
+
+    #[inline(always)]
+    fn home(&self, spelling: u128) -> usize {
+        let mixed =
+            (spelling as u64 ^ ((spelling >> 64) as u64).rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (mixed >> (self.slots.len().leading_zeros() + 1)) as usize
+    }
+
+    /// The spelling's slot, or the free one that it would take.
+    #[inline(always)]
+    fn slot(&self, spelling: u128) -> usize {
+        let mut slot = self.home(spelling);
+        while self.slots[slot] != 0 && first_bytes(self.slots[slot], *LENGTHS.end()) != spelling {
+            slot = (slot + 1) & (self.slots.len() - 1);
+        }
+        slot
+    }
+
+    #[inline(always)]
+    fn id(&self, spelling: u128) -> StemId {
+        (self.slots[self.slot(spelling)] >> ID_SHIFT) as StemId
+    }
+
+    /// The longest stem that a word begins with. For most of a text's words that is the word itself.
+    #[inline(always)]
+    fn longest_in(&self, head: u128) -> StemId {
+        let lengths = (*LENGTHS.start()..length_of(head).min(*LENGTHS.end()) + 1).rev();
+        lengths.map(|length| self.id(first_bytes(head, length))).find(|&id| id != 0).unwrap_or(0)
+    }
+}
+
+/// The documents that some stems gain. The ids ascend.
+#[derive(Clone)]
+pub(super) struct Gains {
+    pub ids: Box<[StemId]>,
+    pub documents: Box<[i32]>,
+}
+
+/// What one commit does to some stems.
+#[derive(Clone)]
+pub(super) struct StemChange {
+    pub stems: Arc<Stems>,
+    pub gains: Vec<Gains>,
+}
+
+impl StemChange {
+    /// As [`super::Change::of_births`].
+    pub fn of_births(
+        stems: &Arc<Stems>,
+        segment: &KeywordSegment,
+        commits: usize,
+        commit_of: impl Fn(u32) -> usize,
+    ) -> Vec<Self> {
+        // Each row's words, as their longest stems. A row has room for as many as it is long.
+        let mut starts = vec![0];
+        (0..segment.rows()).for_each(|row| starts.push(starts[row as usize] + segment.length(row) as usize));
+        let (mut ids, mut ends) = (vec![0; segment.lengths.total() as usize], starts.clone());
+        for (word, list) in segment.spelled_words() {
+            let id = stems.longest_in(head_of(word));
+            list.for_each(|_, row| {
+                ids[ends[row as usize]] = id;
+                ends[row as usize] += 1;
+            });
+        }
+        let mut rows = vec![Vec::new(); commits];
+        (0..segment.rows()).for_each(|row| rows[commit_of(row)].push(row as usize));
+        let mut counter = StemCounter::new(stems);
+        let of_commit = |rows: Vec<usize>| {
+            for &row in &rows {
+                counter.waiting.extend_from_slice(&ids[starts[row]..ends[row]]);
+                counter.end_row(1);
+            }
+            Self {
+                stems: stems.clone(),
+                gains: Vec::from_iter((!rows.is_empty()).then(|| counter.take_gains())),
+            }
+        };
+        rows.into_iter().map(of_commit).collect()
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Count {
+    parent: StemId,
+    /// The row that last counted.
+    row: u16,
+    documents: i32,
+}
+
+/// Counts each stem once for each row that has it.
+pub(super) struct StemCounter {
+    stems: Arc<Stems>,
+    counts: Vec<Count>,
+    row: u16,
+    /// The present row's words, and the stems that are yet to be counted for it.
+    heads: Vec<u128>,
+    waiting: Vec<StemId>,
+}
+
+impl StemCounter {
+    pub fn new(stems: &Arc<Stems>) -> Self {
+        let counts = stems.parents.iter().map(|&parent| Count { parent, row: 0, documents: 0 }).collect();
+        Self { stems: stems.clone(), counts, row: 0, heads: Vec::new(), waiting: Vec::new() }
+    }
+
+    /// Takes a word's [head](tidemark_text::Word::head).
+    #[inline(always)]
+    pub fn add_word(&mut self, head: u128) {
+        let head = first_bytes(head, *LENGTHS.end());
+        tidemark_segment::prefetch(&self.stems.slots[self.stems.home(head)]);
+        self.heads.push(head);
+    }
+
+    /// Counts a row of the words added since the last, as so many documents.
+    pub fn end_row(&mut self, documents: i32) {
+        if self.row == u16::MAX {
+            self.counts.iter_mut().for_each(|count| count.row = 0);
+            self.row = 0;
+        }
+        self.row += 1;
+        self.waiting.extend(self.heads.drain(..).map(|head| self.stems.longest_in(head)));
+        // Each pass leaves the parents of the stems that were new to the row, and takes no branch on that.
+        let (mut waiting, counts, row) = (&mut self.waiting[..], &mut self.counts[..], self.row);
+        counts[0].row = row;
+        while !waiting.is_empty() {
+            let mut kept = 0;
+            for place in 0..waiting.len() {
+                let count = &mut counts[usize::from(waiting[place])];
+                let is_new = std::mem::replace(&mut count.row, row) != row;
+                count.documents += documents * i32::from(is_new);
+                waiting[kept] = count.parent;
+                kept += usize::from(is_new);
+            }
+            waiting = &mut waiting[..kept];
+        }
+        self.waiting.clear();
+    }
+
+    pub fn take_gains(&mut self) -> Gains {
+        let (mut ids, mut documents, mut kept) = (vec![0; self.counts.len()], vec![0; self.counts.len()], 0);
+        for (id, count) in (0..).zip(&mut self.counts) {
+            (ids[kept], documents[kept]) = (id, count.documents);
+            kept += usize::from(std::mem::take(&mut count.documents) != 0);
+        }
+        Gains { ids: ids[..kept].into(), documents: documents[..kept].into() }
+    }
+}
