@@ -5,15 +5,30 @@
 
 use tidemark_text::{Mark, Places, TermId};
 
-use super::{hits::Hit, part::Part, wide::wide};
+use super::{
+    join::STRAYS,
+    part::Part,
+    seek::{Found, Seeks},
+    wide::wide,
+};
 use crate::{
-    encoding::{ones, prefetch},
-    postings::{Decoded, Postings, append_positions, rank_in_block},
+    encoding::prefetch,
+    postings::{Postings, append_positions},
 };
 
 /// The most rows in a batch. A [`Mask`] has a bit for each.
-pub(super) const ROWS: usize = 64;
-pub(super) type Mask = u64;
+pub(super) const ROWS: usize = 128;
+pub(super) type Mask = u128;
+
+/// The places of a mask's rows, ascending.
+#[inline(always)]
+pub(super) fn slots(mut rows: Mask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let slot = std::num::NonZero::new(rows)?.trailing_zeros();
+        rows &= rows - 1;
+        Some(slot as usize)
+    })
+}
 
 /// Reads are noted up to a multiple of this, so that rows whose positions lie close together share a note.
 const NOTED_BYTES: usize = 1024;
@@ -26,15 +41,6 @@ struct Column {
     loaded: Mask,
     /// Each row's first and end in [`Batch::positions`].
     ranges: [(u32, u32); ROWS],
-    /// The block that was last read of a word's sparse list, and of which part.
-    decoded: (u32, Decoded),
-}
-
-impl Column {
-    #[inline(always)]
-    fn has_decoded(&self, part: u32, row: u32) -> bool {
-        self.decoded.0 == part && self.decoded.1.covers(row)
-    }
 }
 
 /// A posting on its way to its positions.
@@ -53,29 +59,26 @@ pub(super) struct Batch {
     /// For each term, and then for each mark.
     columns: Vec<Column>,
     positions: Vec<u32>,
+    found: Found,
 }
 
 impl Batch {
     pub fn new(terms: usize) -> Self {
-        let column = || Column { loaded: 0, ranges: [(0, 0); ROWS], decoded: (0, Decoded::default()) };
+        let column = || Column { loaded: 0, ranges: [(0, 0); ROWS] };
         let columns = std::iter::repeat_with(column).take(terms + Mark::ALL.len()).collect();
-        Self { rows: Vec::new(), columns, positions: Vec::new() }
+        Self { rows: Vec::new(), columns, positions: Vec::new(), found: Found::default() }
     }
 
     pub fn column_of(&self, mark: Mark) -> usize {
         self.columns.len() - Mark::ALL.len() + mark as usize
     }
 
-    /// Starts on other rows, and returns them all.
+    /// Starts on other rows, which ascend, and returns them all.
     pub fn begin(&mut self, rows: &[Row]) -> Mask {
         rows.clone_into(&mut self.rows);
         self.columns.iter_mut().for_each(|column| column.loaded = 0);
         self.positions.clear();
         Mask::MAX.unbounded_shr((ROWS - rows.len()) as u32)
-    }
-
-    pub fn loaded(&self, column: usize) -> Mask {
-        self.columns[column].loaded
     }
 
     /// They must have been loaded.
@@ -87,6 +90,9 @@ impl Batch {
     }
 
     pub fn load(&mut self, parts: &[Part<'_>], columns: &[usize], rows: Mask) {
+        if columns.iter().all(|&column| rows & !self.columns[column].loaded == 0) {
+            return;
+        }
         wide(
             #[inline(always)]
             || {
@@ -123,71 +129,70 @@ impl Batch {
         );
     }
 
-    /// The postings of one row and column come one after another.
+    /// The postings of one row and root come one after another.
     #[inline(always)]
     fn find_postings<'p>(&mut self, parts: &'p [Part<'p>], columns: &[usize], rows: Mask) -> Vec<Read<'p>> {
+        // What is sought in the sparse lists of words: the rows, and for each its column and slot.
+        let (mut seeks, mut sought, mut seekers) = (Seeks::default(), Vec::new(), Vec::new());
+        let mut wanted = Vec::with_capacity(columns.len() * 4);
         for &column in columns {
-            for slot in ones(rows & !self.columns[column].loaded) {
-                let (part, row) = self.rows[slot as usize];
-                let Part { lists, hits, .. } = &parts[part as usize];
-                if lists.terms[column].has_hits {
-                    hits.prefetch(row);
-                } else if let Some((_, blocks)) = lists.blocks(column).next()
-                    && !self.columns[column].has_decoded(part, row)
-                {
-                    blocks.prefetch_block(blocks.covering(row, 0));
+            let mut left = rows & !self.columns[column].loaded;
+            self.columns[column].loaded |= rows;
+            while let Some(first) = slots(left).next() {
+                let part = self.rows[first].0;
+                let later = Mask::MAX.unbounded_shl(self.rows.partition_point(|row| row.0 <= part) as u32);
+                let (own, Part { lists, hits, .. }) = (left & !later, &parts[part as usize]);
+                let (term, first_sought) = (&lists.terms[column], sought.len());
+                left &= later;
+                slots(own).for_each(|slot| self.columns[column].ranges[slot % ROWS] = (0, 0));
+                if term.has_hits {
+                    slots(own).for_each(|slot| hits.prefetch(self.rows[slot].1));
+                } else if let Some((list, blocks)) = lists.blocks(column).next() {
+                    sought.extend(slots(own).map(|slot| self.rows[slot].1));
+                    seekers.extend(slots(own).map(|slot| (column as u32, slot as u32, &lists.all[list])));
+                    seeks.add(0, blocks, &sought, first_sought);
                 }
                 for (_, bitmap) in lists.bitmaps(column) {
-                    prefetch(bitmap.words, row as usize / 64);
-                    prefetch(bitmap.ranks, row as usize / 128);
+                    for row in slots(own).map(|slot| self.rows[slot].1 as usize) {
+                        prefetch(bitmap.words, row / 64);
+                        prefetch(bitmap.ranks, row / 128);
+                    }
                 }
+                wanted.extend((term.has_hits || !term.dense.is_empty()).then_some((column, part, own)));
             }
         }
-        let mut reads = Vec::with_capacity(ROWS * columns.len().min(4));
-        for &term in columns {
-            let column = &mut self.columns[term];
-            for slot in ones(rows & !column.loaded) {
-                column.ranges[slot as usize] = (0, 0);
-                let (place, row) = self.rows[slot as usize];
-                let Part { lists, hits, .. } = &parts[place as usize];
-                let read = |list: usize, posting| {
-                    lists.all[list].prefetch_counts(posting);
-                    Read { column: term as u32, slot, list: Some(&lists.all[list]), start: posting, tf: 0 }
-                };
+        let mut reads = Vec::with_capacity(rows.count_ones() as usize * columns.len().min(4));
+        let read = |column, slot, list: &'p Postings<'p>, posting| {
+            list.prefetch_counts(posting);
+            Read { column, slot, list: Some(list), start: posting, tf: 0 }
+        };
+        self.found.clear();
+        seeks.run(&sought, &mut self.found);
+        for (&place, &posting) in self.found.places.iter().zip(&self.found.postings) {
+            let (column, slot, list) = seekers[place as usize];
+            reads.push(read(column, slot, list, posting as usize));
+        }
+        for (term, part, own) in wanted {
+            let Part { lists, hits, .. } = &parts[part as usize];
+            for slot in slots(own) {
+                let (row, column, slot) = (self.rows[slot].1, term as u32, slot as u32);
                 for (list, bitmap) in lists.bitmaps(term) {
                     if bitmap.contains(row) {
-                        reads.push(read(list, bitmap.rank(row)));
+                        reads.push(read(column, slot, &lists.all[list], bitmap.rank(row)));
                     }
                 }
-                if lists.terms[term].has_hits {
-                    for hit in hits.of(row, term) {
-                        reads.push(match hit.list {
-                            Hit::STRAY => {
-                                let stray = lists.strays[hit.posting as usize];
-                                Read {
-                                    column: term as u32,
-                                    slot,
-                                    list: None,
-                                    start: stray.positions_at,
-                                    tf: stray.tf,
-                                }
-                            }
-                            list => read(list as usize, hit.posting as usize),
-                        });
-                    }
-                } else if let Some((list, blocks)) = lists.blocks(term).next() {
-                    let (of_part, decoded) = &mut column.decoded;
-                    if std::mem::replace(of_part, place) != place {
-                        decoded.forget();
-                    }
-                    blocks.seek(row, decoded);
-                    let within = rank_in_block(&decoded.rows, row);
-                    if decoded.rows.get(within) == Some(&row) {
-                        reads.push(read(list, decoded.first_posting() + within));
-                    }
+                if !lists.terms[term].has_hits {
+                    continue;
+                }
+                for hit in hits.of(row, term) {
+                    reads.push(if hit.list == STRAYS {
+                        let stray = lists.strays[hit.posting as usize];
+                        Read { column, slot, list: None, start: stray.positions_at, tf: stray.tf }
+                    } else {
+                        read(column, slot, &lists.all[hit.list as usize], hit.posting as usize)
+                    });
                 }
             }
-            column.loaded |= rows;
         }
         reads
     }

@@ -4,11 +4,8 @@ use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
 use tidemark_text::{Condition, Query, Statistics};
 
-use super::{Matches, need::Need};
+use super::{Matches, join::Joiner, need::Need};
 use crate::{Source, Stop};
-
-/// Candidates whose verdicts are held at once.
-const TESTED_AT_ONCE: usize = 4096;
 
 /// For each source, the rows that pass its filter and match the query.
 pub fn matching_rows(
@@ -22,21 +19,11 @@ pub fn matching_rows(
     } else {
         by_words_alone(sources, query, statistics, stop)?
     };
+    matches.test_all(stop)?;
     let none = |source: &Source<'_>| FixedBitSet::with_capacity(source.segment.rows() as usize);
     let mut found = Vec::from_iter(sources.iter().map(none));
-    for at in 0..matches.parts.len() {
-        let part = &mut matches.parts[at];
-        let rows = &mut found[part.place];
-        let Some(tester) = &mut matches.tester else {
-            part.candidates.unpack();
-            rows.union_with(part.candidates.bits());
-            continue;
-        };
-        for some in part.candidates.list().to_vec().chunks(TESTED_AT_ONCE) {
-            let some = Vec::from_iter(some.iter().map(|&row| (at as u32, row)));
-            tester.test(&matches.parts, &some, stop)?;
-            rows.extend(tester.take_matches().map(|(_, row)| row as usize));
-        }
+    for part in matches.parts {
+        found[part.place] = part.candidates.into_bits(part.segment.rows());
     }
     Ok(found)
 }
@@ -58,6 +45,8 @@ fn by_words_alone<'a>(
         estimate: 0,
     };
     let need = query.condition().map_or_else(|| Need::Terms((0..query.terms().len()).collect()), Need::of);
-    matches.find_candidates(sources, need, stop, |_, _| Ok(()))?;
+    let mut joiner = Joiner::new(sources);
+    matches.find_candidates(sources, need, &mut joiner, None, stop)?;
+    joiner.put_back();
     Ok(matches)
 }

@@ -1,4 +1,4 @@
-//! What scoring finds in the sparse lists of the terms that are tested, kept by row.
+//! What scoring finds in the sparse lists of the roots that are tested, kept by row.
 //!
 //! Looking a row up in a sparse list means decoding a block, and a root has too many lists to do that in each.
 
@@ -17,14 +17,10 @@ pub(super) struct Hit {
     /// The hit before it in its bucket, counted from 1.
     previous: u32,
     term: u32,
-    /// A place in [`Lists::all`], or [`Hit::STRAY`].
+    /// A place in [`Lists::all`], or [`super::join::STRAYS`].
     pub list: u32,
     /// For a stray, its place in [`Lists::strays`].
     pub posting: u32,
-}
-
-impl Hit {
-    pub const STRAY: u32 = u32::MAX;
 }
 
 #[derive(Default)]
@@ -34,7 +30,7 @@ pub(super) struct Hits {
     shift: u32,
     all: Vec<Hit>,
     room: usize,
-    /// There were too many to keep.
+    /// There were too many to keep, so the segment's candidates are tested on their texts.
     pub have_overflowed: bool,
 }
 
@@ -44,21 +40,28 @@ impl Hits {
         Self {
             buckets: vec![0; (segment.rows() >> shift) as usize + 1],
             shift,
-            all: Vec::with_capacity(2 * candidates.min(SPARE_HITS)),
+            all: Vec::with_capacity(2 * candidates.min(1 << 16)),
             room: (segment.lengths.total() / WORDS_A_HIT) as usize + SPARE_HITS,
             have_overflowed: false,
         }
     }
 
-    #[inline(always)]
-    pub fn add(&mut self, row: u32, term: TermId, list: u32, posting: usize) {
-        if self.all.len() == self.room {
-            self.have_overflowed = true;
-            return;
+    /// Returns whether so many more may be added.
+    pub fn make_room(&mut self, more: usize) -> bool {
+        self.have_overflowed |= self.all.len() + more > self.room;
+        if self.have_overflowed {
+            (self.all, self.buckets) = Default::default();
+        } else {
+            self.all.reserve(more);
         }
+        !self.have_overflowed
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, row: u32, term: TermId, list: u32, posting: u32) {
         let previous =
             std::mem::replace(&mut self.buckets[(row >> self.shift) as usize], self.all.len() as u32 + 1);
-        self.all.push(Hit { row, previous, term: term as u32, list, posting: posting as u32 });
+        self.all.push(Hit { row, previous, term: term as u32, list, posting });
     }
 
     /// Starts loading the row's last hit.

@@ -6,13 +6,11 @@ use fixedbitset::Block;
 use tidemark_segment::Stopped;
 use tidemark_text::TermId;
 
-use super::{
-    join::{self, Found},
-    wide::wide,
-};
+use super::{bits, wide::wide};
 use crate::{
     KeywordSegment, Stop,
     postings::{BLOCK, Bitmap, Blocks, Postings, Rows},
+    segment::Entry,
 };
 
 /// A root may stand for any number of words. It is asked whether to stop after this many.
@@ -35,6 +33,8 @@ pub(super) struct TermLists {
     /// Places in [`Lists::strays`], in no order.
     pub strays: Range<usize>,
     pub postings: usize,
+    /// Those of its sparse lists and strays.
+    pub sparse_postings: usize,
     /// The part's hits have all that its sparse lists and strays hold of the candidates.
     pub has_hits: bool,
 }
@@ -45,12 +45,13 @@ pub(super) struct Lists<'a> {
     pub strays: Vec<Stray>,
     /// For each term, and then for each mark.
     pub terms: Vec<TermLists>,
-    /// For some sparse lists, by place: where `found` has their postings of all the candidates, and of other rows.
-    joined: Vec<Option<Range<usize>>>,
-    found: Vec<Found>,
 }
 
 impl<'a> Lists<'a> {
+    pub fn with_room_for(terms: usize) -> Self {
+        Self { all: Vec::with_capacity(terms), strays: Vec::new(), terms: Vec::with_capacity(terms) }
+    }
+
     /// Adds the next term, which is a word or a mark.
     pub fn push_word(&mut self, list: Option<Postings<'a>>) {
         let first = self.all.len();
@@ -61,13 +62,11 @@ impl<'a> Lists<'a> {
     pub fn push_root(
         &mut self,
         segment: &'a KeywordSegment,
-        root: &[u8],
+        words: impl Iterator<Item = Entry<'a>>,
         stop: Stop<'_>,
     ) -> Result<(), Stopped> {
         let (first, first_stray) = (self.all.len(), self.strays.len());
-        for (number, list) in
-            segment.dictionary.of_root(root).map(|entry| segment.postings(entry)).enumerate()
-        {
+        for (number, list) in words.map(|entry| segment.postings(entry)).enumerate() {
             if number % WORDS_BETWEEN_CHECKS == WORDS_BETWEEN_CHECKS - 1 {
                 stop()?;
             }
@@ -75,6 +74,7 @@ impl<'a> Lists<'a> {
                 self.all.push(list);
                 continue;
             }
+            self.strays.reserve(list.count().max(256));
             let mut positions_at = list.position_offset(0);
             list.for_each(|posting, row| {
                 let tf = list.tf(posting);
@@ -97,7 +97,7 @@ impl<'a> Lists<'a> {
         }
         for list in &self.all[first_sparse..] {
             if let Rows::Sparse(blocks) = &list.rows {
-                [0, 2, 4, 6].into_iter().for_each(|block| blocks.prefetch_block(block));
+                blocks.prefetch_table();
             }
         }
         let strays = first_stray..self.strays.len();
@@ -105,70 +105,64 @@ impl<'a> Lists<'a> {
             dense: first..first_sparse,
             sparse: first_sparse..self.all.len(),
             postings: self.all[first..].iter().map(Postings::count).sum::<usize>() + strays.len(),
+            sparse_postings: self.all[first_sparse..].iter().map(Postings::count).sum::<usize>()
+                + strays.len(),
             strays,
             has_hits: false,
         });
     }
 
-    /// Sets the bits of a term's rows.
-    pub fn add_rows(&self, term: TermId, bits: &mut [Block]) {
-        self.add_sparse_rows(term, bits);
+    /// Sets the bits of the rows in a term's sparse lists and strays.
+    pub fn add_sparse_rows(&self, term: TermId, bits: &mut [Block], stop: Stop<'_>) -> Result<(), Stopped> {
+        stop()?;
         wide(
             #[inline(always)]
             || {
-                for (_, bitmap) in self.bitmaps(term) {
-                    bits.iter_mut().zip(bitmap.words).for_each(|(own, word)| *own |= word.get() as Block);
+                for (_, blocks) in self.blocks(term).take(WORDS_BETWEEN_CHECKS) {
+                    (0..bits::BLOCKS_AHEAD).for_each(|block| blocks.prefetch_block(block));
                 }
-            },
-        );
-    }
-
-    /// The same, but for its dense lists.
-    pub fn add_sparse_rows(&self, term: TermId, bits: &mut [Block]) {
-        wide(
-            #[inline(always)]
-            || {
+                self.strays_of(term).iter().for_each(|stray| bits::insert(bits, stray.row));
                 for (_, blocks) in self.blocks(term) {
-                    join::scatter(blocks, bits);
+                    bits::scatter(blocks, bits);
                 }
-                self.strays_of(term).iter().for_each(|stray| join::insert(bits, stray.row));
             },
         );
+        Ok(())
     }
 
-    /// Leaves in `found` the postings that a sparse list has of the rows in `bits`. If those are listed, `bits` may
-    /// have others, which may be found too.
-    pub fn join(&self, place: usize, rows: Option<&[u32]>, bits: &[Block], found: &mut Vec<Found>) {
-        found.clear();
-        let Rows::Sparse(blocks) = &self.all[place].rows else { unreachable!("the list is sparse") };
-        wide(
-            #[inline(always)]
-            || match (self.joined.get(place).cloned().flatten(), rows) {
-                (Some(known), _) => {
-                    found.extend_from_slice(&self.found[known]);
-                    join::retain(found, |_, it| join::has(bits, it.row));
+    /// The rows in the terms' sparse lists and strays, ascending.
+    pub fn sparse_rows(&self, terms: &[TermId]) -> Vec<u32> {
+        let postings: usize = terms.iter().map(|&term| self.terms[term].sparse_postings).sum();
+        let (mut rows, mut end, mut runs) = (vec![0; postings + BLOCK], 0, 0);
+        for &term in terms {
+            for (_, blocks) in self.blocks(term) {
+                (0..bits::BLOCKS_AHEAD).for_each(|block| blocks.prefetch_block(block));
+                for block in 0..blocks.blocks() {
+                    blocks.prefetch_block(block + bits::BLOCKS_AHEAD);
+                    end += blocks
+                        .unpack(block, rows[end..].first_chunk_mut().expect("there is a block to spare"));
                 }
-                (None, Some(rows)) if join::is_worth_seeking(blocks, rows.len()) => {
-                    join::seek(blocks, rows, found)
-                }
-                (None, _) => join::scan(blocks, bits, found),
-            },
-        );
-    }
-
-    /// Spares later joins of a list the decoding, if there is room. They must be with no rows but this one's.
-    pub fn keep_joined(&mut self, place: usize, found: &[Found], segment_rows: usize) {
-        if self.found.len() + found.len() <= segment_rows / 2 {
-            self.joined.resize(self.all.len(), None);
-            self.joined[place] = Some(self.found.len()..self.found.len() + found.len());
-            self.found.extend_from_slice(found);
+            }
+            rows[end..].iter_mut().zip(self.strays_of(term)).for_each(|(row, stray)| *row = stray.row);
+            end += self.terms[term].strays.len();
+            runs += self.terms[term].sparse.len() + self.terms[term].strays.len();
         }
+        rows.truncate(end);
+        if runs > 1 {
+            rows.sort();
+            rows.dedup();
+        }
+        rows
     }
 
-    /// Frees what only finding and scoring the candidates needed. `strays` are those that hits name.
+    /// Frees the strays, but for those that hits name.
     pub fn keep_only(&mut self, strays: Vec<Stray>) {
-        (self.strays, self.joined, self.found) = (strays, Vec::new(), Vec::new());
+        self.strays = strays;
         self.terms.iter_mut().for_each(|term| term.strays = 0..0);
+    }
+
+    pub fn all_bitmaps(&self, terms: &[TermId]) -> Vec<&Bitmap<'a>> {
+        terms.iter().flat_map(|&term| self.bitmaps(term)).map(|(_, bitmap)| bitmap).collect()
     }
 
     /// A term's dense lists, each with its place.

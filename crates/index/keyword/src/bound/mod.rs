@@ -4,23 +4,28 @@
 //! for few:
 //!
 //! 1. The *candidates* are the rows that pass the filter and have the words that the condition [needs](need).
-//! 2. Each gets its exact score, one term at a time. If they are very many and the query has no root, the
+//! 2. If a sample shows matches to be so few that the stages would ask about most candidates, all are tested at once.
+//! 3. Each that is left gets its exact score, one term at a time. If they are very many and the query has no root, the
 //!    [plain search](crate::search) takes them as its filter instead.
-//! 3. Positions are read only for the candidates that a stage would keep: first for a [sieve], and then for the
-//!    exact test. If matches are so few that the stages would ask about most candidates, all are sifted at once.
+//! 4. Otherwise positions are read only for the candidates that a stage would keep: first for a [sieve], and then for
+//!    a [proof] or the exact test.
 
 mod batch;
+mod bits;
 mod every;
 mod hits;
 mod join;
 mod lists;
 mod narrow;
 mod need;
+mod open;
 mod part;
+mod proof;
 mod rank;
 mod roots;
 mod row_set;
 mod score;
+mod seek;
 mod sieve;
 mod tester;
 
@@ -30,9 +35,10 @@ use tidemark_text::{Condition, Mark, Pattern, Query, Statistics};
 use crate::wide::{self, wide};
 use batch::Row;
 pub use every::matching_rows;
-use lists::Lists;
+use join::Joiner;
 use narrow::Narrowing;
 use need::Need;
+use open::Opener;
 use part::Part;
 pub(crate) use roots::count_root;
 use row_set::RowSet;
@@ -40,9 +46,8 @@ use score::{Scorer, Step};
 use tester::Tester;
 
 use crate::{
-    KeywordSegment, Source, Stop,
+    Source, Stop,
     bm25::{self, Damping},
-    segment::WordHash,
 };
 
 /// With fewer matches than this, the stages would test most candidates, and that is quicker in their own order.
@@ -50,8 +55,10 @@ const FEW_MATCHES: usize = 800;
 /// The matches are estimated from this many candidates, or from more until [`LEAST_SAMPLED_MATCHES`] pass.
 const FIRST_SAMPLE: usize = 32;
 const LEAST_SAMPLED_MATCHES: usize = 5;
-/// Candidates that are sifted between two allocations.
-const SIFTED_AT_ONCE: usize = 4096;
+/// Fewer candidates than one row in this many are kept as a list alone, which frees their bits for the next segment.
+const LISTED_ONE_IN: usize = 128;
+/// Candidates that are tested between two allocations.
+const TESTED_AT_ONCE: usize = 4096;
 
 /// The rows of some segments that match a query with a condition. A row is named by its source's place.
 pub struct Matches<'a> {
@@ -85,111 +92,101 @@ impl<'a> Matches<'a> {
             estimate: 0,
         };
         let damping = Damping::new(statistics.documents, statistics.total_length);
-        let mut scorer = Scorer::new(matches.steps(), damping, sources.iter().map(|source| source.segment));
-        // A root's positions cannot be found unless it is scored.
-        let (has_roots, mut are_all_scored) = (query.terms().iter().any(|term| term.root), true);
-        matches.find_candidates(sources, Need::of(condition), stop, |part, stop| {
-            are_all_scored &= has_roots || part.is_worth_scoring();
-            if are_all_scored { scorer.score(part, stop) } else { Ok(()) }
-        })?;
+        let (mut scorer, mut joiner) = (Scorer::new(matches.steps(), damping), Joiner::new(sources));
+        // A root's positions cannot be found until it is scored.
+        let has_roots = query.terms().iter().any(|term| term.root);
+        matches.find_candidates(
+            sources,
+            Need::of(condition),
+            &mut joiner,
+            has_roots.then_some(&mut scorer),
+            stop,
+        )?;
         matches.estimate = matches.sample(stop)?;
         if matches.estimate < FEW_MATCHES {
-            matches.sift_all(stop)?;
+            matches.test_all(stop)?;
         }
-        if !are_all_scored && matches.parts.iter().all(Part::is_worth_scoring) {
-            let mut unscored = matches.parts.iter_mut().filter(|part| part.scores.is_empty());
-            unscored.try_for_each(|part| scorer.score(part, stop))?;
-            are_all_scored = true;
+        if !has_roots {
+            matches.are_scores_exact &= matches.parts.iter().all(Part::is_worth_scoring);
+            for part in matches
+                .parts
+                .iter_mut()
+                .filter(|part| matches.are_scores_exact && part.candidates.count() > 0)
+            {
+                scorer.score(part, &mut joiner, stop)?;
+            }
         }
-        matches.are_scores_exact &= are_all_scored;
+        joiner.put_back();
         Ok(matches)
     }
 
-    /// The terms that score, in the order in which they are added, and then the other terms and marks that are tested.
+    /// The terms that score, in the order in which they are added, and then the other roots that are tested.
     fn steps(&self) -> Vec<Step> {
         let (terms, tested) = (self.query.terms(), self.tester.as_ref().map_or(&[][..], |it| &it.columns));
-        let step = |column: usize, weight| Step {
-            column,
+        let step = |term: usize, weight| Step {
+            term,
             weight,
-            is_root: terms.get(column).is_some_and(|term| term.root),
-            is_tested: tested.binary_search(&column).is_ok(),
+            needs_hits: terms[term].root && tested.contains(&term),
         };
-        let scoring = bm25::weigh(self.query, self.statistics).into_iter();
-        let others = tested.iter().filter(|&&column| terms.get(column).is_none_or(|term| term.repeats == 0));
-        scoring
-            .map(|(term, weight)| step(term, Some(weight)))
-            .chain(others.map(|&column| step(column, None)))
-            .collect()
+        let scoring = bm25::weigh(self.query, self.statistics)
+            .into_iter()
+            .map(|(term, weight)| step(term, Some(weight)));
+        let others = (0..terms.len()).filter(|&term| terms[term].repeats == 0).map(|term| step(term, None));
+        scoring.chain(others.filter(|step| step.needs_hits)).collect()
     }
 
+    /// With a scorer, it scores each segment's candidates while their lists are still in the cache.
     fn find_candidates(
         &mut self,
         sources: &[Source<'a>],
         mut need: Need,
+        joiner: &mut Joiner,
+        mut scorer: Option<&mut Scorer>,
         stop: Stop<'_>,
-        mut then: impl FnMut(&mut Part<'a>, Stop<'_>) -> Result<(), Stopped>,
     ) -> Result<(), Stopped> {
-        let hashes = Vec::from_iter(self.query.terms().iter().map(|term| WordHash::of(term.text.as_bytes())));
-        let dictionaries = || sources.iter().map(|source| &source.segment.dictionary);
-        dictionaries().for_each(|dictionary| hashes.iter().for_each(|&hash| dictionary.prefetch_slot(hash)));
-        dictionaries().for_each(|dictionary| hashes.iter().for_each(|&hash| dictionary.prefetch_entry(hash)));
-        let most_rows = sources.iter().map(|source| source.segment.rows()).max().unwrap_or(0);
-        let mut marks = vec![0; most_rows.div_ceil(64) as usize];
-        for (place, &Source { segment, filter }) in sources.iter().enumerate() {
-            let mut lists = self.open(segment, &hashes, stop)?;
+        let wanted = sources.iter().enumerate();
+        let wanted =
+            Vec::from_iter(wanted.filter(|(_, source)| source.filter.is_none_or(|it| it.share() > 0.0)));
+        let marks = Mark::ALL.map(|mark| self.tester.as_ref().is_some_and(|tester| tester.reads(mark)));
+        let mut opener = Opener::new(self.query, marks, wanted.iter().map(|(_, source)| source.segment));
+        let most_rows = wanted.iter().map(|(_, source)| source.segment.rows()).max();
+        // Each segment's lists are opened one turn early, so that their starts have arrived by the time they are read.
+        let mut next = opener.next(stop)?;
+        for (place, &Source { segment, filter }) in wanted {
+            let lists = std::mem::replace(&mut next, opener.next(stop)?).expect("each segment has its lists");
             let postings = |term: usize| lists.terms[term].postings;
-            if need.at_most(&postings) == 0 || filter.is_some_and(|filter| filter.share() == 0.0) {
+            if need.at_most(&postings) == 0 {
                 continue;
             }
             need.put_rarest_first(&postings);
-            if let Some(tester) = self.tester.as_mut().filter(|_| segment.rows() == most_rows) {
+            if let Some(tester) = self.tester.as_mut().filter(|_| Some(segment.rows()) == most_rows) {
                 tester.sieve.put_strictest_first(&postings);
             }
-            let candidates =
-                Narrowing::new(&mut lists, segment.rows(), &mut marks, stop).candidates(&need, filter)?;
+            let mut candidates =
+                Narrowing { lists: &lists, rows: segment.rows(), joiner, stop }.candidates(&need, filter)?;
             if candidates.count() == 0 {
                 continue;
-            }
-            for mark in Mark::ALL {
-                let is_read = self.tester.as_ref().is_some_and(|tester| tester.reads(mark));
-                lists.push_word(is_read.then(|| segment.marked(mark)).flatten());
+            } else if candidates.count() * LISTED_ONE_IN < segment.rows() as usize {
+                candidates = RowSet::of_list(candidates.into_list());
             }
             let mut part = Part::new(place, segment, lists, candidates);
-            then(&mut part, stop)?;
-            part.candidates.pack();
+            scorer.iter_mut().try_for_each(|scorer| scorer.score(&mut part, joiner, stop))?;
             self.part_of[place] = Some(self.parts.len() as u32);
             self.parts.push(part);
         }
         Ok(())
     }
 
-    fn open(
-        &self,
-        segment: &'a KeywordSegment,
-        hashes: &[WordHash],
-        stop: Stop<'_>,
-    ) -> Result<Lists<'a>, Stopped> {
-        let mut lists = Lists::default();
-        for (term, &hash) in self.query.terms().iter().zip(hashes) {
-            if term.root {
-                lists.push_root(segment, term.text.as_bytes(), stop)?;
-            } else {
-                lists.push_word(
-                    segment.dictionary.find(term.text.as_bytes(), hash).map(|it| segment.postings(it)),
-                );
-            }
-        }
-        Ok(lists)
-    }
-
-    /// About how many candidates pass the sieve. It looks no closer than is needed to tell that they are few.
+    /// About how many candidates match. It looks no closer than is needed to tell that they are few.
     fn sample(&mut self, stop: Stop<'_>) -> Result<usize, Stopped> {
         let count = self.candidate_count();
         let Some(tester) = self.tester.as_mut().filter(|_| count >= FEW_MATCHES) else { return Ok(count) };
         let (mut stride, finest) = (count / FIRST_SAMPLE, FEW_MATCHES / LEAST_SAMPLED_MATCHES);
         loop {
             let mut passed = 0;
-            tester.sift(&self.parts, &every_nth(&self.parts, stride), stop, |_| passed += 1)?;
+            tester.decide(&self.parts, &every_nth(&self.parts, stride), stop, |_, verdict| {
+                passed += usize::from(verdict)
+            })?;
             if passed >= LEAST_SAMPLED_MATCHES || stride <= finest {
                 return Ok(passed * stride);
             }
@@ -197,20 +194,26 @@ impl<'a> Matches<'a> {
         }
     }
 
-    fn sift_all(&mut self, stop: Stop<'_>) -> Result<(), Stopped> {
-        let Some(tester) = self.tester.as_mut().filter(|tester| !tester.sieve.passes_all()) else {
-            return Ok(());
-        };
-        for at in 0..self.parts.len() {
-            let (rows, mut kept) = (self.parts[at].candidates.list().to_vec(), Vec::new());
-            for (first, some) in (0..).step_by(SIFTED_AT_ONCE).zip(rows.chunks(SIFTED_AT_ONCE)) {
-                let some = Vec::from_iter(some.iter().map(|&row| (at as u32, row)));
-                tester.sift(&self.parts, &some, stop, |place| kept.push(first + place))?;
-            }
-            let part = &mut self.parts[at];
-            part.scores = kept.iter().filter_map(|&place| part.scores.get(place)).copied().collect();
-            part.candidates =
-                RowSet::packed(kept.iter().map(|&place| rows[place]).collect(), part.segment.rows());
+    /// Leaves only the candidates that match.
+    fn test_all(&mut self, stop: Stop<'_>) -> Result<(), Stopped> {
+        let Some(mut tester) = self.tester.take() else { return Ok(()) };
+        self.parts.iter_mut().for_each(|part| _ = part.candidates.list());
+        let rows = (0..).zip(&self.parts).flat_map(|(at, part)| {
+            part.candidates.listed().unwrap_or_default().iter().map(move |&row| (at, row))
+        });
+        let (mut rows, mut some, mut verdicts) = (rows.peekable(), Vec::new(), Vec::new());
+        while rows.peek().is_some() {
+            some.clear();
+            some.extend(rows.by_ref().take(TESTED_AT_ONCE));
+            tester.decide(&self.parts, &some, stop, |_, verdict| verdicts.push(verdict))?;
+        }
+        let mut verdicts = &verdicts[..];
+        for part in &mut self.parts {
+            let mut rows = std::mem::replace(&mut part.candidates, RowSet::of_list(Vec::new())).into_list();
+            let own = verdicts.split_off(..rows.len()).expect("each has a verdict");
+            bits::retain(&mut rows, |place, _| own[place]);
+            bits::retain(&mut part.scores, |place, _| own[place]);
+            part.candidates = RowSet::of_list(rows);
         }
         self.estimate = self.candidate_count();
         Ok(())
@@ -288,10 +291,13 @@ fn every_nth(parts: &[Part<'_>], stride: usize) -> Vec<Row> {
         wide(
             #[inline(always)]
             || {
-                for (first, run) in (0..).step_by(64 * RUN).zip(candidates.bits().as_slice().chunks(RUN)) {
-                    let count = join::count(run);
+                for (first, run) in (0..)
+                    .step_by(64 * RUN)
+                    .zip(candidates.bits().map_or(&[][..], |bits| bits.as_slice()).chunks(RUN))
+                {
+                    let count = bits::count(run);
                     if to_skip < count {
-                        let rows = join::list(run, count).into_iter().skip(to_skip).step_by(stride);
+                        let rows = bits::list(run, count).into_iter().skip(to_skip).step_by(stride);
                         sample.extend(rows.map(|row| (at, first + row)));
                     }
                     to_skip = if to_skip < count {

@@ -3,12 +3,13 @@
 //! Each clause narrows the rows that the rarer ones left. While those are many they are bits, and whole lists are
 //! combined with them. Once they are few they are listed, and looked up in the lists.
 
-use fixedbitset::{Block, FixedBitSet};
+use fixedbitset::FixedBitSet;
 use tidemark_segment::{RowFilter, Stopped};
 use tidemark_text::TermId;
 
 use super::{
-    join::{self, Found, has, insert},
+    bits,
+    join::{self, Joiner},
     lists::Lists,
     need::Need,
     row_set::RowSet,
@@ -16,213 +17,205 @@ use super::{
 };
 use crate::Stop;
 
-/// Listing a row that passes a filter takes as long as reading this many postings.
+// Costs, in the time that it takes to set the bit of one posting: about a nanosecond.
+/// Listing a row that passes a filter.
 const FILTERED_ROW_COST: f32 = 4.0;
+/// Testing a listed row against a filter.
+const TESTED_ROW_COST: f32 = 10.0;
+/// Listing a row and looking it up in a clause's sparse lists, and then in each of its bitmaps.
+const LISTED_ROW_COST: usize = 6;
+const PROBE_COST: usize = 2;
+/// A pass over the bits takes as long as one row in this many.
+const ROWS_A_STEP: usize = 64;
+/// Sorting the postings of up to one row in this many is quicker than clearing and listing bits.
+pub(super) const SORTED_ONE_IN: usize = 1024;
 
 pub(super) struct Narrowing<'s, 'a> {
-    lists: &'s mut Lists<'a>,
-    rows: usize,
-    /// A bit for each row, clear between uses.
-    marks: &'s mut [Block],
-    /// The set being narrowed has every row that will be a candidate, so what is found in it serves for scoring.
-    is_outermost: bool,
-    stop: Stop<'s>,
+    pub lists: &'s Lists<'a>,
+    pub rows: u32,
+    pub joiner: &'s mut Joiner,
+    pub stop: Stop<'s>,
 }
 
-impl<'s, 'a> Narrowing<'s, 'a> {
-    /// `marks` is clear, has a bit for each row at least, and is left so.
-    pub fn new(lists: &'s mut Lists<'a>, rows: u32, marks: &'s mut [Block], stop: Stop<'s>) -> Self {
-        let marks = &mut marks[..rows.div_ceil(Block::BITS) as usize];
-        Self { lists, rows: rows as usize, marks, is_outermost: true, stop }
-    }
-
+impl Narrowing<'_, '_> {
     /// The rows that have what is needed and pass the filter.
     pub fn candidates(&mut self, need: &Need, filter: Option<&dyn RowFilter>) -> Result<RowSet, Stopped> {
-        let at_most = need.at_most(&|term| self.lists.terms[term].postings).min(self.rows) as f32;
-        let cost = |filter: &dyn RowFilter| FILTERED_ROW_COST * filter.share() + filter.listing_cost();
-        if let Some(filter) = filter.filter(|&filter| cost(filter) * (self.rows as f32) < at_most) {
-            let (mut set, mut rows) = (RowSet::empty(self.rows), Vec::new());
-            filter.list(0..self.rows as u32, &mut rows);
-            set.replace(rows);
-            self.narrow(need, &mut set)?;
-            return Ok(set);
+        let Some(filter) = filter else { return self.all_with(need) };
+        let (clauses, rows) = (need.clauses(), self.rows as f32);
+        let (share, listing_cost) = (filter.share(), filter.listing_cost() * rows);
+        if FILTERED_ROW_COST * share * rows + listing_cost < self.cost(need).min(self.at_most(need)) as f32 {
+            let mut passing = Vec::new();
+            filter.list(0..self.rows, &mut passing);
+            return self.narrow(need, RowSet::of_list(passing));
         }
-        let mut set = self.all_with(need)?;
-        filter.inspect(|&filter| set.apply(filter));
-        Ok(set)
+        // The filter goes before the first clause that it would spare more than it costs.
+        let (mut set, mut next) = (self.all_with(&clauses[0])?, 1);
+        while let Some(clause) = clauses.get(next) {
+            let tests = TESTED_ROW_COST * set.count() as f32;
+            let cost = if set.listed().is_some() { tests } else { tests.min(listing_cost) };
+            if 2.0 * cost < (1.0 - share) * (self.cost(clause) as f32).min(4.0 * tests) {
+                break;
+            }
+            (set, next) = (self.narrow(clause, set)?, next + 1);
+        }
+        let set = self.apply(filter, set);
+        clauses[next..].iter().try_fold(set, |set, clause| self.narrow(clause, set))
+    }
+
+    fn at_most(&self, need: &Need) -> usize {
+        need.at_most(&|term| self.lists.terms[term].postings)
+    }
+
+    /// Of combining all its lists with bits.
+    fn cost(&self, need: &Need) -> usize {
+        need.sum(&|term| {
+            let own = &self.lists.terms[term];
+            own.sparse_postings + own.dense.len() * self.rows as usize / ROWS_A_STEP
+        })
+    }
+
+    fn apply(&self, filter: &dyn RowFilter, mut set: RowSet) -> RowSet {
+        if TESTED_ROW_COST * set.count() as f32
+            > self.rows as f32 * (filter.listing_cost() + 1.0 / ROWS_A_STEP as f32)
+        {
+            let mut bits = set.into_bits(self.rows);
+            let is_applied = filter.sift(0, bits.as_mut_slice());
+            set = RowSet::of_bits(bits);
+            if is_applied {
+                return set;
+            }
+        }
+        let mut rows = set.into_list();
+        let mut passed = vec![true; rows.len()];
+        filter.test(&rows, &mut passed);
+        bits::retain(&mut rows, |place, _| passed[place]);
+        RowSet::of_list(rows)
     }
 
     fn all_with(&mut self, need: &Need) -> Result<RowSet, Stopped> {
-        if let Need::All(parts) = need
-            && let Some((first, others)) = parts.split_first()
-        {
-            let mut set = self.all_with(first)?;
-            others.iter().try_for_each(|part| self.narrow(part, &mut set))?;
-            return Ok(set);
-        }
-        let mut bits = FixedBitSet::with_capacity(self.rows);
+        let no_rows = FixedBitSet::with_capacity;
         match need {
+            Need::All(parts) if let Some((first, others)) = parts.split_first() => {
+                let set = self.all_with(first)?;
+                others.iter().try_fold(set, |set, part| self.narrow(part, set))
+            }
             Need::Terms(terms) => {
-                for &term in terms {
-                    (self.stop)()?;
-                    self.lists.add_rows(term, bits.as_mut_slice());
+                let own = || terms.iter().map(|&term| &self.lists.terms[term]);
+                let is_one_list = own().map(|own| own.sparse.len() + own.strays.len()).sum::<usize>() <= 1;
+                if own().all(|own| own.dense.is_empty())
+                    && (is_one_list || self.at_most(need) * SORTED_ONE_IN <= self.rows as usize)
+                {
+                    return Ok(RowSet::of_list(self.lists.sparse_rows(terms)));
                 }
+                let mut bits = no_rows(self.rows as usize);
+                self.add_sparse_rows(terms, bits.as_mut_slice())?;
+                let count = bits::add_bitmaps(bits.as_mut_slice(), &self.lists.all_bitmaps(terms));
+                Ok(RowSet::of_counted_bits(bits, count))
             }
             Need::Any(parts) => {
+                let mut bits = no_rows(self.rows as usize);
                 for part in parts {
-                    bits.union_with(self.apart(|this| this.all_with(part))?.bits());
+                    bits.union_with(&self.all_with(part)?.into_bits(self.rows));
                 }
+                Ok(RowSet::of_bits(bits))
             }
             Need::All(_) | Need::Not(_) => {
+                let mut bits = no_rows(self.rows as usize);
                 bits.insert_range(..);
-                let mut set = RowSet::of_bits(bits);
-                self.narrow(need, &mut set)?;
-                return Ok(set);
+                self.narrow(need, RowSet::of_bits(bits))
+            }
+        }
+    }
+
+    fn add_sparse_rows(&mut self, terms: &[TermId], bits: &mut [usize]) -> Result<(), Stopped> {
+        terms.iter().try_for_each(|&term| self.lists.add_sparse_rows(term, bits, self.stop))
+    }
+
+    fn narrow(&mut self, need: &Need, set: RowSet) -> Result<RowSet, Stopped> {
+        if let Need::All(parts) = need {
+            return parts.iter().try_fold(set, |set, part| self.narrow(part, set));
+        }
+        let row_cost = LISTED_ROW_COST + PROBE_COST * need.sum(&|term| self.lists.terms[term].dense.len());
+        let listed_cost = if set.listed().is_some() { row_cost / 3 } else { row_cost } * set.count();
+        if listed_cost < self.cost(need) + self.rows as usize / ROWS_A_STEP {
+            let mut rows = set.into_list();
+            self.retain(need, true, &mut rows)?;
+            return Ok(RowSet::of_list(rows));
+        }
+        let mut bits = set.into_bits(self.rows);
+        match need {
+            Need::Terms(terms) => return self.combine(terms, true, bits),
+            Need::Not(inner) if let Need::Terms(terms) = &**inner => return self.combine(terms, false, bits),
+            Need::Not(inner) => bits.difference_with(&self.narrowed(inner, &bits)?),
+            Need::Any(parts) | Need::All(parts) => {
+                let all = std::mem::replace(&mut bits, FixedBitSet::with_capacity(self.rows as usize));
+                for part in parts {
+                    bits.union_with(&self.narrowed(part, &all)?);
+                }
             }
         }
         Ok(RowSet::of_bits(bits))
     }
 
-    fn apart<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
-        let was_outermost = std::mem::take(&mut self.is_outermost);
-        let result = work(self);
-        self.is_outermost = was_outermost;
-        result
-    }
-
-    fn narrow(&mut self, need: &Need, set: &mut RowSet) -> Result<(), Stopped> {
-        match need {
-            _ if set.count() == 0 => {}
-            Need::Terms(terms) => self.narrow_by_terms(terms, true, set)?,
-            Need::Not(inner) if let Need::Terms(terms) = &**inner => {
-                self.narrow_by_terms(terms, false, set)?
-            }
-            Need::All(parts) => parts.iter().try_for_each(|part| self.narrow(part, set))?,
-            _ if set.is_few() => {
-                let mut rows = set.list().to_vec();
-                self.apart(|this| this.retain(need, true, &mut rows, set.bits().as_slice()))?;
-                set.replace(rows);
-            }
-            Need::Any(parts) => {
-                let mut bits = FixedBitSet::with_capacity(self.rows);
-                for part in parts {
-                    bits.union_with(self.narrowed(part, set)?.bits());
-                }
-                *set = RowSet::of_bits(bits);
-            }
-            Need::Not(inner) => {
-                let excluded = self.narrowed(inner, set)?;
-                set.edit(|bits| bits.difference_with(excluded.bits()));
-            }
-        }
-        Ok(())
-    }
-
-    fn narrowed(&mut self, need: &Need, set: &RowSet) -> Result<RowSet, Stopped> {
-        let mut own = set.clone();
-        self.apart(|this| this.narrow(need, &mut own))?;
-        Ok(own)
+    fn narrowed(&mut self, need: &Need, bits: &FixedBitSet) -> Result<FixedBitSet, Stopped> {
+        Ok(self.narrow(need, RowSet::of_bits(bits.clone()))?.into_bits(self.rows))
     }
 
     /// Keeps the rows that have one of the terms, or if not `wanted`, those that have none.
-    fn narrow_by_terms(&mut self, terms: &[TermId], wanted: bool, set: &mut RowSet) -> Result<(), Stopped> {
-        let has_bitmaps = terms.iter().any(|&term| !self.lists.terms[term].dense.is_empty());
-        let sparse = terms.iter().flat_map(|&term| self.lists.blocks(term));
-        let is_worth_listing = { sparse }.any(|(_, blocks)| join::is_worth_seeking(blocks, set.count()));
-        if is_worth_listing || has_bitmaps && set.is_few() {
-            set.list();
-        }
-        let mut found = self.join(terms, wanted, set.listed(), set.bits().as_slice())?;
-        if wanted && !has_bitmaps && found.len() <= set.count() / 4 {
-            found.sort();
-            found.dedup();
-            set.replace(found);
-        } else if set.is_few() {
-            let mut rows = set.list().to_vec();
-            self.retain_found(terms, wanted, &found, &mut rows);
-            set.replace(rows);
-        } else {
-            found.iter().for_each(|&row| insert(self.marks, row));
-            let bitmaps =
-                Vec::from_iter(terms.iter().flat_map(|&term| self.lists.bitmaps(term)).map(|it| it.1));
-            set.edit(|bits| join::keep_union(bits.as_mut_slice(), wanted, self.marks, &bitmaps));
-        }
-        Ok(())
+    fn combine(&mut self, terms: &[TermId], wanted: bool, mut bits: FixedBitSet) -> Result<RowSet, Stopped> {
+        let marks = &mut self.joiner.spare_bits()[..bits.as_slice().len()];
+        terms.iter().try_for_each(|&term| self.lists.add_sparse_rows(term, marks, self.stop))?;
+        let count = bits::keep_union(bits.as_mut_slice(), wanted, marks, &self.lists.all_bitmaps(terms));
+        Ok(RowSet::of_counted_bits(bits, count))
     }
 
-    /// Those of some rows that are in the terms' sparse lists, in ascending runs. `bits` has the rows, and may
-    /// have others if they are also listed.
-    fn join(
-        &mut self,
-        terms: &[TermId],
-        will_score: bool,
-        rows: Option<&[u32]>,
-        bits: &[Block],
-    ) -> Result<Vec<u32>, Stopped> {
-        let (mut found, mut postings) = (Vec::new(), Vec::<Found>::new());
-        for &term in terms {
-            (self.stop)()?;
-            for place in self.lists.terms[term].sparse.clone() {
-                self.lists.join(place, rows, bits, &mut postings);
-                found.extend(postings.iter().map(|it| it.row));
-                if self.is_outermost && will_score {
-                    self.lists.keep_joined(place, &postings, self.rows);
-                }
-            }
-            found.extend(
-                self.lists.strays_of(term).iter().map(|stray| stray.row).filter(|&row| has(bits, row)),
-            );
-        }
-        Ok(found)
-    }
-
-    /// Keeps the rows that have what is needed, or if not `wanted`, those that lack it. All are among `bits`.
-    fn retain(
-        &mut self,
-        need: &Need,
-        wanted: bool,
-        rows: &mut Vec<u32>,
-        bits: &[Block],
-    ) -> Result<(), Stopped> {
+    /// Keeps the rows that have what is needed, or if not `wanted`, those that lack it.
+    fn retain(&mut self, need: &Need, wanted: bool, rows: &mut Vec<u32>) -> Result<(), Stopped> {
         match (need, wanted) {
             _ if rows.is_empty() => {}
             (Need::Terms(terms), _) => {
-                let found = self.join(terms, false, Some(rows), bits)?;
-                self.retain_found(terms, wanted, &found, rows);
+                (self.stop)()?;
+                self.retain_by_terms(terms, wanted, rows);
             }
-            (Need::Not(inner), _) => self.retain(inner, !wanted, rows, bits)?,
+            (Need::Not(inner), _) => self.retain(inner, !wanted, rows)?,
             (Need::All(parts), true) | (Need::Any(parts), false) => {
-                parts.iter().try_for_each(|part| self.retain(part, wanted, rows, bits))?;
+                parts.iter().try_for_each(|part| self.retain(part, wanted, rows))?;
             }
             _ => {
-                let mut others = rows.clone();
-                self.retain(need, !wanted, &mut others, bits)?;
-                self.retain_found(&[], false, &others, rows);
+                let (mut others, mut next) = (rows.clone(), 0);
+                self.retain(need, !wanted, &mut others)?;
+                bits::retain(rows, |_, row| {
+                    let is_other = others.get(next) == Some(&row);
+                    next += usize::from(is_other);
+                    !is_other
+                });
             }
         }
         Ok(())
     }
 
-    /// Keeps the rows that were found or are in the terms' dense lists, or if not `wanted`, the others.
-    fn retain_found(&mut self, terms: &[TermId], wanted: bool, found: &[u32], rows: &mut Vec<u32>) {
+    fn retain_by_terms(&mut self, terms: &[TermId], wanted: bool, rows: &mut Vec<u32>) {
+        let (lists, joiner, bitmaps) = (self.lists, &mut *self.joiner, self.lists.all_bitmaps(terms));
         wide(
             #[inline(always)]
             || {
+                bitmaps.iter().for_each(|bitmap| join::prefetch_probe(bitmap, rows));
+                joiner.join_sparse(lists, terms, rows);
+                joiner.end_rows(rows);
+                let places = &joiner.found.places;
+                if wanted
+                    && bitmaps.is_empty()
+                    && joiner.found.lists().count() <= 1
+                    && places.is_sorted_by(|a, b| a < b)
+                {
+                    return *rows = places.iter().map(|&place| rows[place as usize]).collect();
+                }
                 let mut are_there = vec![false; rows.len()];
-                if !found.is_empty() {
-                    found.iter().for_each(|&row| insert(self.marks, row));
-                    are_there
-                        .iter_mut()
-                        .zip(&*rows)
-                        .for_each(|(is_there, &row)| *is_there = has(self.marks, row));
-                    found.iter().for_each(|&row| self.marks[row as usize / 64] = 0);
+                places.iter().for_each(|&place| are_there[place as usize] = true);
+                for bitmap in bitmaps {
+                    join::probe(bitmap, rows, |place, is_there| are_there[place] |= is_there);
                 }
-                for &term in terms {
-                    for (_, bitmap) in self.lists.bitmaps(term) {
-                        join::probe(bitmap, rows, |place, is_there| are_there[place] |= is_there);
-                    }
-                }
-                join::retain(rows, |place, _| are_there[place] == wanted);
+                bits::retain(rows, |place, _| are_there[place] == wanted);
             },
         );
     }

@@ -88,6 +88,23 @@ impl Need {
         }
     }
 
+    /// The sum of a figure over its terms.
+    pub fn sum(&self, figure: &impl Fn(TermId) -> usize) -> usize {
+        match self {
+            Self::Terms(terms) => terms.iter().map(|&term| figure(term)).sum(),
+            Self::All(parts) | Self::Any(parts) => parts.iter().map(|part| part.sum(figure)).sum(),
+            Self::Not(inner) => inner.sum(figure),
+        }
+    }
+
+    /// One or more, of which a row must have all.
+    pub fn clauses(&self) -> &[Self] {
+        match self {
+            Self::All(parts) if !parts.is_empty() => parts,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
     /// Orders the parts of each `All`, so that the later ones are asked about few rows.
     pub fn put_rarest_first(&mut self, postings: &impl Fn(TermId) -> usize) {
         match self {

@@ -16,21 +16,11 @@ pub(super) struct Part<'a> {
     /// For each listed candidate, if they have been scored.
     pub scores: Vec<f32>,
     pub hits: Hits,
-    /// A root had too many hits to keep.
-    pub is_tested_by_text: bool,
 }
 
 impl<'a> Part<'a> {
     pub fn new(place: usize, segment: &'a KeywordSegment, lists: Lists<'a>, candidates: RowSet) -> Self {
-        Self {
-            place,
-            segment,
-            lists,
-            candidates,
-            scores: Vec::new(),
-            hits: Hits::default(),
-            is_tested_by_text: false,
-        }
+        Self { place, segment, lists, candidates, scores: Vec::new(), hits: Hits::default() }
     }
 
     pub fn is_worth_scoring(&self) -> bool {

@@ -11,7 +11,7 @@ const STEPS: usize = 2048;
 /// Scores that are compared at once.
 const LANES: usize = 32;
 /// Rows that are tested between two looks at the threshold.
-const TESTED_AT_ONCE: usize = 64;
+const TESTED_AT_ONCE: usize = 128;
 /// Up to this many rows are worth sorting by score before they are tested. More are quicker in their own order.
 const MOST_SORTED: usize = 512;
 
@@ -29,20 +29,19 @@ impl Matches<'_> {
         ranking: &mut dyn Ranking,
     ) -> Result<(), Stopped> {
         if !self.are_scores_exact {
-            self.parts.iter_mut().for_each(|part| part.candidates.unpack());
+            self.parts.iter_mut().for_each(|part| _ = part.candidates.make_bits(part.segment.rows()));
         }
         let mut testing =
             Testing { parts: &self.parts, tester: self.tester.as_mut(), ranking, outcome: Ok(()) };
         if self.are_scores_exact {
             return testing.best_first(only);
         }
-        let narrowed = |only: &[FixedBitSet]| {
-            Vec::from_iter(self.parts.iter().map(|part| part.candidates.bits() & &only[part.place]))
-        };
-        let narrowed = only.map(narrowed);
-        let sources = self.parts.iter().enumerate().map(|(at, part)| Source {
+        let all = Vec::from_iter(self.parts.iter().filter_map(|part| Some((part, part.candidates.bits()?))));
+        let narrowed =
+            only.map(|only| Vec::from_iter(all.iter().map(|&(part, rows)| rows & &only[part.place])));
+        let sources = all.iter().enumerate().map(|(at, &(part, rows))| Source {
             segment: part.segment,
-            filter: Some(narrowed.as_ref().map_or(part.candidates.bits(), |narrowed| &narrowed[at])),
+            filter: Some(narrowed.as_ref().map_or(rows, |narrowed| &narrowed[at])),
         });
         let query = self.query.without_condition();
         search_with(instructions, &Vec::from_iter(sources), &query, self.statistics, &mut testing)?;
@@ -93,7 +92,6 @@ impl Testing<'_, '_> {
                 band.sort_unstable_by_key(|&(_, score)| !score.to_bits());
             }
             for some in band.chunks_mut(TESTED_AT_ONCE) {
-                some.sort_unstable_by_key(|&(row, _)| row);
                 self.offer_matches(some)?;
                 self.ranking.check()?;
             }
@@ -105,6 +103,7 @@ impl Testing<'_, '_> {
     fn offer_matches(&mut self, rows: &[(Row, f32)]) -> Result<(), Stopped> {
         let threshold = self.ranking.threshold();
         let mut rows = Vec::from_iter(rows.iter().filter(|&&(_, score)| score >= threshold));
+        rows.sort_unstable_by_key(|&&(row, _)| row);
         if let Some(tester) = &mut self.tester {
             let unknown =
                 Vec::from_iter(rows.iter().map(|it| it.0).filter(|&row| tester.verdict(row).is_none()));

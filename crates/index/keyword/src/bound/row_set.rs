@@ -1,134 +1,80 @@
-//! Some of a segment's rows: as bits, and also as a list once that has been needed.
-//!
-//! A set of few rows can be *packed*, which frees its bits. The next segment then gets memory that is still in the cache.
+//! Some of a segment's rows: as bits while they are many, and as a list once they are few.
 
 use fixedbitset::FixedBitSet;
-use tidemark_segment::RowFilter;
 
-use super::{
-    join::{self, insert},
-    wide::wide,
-};
+use super::{bits, wide::wide};
 
-/// Probing a bitmap for one row in this many takes as long as reading it all.
-const LISTED_ONE_IN: usize = 128;
-/// Clearing the word of one row in this many takes as long as clearing all.
-const CLEARED_ONE_IN: usize = 512;
-
+/// It has its bits, its list, or both.
 #[derive(Clone)]
 pub(super) struct RowSet {
-    segment_rows: usize,
-    /// Empty while it is packed.
-    bits: FixedBitSet,
     count: usize,
+    bits: Option<FixedBitSet>,
     listed: Option<Vec<u32>>,
 }
 
 impl RowSet {
-    pub fn empty(segment_rows: usize) -> Self {
-        Self {
-            segment_rows,
-            bits: FixedBitSet::with_capacity(segment_rows),
-            count: 0,
-            listed: Some(Vec::new()),
-        }
-    }
-
     /// `rows` ascend.
-    pub fn packed(rows: Vec<u32>, segment_rows: u32) -> Self {
-        Self {
-            segment_rows: segment_rows as usize,
-            bits: FixedBitSet::new(),
-            count: rows.len(),
-            listed: Some(rows),
-        }
-    }
-
-    pub fn pack(&mut self) {
-        if self.count * CLEARED_ONE_IN < self.segment_rows {
-            self.list();
-            self.bits = FixedBitSet::new();
-        }
-    }
-
-    pub fn unpack(&mut self) {
-        if self.bits.is_empty() {
-            self.bits = FixedBitSet::with_capacity(self.segment_rows);
-            self.listed.iter().flatten().for_each(|&row| self.bits.insert(row as usize));
-        }
-    }
-
-    pub fn contains(&self, row: u32) -> bool {
-        match &self.listed {
-            Some(rows) if self.bits.is_empty() => rows.binary_search(&row).is_ok(),
-            _ => self.bits.contains(row as usize),
-        }
+    pub fn of_list(rows: Vec<u32>) -> Self {
+        Self { count: rows.len(), bits: None, listed: Some(rows) }
     }
 
     pub fn of_bits(bits: FixedBitSet) -> Self {
         let count = wide(
             #[inline(always)]
-            || join::count(bits.as_slice()),
+            || bits::count(bits.as_slice()),
         );
-        Self { segment_rows: bits.len(), bits, count, listed: None }
+        Self::of_counted_bits(bits, count)
     }
 
-    /// It must not be packed.
-    pub fn bits(&self) -> &FixedBitSet {
-        assert_eq!(self.bits.len(), self.segment_rows);
-        &self.bits
+    pub fn of_counted_bits(bits: FixedBitSet, count: usize) -> Self {
+        Self { count, bits: Some(bits), listed: None }
     }
 
     pub fn count(&self) -> usize {
         self.count
     }
 
-    /// Whether it is quicker to look its rows up in a bitmap than to combine the bits.
-    pub fn is_few(&self) -> bool {
-        self.count * LISTED_ONE_IN <= self.segment_rows
+    pub fn contains(&self, row: u32) -> bool {
+        match &self.bits {
+            Some(bits) => bits.contains(row as usize),
+            None => self.listed.as_ref().is_some_and(|rows| rows.binary_search(&row).is_ok()),
+        }
     }
 
     pub fn listed(&self) -> Option<&[u32]> {
         self.listed.as_deref()
     }
 
+    pub fn bits(&self) -> Option<&FixedBitSet> {
+        self.bits.as_ref()
+    }
+
     /// Ascending.
     pub fn list(&mut self) -> &[u32] {
-        let (bits, count) = (self.bits.as_slice(), self.count);
         self.listed.get_or_insert_with(|| {
+            let bits = self.bits.as_ref().expect("it has one or the other");
             wide(
                 #[inline(always)]
-                || join::list(bits, count),
+                || bits::list(bits.as_slice(), self.count),
             )
         })
     }
 
-    /// `rows` ascend.
-    pub fn replace(&mut self, rows: Vec<u32>) {
-        let (segment_rows, words) = (self.bits.len(), self.bits.as_mut_slice());
-        match self.listed.as_ref().filter(|old| old.len() * CLEARED_ONE_IN < segment_rows) {
-            Some(old) => old.iter().for_each(|&row| words[row as usize / 64] = 0),
-            None => words.fill(0),
-        }
-        rows.iter().for_each(|&row| insert(words, row));
-        (self.count, self.listed) = (rows.len(), Some(rows));
+    pub fn into_list(mut self) -> Vec<u32> {
+        self.list();
+        self.listed.unwrap_or_default()
     }
 
-    pub fn edit(&mut self, edit: impl FnOnce(&mut FixedBitSet)) {
-        edit(&mut self.bits);
-        *self = Self::of_bits(std::mem::take(&mut self.bits));
+    pub fn make_bits(&mut self, segment_rows: u32) -> &FixedBitSet {
+        self.bits.get_or_insert_with(|| {
+            let mut bits = FixedBitSet::with_capacity(segment_rows as usize);
+            self.listed.iter().flatten().for_each(|&row| bits.insert(row as usize));
+            bits
+        })
     }
 
-    pub fn apply(&mut self, filter: &dyn RowFilter) {
-        let mut is_applied = false;
-        if self.count * CLEARED_ONE_IN > self.segment_rows {
-            self.edit(|bits| is_applied = filter.sift(0, bits.as_mut_slice()));
-        }
-        if is_applied {
-            return;
-        }
-        let mut rows = self.list().to_vec();
-        filter.retain(&mut rows);
-        self.replace(rows);
+    pub fn into_bits(mut self, segment_rows: u32) -> FixedBitSet {
+        self.make_bits(segment_rows);
+        self.bits.unwrap_or_default()
     }
 }

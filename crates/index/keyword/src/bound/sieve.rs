@@ -8,13 +8,15 @@ use tidemark_segment::Stopped;
 use tidemark_text::{Condition, Connector, MAX_PHRASE_STEP, Mark, Pattern, Reach, Slot, TermId, Unit};
 
 use super::{
-    batch::{Batch, Mask},
+    batch::{Batch, Mask, slots},
     part::Part,
 };
-use crate::{Stop, encoding::ones};
+use crate::Stop;
 
-/// The whole of a broken word stands up to this many positions before the end of its second half.
-const BROKEN_WORD_GAP: u32 = MAX_PHRASE_STEP;
+/// A phrase's word is linked to this many after it, so that its rarer words can be tried first.
+const LINKED_WORDS: usize = 3;
+/// The most positions from one word of a phrase to the next: to the end of its second half if it is broken, and on.
+const MOST_STEP: u32 = 2 * MAX_PHRASE_STEP + 2;
 /// A link that passes over more positions than this is followed by a look at the clock.
 const LONG_PASS: usize = 1 << 14;
 
@@ -29,15 +31,22 @@ pub(super) struct Link {
     left: Vec<TermId>,
     right: Vec<TermId>,
     connector: Connector,
-    /// However many page marks stand between them, whole words that are more positions apart are out of reach.
+    /// For a phrase: whatever stands between them, words that are more positions apart are out of reach.
     max_gap: u32,
 }
 
 impl Link {
-    fn neighbours(left: Vec<TermId>, right: Vec<TermId>) -> Sieve {
-        let connector = Connector { reach: Reach::Words(1), ordered: true };
-        Sieve::Link(Self { left, right, connector, max_gap: MAX_PHRASE_STEP })
+    /// In a phrase, with at most `between` words between them.
+    fn following(left: Vec<TermId>, right: Vec<TermId>, between: usize) -> Sieve {
+        let words = between as u32 + 1;
+        let connector = Connector { reach: Reach::Words(words), ordered: true };
+        Sieve::Link(Self { left, right, connector, max_gap: words * MOST_STEP })
     }
+}
+
+/// Each place in a phrase with each that it is linked to.
+fn pairs(length: usize) -> impl Iterator<Item = (usize, usize)> {
+    (0..length).flat_map(move |left| (left + 1..length).take(LINKED_WORDS).map(move |right| (left, right)))
 }
 
 /// Adds every term that a pattern names.
@@ -57,17 +66,6 @@ fn distinct(mut terms: Vec<TermId>) -> Vec<TermId> {
     terms
 }
 
-/// Whether a condition is a single link, so that its sieve decides every row that has no broken word or aside.
-pub(super) fn is_one_link(condition: &Condition) -> bool {
-    match condition {
-        Condition::Has(Pattern::Phrase(terms)) => terms.len() == 2,
-        Condition::Has(Pattern::Chain(sides, _)) => {
-            sides.len() == 2 && !sides.iter().any(Pattern::needs_positions)
-        }
-        _ => false,
-    }
-}
-
 impl Sieve {
     pub fn of(condition: &Condition) -> Self {
         match condition {
@@ -79,21 +77,26 @@ impl Sieve {
     }
 
     fn of_pattern(pattern: &Pattern) -> Self {
-        let run = |terms: &[TermId]| {
-            Self::all(terms.windows(2).map(|pair| Link::neighbours(vec![pair[0]], vec![pair[1]])))
-        };
         match pattern {
-            Pattern::Phrase(terms) => run(terms),
+            Pattern::Phrase(terms) => Self::all(pairs(terms.len()).map(|(left, right)| {
+                Link::following(vec![terms[left]], vec![terms[right]], right - left - 1)
+            })),
             Pattern::Spelled(slots) => {
                 let ends = |slot: &Slot, end: fn(&[TermId]) -> Option<&TermId>| {
                     distinct(slot.spellings.iter().filter_map(|terms| end(terms)).copied().collect())
                 };
-                let filled = slots.windows(2).filter(|pair| !pair.iter().any(Slot::may_be_empty));
-                Self::all(
-                    filled.map(|pair| {
-                        Link::neighbours(ends(&pair[0], <[_]>::last), ends(&pair[1], <[_]>::first))
-                    }),
-                )
+                Self::all(pairs(slots.len()).filter_map(|(left, right)| {
+                    let (between, left, right) = (&slots[left + 1..right], &slots[left], &slots[right]);
+                    let longest = |slot: &Slot| slot.spellings.iter().map(Vec::len).max().unwrap_or(0);
+                    let is_bounded = between.iter().all(|slot| slot.list.is_none());
+                    (is_bounded && !left.may_be_empty() && !right.may_be_empty()).then(|| {
+                        Link::following(
+                            ends(left, <[_]>::last),
+                            ends(right, <[_]>::first),
+                            between.iter().map(longest).sum(),
+                        )
+                    })
+                }))
             }
             Pattern::Either(parts) => Self::Any(parts.iter().map(Self::of_pattern).collect()),
             Pattern::Chain(sides, connectors) => {
@@ -134,13 +137,14 @@ impl Sieve {
         }
     }
 
-    /// Puts the links with the shortest reach first, and of those the ones between the rarest words.
+    /// Puts the links of phrases first and then those with the shortest reach, and of those the ones between the rarest words.
     pub fn put_strictest_first(&mut self, postings: &impl Fn(TermId) -> usize) {
         let (Self::All(parts) | Self::Any(parts)) = self else { return };
         parts.iter_mut().for_each(|part| part.put_strictest_first(postings));
         parts.sort_by_cached_key(|part| {
-            let Self::Link(Link { left, right, connector, .. }) = part else { return (u32::MAX, 0) };
+            let Self::Link(Link { left, right, connector, max_gap }) = part else { return (u32::MAX, 0) };
             let usual_words = match connector.reach {
+                Reach::Words(_) if *max_gap != u32::MAX => 1,
                 Reach::Words(words) => words,
                 Reach::Same(Unit::Sentence) => 15,
                 Reach::Same(Unit::Paragraph) => 80,
@@ -218,8 +222,7 @@ impl Link {
                 batch.load(parts, &columns, rows);
                 let mut near: Mask = 0;
                 let passed = self.linked(batch, rows, stop, |slot, earlier, later| {
-                    near |=
-                        Mask::from(later - earlier <= self.max_gap.saturating_add(BROKEN_WORD_GAP)) << slot;
+                    near |= Mask::from(later - earlier <= self.max_gap) << slot;
                     later - earlier <= words
                 })?;
                 let doubtful = near & !passed;
@@ -251,7 +254,7 @@ impl Link {
         mut reaches: impl FnMut(usize, u32, u32) -> bool,
     ) -> Result<Mask, Stopped> {
         let (mut passed, mut work, [mut merged_left, mut merged_right]) = (0, 0, [Vec::new(), Vec::new()]);
-        for slot in ones(rows).map(|slot| slot as usize) {
+        for slot in slots(rows) {
             let left = side(batch, &self.left, slot, &mut merged_left);
             let right = side(batch, &self.right, slot, &mut merged_right);
             let reaches = &mut |earlier, later| reaches(slot, earlier, later);
@@ -268,6 +271,5 @@ impl Link {
 }
 
 pub(super) fn having(batch: &Batch, column: usize, rows: Mask) -> Mask {
-    ones(rows)
-        .fold(0, |mask, slot| mask | Mask::from(!batch.positions(column, slot as usize).is_empty()) << slot)
+    slots(rows).fold(0, |mask, slot| mask | Mask::from(!batch.positions(column, slot).is_empty()) << slot)
 }

@@ -5,11 +5,12 @@ use tidemark_segment::Stopped;
 use tidemark_text::{Condition, Mark, Pattern, Query, Reach, Slot, TermId};
 
 use super::{
-    batch::{Batch, Loaded, Mask, ROWS, Row},
+    batch::{Batch, Loaded, Mask, ROWS, Row, slots},
     part::Part,
-    sieve::{Sieve, add_terms, having, is_one_link},
+    proof::Proof,
+    sieve::{Sieve, add_terms, having},
 };
-use crate::{Stop, encoding::ones};
+use crate::Stop;
 
 /// A batch ends at this many words of text, which bounds its memory and the time between checks for a stop.
 const BATCH_WORDS: u32 = 1 << 18;
@@ -18,7 +19,7 @@ pub(super) struct Tester<'a> {
     query: &'a Query,
     pub sieve: Sieve,
     /// The parts of the condition that a candidate is not yet known to meet.
-    open: Vec<&'a Condition>,
+    open: Vec<(&'a Condition, Proof)>,
     /// The terms and marks that those read.
     pub columns: Vec<usize>,
     batch: Batch,
@@ -73,6 +74,7 @@ impl<'a> Tester<'a> {
         columns.extend(marks.into_iter().map(|mark| batch.column_of(mark)));
         columns.sort_unstable();
         columns.dedup();
+        let open = open.into_iter().map(|part| (part, Proof::of(part))).collect();
         Some(Self { query, sieve: Sieve::of(condition), open, columns, batch, verdicts: HashMap::default() })
     }
 
@@ -84,73 +86,59 @@ impl<'a> Tester<'a> {
         self.verdicts.get(&row).copied()
     }
 
-    /// The rows that were found to match. It forgets every verdict.
-    pub fn take_matches(&mut self) -> impl Iterator<Item = Row> {
-        self.verdicts.drain().filter_map(|(row, verdict)| verdict.then_some(row))
+    /// Gives each of these candidates its verdict. They ascend.
+    pub fn test(&mut self, parts: &[Part<'_>], rows: &[Row], stop: Stop<'_>) -> Result<(), Stopped> {
+        let mut verdicts = std::mem::take(&mut self.verdicts);
+        let outcome = self.decide(parts, rows, stop, |row, verdict| _ = verdicts.insert(row, verdict));
+        self.verdicts = verdicts;
+        outcome
     }
 
-    /// Passes on the place of each row that gets through the sieve.
-    pub fn sift(
+    /// Passes on each of some ascending candidates with its verdict, and remembers none.
+    pub fn decide(
         &mut self,
         parts: &[Part<'_>],
-        rows: &[Row],
+        mut rows: &[Row],
         stop: Stop<'_>,
-        mut passes: impl FnMut(usize),
+        mut take: impl FnMut(Row, bool),
     ) -> Result<(), Stopped> {
-        let mut done = 0;
-        while done < rows.len() {
-            let (passed, by_text) = self.sift_next(parts, &rows[done..], stop)?;
-            ones(passed | by_text).for_each(|slot| passes(done + slot as usize));
-            done += self.batch.rows.len();
-        }
-        Ok(())
-    }
-
-    /// Gives each of these candidates its verdict.
-    pub fn test(&mut self, parts: &[Part<'_>], mut rows: &[Row], stop: Stop<'_>) -> Result<(), Stopped> {
         while !rows.is_empty() {
-            let (passed, by_text) = self.sift_next(parts, rows, stop)?;
-            let mut undecided = passed;
-            if self.open.iter().all(|condition| is_one_link(condition)) {
-                let rejoined = self.batch.column_of(Mark::Rejoined);
-                self.batch.load(parts, &[rejoined], passed);
-                // The sieve also lets a phrase begin or end inside a header. It reads asides only where they matter.
-                let past_asides = passed & self.batch.loaded(self.batch.column_of(Mark::Aside));
-                undecided = having(&self.batch, rejoined, passed) | past_asides;
+            stop()?;
+            let (mut count, mut words, mut by_text) = (0, 0, 0);
+            while count < rows.len().min(ROWS) && words < BATCH_WORDS {
+                let (Part { segment, hits, .. }, row) = (&parts[rows[count].0 as usize], rows[count].1);
+                by_text |= Mask::from(hits.have_overflowed) << count;
+                words += if segment.lengths.position_width(row) == 1 { 1 << 8 } else { segment.length(row) };
+                count += 1;
             }
-            self.batch.load(parts, &self.columns, undecided);
-            for (slot, &(part, row)) in self.batch.rows.iter().enumerate() {
-                let mut verdict = passed >> slot & 1 == 1;
-                for condition in self.open.iter().filter(|_| undecided >> slot & 1 == 1) {
-                    verdict = verdict && condition.holds(&mut Loaded { batch: &self.batch, slot }, stop)?;
-                }
-                if by_text >> slot & 1 == 1 {
-                    let segment = parts[part as usize].segment;
-                    verdict = self.query.try_matches(&segment.text(row), segment.rules(row), stop)?;
-                }
-                self.verdicts.insert((part, row), verdict);
+            let all = self.batch.begin(&rows[..count]);
+            let mut matching = self.by_positions(parts, all & !by_text, stop)?;
+            for slot in slots(by_text) {
+                let (segment, row) = (parts[rows[slot].0 as usize].segment, rows[slot].1);
+                matching |=
+                    Mask::from(self.query.try_matches(&segment.text(row), segment.rules(row), stop)?) << slot;
+                stop()?;
             }
-            rows = &rows[self.batch.rows.len()..];
+            rows[..count].iter().enumerate().for_each(|(slot, &row)| take(row, matching >> slot & 1 == 1));
+            rows = &rows[count..];
         }
         Ok(())
     }
 
-    /// Makes a batch of the first rows. Returns those that pass the sieve, and those that only their text can decide.
-    fn sift_next(
-        &mut self,
-        parts: &[Part<'_>],
-        rows: &[Row],
-        stop: Stop<'_>,
-    ) -> Result<(Mask, Mask), Stopped> {
-        stop()?;
-        let (mut count, mut words, mut by_text) = (0, 0, 0);
-        while count < rows.len().min(ROWS) && words < BATCH_WORDS {
-            let part = &parts[rows[count].0 as usize];
-            by_text |= Mask::from(part.is_tested_by_text) << count;
-            words += part.segment.length(rows[count].1);
-            count += 1;
+    /// Those of the batch's rows that match.
+    fn by_positions(&mut self, parts: &[Part<'_>], rows: Mask, stop: Stop<'_>) -> Result<Mask, Stopped> {
+        let batch = &mut self.batch;
+        let mut passed = self.sieve.sift(batch, parts, rows, stop)?;
+        let rejoined = batch.column_of(Mark::Rejoined);
+        batch.load(parts, &[rejoined], passed);
+        let broken = having(batch, rejoined, passed);
+        for (condition, proof) in &self.open {
+            let undecided = passed & !proof.among(batch, parts, passed & !broken);
+            batch.load(parts, &self.columns, undecided);
+            for slot in slots(undecided) {
+                passed ^= Mask::from(!condition.holds(&mut Loaded { batch, slot }, stop)?) << slot;
+            }
         }
-        let all = self.batch.begin(&rows[..count]);
-        Ok((self.sieve.sift(&mut self.batch, parts, all & !by_text, stop)?, by_text))
+        Ok(passed)
     }
 }

@@ -114,6 +114,23 @@ impl<'a> Blocks<'a> {
         (0..(self.count / 32 + 1).min(4)).for_each(|line| prefetch(self.packed, 64 * line));
     }
 
+    /// Starts loading where its blocks are.
+    #[inline(always)]
+    pub fn prefetch_table(&self) {
+        for entry in (0..self.last_rows.len().min(512)).step_by(16).chain(self.last_rows.len().checked_sub(1))
+        {
+            prefetch(self.last_rows, entry);
+            prefetch(self.ends, entry);
+        }
+        prefetch(self.packed, 0);
+    }
+
+    /// No later row is in this block.
+    #[inline(always)]
+    pub fn last_row(&self, block: usize) -> u32 {
+        self.last_rows.get(block).map_or(u32::MAX, |last| last.get())
+    }
+
     /// Starts loading a block, if there is one.
     #[inline(always)]
     pub fn prefetch_block(&self, block: usize) {
@@ -172,7 +189,7 @@ impl<'a> Blocks<'a> {
             let block = self.covering(row, decoded.block);
             decoded.block = block;
             decoded.low = block.checked_sub(1).map_or(0, |before| self.last_rows[before].get() + 1);
-            decoded.high = self.last_rows.get(block).map_or(u32::MAX, |last| last.get());
+            decoded.high = self.last_row(block);
             self.unpack(block, &mut decoded.rows);
         }
     }

@@ -8,12 +8,12 @@
 
 use std::io::{self, Write};
 
-use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, checked_apart};
+use tidemark_segment::{Damaged, Paged, SectionWriter, Sections};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{
     Lengths,
-    guide::{self, Guide},
+    guide::{Guide, RootSearch},
     is_mark,
 };
 use crate::{
@@ -107,9 +107,9 @@ impl<'a> Entry<'a> {
 
 pub(crate) struct Dictionary {
     lists: Paged,
-    order: Paged,
+    pub(super) order: Paged,
     slots: Paged,
-    guide: Guide,
+    pub(super) guide: Guide,
 }
 
 impl Dictionary {
@@ -144,7 +144,7 @@ impl Dictionary {
     }
 
     #[inline(always)]
-    fn entry(&self, at: U40) -> Entry<'_> {
+    pub(super) fn entry(&self, at: U40) -> Entry<'_> {
         let stored = &self.lists.unnoted()[at.get()..];
         let mut reader = Reader(stored);
         let length = reader.varint();
@@ -202,22 +202,10 @@ impl Dictionary {
 
     /// The entries whose words start with `root`, in order.
     pub fn of_root<'a, 'r>(&'a self, root: &'r [u8]) -> impl Iterator<Item = Entry<'a>> + use<'a, 'r> {
-        const AHEAD: usize = 2 * guide::SPACING;
-        let around = self.guide.around(root, || {
-            checked_apart(|| {
-                let order: &[U40] = array(self.order.read_all());
-                order.iter().step_by(guide::SPACING).map(|&at| self.entry(at).start()).collect()
-            })
-        });
-        let order: &[U40] = self.order.entries(around.start..around.end.min(self.order.count::<U40>()));
-        let fetch = |at: &U40| prefetch(self.lists.unnoted(), at.get());
-        order.iter().take(AHEAD).for_each(fetch);
-        let first = order.partition_point(|&at| self.entry(at).word < root);
-        let entries = (first..order.len()).map(move |place| {
-            order.get(place + AHEAD / 2).map(fetch);
-            self.entry(order[place])
-        });
-        entries.take_while(move |entry| entry.word.starts_with(root))
+        let mut search = RootSearch::new(self, root);
+        while search.step() {}
+        search.prefetch_entries();
+        search.entries()
     }
 
     /// Every entry, in order.

@@ -19,6 +19,7 @@ use tidemark_text::{Mark, Rules, Term};
 
 use column::{Column, Names};
 pub(crate) use dictionary::{Dictionary, Entry, WordHash};
+pub(crate) use guide::RootSearch;
 pub(crate) use lengths::{Lengths, MAX_ZONE_ROWS, ZONES_AT_ONCE};
 
 use crate::{
@@ -33,7 +34,7 @@ const FIELDS: Names = ["k.fields", "k.f.ends"];
 const TEXTS: Names = ["k.texts", "k.t.ends"];
 
 /// The positions of each mark are listed like words, under names that no word has.
-fn mark_word(mark: Mark) -> &'static [u8] {
+pub(crate) fn mark_word(mark: Mark) -> &'static [u8] {
     match mark {
         Mark::Sentence => b".sentence",
         Mark::Paragraph => b".paragraph",

@@ -1,0 +1,185 @@
+//! The inner loops over sets of rows as bits.
+//!
+//! They take no branch that depends on a single row, and those marked for inlining belong inside [`wide`].
+
+use fixedbitset::Block;
+
+use super::wide::wide;
+use crate::{
+    encoding::prefetch,
+    postings::{BLOCK, Bitmap, Blocks},
+};
+
+/// Bitmaps are combined this many words at a time, in registers.
+const STRIDE: usize = 32;
+/// How many blocks ahead a sparse list is asked for.
+pub(super) const BLOCKS_AHEAD: usize = 8;
+
+#[inline(always)]
+pub(super) fn has(bits: &[Block], row: u32) -> bool {
+    bits[row as usize / 64] >> (row % 64) & 1 == 1
+}
+
+#[inline(always)]
+pub(super) fn insert(bits: &mut [Block], row: u32) {
+    bits[row as usize / 64] |= 1 << (row % 64);
+}
+
+/// Sets the bits of a sparse list's rows.
+#[inline(always)]
+pub(super) fn scatter(blocks: &Blocks<'_>, bits: &mut [Block]) {
+    let mut rows = [0; BLOCK];
+    for block in 0..blocks.blocks() {
+        blocks.prefetch_block(block + BLOCKS_AHEAD);
+        let count = blocks.unpack(block, &mut rows);
+        if count < BLOCK {
+            rows[..count].iter().for_each(|&row| insert(bits, row));
+            continue;
+        }
+        // Neighbours often share a word, and each would wait for the one before.
+        for at in 0..BLOCK / 8 {
+            for part in 0..8 {
+                insert(bits, rows[part * BLOCK / 8 + at]);
+            }
+        }
+    }
+}
+
+/// Has `step` change `bits`, a few words at a time. It also gets the place of the first, and the bitmaps' union there.
+/// Returns how many bits are then set.
+#[inline(always)]
+fn combine(
+    bits: &mut [Block],
+    bitmaps: &[&Bitmap<'_>],
+    mut step: impl FnMut(usize, &mut [Block], &[Block]),
+) -> usize {
+    let (strides, rest) = bits.as_chunks_mut::<STRIDE>();
+    let mut counts = [0; STRIDE];
+    for (number, own) in strides.iter_mut().enumerate() {
+        let (first, mut union) = (number * STRIDE, [0; STRIDE]);
+        for bitmap in bitmaps {
+            (0..STRIDE / 8).for_each(|line| prefetch(bitmap.words, first + 16 * STRIDE + 8 * line));
+            let words: &[_; STRIDE] = bitmap.words[first..].first_chunk().expect("it has a bit for each row");
+            (0..STRIDE).for_each(|at| union[at] |= words[at].get() as Block);
+        }
+        step(first, own, &union);
+        (0..STRIDE).for_each(|at| counts[at] += own[at].count_ones() as usize);
+    }
+    let (first, mut union) = (strides.len() * STRIDE, [0; STRIDE]);
+    for bitmap in bitmaps {
+        union.iter_mut().zip(&bitmap.words[first..]).for_each(|(union, word)| *union |= word.get() as Block);
+    }
+    step(first, rest, &union);
+    counts.iter().sum::<usize>() + count(rest)
+}
+
+/// Returns how many bits are then set.
+pub(super) fn add_bitmaps(bits: &mut [Block], bitmaps: &[&Bitmap<'_>]) -> usize {
+    wide(
+        #[inline(always)]
+        || {
+            combine(
+                bits,
+                bitmaps,
+                #[inline(always)]
+                |_, own, union| own.iter_mut().zip(union).for_each(|(own, union)| *own |= union),
+            )
+        },
+    )
+}
+
+/// Keeps the bits that are in `marks` or in a bitmap, or if not `wanted`, the others, and counts them.
+/// It clears `marks`.
+pub(super) fn keep_union(
+    bits: &mut [Block],
+    wanted: bool,
+    marks: &mut [Block],
+    bitmaps: &[&Bitmap<'_>],
+) -> usize {
+    let flip = if wanted { 0 } else { Block::MAX };
+    wide(
+        #[inline(always)]
+        || {
+            combine(
+                bits,
+                bitmaps,
+                #[inline(always)]
+                |first, own, union| {
+                    let marks = &mut marks[first..][..own.len()];
+                    for ((own, union), mark) in own.iter_mut().zip(union).zip(marks) {
+                        *own &= (union | std::mem::take(mark)) ^ flip;
+                    }
+                },
+            )
+        },
+    )
+}
+
+/// Keeps the bits of `within` that are in `bits` or in a bitmap, in `bits`, and counts them.
+pub(super) fn count_union(bits: &mut [Block], bitmaps: &[&Bitmap<'_>], within: &[Block]) -> usize {
+    wide(
+        #[inline(always)]
+        || {
+            combine(
+                bits,
+                bitmaps,
+                #[inline(always)]
+                |first, own, union| {
+                    let within = &within[first..][..own.len()];
+                    own.iter_mut()
+                        .zip(union)
+                        .zip(within)
+                        .for_each(|((own, union), within)| *own = (*own | union) & within);
+                },
+            )
+        },
+    )
+}
+
+#[inline(always)]
+pub(super) fn count(bits: &[Block]) -> usize {
+    bits.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+/// The rows of a set that has `count`.
+#[inline(always)]
+pub(super) fn list(bits: &[Block], count: usize) -> Vec<u32> {
+    /// Rows that are written for a word whether it has them or not.
+    const USUAL: usize = 2;
+    let (mut rows, mut length) = (vec![0; count + USUAL], 0);
+    for (group, words) in bits.chunks(64).enumerate() {
+        let mut used = 0;
+        match <&[Block; 64]>::try_from(words) {
+            Ok(words) => {
+                for (at, &word) in words.iter().enumerate() {
+                    used |= u64::from(word != 0) << at;
+                }
+            }
+            Err(_) => used = (1 << words.len()) - 1,
+        }
+        for at in crate::encoding::ones(used) {
+            let (mut word, first) = (words[at as usize], (group as u32 * 64 + at) * 64);
+            while word != 0 {
+                for row in &mut rows[length..length + USUAL] {
+                    *row = first.wrapping_add(word.trailing_zeros());
+                    length += usize::from(word != 0);
+                    word &= word.wrapping_sub(1);
+                }
+            }
+        }
+    }
+    rows.truncate(count);
+    rows
+}
+
+/// Keeps the rows for which `keeps` holds, which is also given each one's place.
+#[inline(always)]
+pub(super) fn retain<T: Copy>(rows: &mut Vec<T>, mut keeps: impl FnMut(usize, T) -> bool) {
+    let mut kept = 0;
+    for place in 0..rows.len() {
+        let row = rows[place];
+        rows[kept] = row;
+        kept += usize::from(keeps(place, row));
+    }
+    rows.truncate(kept);
+}
