@@ -25,7 +25,7 @@ const MOST_VALUES: usize = 8;
 /// A kept value takes up to 8 bytes a row and 4 KiB. A copy keeps this many, and one more for this many rows.
 const KEPT_VALUES: (usize, usize) = (256, 2048);
 
-/// Some fields of one dense segment's live rows, as of one keyword commit.
+/// Some fields of one dense segment's live rows, as of one keyword commit. They are numbered like its entries.
 pub struct FieldsCopy {
     pub at: Commit,
     names: Vec<Vec<u8>>,
@@ -62,6 +62,7 @@ impl FieldsCopy {
                     location.map(|found| Origin { segment: found.segment as u32, row: found.row });
             }
         }
+        segment.format.owners().for_each(|row| origins.push(origins[row as usize]));
 
         let inputs: Vec<&FieldsSegment> =
             keyword.segments.iter().map(|segment| &segment.format.fields).collect();
@@ -99,7 +100,10 @@ impl FieldsCopy {
         let rest = Filter(conditions.into_iter().cloned().collect());
         let passing = (!rest.0.is_empty()).then(|| self.fields.matcher(&rest));
         let swept = if among.is_none() && passing.is_some() { at_most } else { 0 };
-        at_most = passing.as_ref().map_or(at_most, |matcher| matcher.at_most().min(at_most));
+        // The copy counts entries, of which most rows have two.
+        let rows_of =
+            |entries: usize| entries * segment.rows() as usize / segment.format.entries().max(1) as usize;
+        at_most = passing.as_ref().map_or(at_most, |matcher| rows_of(matcher.at_most()).min(at_most));
         Projected { matching: Matching { among, passing, ..Matching::default() }, at_most, swept }
     }
 
@@ -120,7 +124,7 @@ impl FieldsCopy {
             return None;
         }
         let all = Matching { passing: Some(matcher), ..Matching::default() }.to_set(&segment.format);
-        let subset = Subset::new(&segment.format, all.ones().map(|row| row as u32).collect());
+        let subset = Subset::of_entries(&segment.format, all.ones().map(|row| row as u32).collect());
         self.values.write().insert(key, subset.clone());
         Some(subset)
     }

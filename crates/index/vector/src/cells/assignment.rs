@@ -36,12 +36,17 @@ pub struct Moved {
     shares: Range<u16>,
     /// If only strays move: how well they must fit a cell.
     settling_fit: Option<f32>,
+    /// The generation whose rows stay where they are, if new puts have been going there.
+    filled: Option<Generation>,
 }
 
 impl Moved {
     /// The rows that may move.
     pub fn rows(&self, segment: &DenseSegment) -> Range<u32> {
-        if self.settling_fit.is_some() { segment.strays() } else { 0..segment.rows() }
+        match self.settling_fit {
+            Some(_) => segment.strays(),
+            None => 0..self.filled.map_or(segment.rows(), |newest| segment.rows_before(newest)),
+        }
     }
 
     /// Whether such a row moves.
@@ -70,7 +75,8 @@ pub struct Assignment {
     moving: Moving,
 }
 
-/// Documents whose share is `below` or more are still in the generation that was trained before the newest.
+/// Documents whose share is `below` or more are still in the generation that was trained before the newest. If the
+/// newest is of version 3, those that have been put since it was installed are not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Moving {
     #[default]
@@ -90,7 +96,7 @@ enum Moving {
 pub(crate) struct InUse {
     pub generation: Generation,
     pub reach: Reach,
-    /// The part of the documents that it has, from 0 to 1.
+    /// About the part of the documents that it has, from 0 to 1.
     pub part: f32,
 }
 
@@ -128,7 +134,9 @@ impl Assignment {
             (Directive::Install { codebook, reach }, _) if self.moving == Moving::No => {
                 self.install(codebook, reach, dims)
             }
-            (Directive::Move { generation, below }, _) if is_newest(generation) => self.move_up_to(below),
+            (Directive::Move { generation, below }, newest) if is_newest(generation) => {
+                self.move_up_to(below, newest.is_some())
+            }
             (Directive::Tune { generation, reach }, None) if is_newest(generation) => {
                 self.reach = reach;
                 Effect::Tuned
@@ -142,7 +150,7 @@ impl Assignment {
                 self.amend(newest.with_cells(&centroids, &lengths))
             }
             (Directive::Settle { generation, shares, least_fit }, Some(_)) if is_newest(generation) => {
-                Effect::Moved(Moved { shares, settling_fit: Some(least_fit) })
+                Effect::Moved(Moved { shares, settling_fit: Some(least_fit), filled: None })
             }
             _ => Effect::Ignored,
         }
@@ -163,7 +171,7 @@ impl Assignment {
         }
     }
 
-    fn move_up_to(&mut self, end: u16) -> Effect {
+    fn move_up_to(&mut self, end: u16, takes_new_puts: bool) -> Effect {
         let (Moving::FromTrained { below, .. } | Moving::FromAmended { below, .. }) = &mut self.moving else {
             return Effect::Ignored;
         };
@@ -174,7 +182,11 @@ impl Assignment {
         if end >= Self::SHARES {
             self.moving = Moving::No;
         }
-        Effect::Moved(Moved { shares, settling_fit: None })
+        Effect::Moved(Moved {
+            shares,
+            settling_fit: None,
+            filled: takes_new_puts.then_some(self.newest.trained()),
+        })
     }
 
     fn amend(&mut self, amended: Option<Codebook>) -> Effect {
@@ -184,9 +196,11 @@ impl Assignment {
     }
 
     /// Files each dense content where it belongs at this commit, using the gateway's hint if that fits, and adds
-    /// its sketch. `moved` is the step that puts them again, if they are not new.
+    /// its sketches. `moved` is the step that puts them again, if they are not new.
     pub fn file(&self, codebooks: &Codebooks, moved: Option<&Moved>, puts: &mut [(DocKey, Bytes)]) {
         let mut sketcher = Sketcher::default();
+        let takes_new_puts = codebooks.get(&self.newest).is_some_and(|newest| newest.rules().is_some());
+        let generation_of = |key| if takes_new_puts { self.newest } else { self.generation_of(key) };
         for generation in self.generations() {
             let codebook = (generation != Generation(0)).then(|| &*codebooks[&generation]);
             let settling_fit = moved.and_then(|moved| moved.settling_fit);
@@ -194,28 +208,30 @@ impl Assignment {
             let hinted = |row: &Row<'_>| {
                 let has_cell =
                     |place: &Place| codebook.is_none_or(|it| usize::from(place.cell()) < it.cells());
-                row.place_in(generation.trained()).filter(has_cell)
+                row.places_in(generation.trained()).filter(|places| places.iter().all(has_cell))
             };
             // Building the segment reports malformed contents.
-            let own = puts.iter().enumerate().filter(|(_, (key, _))| self.generation_of(*key) == generation);
+            let own = puts.iter().enumerate().filter(|(_, (key, _))| generation_of(*key) == generation);
             let rows: Vec<_> =
                 own.filter_map(|(put, (_, content))| Some((put, Row::read(content)?))).collect();
             let unplaced = rows.iter().filter(|(_, row)| hinted(row).is_none());
             let unplaced: Vec<&[u8]> = unplaced.map(|(_, row)| row.coarse).collect();
-            let mut nearest =
-                codebook.into_iter().flat_map(|codebook| codebook.centroids().nearest(&unplaced));
+            let mut nearest = codebook.into_iter().flat_map(|codebook| codebook.places(&unplaced));
 
             let (mut contents, mut spans) = (Vec::new(), Vec::with_capacity(rows.len()));
             for (put, row) in &rows {
-                let place = hinted(row).or_else(|| Some(Place::new(generation, nearest.next()?)));
-                let (place, start) = (place.expect("every row has a cell"), contents.len());
+                let places = hinted(row).or_else(|| nearest.next()).expect("every row has a cell");
                 let is_stray = codebook.zip(least_fit).is_some_and(|(codebook, least_fit)| {
-                    codebook.centroids().cosine(row.coarse, place.cell()) < least_fit
+                    codebook.centroids().cosine(row.coarse, places[0].cell()) < least_fit
                 });
-                row.refile(if is_stray { Place::STRAY } else { place }, &mut contents);
+                let (places, start) =
+                    (if is_stray { [Place::STRAY, Place::default()] } else { places }, contents.len());
+                row.refile(places, &mut contents);
                 if let Some(codebook) = codebook.filter(|codebook| codebook.has_sketches()) {
-                    let (centroid, scale) = codebook.centre(place.cell());
-                    sketcher.sketch(row, centroid, if is_stray { 0.0 } else { scale }, &mut contents);
+                    for place in &places[..1 + usize::from(places[1].is_second())] {
+                        let (centroid, scale) = codebook.centre(place.cell());
+                        sketcher.sketch(row, centroid, if is_stray { 0.0 } else { scale }, &mut contents);
+                    }
                 }
                 spans.push((*put, start..contents.len()));
             }
@@ -226,7 +242,8 @@ impl Assignment {
 
     /// Oldest first.
     pub(crate) fn in_use(&self) -> impl Iterator<Item = InUse> {
-        let part = f32::from(self.moved().unwrap_or(Self::SHARES)) / f32::from(Self::SHARES);
+        // New puts go to the newest generation, so it has some rows from the start.
+        let part = self.moved().map_or(1.0, |moved| 0.1 + 0.8 * f32::from(moved) / f32::from(Self::SHARES));
         let old = self.old().map(|(generation, reach)| InUse { generation, reach, part: 1.0 - part });
         old.into_iter().chain([InUse { generation: self.newest, reach: self.reach, part }])
     }

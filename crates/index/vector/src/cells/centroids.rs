@@ -1,4 +1,4 @@
-//! Int8 centroids, interleaved for the kernels, and the choice of a row's cell.
+//! Int8 centroids, interleaved for the kernels, and the choice of a row's cells.
 
 use zerocopy::IntoBytes;
 
@@ -9,8 +9,14 @@ use crate::{
 
 /// Rows that share each load of a centroid.
 const BATCH_ROWS: usize = 8;
-/// Cells scored at a time, so that a batch's scores stay in the nearest cache.
-const CHUNK_CELLS: usize = 512;
+/// The cells are searched in this many parts, each of which puts sixteen forward for a row's second cell.
+const PARTS: usize = 4;
+/// How much a second cell is marked down for missing the row in the same direction as the first. Any weight from 1 to 2
+/// does about as well, and 0 has searches read a third more.
+const OVERLAP_WEIGHT: f32 = 1.5;
+
+/// A cell, and a row's dot product with its direction.
+type Candidate = (f32, u16);
 
 pub(crate) struct Centroids {
     width: usize,
@@ -93,47 +99,81 @@ impl Centroids {
 
     /// The cell of each row: that of the centroid closest in direction, and the lowest if several are.
     pub fn nearest(&self, rows: &[&[u8]]) -> Vec<u16> {
-        let (batches, rest) = rows.as_chunks::<BATCH_ROWS>();
-        let mut scores = vec![0.0; BATCH_ROWS * CHUNK_CELLS];
-        let mut cells: Vec<u16> =
-            batches.iter().flat_map(|&batch| self.nearest_batch(batch, &mut scores)).collect();
-        cells.extend(rest.iter().flat_map(|&row| self.nearest_batch([row], &mut scores)));
-        cells
+        self.choose(rows, |_, candidates| best(candidates).1)
     }
 
-    fn nearest_batch<const N: usize>(&self, rows: [&[u8]; N], scores: &mut [f32]) -> [u16; N] {
-        let (kernel, rows) = (Kernel::best(), RowBatch::new(rows));
-        let mut best = [(f32::NEG_INFINITY, 0); N];
-        let chunks = self
-            .quads
-            .chunks(CHUNK_CELLS / BLOCK_CELLS * self.width / 4)
-            .zip(self.unit_scales.chunks(CHUNK_CELLS));
-        for (chunk, (quads, scales)) in chunks.enumerate() {
-            let scores = &mut scores[..N * scales.len()];
-            kernel.cell_scores(&rows, quads, scales, scores);
-            for (best, scores) in best.iter_mut().zip(scores.chunks(scales.len())) {
-                let highest = kernel.run(
-                    #[inline(always)]
-                    || highest(scores),
-                );
-                if highest > best.0 {
-                    let place = scores.iter().position(|&score| score == highest).expect("it is one of them");
-                    *best = (highest, (chunk * CHUNK_CELLS + place) as u16);
-                }
+    /// Each row's nearest cell, and a second one if its cosine with that is below `second_below`.
+    ///
+    /// A query misses the first cell when it points along the row's difference from that centroid. So the second is a
+    /// near cell that is off in another direction, as Sun and others propose (SOAR, 2023).
+    pub fn nearest_two(&self, rows: &[&[u8]], second_below: f32) -> Vec<(u16, Option<u16>)> {
+        self.choose(rows, |row, candidates| {
+            Kernel::best().run(
+                #[inline(always)]
+                || {
+                    let (inverse, (score, first)) = (1.0 / Self::length(row).max(1.0), best(candidates));
+                    let fit = score * inverse;
+                    let (mut most, mut second) = (f32::NEG_INFINITY, None);
+                    for &(score, cell) in candidates.iter().filter(|_| fit < second_below) {
+                        let own_fit = score * inverse;
+                        if cell == first || own_fit <= most {
+                            continue;
+                        }
+                        let [a, b] = [first, cell].map(|cell| self.unit_scales[usize::from(cell)]);
+                        // The dot product of the row's two differences. The first has a squared length of 2 - 2 * fit.
+                        let overlap =
+                            1.0 - fit - own_fit + dot(self.row(first), self.row(cell)) as f32 * a * b;
+                        let worth =
+                            own_fit - OVERLAP_WEIGHT / 4.0 * overlap * overlap / (1.0 - fit).max(1e-4);
+                        if worth > most {
+                            (most, second) = (worth, Some(cell));
+                        }
+                    }
+                    (first, second)
+                },
+            )
+        })
+    }
+
+    /// Gives `pick` each row with some of its nearest cells, among which is the nearest of all.
+    fn choose<T>(&self, rows: &[&[u8]], pick: impl Fn(&[u8], &[Candidate]) -> T) -> Vec<T> {
+        let (mut picked, mut candidates) =
+            (Vec::with_capacity(rows.len()), <[Vec<_>; BATCH_ROWS]>::default());
+        for rows in rows.chunks(BATCH_ROWS) {
+            match *rows {
+                [row] => self.candidates([row], &mut candidates),
+                _ => self.candidates::<BATCH_ROWS>(
+                    std::array::from_fn(|at| rows[at % rows.len()]),
+                    &mut candidates,
+                ),
+            }
+            picked.extend(rows.iter().zip(&candidates).map(|(row, candidates)| pick(row, candidates)));
+        }
+        picked
+    }
+
+    fn candidates<const N: usize>(&self, rows: [&[u8]; N], candidates: &mut [Vec<Candidate>]) {
+        let (rows, blocks) = (RowBatch::new(rows), (self.cells() / BLOCK_CELLS).div_ceil(PARTS));
+        let parts =
+            self.quads.chunks(blocks * self.width / 4).zip(self.unit_scales.chunks(blocks * BLOCK_CELLS));
+        candidates.iter_mut().for_each(Vec::clear);
+        for (first, (quads, scales)) in (0..).step_by(blocks).zip(parts) {
+            for (own, bests) in candidates.iter_mut().zip(Kernel::best().lane_bests(&rows, quads, scales)) {
+                let cell = |lane: usize| ((first + bests.blocks[lane] as usize) * BLOCK_CELLS + lane) as u16;
+                own.extend((0..BLOCK_CELLS).map(|lane| (bests.scores[lane], cell(lane))));
             }
         }
-        best.map(|(_, cell)| cell)
     }
 }
 
-fn dot(a: &[u8], b: &[u8]) -> i32 {
-    a.iter().zip(b).map(|(&a, &b)| i32::from(a as i8) * i32::from(b as i8)).sum()
+/// The highest, and the lowest cell if several are.
+#[inline(always)]
+fn best(candidates: &[Candidate]) -> Candidate {
+    let better = |a: Candidate, b: Candidate| if b.0 > a.0 || b.0 == a.0 && b.1 < a.1 { b } else { a };
+    candidates.iter().copied().fold((f32::NEG_INFINITY, 0), better)
 }
 
 #[inline(always)]
-fn highest(scores: &[f32]) -> f32 {
-    // Floats order as these integers do, and the compiler can take a maximum of integers in any order.
-    let flip = |bits: i32| bits ^ ((bits >> 31) & i32::MAX);
-    let highest = scores.iter().fold(i32::MIN, |highest, score| highest.max(flip(score.to_bits() as i32)));
-    f32::from_bits(flip(highest) as u32)
+fn dot(a: &[u8], b: &[u8]) -> i32 {
+    a.iter().zip(b).map(|(&a, &b)| i32::from(a as i8) * i32::from(b as i8)).sum()
 }

@@ -13,7 +13,7 @@ use zerocopy::{
 use super::{Centroids, Generation, Probes, Ruler};
 use crate::{
     Vectors,
-    dense::row_width,
+    dense::{Place, row_width},
     entries,
     kernel::{BLOCK_CELLS, Kernel},
     quantize::{length, narrowed},
@@ -25,6 +25,8 @@ const CENTROIDS: &str = "c.cells";
 const LENGTHS: &str = "c.length";
 /// From version 3 on.
 const RULES: &str = "c.rules";
+/// Without it, no row has a second cell.
+const SECOND_BELOW: &str = "c.second";
 /// A cell has a 16-bit number.
 pub(crate) const MOST_CELLS: usize = u16::MAX as usize / BLOCK_CELLS * BLOCK_CELLS;
 /// A gateway sends at most this many cells with a query, or the second number if even the best is below the level.
@@ -38,7 +40,8 @@ pub enum CodebookVersion {
     WholeCells = 1,
     /// Rows have sketches, and a search skips those whose sketches score badly.
     Sketches = 2,
-    /// A search also stops once its cells no longer yield, rows that fit badly are strays, and cells can be added.
+    /// A search also stops once its cells no longer yield, most rows have a second cell, rows that fit badly
+    /// are strays, and cells can be added.
     Yield = 3,
 }
 
@@ -61,10 +64,11 @@ struct Header {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Rules {
     /// See [`super::stopping`].
-    /// See [`super::stopping`].
     pub tolerance: f32,
     /// A row that is put or moved is a stray if its cosine with the nearest centroid is below this.
     pub least_fit: f32,
+    /// It gets a second cell too if that cosine is below this.
+    pub second_below: f32,
     /// The rest were added.
     pub trained_cells: usize,
 }
@@ -81,7 +85,12 @@ impl Rules {
     fn read(sections: &Sections) -> Result<Self, Damaged> {
         let stored =
             StoredRules::read_from_bytes(&sections.get(RULES)?).map_err(|_| Damaged::Malformed(RULES))?;
+        let second_below = match sections.get(SECOND_BELOW) {
+            Err(_) => f32::NEG_INFINITY,
+            Ok(bytes) => F32::read_from_bytes(&bytes).map_err(|_| Damaged::Malformed(SECOND_BELOW))?.get(),
+        };
         Ok(Self {
+            second_below,
             tolerance: stored.tolerance.get(),
             least_fit: stored.least_fit.get(),
             trained_cells: stored.trained_cells.get() as usize,
@@ -116,6 +125,7 @@ impl Codebook {
             dims: (dims as u32).into(),
             fit: fit.into(),
         };
+        let second_below = F32::new(rules.second_below);
         let rules = StoredRules {
             tolerance: rules.tolerance.into(),
             least_fit: rules.least_fit.into(),
@@ -127,6 +137,7 @@ impl Codebook {
         [
             (HEADER, header.as_bytes()),
             (RULES, rules.as_bytes()),
+            (SECOND_BELOW, second_below.as_bytes()),
             (CENTROIDS, centroids),
             (LENGTHS, lengths.as_bytes()),
         ]
@@ -225,6 +236,18 @@ impl Codebook {
 
     pub(crate) fn centroids(&self) -> &Centroids {
         &self.centroids
+    }
+
+    /// Where these coarse planes belong, unless they are strays: each one's place, and its second place or the default.
+    pub(crate) fn places(&self, rows: &[&[u8]]) -> impl Iterator<Item = [Place; 2]> + use<> {
+        let second_below = self.rules.map_or(f32::NEG_INFINITY, |rules| rules.second_below);
+        let generation = self.generation();
+        self.centroids.nearest_two(rows, second_below).into_iter().map(move |(first, second)| {
+            [
+                Place::new(generation, first),
+                second.map_or_else(Place::default, |cell| Place::second(generation, cell)),
+            ]
+        })
     }
 
     pub(crate) fn has_sketches(&self) -> bool {

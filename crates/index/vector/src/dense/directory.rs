@@ -1,4 +1,4 @@
-//! Where each cell's rows lie in a segment. Only cells that have rows take any room.
+//! Where each cell's entries lie in a segment. Only cells that have any take any room.
 
 use std::ops::Range;
 
@@ -48,17 +48,19 @@ pub(super) type CellSet = [(usize, u64)];
 /// [`Place::STRAY`], in its generation.
 pub(super) const STRAYS: &CellSet = &[(0, 1 << 1)];
 
+/// The first or the second entries of one generation.
 struct Shelf {
-    generation: Generation,
+    /// That of its cell 0.
+    place: Place,
     runs: Range<usize>,
     cells: RankedSet,
 }
 
 impl Shelf {
-    fn new(generation: Generation, cells: &[u16], runs: Range<usize>) -> Self {
+    fn new(place: Place, cells: &[u16], runs: Range<usize>) -> Self {
         let end = u32::from(cells[runs.end - 1]) + 1;
         let cells = RankedSet::new(cells[runs.clone()].iter().map(|&cell| cell.into()), end);
-        Self { generation, runs, cells }
+        Self { place, runs, cells }
     }
 }
 
@@ -68,7 +70,6 @@ pub(super) struct Directory {
     cells: Vec<u16>,
     /// The first row of each run.
     first_rows: RankedSet,
-    /// The runs of each generation.
     shelves: Vec<Shelf>,
 }
 
@@ -83,9 +84,9 @@ impl Directory {
         let first_rows = RankedSet::new(bounds[..runs.len()].iter().copied(), rows as u32);
         let cells: Vec<u16> = runs.iter().map(|run| run.place.cell()).collect();
         let mut shelves = Vec::<Shelf>::new();
-        for own in runs.chunk_by(|a, b| a.place.generation() == b.place.generation()) {
+        for own in runs.chunk_by(|a, b| a.place.in_cell(0) == b.place.in_cell(0)) {
             let first = shelves.last().map_or(0, |shelf| shelf.runs.end);
-            shelves.push(Shelf::new(own[0].place.generation(), &cells, first..first + own.len()));
+            shelves.push(Shelf::new(own[0].place.in_cell(0), &cells, first..first + own.len()));
         }
         Some(Self { bounds, cells, first_rows, shelves })
     }
@@ -109,7 +110,7 @@ impl Directory {
                     }
                 },
             );
-            shelves.extend((start < end).then(|| Shelf::new(shelf.generation, &cells, first..cells.len())));
+            shelves.extend((start < end).then(|| Shelf::new(shelf.place, &cells, first..cells.len())));
         }
         bounds.push(rows.len() as u32);
         bounds.shrink_to_fit();
@@ -124,12 +125,21 @@ impl Directory {
     pub fn place_of(&self, row: u32) -> Place {
         let shelf =
             self.shelves.iter().find(|shelf| row < self.bounds[shelf.runs.end]).expect("the row exists");
-        Place::new(shelf.generation, self.cell_of(row))
+        shelf.place.in_cell(self.cell_of(row))
     }
 
-    pub fn rows_of(&self, generation: Generation) -> Range<u32> {
-        let shelf = self.shelves.iter().find(|shelf| shelf.generation == generation);
-        shelf.map_or(0..0, |shelf| self.bounds[shelf.runs.start]..self.bounds[shelf.runs.end])
+    /// A generation's first entries, and its second.
+    pub fn entries_of(&self, generation: Generation) -> [Range<u32>; 2] {
+        [Place::new(generation, 0), Place::second(generation, 0)].map(|place| {
+            let shelf = self.shelves.iter().find(|shelf| shelf.place == place);
+            shelf.map_or(0..0, |shelf| self.bounds[shelf.runs.start]..self.bounds[shelf.runs.end])
+        })
+    }
+
+    /// How many entries are in places that sort before this one, which is a cell 0.
+    pub fn entries_before(&self, place: Place) -> u32 {
+        let shelf = self.shelves.iter().find(|shelf| shelf.place >= place);
+        shelf.map_or(self.rows(), |shelf| self.bounds[shelf.runs.start])
     }
 
     pub fn rows(&self) -> u32 {
@@ -154,19 +164,22 @@ impl Directory {
 
     /// The first half of [`Self::find`]: adds the number of each run, as an empty range, and asks for its bounds.
     pub fn find_runs(&self, generation: Generation, cells: &CellSet, found: &mut Vec<Range<u32>>) {
-        let Some(shelf) = self.shelves.iter().find(|shelf| shelf.generation == generation) else { return };
+        let shelves = self.shelves.iter().filter(|shelf| shelf.place.generation() == generation);
         Kernel::best().run(
             #[inline(always)]
             || {
-                for &(word, wanted) in cells {
-                    let (bits, before) = shelf.cells.words.get(word).copied().unwrap_or_default();
-                    let mut present = bits & wanted;
-                    while present != 0 {
-                        let run =
-                            shelf.runs.start as u32 + before + (bits & (present - 1) & !present).count_ones();
-                        tidemark_segment::prefetch(self.bounds.as_ptr().wrapping_add(run as usize));
-                        found.push(run..run);
-                        present &= present - 1;
+                for shelf in shelves {
+                    for &(word, wanted) in cells {
+                        let (bits, before) = shelf.cells.words.get(word).copied().unwrap_or_default();
+                        let mut present = bits & wanted;
+                        while present != 0 {
+                            let run = shelf.runs.start as u32
+                                + before
+                                + (bits & (present - 1) & !present).count_ones();
+                            tidemark_segment::prefetch(self.bounds.as_ptr().wrapping_add(run as usize));
+                            found.push(run..run);
+                            present &= present - 1;
+                        }
                     }
                 }
             },

@@ -79,7 +79,7 @@ impl<'a> Layer<'a> {
             Rule::Yield { tolerance, part } => {
                 let (scanned, lacks_rows) = (self.scanned_cells.end, leaders.lacking() > 0);
                 let late_yield = || leaders.late_yield(self.generation, part, scanned);
-                if part == 0.0 || !lacks_rows && scanned > 0 && late_yield() <= tolerance {
+                if !lacks_rows && scanned > 0 && late_yield() <= tolerance {
                     return None;
                 }
                 self.descend(lacks_rows)

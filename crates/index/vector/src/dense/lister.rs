@@ -9,7 +9,7 @@ use tidemark_fields::Matcher;
 use tidemark_segment::{RowFilter, prefetch_far};
 
 use super::{
-    DenseSegment, Matching,
+    DenseSegment, Matching, Place,
     directory::{CellSet, Directory},
 };
 use crate::{
@@ -23,6 +23,15 @@ const BATCH_ROWS: usize = 16_384;
 const PIECE_ROWS: usize = 4096;
 /// Blocks are also passed on after this many rows have been looked at, which keeps the checks for a stop coming.
 const MOST_LOOKED_AT: usize = 32 * PIECE_ROWS;
+
+/// Which entries to list.
+#[derive(Clone, Copy)]
+pub(super) enum Cells<'a> {
+    These(Generation, &'a CellSet),
+    All,
+    /// Each row once.
+    Firsts,
+}
 
 /// Some rows of one segment, with their directory of cells.
 #[derive(Clone, Copy)]
@@ -52,7 +61,7 @@ impl<'m> Source<'m> {
         whole.into_iter().chain(subsets.map(move |(subset, passing)| Self {
             segment,
             directory: &subset.directory,
-            list: Some(subset.rows()),
+            list: Some(subset.entries()),
             passing,
         }))
     }
@@ -97,11 +106,11 @@ impl Default for Lister {
 }
 
 impl Lister {
-    /// Passes on the matching rows in these cells, or in all. Each segment comes with its place.
+    /// Passes on the matching entries in these cells. Each segment comes with its place.
     pub fn list<'m, E>(
         &mut self,
         segments: impl Iterator<Item = (usize, &'m DenseSegment, &'m Matching<'m>)>,
-        cells: Option<(Generation, &CellSet)>,
+        cells: Cells<'_>,
         mut take: impl FnMut(&Blocks) -> Result<(), E>,
     ) -> Result<(), E> {
         self.ranges.clear();
@@ -110,14 +119,22 @@ impl Lister {
         {
             let first = self.ranges.len();
             match cells {
-                Some((generation, cells)) => source.directory.find_runs(generation, cells, &mut self.ranges),
-                None => self.ranges.extend(Some(0..source.directory.rows()).filter(|all| !all.is_empty())),
+                Cells::These(generation, cells) => {
+                    source.directory.find_runs(generation, cells, &mut self.ranges)
+                }
+                Cells::All => {
+                    self.ranges.extend(Some(0..source.directory.rows()).filter(|all| !all.is_empty()))
+                }
+                Cells::Firsts => {
+                    let end = source.directory.entries_before(Place::second(Generation(0), 0));
+                    self.ranges.extend((end > 0).then_some(0..end));
+                }
             }
             found.extend((first < self.ranges.len()).then_some((source, first..self.ranges.len())));
         }
         for (source, own) in &found {
             let ranges = &mut self.ranges[own.clone()];
-            if cells.is_some() {
+            if let Cells::These(..) = cells {
                 source.directory.runs_to_rows(ranges);
             }
             if source.list.is_some() || source.passing.is_some() {

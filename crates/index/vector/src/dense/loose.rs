@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::DenseSegment;
 use crate::{Generation, cells::LEVELS, kernel::Kernel};
 
-/// One segment's rows of one generation.
+/// The entries of one segment's rows of one generation.
 pub(super) struct ByLevel {
     /// Where each level's rows start, and then where the last end.
     starts: [u32; LEVELS + 1],
@@ -18,15 +18,16 @@ pub(super) struct ByLevel {
 impl ByLevel {
     /// `levels` has that of each cell. It need not have cells that were added after the pinned commit.
     pub fn new(segment: &DenseSegment, rows: &[u32], generation: Generation, levels: &[u8]) -> Self {
-        let (mut starts, mut own) = ([0; LEVELS + 1], Vec::with_capacity(rows.len()));
-        let shelved = segment.directory.rows_of(generation);
+        let (mut starts, mut own) = ([0; LEVELS + 1], Vec::with_capacity(2 * rows.len()));
+        let (shelved, seconds) = (segment.directory.entries_of(generation), segment.second_entries(rows));
         Kernel::best().run(
             #[inline(always)]
             || {
-                for &row in rows.iter().filter(|row| shelved.contains(row)) {
-                    own.extend(
-                        levels.get(usize::from(segment.directory.cell_of(row))).map(|&level| (row, level)),
-                    );
+                for (entries, shelved) in [rows, &seconds].into_iter().zip(shelved) {
+                    for &entry in entries.iter().filter(|entry| shelved.contains(entry)) {
+                        let level = levels.get(usize::from(segment.directory.cell_of(entry)));
+                        own.extend(level.map(|&level| (entry, level)));
+                    }
                 }
             },
         );

@@ -5,24 +5,42 @@ use std::{convert::Infallible, sync::Arc};
 use fixedbitset::FixedBitSet;
 use tidemark_fields::Matcher;
 
-use super::{DenseSegment, directory::Directory, lister::Lister};
+use super::{
+    DenseSegment,
+    directory::Directory,
+    lister::{Cells, Lister},
+};
 
-/// Some rows of one segment. With a directory of their own, cells that have none of them cost nothing.
+/// The entries of some rows of one segment. With a directory of their own, cells that have none of them cost nothing.
 pub struct Subset {
-    rows: Box<[u32]>,
+    entries: Box<[u32]>,
+    /// How many of them are first entries.
+    rows: usize,
     pub(super) directory: Directory,
 }
 
 impl Subset {
     pub fn new(segment: &DenseSegment, mut rows: Vec<u32>) -> Arc<Self> {
-        rows.sort_unstable();
-        rows.dedup();
-        Arc::new(Self { directory: segment.directory.narrowed_to(&rows), rows: rows.into() })
+        rows.extend(segment.second_entries(&rows));
+        Self::of_entries(segment, rows)
+    }
+
+    /// Takes both entries of each row.
+    pub fn of_entries(segment: &DenseSegment, mut entries: Vec<u32>) -> Arc<Self> {
+        entries.sort_unstable();
+        entries.dedup();
+        let rows = entries.partition_point(|&entry| entry < segment.rows());
+        Arc::new(Self { directory: segment.directory.narrowed_to(&entries), entries: entries.into(), rows })
     }
 
     /// Ascending.
     pub fn rows(&self) -> &[u32] {
-        &self.rows
+        &self.entries[..self.rows]
+    }
+
+    /// Ascending.
+    pub(super) fn entries(&self) -> &[u32] {
+        &self.entries
     }
 }
 
@@ -32,7 +50,7 @@ impl Subset {
 pub struct Matching<'a> {
     /// The rows in any of these, if there is such a limit,
     pub among: Option<Vec<Arc<Subset>>>,
-    /// that also pass this, which is numbered like the segment,
+    /// that also pass this, which is numbered like the segment's entries,
     pub passing: Option<Matcher<'a>>,
     /// and the rows in these,
     pub besides: Vec<Arc<Subset>>,
@@ -50,7 +68,7 @@ impl Matching<'_> {
     }
 
     pub fn add(&mut self, subset: Arc<Subset>) {
-        if !subset.rows.is_empty() && (self.among.is_some() || self.passing.is_some()) {
+        if subset.rows > 0 && (self.among.is_some() || self.passing.is_some()) {
             self.besides.push(subset);
         }
     }
@@ -59,10 +77,11 @@ impl Matching<'_> {
         self.among.is_none() && self.passing.is_none()
     }
 
+    /// By entry, though it has only the first entries of loose rows.
     pub fn to_set(&self, segment: &DenseSegment) -> FixedBitSet {
-        let mut set = FixedBitSet::with_capacity(segment.rows() as usize);
+        let mut set = FixedBitSet::with_capacity(segment.entries() as usize);
         set.extend(self.loose.iter().map(|&row| row as usize));
-        let Ok(()) = Lister::default().list([(0, segment, self)].into_iter(), None, |blocks| {
+        let Ok(()) = Lister::default().list([(0, segment, self)].into_iter(), Cells::All, |blocks| {
             blocks
                 .runs
                 .iter()

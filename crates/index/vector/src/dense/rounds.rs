@@ -9,7 +9,7 @@ use super::{
     directory::{CellSet, STRAYS},
     layer::Layer,
     leaders::{Found, Leaders},
-    lister::Lister,
+    lister::{Cells, Lister},
     loose::{self, ByLevel},
     scan::Scan,
 };
@@ -47,7 +47,6 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
 
     pub fn list_matches(&mut self) {
         (self.matching, self.rows_before_listing) = (self.scan.collector.matching_rows(), None);
-        self.scan.seen = Some(Default::default());
     }
 
     /// It ends with `candidates` eligible rows or all of them, so the cluster's list cannot be short even if no
@@ -120,7 +119,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         self.lister.list_loose(live.iter().map(|(place, rows)| (*place, &rows[..])), |blocks| {
             self.scan.take(blocks)
         })?;
-        self.scan_cells(whole.into_iter(), Some(cells))?;
+        self.scan_cells(whole.into_iter(), Cells::These(cells.0, cells.1))?;
         self.scan.finish()
     }
 
@@ -135,7 +134,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         if !self.is_only_loose() {
             let cells = (layer.generation, &layer.cells(levels)[..]);
             self.list_if_cheaper(cells);
-            self.scan_cells(0..self.segments.len(), Some(cells))?;
+            self.scan_cells(0..self.segments.len(), Cells::These(cells.0, cells.1))?;
         }
         if layer.loose.is_none() && self.matching.iter().any(|matching| !matching.loose.is_empty()) {
             let (generation, levels) = (layer.generation, layer.levels());
@@ -157,7 +156,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
     }
 
     fn scan_everything(&mut self) -> Result<(), Stopped> {
-        self.scan_cells(0..self.segments.len(), None)?;
+        self.scan_cells(0..self.segments.len(), Cells::Firsts)?;
         let loose = self.matching.iter().map(|matching| &matching.loose[..]).enumerate();
         self.lister.list_loose(loose, |blocks| self.scan.take(blocks))?;
         self.scan.finish()
@@ -176,12 +175,8 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         }
     }
 
-    /// Takes the matching rows of these segments in these cells, or in all, but for the loose ones.
-    fn scan_cells(
-        &mut self,
-        places: impl Iterator<Item = usize>,
-        cells: Option<(Generation, &CellSet)>,
-    ) -> Result<(), Stopped> {
+    /// Takes the matching rows of these segments in these cells, but for the loose ones.
+    fn scan_cells(&mut self, places: impl Iterator<Item = usize>, cells: Cells<'_>) -> Result<(), Stopped> {
         let segments = places.map(|place| (place, self.segments[place], &self.matching[place]));
         self.lister.list(segments, cells, |blocks| self.scan.take(blocks))
     }

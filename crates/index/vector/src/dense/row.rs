@@ -50,6 +50,8 @@ pub(crate) struct Place {
 }
 
 impl Place {
+    /// Marks the generation of a second place, so that those sort last.
+    const SECOND: u32 = 1 << 31;
     /// Where strays are kept, whatever their generation.
     pub const STRAY: Self = Self { generation: U32::ZERO, cell: U16::new(1) };
 
@@ -57,8 +59,22 @@ impl Place {
         Self { generation: generation.trained().0.into(), cell: cell.into() }
     }
 
+    /// The place of a row's second entry.
+    pub fn second(generation: Generation, cell: u16) -> Self {
+        Self { generation: (generation.trained().0 | Self::SECOND).into(), cell: cell.into() }
+    }
+
+    pub fn is_second(self) -> bool {
+        self.generation.get() & Self::SECOND != 0
+    }
+
     pub fn generation(self) -> Generation {
-        Generation(self.generation.get())
+        Generation(self.generation.get() & !Self::SECOND)
+    }
+
+    /// The same kind of place, in another cell.
+    pub fn in_cell(self, cell: u16) -> Self {
+        Self { cell: cell.into(), ..self }
     }
 
     pub fn cell(self) -> u16 {
@@ -69,7 +85,8 @@ impl Place {
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 pub(crate) struct Header {
-    /// A segment files the row under the first. The second serves a put that races a move.
+    /// A segment files the row under the first. The other is its second place, or a place in an older generation for a
+    /// put that races a move, or the default.
     pub places: [Place; 2],
     pub dims: U16,
     pub scale: F32,
@@ -80,7 +97,7 @@ pub(crate) struct Row<'a> {
     pub header: Header,
     pub coarse: &'a [u8],
     pub fine: &'a [u8],
-    /// Empty unless a shard has filed the row under a codebook with sketches.
+    /// Empty unless a shard has filed the row under a codebook with sketches. It has one for each of its entries.
     pub sketch: &'a [u8],
 }
 
@@ -90,25 +107,36 @@ impl<'a> Row<'a> {
         let dims = usize::from(header.dims.get());
         let (coarse, rest) = planes.split_at_checked(row_width(dims))?;
         let (fine, sketch) = rest.split_at_checked(row_width(dims))?;
-        [0, sketch_bytes(dims)].contains(&sketch.len()).then_some(Self { header, coarse, fine, sketch })
+        let entries = 1 + usize::from(header.places[1].is_second());
+        [0, entries * sketch_bytes(dims)].contains(&sketch.len()).then_some(Self {
+            header,
+            coarse,
+            fine,
+            sketch,
+        })
     }
 
     pub fn place(&self) -> Place {
         self.header.places[0]
     }
 
-    /// The row's place in a generation, if it is known without the codebook.
-    pub fn place_in(&self, generation: Generation) -> Option<Place> {
-        self.header
-            .places
-            .into_iter()
-            .chain([Place::default()])
-            .find(|place| place.generation() == generation)
+    pub fn second_place(&self) -> Option<Place> {
+        Some(self.header.places[1]).filter(|place| place.is_second())
     }
 
-    /// Appends the content that files the row here, up to its sketch.
-    pub fn refile(mut self, place: Place, out: &mut Vec<u8>) {
-        self.header.places = [place, Place::default()];
+    /// The row's place in a generation, and its second place or the default, if they are known without the codebook.
+    pub fn places_in(&self, generation: Generation) -> Option<[Place; 2]> {
+        let mut known = self.header.places.into_iter().chain([Place::default()]);
+        let first = known.find(|place| !place.is_second() && place.generation() == generation)?;
+        Some([
+            first,
+            self.second_place().filter(|place| place.generation() == generation).unwrap_or_default(),
+        ])
+    }
+
+    /// Appends the content that files the row here, up to its sketches.
+    pub fn refile(mut self, places: [Place; 2], out: &mut Vec<u8>) {
+        self.header.places = places;
         [self.header.as_bytes(), self.coarse, self.fine].iter().for_each(|part| out.extend_from_slice(part));
     }
 
@@ -123,7 +151,7 @@ impl<'a> Row<'a> {
     }
 }
 
-/// Makes a dense put's content from each of these vectors, laid end to end. Its cells in the newest two of
+/// Makes a dense put's content from each of these vectors, laid end to end. Its cells under the newest of
 /// `codebooks` go along, which saves every replica from working them out.
 pub fn encode_dense(
     values: &[f32],
@@ -146,12 +174,11 @@ pub fn encode_dense(
         headers.push(header);
         coarse_rows.push(&*coarse);
     }
-    for (hint, codebook) in
-        codebooks.iter().rev().filter(|codebook| codebook.dims() == dims).take(2).enumerate()
-    {
-        for (header, cell) in headers.iter_mut().zip(codebook.centroids().nearest(&coarse_rows)) {
-            header.places[hint] = Place::new(codebook.generation(), cell);
-        }
+    if let Some(newest) = codebooks.iter().rfind(|codebook| codebook.dims() == dims) {
+        headers
+            .into_iter()
+            .zip(newest.places(&coarse_rows))
+            .for_each(|(header, places)| header.places = places);
     }
     let all = Bytes::from(all);
     Ok(all.chunks(content_bytes).map(|content| all.slice_ref(content)).collect())

@@ -53,8 +53,8 @@ pub(super) struct Scan<'a, C> {
     pub band: Range<f32>,
     /// How many rows the collector has been given to test.
     pub tested: usize,
-    /// If a row may be listed twice: those that have been tested.
-    pub seen: Option<HashSet<(u32, u32), foldhash::fast::FixedState>>,
+    /// The rows that have been tested. A row may have two entries, and a filter may list it twice.
+    seen: HashSet<(u32, u32), foldhash::fast::FixedState>,
     segments: &'a [&'a DenseSegment],
     /// Each segment's sketches, whose reads must be noted.
     sketches: Vec<&'a [u8]>,
@@ -73,7 +73,7 @@ pub(super) struct Scan<'a, C> {
     unchecked_bytes: usize,
     /// The segments and rows that one call of the kernel passed.
     screened: Vec<(u32, u32)>,
-    /// By segment.
+    /// Entries, by segment.
     passed: Vec<Vec<u32>>,
     hopeful: Vec<Hopeful>,
 }
@@ -93,7 +93,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             leaders: Leaders::none(),
             band: ALL_SCORES,
             tested: 0,
-            seen: None,
+            seen: HashSet::with_capacity_and_hasher(MOST_PASSED, Default::default()),
             segments,
             sketches: segments.iter().map(|segment| segment.sketches.unnoted()).collect(),
             kernel: Kernel::best(),
@@ -112,7 +112,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     /// Begins a pass over the rows.
     pub fn begin(&mut self, leaders: Leaders, band: Range<f32>) {
         (self.leaders, self.band, self.bar) = (leaders, band, None);
-        self.seen.iter_mut().for_each(HashSet::clear);
+        self.seen.clear();
     }
 
     /// From now on, skips rows whose sketches do not put them this far above the centres of their cells.
@@ -129,21 +129,16 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             self.kernel.screen(&screen.query, (&self.sketches, blocks), bar, |place, row| {
                 screened.push((place, row))
             });
-            for (place, row) in screened.drain(..).map(|(place, row)| (place as usize, row)) {
-                if self.gone[place].as_ref().is_none_or(|gone| !gone.contains(row as usize)) {
-                    if self.query.len() <= 128 && self.passed[place].len() < MOST_PASSED {
-                        self.segments[place].prefetch_coarse(row);
-                    }
-                    self.passed[place].push(row);
+            for (place, entry) in screened.drain(..).map(|(place, entry)| (place as usize, entry)) {
+                if self.query.len() <= 128 && self.passed[place].len() < MOST_PASSED {
+                    self.segments[place].prefetch_entry(entry);
                 }
+                self.passed[place].push(entry);
             }
             self.note_sketches(blocks);
             self.unchecked_bytes += blocks.size() * sketch_bytes(self.query.len());
         } else {
             blocks.deal(&mut self.passed);
-            for (passed, gone) in self.passed.iter_mut().zip(&self.gone) {
-                gone.as_ref().inspect(|gone| passed.retain(|&row| !gone.contains(row as usize)));
-            }
         }
         for place in 0..self.segments.len() {
             if self.passed[place].len() >= MOST_PASSED {
@@ -197,6 +192,10 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             return Ok(());
         }
         let mut passed = std::mem::take(&mut self.passed[place]);
+        passed.iter_mut().for_each(|entry| *entry = self.segments[place].row_of(*entry));
+        if let Some(gone) = &self.gone[place] {
+            passed.retain(|&row| !gone.contains(row as usize));
+        }
         self.sift(place, &passed)?;
         passed.clear();
         self.passed[place] = passed;
@@ -293,7 +292,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             let (place, row) = (hopeful.segment as usize, hopeful.row);
             if hopeful.at_most < self.gate() {
                 break;
-            } else if self.seen.as_mut().is_some_and(|seen| !seen.insert((hopeful.segment, row))) {
+            } else if !self.seen.insert((hopeful.segment, row)) {
                 continue;
             }
             let score =

@@ -1,4 +1,7 @@
 //! Dense segments: rows sorted by generation and cell, with each plane in a section of its own.
+//!
+//! A cell lists **entries**, each with a sketch. A row's first entry has the row's own number. Most rows of a version 3
+//! codebook have a second, in another cell. Those are numbered on from the last row, and also sorted by generation and cell.
 
 use std::{
     io::{self, Write},
@@ -9,7 +12,7 @@ use bytes::Bytes;
 use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections};
 use zerocopy::{
     FromBytes, IntoBytes,
-    little_endian::{F32, U16},
+    little_endian::{F32, U16, U32},
 };
 
 use super::{
@@ -18,7 +21,7 @@ use super::{
     row::Header,
     row_width, sketch_bytes,
 };
-use crate::{Vectors, entries};
+use crate::{Generation, Vectors, entries};
 
 const DIMS: &str = "d.dims";
 const RUNS: &str = "d.runs";
@@ -27,6 +30,12 @@ const COARSE: &str = "d.coarse";
 const FINE: &str = "d.fine";
 /// Absent if no row has a sketch. Otherwise rows that have none have zeros.
 const SKETCHES: &str = "d.sketch";
+/// For each row, its second entry or zero. This and the next are absent if no row has one.
+const SECONDS: &str = "d.second";
+/// For each second entry, its row.
+const OWNERS: &str = "d.owners";
+/// How many rows early a row's second entry is asked for.
+const AHEAD: usize = 32;
 /// Sketches up to this size are kept in memory, as noting which of them were read takes nearly as long as
 /// reading them.
 pub(super) const MOST_COPIED_SKETCH_BYTES: usize = 18;
@@ -39,12 +48,52 @@ pub struct DenseSegment {
     pub(super) coarse: Paged,
     pub(super) fine: Paged,
     pub(super) sketches: Paged,
+    seconds: Paged,
+    owners: Paged,
     pub(super) directory: Directory,
 }
 
 impl DenseSegment {
     pub fn rows(&self) -> u32 {
         self.scales().len() as u32
+    }
+
+    pub fn entries(&self) -> u32 {
+        self.directory.rows()
+    }
+
+    /// The row of each second entry.
+    pub fn owners(&self) -> impl Iterator<Item = u32> {
+        entries::<U32>(self.owners.read_all()).iter().map(|row| row.get())
+    }
+
+    #[inline(always)]
+    pub(super) fn row_of(&self, entry: u32) -> u32 {
+        entry.checked_sub(self.rows()).map_or(entry, |second| self.owners.entry::<U32>(second as usize).get())
+    }
+
+    /// Those of these rows that have one.
+    pub(super) fn second_entries(&self, rows: &[u32]) -> Vec<u32> {
+        let (all, mut found) = (self.seconds.unnoted(), Vec::new());
+        if !all.is_empty() {
+            found.reserve(rows.len());
+            for step in 0..rows.len() + AHEAD {
+                if let Some(&row) = rows.get(step) {
+                    tidemark_segment::prefetch_far(
+                        all.as_ptr().wrapping_add(row as usize * size_of::<U32>()),
+                    );
+                }
+                found.extend(rows.get(step.wrapping_sub(AHEAD)).and_then(|&row| self.second_entry(row)));
+            }
+        }
+        found
+    }
+
+    #[inline(always)]
+    fn second_entry(&self, row: u32) -> Option<u32> {
+        (!self.seconds.is_empty())
+            .then(|| self.seconds.entry::<U32>(row as usize).get())
+            .filter(|&entry| entry != 0)
     }
 
     /// A row's vector, as stored.
@@ -55,11 +104,11 @@ impl DenseSegment {
     /// The content of a put that would store this row again. It names no cell, so it suits any cluster.
     pub fn content(&self, row: u32) -> Bytes {
         let mut content = Vec::new();
-        self.row(row).refile(Place::default(), &mut content);
+        self.row(row).refile(Default::default(), &mut content);
         content.into()
     }
 
-    /// How many cells have rows here.
+    /// How many runs of entries it has: up to two for each cell.
     pub fn cells(&self) -> usize {
         self.directory.runs()
     }
@@ -69,8 +118,15 @@ impl DenseSegment {
         self.directory.find(Place::STRAY.generation(), STRAYS).pop().unwrap_or_default()
     }
 
-    pub(crate) fn place(&self, row: u32) -> Place {
-        self.directory.place_of(row)
+    /// How many rows are strays or in earlier generations. They come first.
+    pub(crate) fn rows_before(&self, generation: Generation) -> u32 {
+        self.directory.entries_before(Place::new(generation, 0))
+    }
+
+    /// A row's place, and its second place or the default.
+    pub(crate) fn places(&self, row: u32) -> [Place; 2] {
+        let second = self.second_entry(row).map(|entry| self.directory.place_of(entry));
+        [self.directory.place_of(row), second.unwrap_or_default()]
     }
 
     pub(crate) fn coarse_row(&self, row: u32) -> &[u8] {
@@ -104,9 +160,19 @@ impl DenseSegment {
         plane.read(row as usize * self.width()..(row as usize + 1) * self.width())
     }
 
-    /// Asks for what scoring a row by its coarse plane reads.
+    /// Asks for what scoring an entry by its coarse plane reads first.
     #[inline(always)]
-    pub(super) fn prefetch_coarse(&self, row: u32) {
+    pub(super) fn prefetch_entry(&self, entry: u32) {
+        match entry.checked_sub(self.rows()) {
+            None => self.prefetch_coarse(entry),
+            Some(second) => tidemark_segment::prefetch_far(
+                self.owners.unnoted().as_ptr().wrapping_add(second as usize * size_of::<U32>()),
+            ),
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_coarse(&self, row: u32) {
         self.prefetch_row(&self.coarse, row);
         tidemark_segment::prefetch_far(self.scales.as_ptr().wrapping_add(row as usize * size_of::<F32>()));
     }
@@ -125,9 +191,10 @@ enum Part {
     Sketch,
 }
 
-/// Writes rows that are sorted by place. `part` gives a row's bytes in a section.
+/// Writes entries that are sorted by place. `owners` has the row of each second one, and `part` gives an entry's bytes in a
+/// section.
 fn write<'a, T: Copy>(
-    rows: &[(Place, T)],
+    (all, owners): (&[(Place, T)], &[U32]),
     mut dims: impl Iterator<Item = u16>,
     has_sketches: bool,
     part: impl Fn(T, Part) -> &'a [u8],
@@ -139,11 +206,18 @@ fn write<'a, T: Copy>(
     }
     out.section(DIMS, &first.to_le_bytes())?;
     let mut end = 0;
-    let runs = rows.chunk_by(|a, b| a.0 == b.0).map(|run| {
+    let runs = all.chunk_by(|a, b| a.0 == b.0).map(|run| {
         end += run.len() as u32;
         Run { place: run[0].0, end: end.into() }
     });
     out.section(RUNS, runs.collect::<Vec<_>>().as_bytes())?;
+    let rows = &all[..all.len() - owners.len()];
+    if !owners.is_empty() {
+        let mut seconds = vec![U32::ZERO; rows.len()];
+        (rows.len() as u32..).zip(owners).for_each(|(entry, row)| seconds[row.get() as usize] = entry.into());
+        out.section(SECONDS, seconds.as_bytes())?;
+        out.section(OWNERS, owners.as_bytes())?;
+    }
     let mut buffer = Vec::new();
     let width = row_width(first.into());
     let sections =
@@ -151,7 +225,8 @@ fn write<'a, T: Copy>(
     let sketches = has_sketches.then_some((SKETCHES, Part::Sketch, sketch_bytes(first.into())));
     for (name, kind, row_bytes) in sections.into_iter().chain(sketches) {
         out.begin(name)?;
-        for chunk in rows.chunks(WRITE_BYTES / width.max(1)) {
+        for chunk in if matches!(kind, Part::Sketch) { all } else { rows }.chunks(WRITE_BYTES / width.max(1))
+        {
             buffer.clear();
             for (count, &(_, row)) in (1..).zip(chunk) {
                 buffer.extend_from_slice(part(row, kind));
@@ -163,6 +238,27 @@ fn write<'a, T: Copy>(
     Ok(())
 }
 
+/// Adds the second entries of a merge's rows, in order, and returns the new row of each.
+fn add_second_entries(inputs: &[(&DenseSegment, &[u32])], order: &mut Vec<(Place, Origin)>) -> Vec<U32> {
+    const DROPPED: u32 = u32::MAX;
+    let mut new_rows: Vec<_> = inputs.iter().map(|(input, _)| vec![DROPPED; input.rows() as usize]).collect();
+    for (row, (_, origin)) in (0..).zip(&*order) {
+        new_rows[origin.segment as usize][origin.row as usize] = row;
+    }
+    let mut seconds = Vec::with_capacity(order.len());
+    for (segment, ((input, _), new_rows)) in (0..).zip(inputs.iter().zip(new_rows)) {
+        let entries = (input.rows()..).zip(input.owners().map(|row| new_rows[row as usize]));
+        seconds.extend(
+            entries.filter(|&(_, owner)| owner != DROPPED).map(|(entry, owner)| {
+                (input.directory.place_of(entry), Origin { segment, row: entry }, owner)
+            }),
+        );
+    }
+    seconds.sort_by_key(|&(place, ..)| place);
+    order.extend(seconds.iter().map(|&(place, origin, _)| (place, origin)));
+    seconds.into_iter().map(|(.., owner)| owner.into()).collect()
+}
+
 fn malformed() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, Damaged::Malformed("dense content"))
 }
@@ -171,20 +267,32 @@ impl Format for DenseSegment {
     fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Result<Vec<u32>> {
         let rows: Vec<Row<'_>> =
             contents.iter().map(|content| Row::read(content)).collect::<Option<_>>().ok_or_else(malformed)?;
-        let mut order: Vec<(Place, u32)> = rows.iter().map(Row::place).zip(0..).collect();
+        // Each entry with its content's place, and which of that content's sketches is its own.
+        let firsts = rows.iter().zip(0..).map(|(row, given)| (row.place(), (given, 0)));
+        let seconds = rows.iter().zip(0..).filter_map(|(row, given)| Some((row.second_place()?, (given, 1))));
+        let mut order: Vec<(Place, (u32, usize))> = firsts.chain(seconds).collect();
         order.sort_unstable();
-        let part = |given: u32, part| {
+        let (firsts, seconds) = order.split_at(rows.len());
+        if firsts.last().is_some_and(|(place, _)| place.is_second()) {
+            return Err(malformed());
+        }
+        let mut new_rows = vec![U32::ZERO; rows.len()];
+        (0_u32..).zip(firsts).for_each(|(row, &(_, (given, _)))| new_rows[given as usize] = row.into());
+        let owners: Vec<U32> = seconds.iter().map(|&(_, (given, _))| new_rows[given as usize]).collect();
+        let part = |(given, nth): (u32, usize), part| {
             let row = &rows[given as usize];
             match part {
                 Part::Scale => row.header.scale.as_bytes(),
                 Part::Coarse => row.coarse,
                 Part::Fine => row.fine,
-                Part::Sketch => row.sketch,
+                Part::Sketch => {
+                    row.sketch.chunks(sketch_bytes(row.header.dims.get().into())).nth(nth).unwrap_or_default()
+                }
             }
         };
         let has_sketches = rows.iter().any(|row| !row.sketch.is_empty());
-        write(&order, rows.iter().map(|row| row.header.dims.get()), has_sketches, part, out)?;
-        Ok(order.into_iter().map(|(_, given)| given).collect())
+        write((&order, &owners), rows.iter().map(|row| row.header.dims.get()), has_sketches, part, out)?;
+        Ok(firsts.iter().map(|&(_, (given, _))| given).collect())
     }
 
     fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
@@ -194,6 +302,8 @@ impl Format for DenseSegment {
         }
         // Each input is already in order, so the stable sort only merges them.
         order.sort_by_key(|&(place, _)| place);
+        let rows = order.len();
+        let owners = add_second_entries(inputs, &mut order);
         let part = |Origin { segment, row }, part| {
             let (input, place) = (inputs[segment as usize].0, row as usize);
             match part {
@@ -207,8 +317,8 @@ impl Format for DenseSegment {
         };
         let used = inputs.iter().filter(|(_, rows)| !rows.is_empty()).map(|(input, _)| input);
         let has_sketches = used.clone().any(|input| !input.sketches.is_empty());
-        write(&order, used.map(|input| input.dims), has_sketches, part, out)?;
-        Ok(order.into_iter().map(|(_, origin)| origin).collect())
+        write((&order, &owners), used.map(|input| input.dims), has_sketches, part, out)?;
+        Ok(order.into_iter().take(rows).map(|(_, origin)| origin).collect())
     }
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
@@ -222,15 +332,23 @@ impl Format for DenseSegment {
             Ok(sketches) if sketch_bytes(dims.into()) <= MOST_COPIED_SKETCH_BYTES => sketches.copied(),
             other => other.unwrap_or_else(|_| Paged::empty().clone()),
         };
-        if ![0, rows * sketch_bytes(dims.into())].contains(&sketches.len()) {
+        let [seconds, owners] =
+            [SECONDS, OWNERS].map(|name| sections.paged(name).unwrap_or_else(|_| Paged::empty().clone()));
+        if seconds.count::<U32>() != if owners.is_empty() { 0 } else { rows } {
+            return Err(Damaged::Malformed(SECONDS));
+        }
+        let all = rows + owners.count::<U32>();
+        if ![0, all * sketch_bytes(dims.into())].contains(&sketches.len()) {
             return Err(Damaged::Malformed(SKETCHES));
         }
-        let directory =
-            Directory::new(entries(&sections.get(RUNS)?), rows).ok_or(Damaged::Malformed(RUNS))?;
-        Ok(Self { dims, scales, coarse, fine, sketches, directory })
+        let directory = Directory::new(entries(&sections.get(RUNS)?), all)
+            .filter(|directory| directory.entries_before(Place::second(Generation(0), 0)) as usize == rows)
+            .ok_or(Damaged::Malformed(RUNS))?;
+        Ok(Self { dims, scales, coarse, fine, sketches, seconds, owners, directory })
     }
 
     fn row_bytes(&self, _row: u32) -> u64 {
-        (size_of::<F32>() + 2 * self.width() + self.sketch_bytes()) as u64
+        let entries = self.sketches.len() + self.seconds.len() + self.owners.len();
+        (size_of::<F32>() + 2 * self.width() + entries / self.scales().len().max(1)) as u64
     }
 }

@@ -1,5 +1,6 @@
 //! The inner loops, each in plain Rust and in SIMD chosen at run time. All give the same bits.
 
+mod nearest;
 mod portable;
 mod screen;
 #[cfg(test)]

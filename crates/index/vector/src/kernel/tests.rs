@@ -101,6 +101,11 @@ proptest! {
             out.into_iter().map(f32::to_bits).collect::<Vec<_>>()
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(scores(kernel), scores(PLAIN), "{kernel:?}"));
+        // Each block comes many times, and the first must win.
+        let (cells, scales) = (cells.repeat(7), scales.repeat(7));
+        let bests = |kernel: Kernel| kernel.lane_bests(&RowBatch::new(rows.each_ref().map(Vec::as_slice)), &cells, &scales);
+        assert!(bests(PLAIN).iter().flat_map(|best| best.blocks).all(|block| (block as usize) < blocks));
+        kernels().into_iter().for_each(|kernel| assert_eq!(bests(kernel), bests(PLAIN), "{kernel:?}"));
     }
 
     #[test]

@@ -44,6 +44,8 @@ const FIRST_TOLERANCE: f32 = 0.04;
 /// Rows that fit worse than this share of the trained ones are strays. In a small index the share is larger,
 /// up to this many rows' worth, since there few rows fit well and a new subject does not stand out.
 const DOUBTED: (f64, f64) = (DOUBTED_SHARE, 65_536.0);
+/// This share of the rows get a second cell. The rest fit their first best, and are seldom missed there.
+const SECOND_SHARE: f64 = 0.85;
 /// A codebook is trained again once this many times its own cells have been added, or after this many amendments.
 const MOST_ADDED: (usize, u32) = (2, 2048);
 /// An audit lowers the tolerance when any kind of query falls this far below its target.
@@ -290,6 +292,7 @@ fn install(
     let rules = Rules {
         tolerance,
         least_fit: quantile(&mut fits, DOUBTED.0.max(DOUBTED.1 / documents as f64)),
+        second_below: quantile(&mut fits, SECOND_SHARE),
         trained_cells: cells,
     };
     // A row's own direction is only partly its centroid's.

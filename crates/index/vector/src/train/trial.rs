@@ -85,6 +85,9 @@ pub(super) struct Step {
     pub scanned: f32,
 }
 
+/// A row's score and places.
+type Filed = (f32, [Place; 2]);
+
 pub(super) type Course = Vec<Step>;
 
 pub(super) struct Trial {
@@ -144,7 +147,8 @@ impl Trial {
                     let is_own = place.generation() == codebook.generation().trained();
                     levels.get(usize::from(place.cell())).copied().filter(|_| is_own)
                 };
-                let filed: Vec<_> = best.iter().map(|&(_, place)| level(place)).collect();
+                let highest = |[first, second]: [Place; 2]| level(first).max(level(second));
+                let filed: Vec<_> = best.iter().map(|&(_, places)| highest(places)).collect();
                 if filed.len() >= followed {
                     let course = course(&filed, &counts, (measured, followed));
                     classes[number / QUERIES_OF_A_KIND * FILTERS.len() + filter].1.push(course);
@@ -248,7 +252,7 @@ impl Query {
         count: usize,
         length: f32,
         random: &mut StdRng,
-    ) -> Vec<(f32, Place)> {
+    ) -> Vec<Filed> {
         let (dims, centroids) = (codebook.dims(), codebook.centroids());
         let own: Vec<f32> = Centroids::direction(self.narrow.as_bytes()).collect();
         let mut near = |to: &[f32], noise: f32| -> Vec<f32> {
@@ -262,15 +266,12 @@ impl Query {
             .collect();
         let rows: Vec<&[u8]> = rows.iter().map(Vec::as_slice).collect();
         let least_fit = codebook.rules().map_or(f32::NEG_INFINITY, |rules| rules.least_fit);
-        let file = |(row, cell): (&&[u8], u16)| {
+        let file = |(row, places): (&&[u8], [Place; 2])| {
             let cosine: f32 = Centroids::direction(row).zip(&own).map(|(a, b)| a * b).sum();
-            let is_stray = centroids.cosine(row, cell) < least_fit;
-            (
-                cosine * length / 256.0,
-                if is_stray { Place::STRAY } else { Place::new(codebook.generation(), cell) },
-            )
+            let is_stray = centroids.cosine(row, places[0].cell()) < least_fit;
+            (cosine * length / 256.0, if is_stray { [Place::STRAY; 2] } else { places })
         };
-        rows.iter().zip(centroids.nearest(&rows)).map(file).collect()
+        rows.iter().zip(codebook.places(&rows)).map(file).collect()
     }
 }
 
@@ -288,7 +289,7 @@ struct Lists<'a> {
     depth: usize,
     rows_seen: usize,
     bars: [Vec<f32>; FILTERS.len()],
-    best: [Vec<Vec<(f32, Place)>>; FILTERS.len()],
+    best: [Vec<Vec<Filed>>; FILTERS.len()],
 }
 
 impl<'a> Lists<'a> {
@@ -328,9 +329,9 @@ impl<'a> Lists<'a> {
                                 continue;
                             }
                             let best = &mut lists[first + place];
-                            best.push((scores[place] * scale, segment.place(row)));
+                            best.push((scores[place] * scale, segment.places(row)));
                             if best.len() >= 2 * self.depth {
-                                let descending = |a: &(f32, Place), b: &(f32, Place)| b.0.total_cmp(&a.0);
+                                let descending = |a: &Filed, b: &Filed| b.0.total_cmp(&a.0);
                                 bars[place] = best.select_nth_unstable_by(self.depth - 1, descending).1.0;
                                 best.truncate(self.depth);
                             }
