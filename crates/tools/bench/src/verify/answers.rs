@@ -8,8 +8,8 @@ use std::{
 use serde::Serialize;
 use serde_json::Value;
 use tidemark_api::{Hit, SearchRequest, SearchResponse};
-use tidemark_core::{Index, Revision};
-use tidemark_workload::{Block, Corpus, Version, document_number};
+use tidemark_core::{DocKey, Index, Revision};
+use tidemark_workload::{Block, Corpus, Version, document_id, document_number};
 
 use super::{
     brute_force::{Candidate, Job, Truth, dot},
@@ -274,7 +274,9 @@ impl Judge<'_> {
             |document| self.token_score(Version { document, revision: self.held(Index::Token, document) });
         let mut ranking: Vec<(f64, u64)> =
             united.into_iter().map(|document| (score(document), document)).collect();
-        ranking.sort_by(|a, b| b.0.total_cmp(&a.0));
+        // Near-duplicates have the same token vectors, so ties are common, and the contract orders them by key.
+        let key = |document| DocKey::of(&document_id(document));
+        ranking.sort_by(|a, b| b.0.total_cmp(&a.0).then_with(|| key(a.1).cmp(&key(b.1))));
         let found = documents(&pages[0].hits);
         let top_ten_overlap =
             Share::count(ranking.iter().take(PAGE).map(|(_, document)| found.contains(document)));
