@@ -20,6 +20,8 @@ use crate::{
 };
 
 const PAUSE: Duration = Duration::from_secs(1);
+/// A step that takes longer has waited behind a bulk load, which the move must outpace.
+const LONGEST_REST: Duration = Duration::from_millis(500);
 const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Strays are settled beside the trainer, as they would pile up during a long training.
@@ -62,11 +64,11 @@ async fn direct(
         tracing::debug!(%directive, "sending a codebook directive");
         let submission = Submission { directives: vec![directive.encode()], ..Submission::default() };
         match shard.log.submit(Index::Dense, submission, Instant::now() + SUBMIT_PATIENCE).await {
-            // Resting as long as its own replica took leaves at least half of each shard's time for writes.
+            // Resting as long as its own replica took leaves each shard time for writes.
             Ok(stamp) => {
                 let saved = Instant::now();
                 replica.until(|state| state.applied.dense >= stamp.commit).await;
-                sleep(saved.elapsed()).await;
+                sleep(saved.elapsed().min(LONGEST_REST)).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "a codebook directive was not saved; trying again");

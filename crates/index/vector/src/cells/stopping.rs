@@ -12,16 +12,16 @@ use std::ops::Range;
 /// A search follows at least this many of its best rows. Fewer would often stop it by chance.
 pub(crate) const LEAST_FOLLOWED: usize = 32;
 /// A few cells cannot show what the rest hold. No search stops within this many, and soon after only if none yield.
-const DOUBT_CELLS: f32 = 50.0;
+const DOUBT_CELLS: f32 = 12.0;
 /// So many are added if all the best rows are strays,
 const STRAYED_DOUBT_CELLS: f32 = 350.0;
 /// and at least this share of them is taken to be in cells, so that one late row is not the end of all trust.
 const LEAST_IN_CELLS: f32 = 0.125;
-const FIRST_ROUND_CELLS: usize = 2;
-/// No search stops this early, so until then each round doubles the cells.
-const DOUBLED_CELLS: usize = 32;
-/// A round's rows are screened as if all its cells were at its highest level, so it has no more levels than this.
-const ROUND_LEVELS: u16 = 6;
+/// Until so many cells have been scanned, or while rows are lacking, a round multiplies them by the second number. Later
+/// it adds two fifths. Each round waits for memory about ten times over, and shorter ones save few rows.
+const EARLY: (usize, usize) = (8, 3);
+/// A round's rows are screened as if all its cells were at its middle level, so it has no more levels than this.
+const ROUND_LEVELS: u16 = 10;
 
 /// The levels of the next round, below those from `scanned` up, which have `cells` cells. Also returns how many cells
 /// will then have been scanned.
@@ -31,8 +31,8 @@ pub(crate) fn next_round(
     lacks_rows: bool,
     mut cells_at: impl FnMut(u16) -> usize,
 ) -> (Range<u16>, usize) {
-    let is_early = lacks_rows || cells < DOUBLED_CELLS;
-    let goal = if is_early { (2 * cells).max(FIRST_ROUND_CELLS) } else { cells + cells / 4 };
+    let is_early = lacks_rows || cells < EARLY.0;
+    let goal = if is_early { (EARLY.1 * cells).max(1) } else { cells + 2 * cells / 5 };
     let mut levels = scanned..scanned;
     while levels.start > 0 && cells_at(levels.start - 1) == 0 {
         levels = levels.start - 1..levels.start - 1;

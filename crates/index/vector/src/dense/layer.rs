@@ -114,9 +114,14 @@ impl<'a> Layer<'a> {
         stopping::found_after(self.scanned_cells.start, self.scanned_cells.end)
     }
 
-    /// If the rows have sketches: the most that the centre of a cell at these levels scores.
-    pub fn sketched_centres_at_most(&mut self, levels: &Range<u16>) -> Option<f64> {
+    /// If the rows have sketches: what the centre of a cell at these levels is taken to score.
+    pub fn sketched_centres(&mut self, levels: &Range<u16>) -> Option<f64> {
         let codebook = self.codebook.filter(|codebook| codebook.has_sketches())?;
+        if let Rule::Yield { .. } = self.rule {
+            let [highest, lowest] =
+                [levels.end - 1, levels.start].map(|level| self.probes.ruler.score_above(level as u8));
+            return Some(highest?.midpoint(lowest?));
+        }
         let error = *self.level_error.get_or_insert_with(|| codebook.level_error(self.search.query));
         Some(self.probes.ruler.score_above((levels.end - 1) as u8)? + error)
     }

@@ -127,7 +127,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         let leaders = &mut self.scan.leaders;
         leaders.found = Found::InCells(layer.generation, layer.found_after());
         // No row is skipped until there are enough.
-        let centres = layer.sketched_centres_at_most(levels).filter(|_| leaders.lacking() == 0);
+        let centres = layer.sketched_centres(levels).filter(|_| leaders.lacking() == 0);
         let gap = centres.map(|centres| f64::from(leaders.least()) - centres);
         self.scan.screen_for(gap);
 

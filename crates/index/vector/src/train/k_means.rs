@@ -5,46 +5,60 @@ use rand::{Rng, rngs::StdRng};
 use super::{Sample, Stop};
 use crate::{cells::Centroids, kernel::BLOCK_CELLS, quantize::narrowed};
 
-/// For each round, whether it takes only half of the rows.
-pub(super) type Rounds = &'static [bool];
-/// For a large sample. Three rounds left searches of real text a sixth more rows to scan, and more gained nothing.
-pub(super) const QUICK: Rounds = &[true, true, true, true, false, false];
-pub(super) const THOROUGH: Rounds = &[false; 4];
+/// How the centroids are improved.
+#[derive(Clone, Copy)]
+pub(super) struct Plan {
+    /// Each round takes the next of so many parts of the rows.
+    parts: usize,
+    rounds: usize,
+    /// The weight that the rows of earlier rounds keep in a centroid, from one round to the next.
+    memory: f32,
+    /// In this many rounds, a cell that gets too few rows is started again elsewhere.
+    restarting_rounds: usize,
+}
+
+/// For a large sample. Many short rounds do better than few whole ones in the same time.
+pub(super) const QUICK: Plan = Plan { parts: 3, rounds: 9, memory: 0.7, restarting_rounds: 4 };
+pub(super) const THOROUGH: Plan = Plan { parts: 1, rounds: 4, memory: 0.0, restarting_rounds: 2 };
 const SEEDING_STAGES: usize = 16;
 /// Each seed is the worst served of this many random rows.
 const SEED_CHOICES: usize = 3;
-/// A cell with fewer rows than this is started again elsewhere, while there are rounds left to settle it.
 const LEAST_ROWS: u32 = 3;
-const SETTLING_ROUNDS: usize = 2;
 /// A new start is the worst served of this many random rows, which steers it to regions without a cell.
 const RESTART_CHOICES: usize = 8;
 
-/// Returns `cells` int8 centroids, end to end, and leaves each row in its cell of the last round.
+/// Returns `cells` int8 centroids, end to end, and leaves each row in the cell that it last had.
 pub(super) fn centroids(
     sample: &mut Sample,
     cells: usize,
-    rounds: Rounds,
+    plan: Plan,
     random: &mut StdRng,
     stop: Stop<'_>,
 ) -> Option<Vec<u8>> {
     let width = sample.width();
     let mut rows = seeds(sample, cells, random, stop)?;
-    let mut half = Sample::new(sample.dims);
-    half.extend(sample, (0..sample.len()).step_by(2));
-    for (rounds_left, &is_halved) in (0..rounds.len()).rev().zip(rounds) {
-        let sample = if is_halved { &mut half } else { &mut *sample };
+    let mut sums = vec![0.0; cells * width];
+    for round in 0..plan.rounds {
+        let (mut part, own) = (
+            Sample::new(sample.dims),
+            (round % plan.parts.min(sample.len())..sample.len()).step_by(plan.parts),
+        );
+        part.extend(sample, own.clone());
         let centroids = Centroids::new(&rows, width);
-        sample.assign(&centroids, stop)?;
-        let (mut sums, mut counts) = (vec![0.0; cells * width], vec![0; cells]);
-        for (row, cell) in sample.cells.iter().map(|&cell| usize::from(cell)).enumerate() {
-            sums[cell * width..].iter_mut().zip(sample.direction(row)).for_each(|(sum, value)| *sum += value);
+        part.assign(&centroids, stop)?;
+        own.zip(&part.cells).for_each(|(row, &cell)| sample.cells[row] = cell);
+        sums.iter_mut().for_each(|sum| *sum *= plan.memory);
+        let mut counts = vec![0; cells];
+        for (row, cell) in part.cells.iter().map(|&cell| usize::from(cell)).enumerate() {
+            sums[cell * width..].iter_mut().zip(part.direction(row)).for_each(|(sum, value)| *sum += value);
             counts[cell] += 1;
         }
-        for ((centroid, sum), count) in rows.chunks_mut(width).zip(sums.chunks(width)).zip(counts) {
-            if count < LEAST_ROWS && rounds_left >= SETTLING_ROUNDS {
-                let fit = |row: usize| centroids.cosine(sample.row(row), sample.cells[row]);
-                let choices = (0..RESTART_CHOICES).map(|_| random.random_range(0..sample.len()));
-                centroid.copy_from_slice(sample.row(choices.min_by(|&a, &b| fit(a).total_cmp(&fit(b)))?));
+        for ((centroid, sum), count) in rows.chunks_mut(width).zip(sums.chunks_mut(width)).zip(counts) {
+            if count < LEAST_ROWS && round < plan.restarting_rounds {
+                let fit = |row: usize| centroids.cosine(part.row(row), part.cells[row]);
+                let choices = (0..RESTART_CHOICES).map(|_| random.random_range(0..part.len()));
+                centroid.copy_from_slice(part.row(choices.min_by(|&a, &b| fit(a).total_cmp(&fit(b)))?));
+                sum.fill(0.0);
             } else if count > 0 {
                 centroid.iter_mut().zip(narrowed(sum).0).for_each(|(out, value)| *out = value as u8);
             }

@@ -33,11 +33,11 @@ pub trait Corpus {
     fn visit(&self, visit: &mut dyn FnMut(&DenseSegment, &[u32]) -> bool);
 }
 
-/// Whether a row is in the half that may train a codebook. Other partitions' rows are unseen by training, and fit less
-/// well than seen ones. A row's half follows from its contents, so later audits can keep the two apart as well.
+/// Whether a row is among the three quarters that may train a codebook. Other partitions' rows are unseen by training, and fit less
+/// well than seen ones. This follows from its contents, so later audits can keep the two apart as well.
 pub(super) fn may_train(coarse: &[u8]) -> bool {
     let mix = |hash: u64, &bytes| (hash ^ u64::from_le_bytes(bytes)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    coarse.as_chunks().0.iter().fold(0, |hash, bytes| mix(hash ^ hash >> 32, bytes)) >> 63 == 0
+    coarse.as_chunks().0.iter().fold(0, |hash, bytes| mix(hash ^ hash >> 32, bytes)) >> 62 != 3
 }
 
 /// Rows in their coarse plane alone, which is all that choosing a cell looks at.
@@ -99,20 +99,20 @@ impl Sample {
         }
     }
 
-    /// The rows that may train a codebook, and the rest. If all fall in one half, as copies of one row do, both get
+    /// The rows that may train a codebook, and the rest. If all fall on one side, as copies of one row do, both get
     /// them all.
-    pub(super) fn halves(self) -> (Self, Self) {
+    pub(super) fn split(self) -> (Self, Self) {
         let (training, unseen): (Vec<usize>, Vec<usize>) =
             (0..self.len()).partition(|&row| may_train(self.row(row)));
         if training.is_empty() || unseen.is_empty() {
             return (self.clone(), self);
         }
-        let half = |rows| {
-            let mut half = Self::new(self.dims);
-            half.extend(&self, rows);
-            half
+        let side = |rows| {
+            let mut side = Self::new(self.dims);
+            side.extend(&self, rows);
+            side
         };
-        (half(training), half(unseen))
+        (side(training), side(unseen))
     }
 
     /// Files the rows under other centroids.

@@ -10,7 +10,7 @@ use super::{Corpus, DOUBTED_SHARE, DRIFT, MOVE_BYTES, Sample, Stop, k_means, mea
 use crate::{
     Assignment, Codebook, Directive,
     cells::{Centroids, MOST_CELLS},
-    dense::row_width,
+    dense::{Leaders, row_width},
     kernel::BLOCK_CELLS,
     quantize::narrowed,
 };
@@ -26,8 +26,9 @@ const SAMPLE_BYTES: usize = 12 << 20;
 const ROWS_A_CELL: usize = 16;
 /// A row gains by a new cell if, without its own part in the centroid, it lies this much nearer than to the old.
 const GAIN: f32 = 0.8;
-/// A cell is added if this many rows gain by it. Fewer would be chance.
-const LEAST_GAINING: usize = 4;
+/// A cell is added if this many rows gain by it, as fewer would be chance. They must also be one in so many of a
+/// partition's share of the candidates: every put and search pays for a cell, and fewer could not spoil a list.
+const LEAST_GAINING: (usize, usize) = (4, 6);
 
 pub struct Settler {
     dims: usize,
@@ -73,7 +74,8 @@ impl Settler {
         corpus.strays(SAMPLE_BYTES / width, &mut strays);
         strays.assign(codebook.centroids(), stop)?;
         let mut fits = strays.fits(codebook.centroids());
-        let (centroids, lengths) = self.new_cells(codebook, &mut strays, &mut fits, stop)?;
+        let least_gaining = LEAST_GAINING.0.max(Leaders::promised(corpus.slots()).0 / LEAST_GAINING.1);
+        let (centroids, lengths) = self.new_cells(codebook, (&mut strays, &mut fits), least_gaining, stop)?;
         if !lengths.is_empty() {
             self.planned.push_back(Directive::AddCells { generation, centroids: centroids.into(), lengths });
         }
@@ -94,8 +96,8 @@ impl Settler {
     fn new_cells(
         &mut self,
         codebook: &Codebook,
-        strays: &mut Sample,
-        fits: &mut [f32],
+        (strays, fits): (&mut Sample, &mut [f32]),
+        least_gaining: usize,
         stop: Stop<'_>,
     ) -> Option<(Vec<u8>, Vec<f32>)> {
         let (mut centroids, mut lengths) = (Vec::new(), Vec::new());
@@ -111,7 +113,7 @@ impl Settler {
             let all = strays.sum_of_directions(&rows);
             let gains = |&row: &usize| 1.0 - fit_without(strays, row, &all) < GAIN * (1.0 - fits[row]) - 1e-4;
             let gaining: Vec<usize> = rows.into_iter().filter(gains).collect();
-            if gaining.len() < LEAST_GAINING {
+            if gaining.len() < least_gaining {
                 continue;
             }
             let sum = strays.sum_of_directions(&gaining);

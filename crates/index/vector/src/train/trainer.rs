@@ -19,7 +19,7 @@ use crate::{
 
 /// A partition with fewer rows is scanned whole in about the time that probing would take.
 const LEAST_ROWS: usize = 16_384;
-/// Half of a cell's rows train it, and the other half measure it. Having enough cells matters far more
+/// Three quarters of a cell's rows train it, and the rest measure it. Having enough cells matters far more
 /// than training each well, and the sooner a growing index has them, the fewer rows must move.
 const ROWS_A_CELL: usize = 32;
 /// A larger partition lends each cell up to this many.
@@ -29,13 +29,16 @@ const MOST_CELLS: usize = 16_384;
 /// Bounds the memory of the rows that a codebook is trained and measured on.
 const TRAINING_BYTES: usize = 320 << 20;
 /// An audit's queries are made from about this many bytes of rows.
-const SOURCE_BYTES: usize = 4 << 20;
+const SOURCE_BYTES: usize = 8 << 20;
 /// An audit leaves out the rows that may have trained the codebook, unless there are this many times as many rows.
 const SEEN_MATTERS: usize = 4;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
-/// The largest step, in multiples of that.
-const LONGEST_STEP: usize = 6;
+/// The largest step of a move, in multiples of the usual one.
+const LONGEST_STEP: usize = 16;
+/// A first move that would take more than so many usual steps takes steps of this size.
+const URGENT_STEPS: usize = 16;
+const URGENT_STEP: usize = 4;
 /// If a first load will bring enough rows for the largest codebook within this time, a smaller one would only
 /// hold that up.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
@@ -68,6 +71,8 @@ pub struct Trainer {
     random: StdRng,
     /// The documents at the last step, and its time.
     last_step: Option<(usize, Duration)>,
+    /// The generation that rows were last seen moving to, and the documents at the time.
+    moving: Option<(Generation, usize)>,
     next_look: Duration,
     /// The number of documents and the newest rows at the last look.
     seen: Option<(usize, Sample)>,
@@ -86,6 +91,7 @@ impl Trainer {
             dims,
             random: StdRng::seed_from_u64(seed),
             last_step: None,
+            moving: None,
             next_look: Duration::ZERO,
             seen: None,
             measured: None,
@@ -104,12 +110,7 @@ impl Trainer {
         let (before, then) = self.last_step.replace((documents, now)).unwrap_or((documents, now));
         let added = documents.saturating_sub(before);
         if let Some(moved) = assignment.moved() {
-            // During a bulk load each step waits behind the backlog, so steps grow to outpace the load.
-            let usual = MOVE_BYTES / row_width(self.dims);
-            let shares = (2 * added).clamp(usual, LONGEST_STEP * usual) * usize::from(Assignment::SHARES)
-                / documents.max(1);
-            let below = (usize::from(moved) + shares.max(1)).min(Assignment::SHARES.into()) as u16;
-            return Some(Directive::Move { generation, below });
+            return Some(self.move_on(&assignment, moved, (documents, added)));
         }
         let codebook = codebooks.get(&generation);
         let rules = codebook.and_then(|codebook| codebook.rules());
@@ -147,6 +148,28 @@ impl Trainer {
             return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
         self.audit(corpus, codebook, rules, now, stop)
+    }
+
+    /// The next step of a move, of which so many shares are done.
+    fn move_on(
+        &mut self,
+        assignment: &Assignment,
+        moved: u16,
+        (documents, added): (usize, usize),
+    ) -> Directive {
+        // New puts go to the new generation, so only the rows that were there at first have to move.
+        let generation = assignment.newest().trained();
+        let moving = self.moving.filter(|&(own, _)| own == generation).map_or(documents, |(_, rows)| rows);
+        self.moving = Some((generation, moving));
+        let usual = MOVE_BYTES / row_width(self.dims);
+        // Every search reads all the rows that have no cells yet, which is worse than any wait for writes.
+        let is_urgent = assignment.generations()[0] == Generation(0) && moving > URGENT_STEPS * usual;
+        let least = if is_urgent { URGENT_STEP * usual } else { usual };
+        // During a bulk load each step waits behind the backlog, so steps grow to outpace the load.
+        let rows = (4 * added).clamp(least, LONGEST_STEP * usual);
+        let (all, shares) =
+            (usize::from(Assignment::SHARES), rows * usize::from(Assignment::SHARES) / moving.max(1));
+        Directive::Move { generation, below: (usize::from(moved) + shares.max(1)).min(all) as u16 }
     }
 
     /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells. But only
@@ -198,7 +221,7 @@ impl Trainer {
         (self.seen, self.next_look) = (state, now + LOOK_PAUSE);
 
         let pause = Duration::from_secs_f64((documents * width) as f64 / AUDITED_BYTES_A_SECOND);
-        let mut fresh = fresh.halves().1;
+        let mut fresh = fresh.split().1;
         if let Some((measured, then, size)) = self.measured
             && measured == generation
             && (documents.max(size) as f64) < documents.min(size) as f64 * REMEASURED_GROWTH
@@ -215,7 +238,7 @@ impl Trainer {
         }
         let mut sources = Sample::new(self.dims);
         corpus.sample(rows, &mut sources);
-        let mut sources = sources.halves().1;
+        let mut sources = sources.split().1;
         sources.assign(codebook.centroids(), stop)?;
         self.drifted = sources.has_drifted(codebook, DRIFT);
         if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
@@ -268,7 +291,7 @@ pub fn train(
     install(generation, sample.clone(), cells, (usize::MAX, FIRST_TOLERANCE), random, stop)
 }
 
-/// Trains on half of a sample of so many documents, and measures on the other half.
+/// Trains on most of a sample of so many documents, and measures on the rest.
 fn install(
     generation: Generation,
     sample: Sample,
@@ -279,7 +302,7 @@ fn install(
 ) -> Option<Directive> {
     /// Enough for a mean and a quantile.
     const MEASURED_ROWS: usize = 1 << 15;
-    let (mut training, unseen) = sample.halves();
+    let (mut training, unseen) = sample.split();
     if training.is_empty() {
         return None;
     }

@@ -35,6 +35,7 @@ pub fn install(version: u32, generation: u32) -> Directive {
     if version >= 3 {
         let rules = [0.15_f32.to_bits(), 0.62_f32.to_bits(), CELLS as u32];
         out.section("c.rules", &rules.map(u32::to_le_bytes).concat()).unwrap();
+        out.section("c.second", &0.75_f32.to_le_bytes()).unwrap();
     }
     out.finish().unwrap();
     let floors: [u8; 32] = std::array::from_fn(|band| (8 * band).saturating_sub(44) as u8);
@@ -89,6 +90,6 @@ fn sketches_give_their_recorded_answers() {
 fn yield_and_strays_give_their_recorded_answers() {
     assert_eq!(
         [answers([2, 3]), answers([3, 3])],
-        [(191, 10_787_585_839_963_047_108), (140, 351_552_347_930_870_743)]
+        [(204, 12_751_509_863_425_749_291), (210, 11_792_332_511_853_237_814)]
     );
 }

@@ -197,7 +197,7 @@ fn later_seals_only_remove_hits_and_the_list_stays_full_and_good() {
     let mut partition = Partition::new(DIMS);
     partition.add(&topics.vectors(random, DOCUMENTS, 0.8), true);
     partition.apply(&install(&partition, 1, 256));
-    partition.apply(&tolerate(1, 0.9));
+    partition.apply(&tolerate(1, 0.4));
     partition.apply(&move_to(1, 256));
 
     let (mut inexact, mut recalls) = (0, Vec::new());
