@@ -20,8 +20,6 @@ const LEAST_IN_CELLS: f32 = 0.125;
 /// Until so many cells have been scanned, or while rows are lacking, a round multiplies them by the second number. Later
 /// it adds two fifths. Each round waits for memory about ten times over, and shorter ones save few rows.
 const EARLY: (usize, usize) = (8, 3);
-/// A round's rows are screened as if all its cells were at its middle level, so it has no more levels than this.
-const ROUND_LEVELS: u16 = 10;
 
 /// The levels of the next round, below those from `scanned` up, which have `cells` cells. Also returns how many cells
 /// will then have been scanned.
@@ -37,7 +35,7 @@ pub(crate) fn next_round(
     while levels.start > 0 && cells_at(levels.start - 1) == 0 {
         levels = levels.start - 1..levels.start - 1;
     }
-    while levels.start > 0 && cells < goal && (lacks_rows || levels.end - levels.start < ROUND_LEVELS) {
+    while levels.start > 0 && cells < goal {
         levels.start -= 1;
         cells += cells_at(levels.start);
     }

@@ -42,11 +42,11 @@ impl RankedSet {
     }
 }
 
-/// Some cells of one codebook: the words of their bitmap that are not zero, each with its place.
-pub(super) type CellSet = [(usize, u64)];
+/// Some cells of one codebook.
+pub(super) type CellSet = [u16];
 
 /// [`Place::STRAY`], in its generation.
-pub(super) const STRAYS: &CellSet = &[(0, 1 << 1)];
+pub(super) const STRAYS: &CellSet = &[1];
 
 /// The first or the second entries of one generation.
 struct Shelf {
@@ -169,17 +169,15 @@ impl Directory {
             #[inline(always)]
             || {
                 for shelf in shelves {
-                    for &(word, wanted) in cells {
-                        let (bits, before) = shelf.cells.words.get(word).copied().unwrap_or_default();
-                        let mut present = bits & wanted;
-                        while present != 0 {
-                            let run = shelf.runs.start as u32
-                                + before
-                                + (bits & (present - 1) & !present).count_ones();
-                            tidemark_segment::prefetch(self.bounds.as_ptr().wrapping_add(run as usize));
-                            found.push(run..run);
-                            present &= present - 1;
-                        }
+                    for &cell in cells {
+                        let (bits, before) =
+                            shelf.cells.words.get(usize::from(cell / 64)).copied().unwrap_or_default();
+                        let through = bits << (63 - cell % 64);
+                        let run = (shelf.runs.start as u32 + before + through.count_ones()).wrapping_sub(1);
+                        tidemark_segment::prefetch(self.bounds.as_ptr().wrapping_add(run as usize));
+                        // Whether a small segment has a cell is a toss-up, so this takes no branch.
+                        found.push(run..run);
+                        found.truncate(found.len() - usize::from(through >> 63 == 0));
                     }
                 }
             },

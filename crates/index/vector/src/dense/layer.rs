@@ -10,6 +10,8 @@ use crate::{
 
 /// Under a reach, a round goes down this many levels at most, so the k-th score is looked at again before it goes far.
 const ROUND_LEVELS: u16 = 8;
+/// Under the yield rule, cells share a bar if they are within this many levels.
+const TIER_LEVELS: u16 = 2;
 
 #[derive(Clone, Copy)]
 enum Rule {
@@ -32,7 +34,7 @@ pub(super) struct Layer<'a> {
     counts: Option<(u16, [u32; LEVELS])>,
     level_error: Option<f64>,
     /// The segments that have loose rows, each with its place. They are dealt out when they are first needed.
-    pub loose: Option<Vec<(usize, ByLevel)>>,
+    pub loose: Option<Vec<(usize, ByLevel<u32>)>>,
     /// The cells at this level and above have been scanned.
     scanned: u16,
     /// How many those are, and were before the last round. Only the yield rule counts them.
@@ -114,37 +116,30 @@ impl<'a> Layer<'a> {
         stopping::found_after(self.scanned_cells.start, self.scanned_cells.end)
     }
 
-    /// If the rows have sketches: what the centre of a cell at these levels is taken to score.
-    pub fn sketched_centres(&mut self, levels: &Range<u16>) -> Option<f64> {
+    /// The parts of a round whose rows are screened by one bar.
+    pub fn tiers(&self, levels: &Range<u16>) -> impl Iterator<Item = Range<u16>> + use<> {
+        let step = if matches!(self.rule, Rule::Yield { .. }) { TIER_LEVELS } else { LEVELS as u16 };
+        let end = levels.end;
+        levels.clone().step_by(step.into()).map(move |start| start..end.min(start + step))
+    }
+
+    /// If the rows have sketches: the most that the centre of a cell at these levels scores.
+    pub fn sketched_centres_at_most(&mut self, levels: &Range<u16>) -> Option<f64> {
         let codebook = self.codebook.filter(|codebook| codebook.has_sketches())?;
-        if let Rule::Yield { .. } = self.rule {
-            let [highest, lowest] =
-                [levels.end - 1, levels.start].map(|level| self.probes.ruler.score_above(level as u8));
-            return Some(highest?.midpoint(lowest?));
-        }
         let error = *self.level_error.get_or_insert_with(|| codebook.level_error(self.search.query));
         Some(self.probes.ruler.score_above((levels.end - 1) as u8)? + error)
     }
 
-    /// The cells at these levels, of which there is at least one, as a [`super::directory::CellSet`].
-    pub fn cells(&mut self, levels: &Range<u16>) -> Vec<(usize, u64)> {
-        let mut words = Vec::<(usize, u64)>::new();
-        if self.levels.is_none() && levels.start >= self.probes.lowest {
-            for &(cell, _) in self.probes.cells.iter().filter(|&&(_, level)| levels.contains(&level.into())) {
-                let (word, bit) = (usize::from(cell / 64), 1 << (cell % 64));
-                match words.last_mut() {
-                    Some((last, bits)) if *last == word => *bits |= bit,
-                    _ => words.push((word, bit)),
-                }
-            }
+    /// The cells at these levels, of which there is at least one.
+    pub fn cells(&mut self, levels: &Range<u16>) -> ByLevel<u16> {
+        let cells: Vec<_> = if self.levels.is_none() && levels.start >= self.probes.lowest {
+            self.probes.cells.iter().copied().filter(|&(_, level)| levels.contains(&level.into())).collect()
         } else {
-            let set =
-                tidemark_fields::bytes_within(self.levels(), levels.start as u8, (levels.end - 1) as u8);
-            words.extend(
-                set.as_slice().iter().map(|&bits| bits as u64).enumerate().filter(|&(_, bits)| bits != 0),
-            );
-        }
-        words
+            let all = self.levels();
+            let set = tidemark_fields::bytes_within(all, levels.start as u8, (levels.end - 1) as u8);
+            set.ones().map(|cell| (cell as u16, all[cell])).collect()
+        };
+        ByLevel::new(&cells)
     }
 
     pub fn levels(&mut self) -> &[u8] {

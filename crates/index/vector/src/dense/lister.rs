@@ -27,7 +27,8 @@ const MOST_LOOKED_AT: usize = 32 * PIECE_ROWS;
 /// Which entries to list.
 #[derive(Clone, Copy)]
 pub(super) enum Cells<'a> {
-    These(Generation, &'a CellSet),
+    /// Groups of cells, each with the bar for its entries.
+    These(Generation, &'a [(&'a CellSet, f32)]),
     All,
     /// Each row once.
     Firsts,
@@ -114,25 +115,27 @@ impl Lister {
         mut take: impl FnMut(&Blocks) -> Result<(), E>,
     ) -> Result<(), E> {
         self.ranges.clear();
-        let mut found = Vec::with_capacity(32);
+        let mut found = Vec::with_capacity(128);
         for source in segments.flat_map(|(place, segment, matching)| Source::all_of(place, segment, matching))
         {
-            let first = self.ranges.len();
-            match cells {
-                Cells::These(generation, cells) => {
-                    source.directory.find_runs(generation, cells, &mut self.ranges)
+            let mut note = |bar: f32, find: &dyn Fn(&mut Vec<Range<u32>>)| {
+                let first = self.ranges.len();
+                find(&mut self.ranges);
+                found.extend((first < self.ranges.len()).then_some((source, bar, first..self.ranges.len())));
+            };
+            let end = match cells {
+                Cells::These(generation, groups) => {
+                    for &(cells, bar) in groups {
+                        note(bar, &|ranges| source.directory.find_runs(generation, cells, ranges));
+                    }
+                    continue;
                 }
-                Cells::All => {
-                    self.ranges.extend(Some(0..source.directory.rows()).filter(|all| !all.is_empty()))
-                }
-                Cells::Firsts => {
-                    let end = source.directory.entries_before(Place::second(Generation(0), 0));
-                    self.ranges.extend((end > 0).then_some(0..end));
-                }
-            }
-            found.extend((first < self.ranges.len()).then_some((source, first..self.ranges.len())));
+                Cells::All => source.directory.rows(),
+                Cells::Firsts => source.directory.entries_before(Place::second(Generation(0), 0)),
+            };
+            note(f32::NEG_INFINITY, &|ranges| ranges.extend((end > 0).then_some(0..end)));
         }
-        for (source, own) in &found {
+        for (source, _, own) in &found {
             let ranges = &mut self.ranges[own.clone()];
             if let Cells::These(..) = cells {
                 source.directory.runs_to_rows(ranges);
@@ -143,7 +146,8 @@ impl Lister {
                 }
             }
         }
-        for (source, mut own) in found {
+        for (source, bar, mut own) in found {
+            self.blocks.bar = bar;
             while !own.is_empty() {
                 let first_listed = self.blocks.rows.len();
                 Kernel::best().run(
@@ -163,13 +167,14 @@ impl Lister {
         self.flush(&mut take)
     }
 
-    /// Passes on these rows, each list with its segment.
+    /// Passes on these rows, each list with its segment and bar.
     pub fn list_loose<'r, E>(
         &mut self,
-        lists: impl Iterator<Item = (usize, &'r [u32])>,
+        lists: impl Iterator<Item = (usize, f32, &'r [u32])>,
         mut take: impl FnMut(&Blocks) -> Result<(), E>,
     ) -> Result<(), E> {
-        for (segment, rows) in lists {
+        for (segment, bar, rows) in lists {
+            self.blocks.bar = bar;
             for piece in rows.chunks(PIECE_ROWS) {
                 self.blocks.add_list(segment as u32, piece);
                 if self.blocks.size() >= BATCH_ROWS {

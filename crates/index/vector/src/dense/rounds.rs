@@ -10,7 +10,7 @@ use super::{
     layer::Layer,
     leaders::{Found, Leaders},
     lister::{Cells, Lister},
-    loose::{self, ByLevel},
+    loose,
     scan::Scan,
 };
 use crate::Generation;
@@ -97,10 +97,9 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         }
         let leaders = &mut self.scan.leaders;
         leaders.found = Found::AmongStrays;
-        let gap = (leaders.lacking() == 0).then(|| leaders.least().into());
-        self.scan.screen_for(gap);
-        let cells = (Place::STRAY.generation(), STRAYS);
-        self.list_if_cheaper(cells);
+        self.scan.is_screening = leaders.lacking() == 0;
+        let (generation, bar) = (Place::STRAY.generation(), self.scan.bar(Some(0.0)));
+        self.list_if_cheaper((generation, STRAYS));
 
         // Strays that have settled stay behind as dead rows until a merge, and may be most of them.
         let (mut whole, mut live) = (Vec::new(), Vec::new());
@@ -116,10 +115,10 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
                 _ => whole.push(place),
             }
         }
-        self.lister.list_loose(live.iter().map(|(place, rows)| (*place, &rows[..])), |blocks| {
+        self.lister.list_loose(live.iter().map(|(place, rows)| (*place, bar, &rows[..])), |blocks| {
             self.scan.take(blocks)
         })?;
-        self.scan_cells(whole.into_iter(), Cells::These(cells.0, cells.1))?;
+        self.scan_cells(whole.into_iter(), Cells::These(generation, &[(STRAYS, bar)]))?;
         self.scan.finish()
     }
 
@@ -127,24 +126,36 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         let leaders = &mut self.scan.leaders;
         leaders.found = Found::InCells(layer.generation, layer.found_after());
         // No row is skipped until there are enough.
-        let centres = layer.sketched_centres(levels).filter(|_| leaders.lacking() == 0);
-        let gap = centres.map(|centres| f64::from(leaders.least()) - centres);
-        self.scan.screen_for(gap);
+        self.scan.is_screening = leaders.lacking() == 0;
+        let tiers: Vec<_> = layer
+            .tiers(levels)
+            .map(|tier| (self.scan.bar(layer.sketched_centres_at_most(&tier)), tier))
+            .collect();
+        self.scan.is_screening &= tiers.iter().any(|&(bar, _)| bar > f32::NEG_INFINITY);
 
         if !self.is_only_loose() {
-            let cells = (layer.generation, &layer.cells(levels)[..]);
-            self.list_if_cheaper(cells);
-            self.scan_cells(0..self.segments.len(), Cells::These(cells.0, cells.1))?;
+            let cells = layer.cells(levels);
+            self.list_if_cheaper((layer.generation, &cells.all));
+            let groups: Vec<_> = tiers
+                .iter()
+                .map(|(bar, tier)| (cells.at(tier), *bar))
+                .filter(|(cells, _)| !cells.is_empty())
+                .collect();
+            self.scan_cells(0..self.segments.len(), Cells::These(layer.generation, &groups))?;
         }
         if layer.loose.is_none() && self.matching.iter().any(|matching| !matching.loose.is_empty()) {
             let (generation, levels) = (layer.generation, layer.levels());
             let segments = self.segments.iter().zip(&self.matching).enumerate();
             let dealt = (segments.filter(|(_, (_, matching))| !matching.loose.is_empty())).map(
-                |(place, (segment, own))| (place, ByLevel::new(segment, &own.loose, generation, levels)),
+                |(place, (segment, own))| (place, loose::by_level(segment, &own.loose, generation, levels)),
             );
             layer.loose = Some(dealt.collect());
         }
-        let loose = layer.loose.iter().flatten().map(|(place, rows)| (*place, rows.at(levels)));
+        let loose = layer
+            .loose
+            .iter()
+            .flatten()
+            .flat_map(|(place, rows)| tiers.iter().map(|(bar, tier)| (*place, *bar, rows.at(tier))));
         self.lister.list_loose(loose, |blocks| self.scan.take(blocks))?;
         self.scan.finish()
     }
@@ -157,7 +168,8 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
 
     fn scan_everything(&mut self) -> Result<(), Stopped> {
         self.scan_cells(0..self.segments.len(), Cells::Firsts)?;
-        let loose = self.matching.iter().map(|matching| &matching.loose[..]).enumerate();
+        let loose =
+            self.matching.iter().enumerate().map(|(place, own)| (place, f32::NEG_INFINITY, &own.loose[..]));
         self.lister.list_loose(loose, |blocks| self.scan.take(blocks))?;
         self.scan.finish()
     }

@@ -67,9 +67,10 @@ pub(super) struct Scan<'a, C> {
     query_scale: f32,
     /// The most that a fine plane can add to a coarse dot product, in the coarse plane's units.
     slack: i32,
-    /// With the bar that sketches must reach in this round, if there is one.
+    /// Made when it is first needed.
     screen: Option<Screen>,
-    bar: Option<f32>,
+    /// Whether rows are skipped if their sketches do not reach the bars of their blocks.
+    pub is_screening: bool,
     unchecked_bytes: usize,
     /// The segments and rows that one call of the kernel passed.
     screened: Vec<(u32, u32)>,
@@ -101,7 +102,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             query,
             query_scale,
             screen: None,
-            bar: None,
+            is_screening: false,
             unchecked_bytes: 0,
             screened: Vec::with_capacity(MOST_PASSED),
             passed: vec![Vec::new(); segments.len()],
@@ -111,24 +112,24 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 
     /// Begins a pass over the rows.
     pub fn begin(&mut self, leaders: Leaders, band: Range<f32>) {
-        (self.leaders, self.band, self.bar) = (leaders, band, None);
+        (self.leaders, self.band, self.is_screening) = (leaders, band, false);
         self.seen.clear();
     }
 
-    /// From now on, skips rows whose sketches do not put them this far above the centres of their cells.
-    pub fn screen_for(&mut self, gap: Option<f64>) {
-        self.bar = gap.map(|gap| {
-            self.screen.get_or_insert_with(|| Screen::new(&self.query, self.query_scale)).bar(gap)
-        });
+    /// The bar for rows whose cells' centres score this much at most. Rows pass it if they may be among the leaders.
+    pub fn bar(&mut self, centres: Option<f64>) -> f32 {
+        centres.filter(|_| self.is_screening).map_or(f32::NEG_INFINITY, |centres| {
+            let screen = self.screen.get_or_insert_with(|| Screen::new(&self.query, self.query_scale));
+            screen.bar(f64::from(self.leaders.least()) - centres)
+        })
     }
 
     /// Takes some rows. They may wait until [`Self::finish`].
     pub fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
-        if let (Some(screen), Some(bar)) = (&self.screen, self.bar) {
+        if let Some(screen) = self.screen.as_ref().filter(|_| self.is_screening) {
             let screened = &mut self.screened;
-            self.kernel.screen(&screen.query, (&self.sketches, blocks), bar, |place, row| {
-                screened.push((place, row))
-            });
+            self.kernel
+                .screen(&screen.query, (&self.sketches, blocks), |place, row| screened.push((place, row)));
             for (place, entry) in screened.drain(..).map(|(place, entry)| (place as usize, entry)) {
                 if self.query.len() <= 128 && self.passed[place].len() < MOST_PASSED {
                     self.segments[place].prefetch_entry(entry);

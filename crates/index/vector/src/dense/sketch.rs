@@ -19,8 +19,8 @@ use crate::{
 const MIXING_PASSES: u64 = 3;
 /// The spread of an estimate's error, over the query's length and the sketch's factor.
 const ERROR_SPREAD: f32 = 0.324;
-/// A row passes if its estimate is within this many spreads of the bar. Under version 2 its cell's score counts as the
-/// highest of the round, which adds about 0.7 more.
+/// A row passes if its estimate is within this many spreads of the bar. Its cell's score counts as the highest
+/// of its tier, which adds about 0.7 more under version 2, and 0.3 under version 3.
 const MARGIN: f32 = 1.5;
 
 /// A sketch is its codes, then the top 16 bits of its `f32` factor.

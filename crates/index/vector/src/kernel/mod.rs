@@ -96,22 +96,21 @@ impl Kernel {
         }
     }
 
-    /// Passes on the segment and row of each sketch whose estimate reaches `bar`. `planes` has each segment's sketches.
+    /// Passes on the segment and row of each sketch whose estimate reaches its block's bar. `planes` has each segment's sketches.
     pub fn screen(
         self,
         query: &SketchQuery,
         (planes, blocks): (&[&[u8]], &Blocks),
-        bar: f32,
         pass: impl FnMut(u32, u32),
     ) {
         match self.0 {
-            Level::Portable => portable::screen(query, planes, blocks, bar, pass),
+            Level::Portable => portable::screen(query, planes, blocks, pass),
             // SAFETY: the processor has AVX2.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => unsafe { x86_screen::avx2(query, planes, blocks, bar, pass) },
+            Level::Avx2 => unsafe { x86_screen::avx2(query, planes, blocks, pass) },
             // SAFETY: the processor has AVX-512 with VNNI.
             #[cfg(target_arch = "x86_64")]
-            Level::Vnni => unsafe { x86_screen::vnni(query, planes, blocks, bar, pass) },
+            Level::Vnni => unsafe { x86_screen::vnni(query, planes, blocks, pass) },
         }
     }
 

@@ -1,6 +1,6 @@
 //! The kernels as plain loops: the fallback, and the reference for the others.
 
-use super::{BLOCK_CELLS, Blocks, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery};
+use super::{BLOCK_CELLS, Blocks, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery, screen::Block};
 
 pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     for (dot, &row) in dots.iter_mut().zip(rows) {
@@ -9,16 +9,10 @@ pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     }
 }
 
-pub fn screen(
-    query: &SketchQuery,
-    planes: &[&[u8]],
-    blocks: &Blocks,
-    bar: f32,
-    mut pass: impl FnMut(u32, u32),
-) {
+pub fn screen(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, mut pass: impl FnMut(u32, u32)) {
     const STEP_BYTES: usize = SKETCH_DIMS / 4;
     let width = query.sketch_bytes();
-    let mut test = |segment: u32, row: u32| {
+    let mut test = |&Block { segment, bar, .. }: &Block, row: u32| {
         let sketches = planes[segment as usize];
         let (steps, factor) = sketches[row as usize * width..][..width].as_chunks::<STEP_BYTES>();
         let mut dot = query.offset;
@@ -33,10 +27,10 @@ pub fn screen(
         }
     };
     for block in &blocks.runs {
-        (block.first..block.first + block.count).for_each(|row| test(block.segment, row));
+        (block.first..block.first + block.count).for_each(|row| test(block, row));
     }
-    for &block in &blocks.lists {
-        blocks.listed(block).iter().for_each(|&row| test(block.segment, row));
+    for block in &blocks.lists {
+        blocks.listed(*block).iter().for_each(|&row| test(block, row));
     }
 }
 

@@ -24,6 +24,8 @@ pub(crate) struct Block {
     pub segment: u32,
     pub first: u32,
     pub count: u32,
+    /// What a row's estimate must reach.
+    pub bar: f32,
 }
 
 /// Rows of any segments.
@@ -34,17 +36,19 @@ pub(crate) struct Blocks {
     /// Each is of consecutive entries of `rows`.
     pub lists: Vec<Block>,
     pub rows: Vec<u32>,
+    /// That of the blocks now being added.
+    pub bar: f32,
 }
 
 impl Blocks {
     pub fn with_room_for(rows: usize) -> Self {
         let blocks = || Vec::with_capacity(rows / BLOCK_ROWS);
-        Self { runs: blocks(), lists: blocks(), rows: Vec::with_capacity(rows) }
+        Self { runs: blocks(), lists: blocks(), rows: Vec::with_capacity(rows), bar: 0.0 }
     }
 
     #[inline(always)]
     pub fn add_run(&mut self, segment: u32, rows: std::ops::Range<u32>) {
-        split(segment, rows, &mut self.runs);
+        split((segment, self.bar), rows, &mut self.runs);
     }
 
     pub fn add_list(&mut self, segment: u32, rows: &[u32]) {
@@ -55,7 +59,7 @@ impl Blocks {
 
     /// Says that the entries of `rows` from `first` on are of this segment.
     pub fn end_list(&mut self, segment: u32, first: usize) {
-        split(segment, first as u32..self.rows.len() as u32, &mut self.lists);
+        split((segment, self.bar), first as u32..self.rows.len() as u32, &mut self.lists);
     }
 
     #[inline(always)]
@@ -77,7 +81,7 @@ impl Blocks {
 
     /// Adds each row to its segment's list.
     pub fn deal(&self, by_segment: &mut [Vec<u32>]) {
-        for &Block { segment, first, count } in &self.runs {
+        for &Block { segment, first, count, .. } in &self.runs {
             by_segment[segment as usize].extend(first..first + count);
         }
         for &block in &self.lists {
@@ -87,7 +91,7 @@ impl Blocks {
 }
 
 #[inline(always)]
-fn split(segment: u32, rows: std::ops::Range<u32>, blocks: &mut Vec<Block>) {
+fn split((segment, bar): (u32, f32), rows: std::ops::Range<u32>, blocks: &mut Vec<Block>) {
     /// Writing this many blocks whatever the length, and dropping the excess, spares most wrong branches.
     const AT_ONCE: u32 = 4;
     const STEP: u32 = BLOCK_ROWS as u32;
@@ -96,7 +100,7 @@ fn split(segment: u32, rows: std::ops::Range<u32>, blocks: &mut Vec<Block>) {
     loop {
         blocks.extend_from_slice(&std::array::from_fn::<_, { AT_ONCE as usize }, _>(|place| {
             let first = first.wrapping_add(place as u32 * STEP);
-            Block { segment, first, count: rows.end.wrapping_sub(first).min(STEP) }
+            Block { segment, first, count: rows.end.wrapping_sub(first).min(STEP), bar }
         }));
         if blocks.len() >= length {
             return blocks.truncate(length);
@@ -121,7 +125,7 @@ pub(super) fn drive(
     width: usize,
     planes: &[&[u8]],
     blocks: &Blocks,
-    (run_reached, reached): (impl Fn(&[u8]) -> u32, impl Fn([*const u8; BLOCK_ROWS]) -> u32),
+    (run_reached, reached): (impl Fn(&[u8], f32) -> u32, impl Fn([*const u8; BLOCK_ROWS], f32) -> u32),
     mut pass: impl FnMut(u32, u32),
 ) {
     use tidemark_segment::prefetch_far;
@@ -147,11 +151,11 @@ pub(super) fn drive(
         if let Some(next) = blocks.runs.get(step) {
             prefetch(start(next.segment, next.first), BLOCK_ROWS * width, next.count as usize * width);
         }
-        let Some(&Block { segment, first, count }) = blocks.runs.get(step.wrapping_sub(ahead)) else {
+        let Some(&Block { segment, first, count, bar }) = blocks.runs.get(step.wrapping_sub(ahead)) else {
             continue;
         };
         let sketches = &planes[segment as usize][first as usize * width..][..count as usize * width];
-        each_bit(run_reached(sketches), count).for_each(|row| pass(segment, first + row));
+        each_bit(run_reached(sketches, bar), count).for_each(|row| pass(segment, first + row));
     }
 
     let ahead = LINES_AHEAD.div_ceil(BLOCK_ROWS * width.div_ceil(CACHE_LINE));
@@ -168,6 +172,7 @@ pub(super) fn drive(
         let last = rows.iter().fold(0, |last, &row| row.max(last));
         assert!((last as usize + 1) * width <= planes[block.segment as usize].len());
         let starts = rows.map(|row| start(block.segment, row));
-        each_bit(reached(starts), block.count).for_each(|place| pass(block.segment, listed[place as usize]));
+        each_bit(reached(starts, block.bar), block.count)
+            .for_each(|place| pass(block.segment, listed[place as usize]));
     }
 }

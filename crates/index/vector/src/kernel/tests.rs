@@ -68,10 +68,10 @@ proptest! {
             let first = random.random_range(0..40);
             blocks.add_run(1, first..random.random_range(first..=40));
         }
-        let bar = random.random_range(-2000.0..2000.0);
+        blocks.runs.iter_mut().chain(&mut blocks.lists).for_each(|block| block.bar = random.random_range(-2000.0..2000.0));
         let passed = |kernel: Kernel| {
             let mut passed = Vec::new();
-            kernel.screen(&query, (&[&[], &sketches], &blocks), bar, |segment, row| passed.push((segment, row)));
+            kernel.screen(&query, (&[&[], &sketches], &blocks), |segment, row| passed.push((segment, row)));
             passed
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(passed(kernel), passed(PLAIN), "{kernel:?}"));

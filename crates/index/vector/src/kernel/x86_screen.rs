@@ -15,32 +15,38 @@ type Starts = [*const u8; BLOCK_ROWS];
 const NARROW_BYTES: usize = SKETCH_DIMS / 4 + 2;
 
 #[target_feature(enable = "avx2,popcnt,bmi1")]
-pub fn avx2(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, bar: f32, pass: impl FnMut(u32, u32)) {
+pub fn avx2(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, pass: impl FnMut(u32, u32)) {
     if let &[step] = &query.values[..] {
         // SAFETY: this function has AVX2, and the starts are those of sketches of this width.
-        let reached = |starts| unsafe { reached_avx2(&[step], query.offset, starts, bar) };
-        drive(NARROW_BYTES, planes, blocks, (|run: &_| reached(starts_of(run, NARROW_BYTES)), reached), pass)
+        let reached = |starts, bar| unsafe { reached_avx2(&[step], query.offset, starts, bar) };
+        drive(
+            NARROW_BYTES,
+            planes,
+            blocks,
+            (|run: &_, bar| reached(starts_of(run, NARROW_BYTES), bar), reached),
+            pass,
+        )
     } else {
         // SAFETY: as above.
-        let reached = |starts| unsafe { reached_avx2(&query.values, query.offset, starts, bar) };
+        let reached = |starts, bar| unsafe { reached_avx2(&query.values, query.offset, starts, bar) };
         let width = query.sketch_bytes();
-        drive(width, planes, blocks, (|run: &_| reached(starts_of(run, width)), reached), pass)
+        drive(width, planes, blocks, (|run: &_, bar| reached(starts_of(run, width), bar), reached), pass)
     }
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni,popcnt,bmi1")]
-pub fn vnni(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, bar: f32, pass: impl FnMut(u32, u32)) {
+pub fn vnni(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, pass: impl FnMut(u32, u32)) {
     if let &[step] = &query.values[..] {
         // SAFETY: this function has the instructions.
-        let run_reached = |run: &_| unsafe { narrow_run_reached(&step, query.offset, run, bar) };
+        let run_reached = |run: &_, bar| unsafe { narrow_run_reached(&step, query.offset, run, bar) };
         // SAFETY: the same, and the starts are those of sketches of this width.
-        let reached = |starts| unsafe { reached_vnni(&[step], query.offset, starts, bar) };
+        let reached = |starts, bar| unsafe { reached_vnni(&[step], query.offset, starts, bar) };
         drive(NARROW_BYTES, planes, blocks, (run_reached, reached), pass)
     } else {
         // SAFETY: as above.
-        let reached = |starts| unsafe { reached_vnni(&query.values, query.offset, starts, bar) };
+        let reached = |starts, bar| unsafe { reached_vnni(&query.values, query.offset, starts, bar) };
         let width = query.sketch_bytes();
-        drive(width, planes, blocks, (|run: &_| reached(starts_of(run, width)), reached), pass)
+        drive(width, planes, blocks, (|run: &_, bar| reached(starts_of(run, width), bar), reached), pass)
     }
 }
 

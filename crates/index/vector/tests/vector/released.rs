@@ -90,6 +90,6 @@ fn sketches_give_their_recorded_answers() {
 fn yield_and_strays_give_their_recorded_answers() {
     assert_eq!(
         [answers([2, 3]), answers([3, 3])],
-        [(204, 12_751_509_863_425_749_291), (210, 11_792_332_511_853_237_814)]
+        [(200, 16_657_584_873_657_503_895), (197, 18_221_052_226_555_880_029)]
     );
 }
