@@ -22,6 +22,8 @@ pub struct StoreConfig {
     /// No file may grow past this share of the store. A merge needs room for its output beside its inputs, and a shard
     /// keeps an eighth of the store free.
     pub file_cap_permille: u64,
+    /// A merge of more takes a core for over a second. The three indexes take turns at those, to leave searches the rest.
+    pub large_merge_bytes: u64,
     /// An index is compacted once this much of its files is garbage, or two thirds as much while it is
     /// searched hard. Halving it about doubles the rewriting.
     pub max_garbage_percent: u64,
@@ -44,6 +46,7 @@ impl StoreConfig {
             max_memory_merge_bytes: 16 << 20,
             min_file_cap_bytes: 16 << 20,
             file_cap_permille: 120,
+            large_merge_bytes: 256 << 20,
             max_garbage_percent: 15,
             min_projected_rows: 4096,
             scarce_documents: 16_384,

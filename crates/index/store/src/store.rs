@@ -45,7 +45,7 @@ pub(crate) use with_index;
 pub enum Tier {
     /// Small, quick merges of segments that have not been checkpointed. They never fail.
     Memory,
-    /// Merges of files, which may take many seconds.
+    /// Merges of files, which may take many seconds. A second caller can then merge the files that are saved meanwhile.
     Disk,
 }
 

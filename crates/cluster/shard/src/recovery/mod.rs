@@ -107,6 +107,8 @@ async fn run_replica(shard: &Shard, replica: Replica) -> Ended {
         upkeep::report(shard, &replica).boxed(),
         upkeep::scrub(shard, &replica).boxed(),
         training::train(shard, &replica).boxed(),
+        // A second one, since a large keyword merge lasts for many checkpoints, whose files would slow searches.
+        upkeep::compact(shard, &replica, Index::Keyword).boxed(),
     ];
     for index in Index::ALL {
         tasks.push(follow::follow(shard, &replica, index).boxed());

@@ -116,6 +116,7 @@ impl Bench {
                 scope.spawn(move || self.checkpoint(index, is_done));
                 scope.spawn(move || self.compact(index, is_done));
             }
+            scope.spawn(move || self.compact(Index::Keyword, is_done));
             thread::scope(|writers| {
                 let write = &write;
                 Index::ALL.into_iter().for_each(|index| _ = writers.spawn(move || write(index)));

@@ -5,6 +5,8 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
+use parking_lot::MutexGuard;
+use tidemark_core::Commit;
 use tidemark_segment::{SectionWriter, Sections};
 
 use super::{
@@ -12,7 +14,7 @@ use super::{
     policy::{self, Weight},
 };
 use crate::{
-    StoreError,
+    StoreConfig, StoreError,
     formats::IndexFormat,
     retention::Retention,
     segment::{Merge, Segment},
@@ -21,8 +23,19 @@ use crate::{
 /// Replaced files take up room until the searches that hold them end, and the next call lets go of them.
 /// After a merge this large, that should happen before another begins.
 const PAUSE_AFTER_BYTES: u64 = 64 << 20;
-/// A merge of more takes a core for over a second. The three indexes take turns at those, to leave searches the rest.
-const LARGE_BYTES: u64 = 256 << 20;
+
+pub struct Compacting<F> {
+    /// They are kept until no search has them, since freeing a large one would stall that search.
+    replaced: Vec<Arc<Segment<F>>>,
+    /// The last commit of the large merge that is being written. Only later files may be merged meanwhile.
+    taken_through: Option<Commit>,
+}
+
+impl<F> Default for Compacting<F> {
+    fn default() -> Self {
+        Self { replaced: Vec::new(), taken_through: None }
+    }
+}
 
 impl<F: IndexFormat> IndexStore<F> {
     /// Makes one merge in memory, if one is due.
@@ -47,14 +60,14 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 
     /// Makes one merge of checkpointed files, if one is due. Returns whether another may follow at once.
-    /// `warm` sees the result before any search does.
+    /// `warm` sees the result before any search does. During a large merge, another call may merge newer files.
     pub fn merge_on_disk(
         &self,
         store_bytes: u64,
         warm: impl FnOnce(&Arc<Segment<F>>),
     ) -> Result<bool, StoreError> {
-        let mut replaced = self.replaced.lock();
-        replaced.retain(|segment| Arc::strong_count(segment) > 1);
+        let mut state = self.compacting.lock();
+        state.replaced.retain(|segment| Arc::strong_count(segment) > 1);
         self.save_if_outdated()?;
 
         // A restart begins at the last checkpoint, so the files must go on serving that commit.
@@ -69,33 +82,43 @@ impl<F: IndexFormat> IndexStore<F> {
         let held_bytes = segments.iter().map(|segment| segment.waste(&retention).held_bytes).sum();
         self.held_bytes.store(held_bytes, Ordering::Relaxed);
 
+        let first =
+            state.taken_through.map_or(0, |last| segments.partition_point(|it| it.span().last <= last));
+        let (weights, StoreConfig { large_merge_bytes, max_garbage_percent, .. }) =
+            (&weights[first..], self.config);
         let free_bytes = self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes;
         let cap_bytes = self.config.file_cap_bytes(store_bytes);
-        let garbage_percent = self.config.max_garbage_percent;
         let turn = self.large_merge_turn.try_lock();
         let run = match turn {
-            Some(_) => policy::on_disk(&weights, F::GROWTH, cap_bytes, free_bytes, garbage_percent),
+            Some(_) => policy::on_disk(weights, F::GROWTH, cap_bytes, free_bytes, max_garbage_percent),
             None => policy::meanwhile(
-                &weights,
+                weights,
                 F::GROWTH,
-                cap_bytes.min(LARGE_BYTES),
+                cap_bytes.min(large_merge_bytes),
                 free_bytes,
-                garbage_percent,
+                max_garbage_percent,
             ),
         };
         let Some(run) = run else { return Ok(false) };
-        let _turn =
-            turn.filter(|_| weights[run.clone()].iter().map(|it| it.kept_bytes).sum::<u64>() > LARGE_BYTES);
-        let inputs = segments[run].to_vec();
+        let kept_bytes: u64 = weights[run.clone()].iter().map(|weight| weight.kept_bytes).sum();
+        let turn = turn.filter(|_| kept_bytes > large_merge_bytes);
+        let inputs = segments[first..][run].to_vec();
         drop(segments);
 
         let mut merge = Merge::new(&inputs, &retention);
-        let merged = Arc::new(self.write_file(&mut merge)?);
-        warm(&merged);
+        let write = || self.write_file(&mut merge).map(Arc::new).inspect(warm);
+        let merged = if turn.is_some() {
+            state.taken_through = inputs.last().map(|input| input.span().last);
+            let merged = MutexGuard::unlocked(&mut state, write);
+            state.taken_through = None;
+            merged?
+        } else {
+            write()?
+        };
         let mut saved = self.saved.lock();
         self.replace(&mut merge, merged);
         let is_small = inputs.iter().map(|input| input.bytes).sum::<u64>() < PAUSE_AFTER_BYTES;
-        replaced.extend(inputs);
+        state.replaced.extend(inputs);
         self.save(&mut saved).map(|()| is_small)
     }
 

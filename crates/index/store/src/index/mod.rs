@@ -7,7 +7,7 @@
 //! | [`apply`] | commits | a segment in memory |
 //! | merge in memory | segments after the last checkpoint began | a segment in memory |
 //! | [`checkpoint`] | segments in memory when it began | a file |
-//! | merge on disk | files up to the last checkpoint that ended | a file |
+//! | merge on disk | files up to the last checkpoint that ended, and after those of a large merge that is running | a file |
 //!
 //! So no two of them ever take the same segment. Each publishes a new [`Snapshot`] under the `writer` lock,
 //! which a merge holds only for that moment. Searches take no lock: they hold a snapshot, and with it its
@@ -33,6 +33,7 @@ use std::sync::{
 pub use apply::{Outcome, Step};
 use arc_swap::ArcSwap;
 use checkpoint::Saved;
+use compact::Compacting;
 use demand::Demand;
 pub use files::{FOLDER, is_manifest};
 pub use open::{Shared, saved_shape};
@@ -115,9 +116,8 @@ pub struct IndexStore<F> {
 
     /// Held through a checkpoint.
     checkpointing: Mutex<()>,
-    /// Held through a merge on disk. It keeps replaced segments until no search has them, since freeing a
-    /// large one would stall that search.
-    replaced: Mutex<Vec<Arc<Segment<F>>>>,
+    /// Held through a merge on disk, except while a large one is written.
+    compacting: Mutex<Compacting<F>>,
     /// Shared by the three indexes, and never waited for.
     large_merge_turn: Arc<Mutex<()>>,
     /// Held through a merge in memory. Segments up to this commit belong to a checkpoint.

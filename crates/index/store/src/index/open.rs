@@ -62,7 +62,7 @@ impl<F: IndexFormat> IndexStore<F> {
         };
         Ok(Self {
             checkpointing: Mutex::new(()),
-            replaced: Mutex::default(),
+            compacting: Mutex::default(),
             frozen: Mutex::new(applied.commit),
             writer: Mutex::new(pruner),
             sealing: Mutex::new(()),

@@ -32,6 +32,10 @@ fn output_bytes(run: &[Weight], cap_bytes: u64) -> Option<u64> {
 
 /// The growth at which searching and merging together cost least, at the load since a run's second segment began.
 fn best_growth(run: &[Weight], output_bytes: u64) -> f64 {
+    // A small file among larger ones will never grow. It goes once it has cost searches more than it costs to merge.
+    if run[1].searched_bytes >= 2 * output_bytes.max(1) {
+        return 1.0;
+    }
     let ratio = (output_bytes - run[0].kept_bytes + 1) as f64 / run[1].searched_bytes as f64;
     // Each level costs `ratio` in merging and (g - 1) / 2 in segments, and there are 1 / ln g levels. The least
     // sum is where g ln g - g + 1 = 2 * ratio. This is within 3% of that, up to a growth of 7.
@@ -200,6 +204,13 @@ mod tests {
             assert!(busy.0 < most_files && cost(busy) < cost(idle), "{searched}: {busy:?}, idle {idle:?}");
             most_files = busy.0;
         }
+    }
+
+    #[test]
+    fn a_small_file_among_large_ones_goes_once_searches_have_paid_for_that() {
+        let files = |searched_bytes| [60, 5, 99].map(|kept| Weight { searched_bytes, ..weight(kept, 0) });
+        assert_eq!(on_disk(&files(100), 7, 100, u64::MAX, 15), None);
+        assert_eq!(on_disk(&files(130), 7, 100, u64::MAX, 15), Some(0..2));
     }
 
     #[test]

@@ -173,6 +173,7 @@ impl History {
 /// Merges as eagerly as it can, and collects all garbage.
 pub fn eager_config() -> StoreConfig {
     StoreConfig {
+        large_merge_bytes: 4000,
         max_garbage_percent: 0,
         min_projected_rows: 1,
         scarce_documents: 3,

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_core::{Commit, Index, PerIndex, View};
 use tidemark_env::{Disk, File, MemoryDisk, Space};
 use tidemark_requests::ReadError;
-use tidemark_store::{Store, Tier};
+use tidemark_store::{Store, StoreConfig, Tier};
 
 use crate::{
     history::{History, Op, compact, eager_config, open, put, restart},
@@ -89,7 +89,9 @@ fn searches_racing_all_upkeep_are_right_or_refused() {
         let searchers = Arc::new(searchers);
         let appliers = Index::ALL.map(|index| {
             scope.spawn(move || repeat(Box::new(move || _ = store.maintain(index, Tier::Memory).unwrap())));
-            scope.spawn(move || repeat(Box::new(move || _ = store.maintain(index, Tier::Disk).unwrap())));
+            for _ in 0..if index == Index::Keyword { 2 } else { 1 } {
+                scope.spawn(move || repeat(Box::new(move || _ = store.maintain(index, Tier::Disk).unwrap())));
+            }
             let seal_and_save = move || {
                 let ahead = history.commits[index].iter().skip(store.sealed()[index].0 as usize).take(2);
                 let limit = store.applied()[index].0 + 6;
@@ -209,5 +211,40 @@ fn a_delete_made_while_a_compaction_runs_is_not_lost() {
         assert_eq!(store.layout(index).rows, 11);
         disk.0.crash();
         check(&open(&disk.0));
+    }
+}
+
+#[test]
+fn files_saved_during_a_large_merge_are_merged_beside_it() {
+    let disk = Arc::new(InterruptingDisk(MemoryDisk::new(1), Mutex::new(None)));
+    let config = StoreConfig { large_merge_bytes: 30_000, ..eager_config() };
+    let (store, history) =
+        (Arc::new(Store::open(disk.clone(), config).unwrap()), Arc::new(Mutex::new(History::new())));
+    let save = {
+        let (store, history) = (store.clone(), history.clone());
+        move |documents: std::ops::Range<_>| {
+            for document in documents {
+                history.lock().commit_to_all([put(document, 1)]);
+                history.lock().feed(&store);
+                store.checkpoint(Index::Keyword).unwrap();
+            }
+        }
+    };
+    save(0..30);
+    *disk.1.lock() = Some(Box::new({
+        let store = store.clone();
+        move || {
+            save(30..38);
+            assert!(store.maintain(Index::Keyword, Tier::Disk).unwrap());
+            assert_eq!(store.layout(Index::Keyword).segments, 31);
+        }
+    }));
+    assert!(store.maintain(Index::Keyword, Tier::Disk).unwrap());
+
+    Index::ALL.into_iter().for_each(|index| _ = store.checkpoint(index).unwrap());
+    disk.0.crash();
+    for store in [&*store, &open(&disk.0)] {
+        assert_eq!((store.layout(Index::Keyword).segments, store.layout(Index::Keyword).rows), (2, 38));
+        assert!([0, 29, 30, 37].into_iter().all(|document| finds(store, history.lock().view(), document)));
     }
 }
