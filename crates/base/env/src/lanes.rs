@@ -32,6 +32,8 @@ pub enum Lane {
 }
 
 impl Lane {
+    pub(crate) const LOWEST_NICE: i32 = 10;
+
     pub fn all() -> impl Iterator<Item = Self> {
         let per_index = Index::ALL
             .map(|index| [Self::Apply(index), Self::Encode(index), Self::Compact(index), Self::Io(index)]);
@@ -57,7 +59,7 @@ impl Lane {
         match self {
             Self::Raft | Self::Io(_) | Self::Apply(_) => 0,
             Self::Search | Self::Encode(_) => 5,
-            Self::Heavy | Self::CatchUp | Self::Compact(_) => 10,
+            Self::Heavy | Self::CatchUp | Self::Compact(_) => Self::LOWEST_NICE,
             // A new codebook relieves the very searches that would starve its training.
             Self::Background => 7,
         }
@@ -88,6 +90,8 @@ pub struct LaneLoad {
     pub queued: usize,
     /// About how long a new job would wait.
     pub wait: Duration,
+    /// What one more search would add to that. Zero on other lanes.
+    pub wait_per_job: Duration,
     /// Searches have lately queued for long enough to show that the cores are short. False on other lanes.
     pub is_crowded: bool,
     /// The time that all finished jobs took.

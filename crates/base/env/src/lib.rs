@@ -5,6 +5,7 @@
 //! The monotonic clock is `tokio::time::Instant`, which tokio itself can pause.
 
 mod clock;
+mod cores;
 pub mod disk;
 mod lanes;
 pub mod network;
@@ -153,28 +154,31 @@ impl Env {
         deadline: Instant,
         job: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     ) -> Result<T, Unserved> {
-        self.schedule_all(kind, [(deadline, job)]).next(1).await.pop().expect("every job has a result").1
+        let batch = Batch::default();
+        self.schedule_all(&batch, kind, deadline, [(0, job)]);
+        batch.ended().await;
+        batch.take().pop().expect("every job has a result").1
     }
 
-    /// Like [`Env::schedule`] for each job and its deadline, with fewer threads to wake.
-    pub fn schedule_all<T, F>(&self, kind: Kind, jobs: impl IntoIterator<Item = (Instant, F)>) -> Batch<T>
-    where
+    /// Like [`Env::schedule`] for each of some numbered jobs, with fewer threads to wake. Their results go to `batch`.
+    pub fn schedule_all<T, F>(
+        &self,
+        batch: &Batch<T>,
+        kind: Kind,
+        deadline: Instant,
+        jobs: impl IntoIterator<Item = (u16, F)>,
+    ) where
         T: Send + 'static,
         F: FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     {
-        let jobs = Vec::from_iter(jobs);
-        let batch = Batch::new(jobs.len());
-        match &self.0.lanes {
-            Some(lanes) => batch.submit(&lanes.scheduler, kind, jobs),
-            None => {
-                for (place, (deadline, job)) in jobs.into_iter().enumerate() {
-                    let (env, results) = (self.clone(), batch.results());
-                    let job = move || results.run(place, deadline.into_std(), job, None);
-                    self.spawn(async move { env.run(Lane::Search, job).await });
-                }
-            }
+        if let Some(lanes) = &self.0.lanes {
+            return batch.submit(&lanes.scheduler, kind, deadline.into_std(), jobs);
         }
-        batch
+        for (number, job) in jobs {
+            let (env, results) = (self.clone(), batch.expect());
+            let job = move || results.run(number, deadline.into_std(), job, None);
+            self.spawn(async move { env.run(Lane::Search, job).await });
+        }
     }
 
     /// The job takes effect at one random moment of its time, so its caller can be dropped before or after.

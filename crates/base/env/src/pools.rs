@@ -72,8 +72,8 @@ impl Lanes {
             threads: lane.threads(pool.cores),
             queued: state.queue.len(),
             wait: state.queue.front().map_or(Duration::ZERO, |(queued, _)| queued.elapsed()),
-            is_crowded: false,
             busy: state.busy,
+            ..LaneLoad::default()
         }
     }
 }
@@ -144,7 +144,10 @@ impl Pool {
         let started = Instant::now();
         state.running += 1;
         let cpu_before = matches!(self.lane, Lane::Apply(_)).then(thread_cpu_time);
-        MutexGuard::unlocked(state, job);
+        MutexGuard::unlocked(state, || {
+            let _place = self.scheduler.cores.enter(self.lane);
+            job();
+        });
         state.running -= 1;
         state.busy += started.elapsed();
         if let Some(cpu_before) = cpu_before.filter(|_| self.scheduler.load().is_crowded) {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidemark_env::{Env, Kind, Lane, MemoryDisk, Testbed, Unserved};
+use tidemark_env::{Batch, Env, Kind, Lane, MemoryDisk, Testbed, Unserved};
 use tokio::time::{Instant, sleep};
 
 type Stop<'a> = &'a dyn Fn() -> bool;
@@ -47,16 +47,15 @@ async fn served(env: &Env, job: impl FnOnce(Stop<'_>) -> u32 + Clone + Send + 's
 async fn short_jobs_pass_endless_ones_which_start_once_and_end_with_their_caller() {
     for cores in [1, 2] {
         let (env, starts) = (with_cores(cores), Arc::new(AtomicUsize::new(0)));
-        let long = env.schedule_all(
-            Kind::Search,
-            (0..16).map(|_| {
-                let starts = starts.clone();
-                (far_off(), move |stop: Stop<'_>| {
-                    starts.fetch_add(1, SeqCst);
-                    endless(stop);
-                })
-            }),
-        );
+        let job = |number| {
+            let starts = starts.clone();
+            (number, move |stop: Stop<'_>| {
+                starts.fetch_add(1, SeqCst);
+                endless(stop);
+            })
+        };
+        let long = Batch::default();
+        env.schedule_all(&long, Kind::Search, far_off(), (0..16).map(job));
         for number in 0..20 {
             assert_eq!(served(&env, move |_| number).await, number);
         }
@@ -87,9 +86,13 @@ async fn a_batch_gives_its_quick_results_without_waiting_for_a_slow_job() {
             number
         }
     };
-    let mut batch = env.schedule_all(Kind::Search, (0..3).map(|number| (far_off(), job(number))));
-    let mut results = batch.next(3).await;
-    results.sort_by_key(|(place, _)| *place);
+    let (batch, mut results) = (Batch::default(), Vec::new());
+    env.schedule_all(&batch, Kind::Search, far_off(), (0..3).map(|number| (number, job(number))));
+    while results.len() < 2 {
+        sleep(Duration::from_millis(1)).await;
+        results.extend(batch.take());
+    }
+    results.sort_by_key(|(number, _)| *number);
     assert_eq!(results, [(1, Ok(1)), (2, Ok(2))]);
 }
 
@@ -98,33 +101,36 @@ async fn what_cannot_start_in_time_is_refused_while_the_rest_still_waits() {
     let env = with_cores(1);
     let (release, released) = mpsc::channel();
     let released = Arc::new(Mutex::new(released));
-    let job = |_| {
+    let job = |number| {
         let released = released.clone();
-        (far_off(), move |_: Stop<'_>| released.lock().recv().is_err())
+        (number, move |_: Stop<'_>| released.lock().recv().is_err())
     };
-    let mut batch = env.schedule_all(Kind::Search, (0..1000).map(job));
-    let refused = batch.next(1).await;
+    let batch = Batch::default();
+    env.schedule_all(&batch, Kind::Search, far_off(), (0..1000).map(job));
+    let refused = batch.take();
     assert!(refused.iter().all(|(_, result)| *result == Err(Unserved::Overloaded)));
     assert!((500..1000).contains(&refused.len()) && env.load(Lane::Search).wait > Duration::from_millis(100));
     drop::<mpsc::Sender<()>>(release);
-    let answered = batch.next(1000).await;
+    batch.ended().await;
+    let answered = batch.take();
     assert!(answered.iter().all(|(_, result)| *result == Ok(true)));
-    assert_eq!((refused.len() + answered.len(), batch.next(1).await), (1000, vec![]));
+    assert_eq!((refused.len() + answered.len(), batch.take()), (1000, vec![]));
 }
 
 #[tokio::test]
 async fn a_job_that_is_parked_with_a_lock_runs_when_the_others_wait_for_it() {
     let (env, lock) = (with_cores(1), Arc::new(Mutex::new(0)));
-    let job = |_| {
+    let job = |number| {
         let lock = lock.clone();
-        (far_off(), move |stop: Stop<'_>| {
+        (number, move |stop: Stop<'_>| {
             let (mut count, began) = (lock.lock(), Instant::now());
             while began.elapsed() < Duration::from_millis(10) && !stop() {}
             *count += 1;
         })
     };
-    let mut batch = env.schedule_all(Kind::Search, (0..4).map(job));
-    while !batch.next(4).await.is_empty() {}
+    let batch = Batch::default();
+    env.schedule_all(&batch, Kind::Search, far_off(), (0..4).map(job));
+    batch.ended().await;
     assert_eq!(*lock.lock(), 4);
 }
 
@@ -134,8 +140,10 @@ async fn in_a_simulation_the_seed_decides_the_order_and_deadlines_hold() {
         let bed = Testbed::new(seed);
         bed.speed("a:1").set_cpu_time(Duration::from_millis(100));
         let deadline = Instant::now() + Duration::from_millis(25);
-        let mut batch = bed.env("a:1").schedule_all(Kind::Search, [(deadline, |_: Stop<'_>| ()); 20]);
-        batch.next(20).await
+        let (batch, jobs) = (Batch::default(), (0..20).map(|number| (number, |_: Stop<'_>| ())));
+        bed.env("a:1").schedule_all(&batch, Kind::Search, deadline, jobs);
+        batch.ended().await;
+        batch.take()
     };
     let results = run(1).await;
     assert!(results == run(1).await && results != run(2).await);

@@ -1,6 +1,7 @@
 //! Calls that shards serve. Each names its commits, so any replica gives the same reply.
 //!
-//! A search makes three rounds: [`Prepare`] (beside the barrier), [`Gather`] and [`Fetch`].
+//! A search makes three rounds: [`Prepare`] (beside the barrier), [`Gather`] and [`Fetch`]. [`GatherHits`] mostly saves
+//! the last.
 
 use std::{marker::PhantomData, time::Duration};
 
@@ -37,12 +38,18 @@ pub struct Addressed<C> {
     pub slots: SlotRange,
     /// Each is a [`Guarded<C>`], which its maker could [`encode`] once for all partitions.
     pub calls: Vec<Bytes>,
+    /// The longest that an answer waits for the batch's others.
+    pub patience: Duration,
     kind: PhantomData<C>,
 }
 
 impl<C> Addressed<C> {
     pub fn new(slots: SlotRange, calls: Vec<Bytes>) -> Self {
-        Self { slots, calls, kind: PhantomData }
+        Self { slots, calls, patience: SLICE_EVERY, kind: PhantomData }
+    }
+
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
     }
 }
 
@@ -71,6 +78,8 @@ pub struct Load {
     pub applied: Commits,
     /// How long a new search would wait for a thread.
     pub queue_wait: Duration,
+    /// What each further search adds to that.
+    pub wait_per_search: Duration,
     /// How long the shard has had the request. The rest of the caller's wait was spent on the way.
     pub held: Duration,
 }

@@ -5,9 +5,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// How long a job keeps its core while others wait. Most searches need less, and a search that waits out one
-/// turn in each of its three rounds has lost little.
-pub(super) const TURN: Duration = Duration::from_millis(3);
+/// How long a job keeps its core while others wait, for each core of the node. So sixteen slow searches that arrive
+/// together hold up the next for 20 ms.
+const TURN_PER_CORE: Duration = Duration::from_micros(1250);
+/// Handing a core over loses the job's caches, which a shorter turn would not repay.
+const SHORTEST_TURN: Duration = Duration::from_millis(3);
+/// Nearly all searches need less.
+const LONGEST_TURN: Duration = Duration::from_millis(10);
+/// While both wait, parked jobs have at least this much time for each second of the new ones': a fifth of the cores.
+const LEAST_PARKED_WEIGHT: f64 = 0.25;
 /// While both wait, this many parked jobs have as much time as the new ones. See [`Queue::parked_weight`].
 const EVEN_WITH_NEW: f64 = 32.0;
 /// One in so many of the parked jobs' turns goes to the oldest, so that the longest job ends too. It is few, since
@@ -20,11 +26,11 @@ const IN_TIME: Duration = Duration::from_millis(150);
 /// in the queue once, and still a flood of look-ups can't starve the searches.
 const HEAD_START: Duration = Duration::from_millis(100);
 /// A turn this long is waiting for the disk or a lock, or never asks whether to stop. Its core counts as free.
-const STALL: Duration = Duration::from_millis(20);
+const STALL: Duration = LONGEST_TURN.saturating_mul(2);
 /// Waking a thread costs some tens of microseconds, so a further one must save the queue this much waiting.
 const WORTH_A_THREAD: Duration = Duration::from_micros(500);
 /// About how many of the latest jobs make up the expected length of a first turn.
-const REMEMBERED_TURNS: u32 = 32;
+const REMEMBERED_TURNS: u32 = 128;
 
 /// Which part of a search a job is. It says nothing of the job's cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +47,7 @@ pub(super) struct Turn {
     job: u64,
     kind: Kind,
     arrived: Instant,
-    served: Duration,
+    pub served: Duration,
     pub began: Instant,
     /// Since the job arrived, or its last turn ended.
     pub waited: Duration,
@@ -69,7 +75,8 @@ impl<New> Line<New> {
 }
 
 pub(super) struct Queue<New, Parked> {
-    cores: usize,
+    pub cores: usize,
+    pub turn: Duration,
     /// By [`Kind`].
     lines: [Line<New>; 2],
     /// Each with its last turn, whose `began` is when it was parked.
@@ -89,6 +96,7 @@ impl<New, Parked> Queue<New, Parked> {
         let (parked, running) = (Vec::new(), Vec::new());
         Self {
             cores,
+            turn: (TURN_PER_CORE * cores as u32).clamp(SHORTEST_TURN, LONGEST_TURN),
             lines,
             parked,
             running,
@@ -113,12 +121,22 @@ impl<New, Parked> Queue<New, Parked> {
 
     /// The time that parked jobs have for each second of the new ones', while both wait.
     ///
-    /// Sixteen clients that send slow searches without pause have a fifth of the cores, and what the others leave.
-    /// But under an overload the parked jobs pile up, and soon take over. Few more are then started, and the wait
-    /// shows it, so that new work is refused and work that has begun is not wasted.
+    /// A few slow searches are hardly held up, and sixteen clients that send them without pause have a fifth of the
+    /// cores, and what the others leave. But under an overload the parked jobs pile up, and soon take over. Few more
+    /// are then started, and the wait shows it, so that new work is refused and work that has begun is not wasted.
     fn parked_weight(&self) -> f64 {
-        let pile = self.parked.len() as f64 / EVEN_WITH_NEW;
-        (pile / 2.0).max(pile.powi(3))
+        (self.parked.len() as f64 / EVEN_WITH_NEW).powi(3).max(LEAST_PARKED_WEIGHT)
+    }
+
+    /// How long new jobs take to get through this much work.
+    fn time_for(&self, work: Duration) -> Duration {
+        let for_parked = if self.parked.is_empty() { 0.0 } else { self.parked_weight() };
+        work.mul_f64((1.0 + for_parked) / self.cores as f64)
+    }
+
+    /// What one more search adds to the wait. It is longer on a slow or crowded machine.
+    pub fn wait_per_search(&self) -> Duration {
+        self.time_for(self.lines[Kind::Search as usize].mean_turn)
     }
 
     /// How long a new job would wait for its first turn. The work ahead of it shows a burst at once, and the age
@@ -126,8 +144,7 @@ impl<New, Parked> Queue<New, Parked> {
     pub fn wait(&self, kind: Kind, now: Instant) -> Duration {
         let ahead = &self.lines[..=kind as usize];
         let oldest = ahead.iter().filter_map(Line::first_arrival).min().unwrap_or(now);
-        let work: Duration = ahead.iter().map(Line::work).sum();
-        work.mul_f64((1.0 + self.parked_weight()) / self.cores as f64).max(now - oldest)
+        self.time_for(ahead.iter().map(Line::work).sum()).max(now - oldest)
     }
 
     /// Whether the waiting jobs are more than the threads that are awake will soon have done.
@@ -142,16 +159,13 @@ impl<New, Parked> Queue<New, Parked> {
 
     /// Begins the next turn, if a core is free and a job waits.
     pub fn next(&mut self, now: Instant) -> Option<(Turn, Next<New, Parked>)> {
-        // The kernel often queues a woken thread on a busy core, and leaves idle the one that was handed over. So
-        // while cores change hands, a few more threads are awake.
-        let spare = if self.parked.is_empty() { 0 } else { (self.cores + 2) / 4 };
-        if self.cores_in_use(now) >= self.cores + spare || self.running.len() >= 2 * self.cores {
+        if self.cores_in_use(now) >= self.cores || self.running.len() >= 2 * self.cores {
             return None;
         }
         let kind = match self.lines.each_ref().map(Line::first_arrival) {
             [None, None] => return self.next_parked(now),
             _ if self.parked_credit > 0.0 && !self.parked.is_empty() => {
-                self.parked_credit -= TURN.as_secs_f64();
+                self.parked_credit -= self.turn.as_secs_f64();
                 return self.next_parked(now);
             }
             [Some(lookup), Some(search)] if lookup > search + HEAD_START => Kind::Search,
@@ -199,10 +213,10 @@ impl<New, Parked> Queue<New, Parked> {
         self.busy += length;
         if turn.served.is_zero() {
             let mean = &mut self.lines[turn.kind as usize].mean_turn;
-            *mean = (*mean * (REMEMBERED_TURNS - 1) + length.min(TURN)) / REMEMBERED_TURNS;
+            *mean = (*mean * (REMEMBERED_TURNS - 1) + length.min(self.turn)) / REMEMBERED_TURNS;
             // The bound keeps credit that went unused from being spent in one stretch.
             let earned = length.min(STALL).as_secs_f64() * self.parked_weight();
-            self.parked_credit = self.parked_credit.min(TURN.as_secs_f64() * self.cores as f64) + earned;
+            self.parked_credit = self.parked_credit.min(self.turn.as_secs_f64() * self.cores as f64) + earned;
         }
         self.parked
             .extend(parked.map(|job| (Turn { served: turn.served + length, began: now, ..turn }, job)));
@@ -225,6 +239,7 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+    const TURN: Duration = SHORTEST_TURN;
 
     /// One core, on which each job is its name and the time that it still needs.
     struct Machine {
@@ -263,7 +278,7 @@ mod tests {
         machine.add(Kind::Search, 'm', 8);
         machine.add(Kind::Lookup, 'f', 1);
         // The long job's first turn comes of its credit.
-        assert_eq!(machine.run(8), "fLsmmmLL");
+        assert_eq!(machine.run(8), "LfsmmmLL");
     }
 
     #[test]
@@ -328,8 +343,8 @@ mod tests {
     #[test]
     fn the_wait_shows_a_burst_at_once_and_a_stall_as_it_lasts() {
         let mut machine = Machine::new();
-        (0..350).for_each(|_| machine.add(Kind::Search, 's', 2));
-        machine.run(350);
+        (0..1400).for_each(|_| machine.add(Kind::Search, 's', 2));
+        machine.run(1400);
         assert_eq!(machine.queue.wait(Kind::Search, machine.now), Duration::ZERO);
         (0..50).for_each(|_| machine.add(Kind::Search, 's', 2));
         let wait = |kind, later| machine.queue.wait(kind, machine.now + later).as_millis();

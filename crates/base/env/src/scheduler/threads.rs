@@ -9,14 +9,17 @@ use std::{
         Arc,
         mpsc::{self, Receiver, Sender},
     },
-    thread::{self, ThreadId},
+    thread,
     time::{Duration, Instant},
 };
 
 use parking_lot::{Mutex, MutexGuard};
 
-use super::queue::{Kind, Next, Queue, TURN, Turn};
-use crate::lanes::{Lane, LaneLoad, lower_priority};
+use super::queue::{Kind, Next, Queue, Turn};
+use crate::{
+    cores::{Cores, Place, Thread},
+    lanes::{Lane, LaneLoad, lower_priority},
+};
 
 /// Each parked job holds a thread and its working memory. A further one is refused when its first turn ends.
 const MAX_PARKED: usize = 256;
@@ -34,24 +37,30 @@ const CROWDED_FOR: Duration = Duration::from_secs(1);
 pub(crate) type Job = Box<dyn FnOnce(&Core<'_>) + Send>;
 
 /// A turn for a sleeping thread, with a job unless it has one parked.
-type Grant = (Turn, Option<Job>);
+type Grant = (Turn, Place, Option<Job>);
+
+/// A thread that waits for a grant.
+struct Sleeper {
+    thread: Thread,
+    inbox: Sender<Grant>,
+}
 
 pub(crate) struct Scheduler {
-    cores: usize,
+    pub cores: Arc<Cores>,
     state: Mutex<State>,
 }
 
 struct State {
-    queue: Queue<Job, Sender<Grant>>,
+    queue: Queue<Job, Sleeper>,
     /// The last to fall idle is woken first, as its caches are the warmest.
-    idle: Vec<(ThreadId, Sender<Grant>)>,
+    idle: Vec<Sleeper>,
     /// When a turn last began after more than [`CROWDED_WAIT`].
     crowded_at: Option<Instant>,
 }
 
 /// Adds jobs to the queue under one lock.
 pub(crate) struct Entry<'a> {
-    queue: &'a mut Queue<Job, Sender<Grant>>,
+    queue: &'a mut Queue<Job, Sleeper>,
     kind: Kind,
     pub now: Instant,
 }
@@ -70,7 +79,7 @@ impl Entry<'_> {
 impl Scheduler {
     pub fn new(cores: usize) -> Arc<Self> {
         let state = Mutex::new(State { queue: Queue::new(cores), idle: Vec::new(), crowded_at: None });
-        Arc::new(Self { cores, state })
+        Arc::new(Self { cores: Cores::new(), state })
     }
 
     pub fn submit(self: &Arc<Self>, kind: Kind, add: impl FnOnce(&mut Entry<'_>)) {
@@ -81,14 +90,19 @@ impl Scheduler {
 
     pub fn load(&self) -> LaneLoad {
         let (State { queue, crowded_at, .. }, now) = (&*self.state.lock(), Instant::now());
-        let wait = queue.wait(Kind::Search, now);
-        let is_crowded = crowded_at.is_some_and(|at| now - at < CROWDED_FOR);
-        LaneLoad { threads: self.cores, queued: queue.waiting(), wait, is_crowded, busy: queue.busy }
+        LaneLoad {
+            threads: queue.cores,
+            queued: queue.waiting(),
+            wait: queue.wait(Kind::Search, now),
+            wait_per_job: queue.wait_per_search(),
+            is_crowded: crowded_at.is_some_and(|at| now - at < CROWDED_FOR),
+            busy: queue.busy,
+        }
     }
 
     /// Gives out free cores: one if any job waits, and more while they are worth waking a thread for.
     fn dispatch(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        let now = Instant::now();
+        let (now, this) = (Instant::now(), Thread::current());
         let mut grants = Vec::new();
         while (grants.is_empty() || state.queue.wants_a_thread())
             && let Some((turn, next)) = state.queue.next(now)
@@ -96,14 +110,19 @@ impl Scheduler {
             if turn.waited > CROWDED_WAIT {
                 state.crowded_at = Some(now);
             }
-            grants.push(match next {
-                Next::Resume(inbox) => (Some(inbox), (turn, None)),
-                Next::Start(job) => (state.idle.pop().map(|(_, inbox)| inbox), (turn, Some(job))),
-            });
+            let (sleeper, job) = match next {
+                Next::Resume(sleeper) => (Some(sleeper), None),
+                Next::Start(job) => (state.idle.pop(), Some(job)),
+            };
+            let near = sleeper.as_ref().map_or(this, |sleeper| sleeper.thread).core;
+            grants.push((sleeper, (turn, self.cores.place(Lane::Search, near), job)));
         }
         drop(state);
-        for (inbox, grant) in grants {
-            let inbox = inbox.unwrap_or_else(|| self.start_thread());
+        for (sleeper, mut grant) in grants {
+            if let Some(other) = sleeper.as_ref().filter(|sleeper| !sleeper.thread.is(this)) {
+                grant.1.bind(other.thread);
+            }
+            let inbox = sleeper.map_or_else(|| self.start_thread(), |sleeper| sleeper.inbox);
             assert!(inbox.send(grant).is_ok(), "a thread ends only after taking itself off the list");
         }
     }
@@ -126,57 +145,69 @@ struct Worker {
 impl Worker {
     fn serve(self) {
         lower_priority(Lane::Search.nice());
+        let length = self.scheduler.state.lock().queue.turn;
         loop {
-            if let Ok((turn, job)) = self.grants.recv_timeout(IDLE_LIMIT) {
-                let core = Core { worker: &self, turn: Cell::new(turn) };
+            if let Ok((turn, place, job)) = self.grants.recv_timeout(IDLE_LIMIT) {
+                let place = Cell::new(Some(place.enter()));
+                let core = Core { worker: &self, length, turn: Cell::new(turn), place };
                 job.expect("an idle thread is given a job")(&core);
+                drop(core.place);
                 let mut state = self.scheduler.state.lock();
                 state.queue.end(core.turn.get(), None, Instant::now());
-                state.idle.push((thread::current().id(), self.inbox.clone()));
+                state.idle.push(self.as_sleeper());
                 self.scheduler.dispatch(state);
                 continue;
             }
             let idle = &mut self.scheduler.state.lock().idle;
-            if let Some(place) = idle.iter().position(|(id, _)| *id == thread::current().id()) {
+            if let Some(place) = idle.iter().position(|sleeper| sleeper.thread.is(Thread::current())) {
                 idle.remove(place);
                 return;
             }
         }
+    }
+
+    fn as_sleeper(&self) -> Sleeper {
+        Sleeper { thread: Thread::current(), inbox: self.inbox.clone() }
     }
 }
 
 /// A running job's hold on its core.
 pub(crate) struct Core<'a> {
     worker: &'a Worker,
+    /// Of every turn.
+    length: Duration,
     turn: Cell<Turn>,
+    place: Cell<Option<Place>>,
 }
 
 impl Core<'_> {
     pub fn is_turn_over(&self, now: Instant) -> bool {
-        now - self.turn.get().began >= TURN
+        now - self.turn.get().began >= self.length
     }
 
     /// Parks the job until its next turn, or until it `is_unwanted`. False, if no more jobs can be parked.
-    pub fn park(&self, is_first_turn: bool, is_unwanted: impl Fn(Instant) -> bool) -> bool {
-        let Worker { scheduler, inbox, grants } = self.worker;
+    pub fn park(&self, is_unwanted: impl Fn(Instant) -> bool) -> bool {
+        let (Worker { scheduler, grants, .. }, last) = (self.worker, self.turn.get());
         let mut state = scheduler.state.lock();
-        if is_first_turn && state.queue.parked() >= MAX_PARKED {
+        if last.served.is_zero() && state.queue.parked() >= MAX_PARKED {
             return false;
         }
-        state.queue.end(self.turn.get(), Some(inbox.clone()), Instant::now());
+        self.place.set(None);
+        state.queue.end(last, Some(self.worker.as_sleeper()), Instant::now());
         scheduler.dispatch(state);
-        let turn = loop {
-            if let Ok((turn, _)) = grants.recv_timeout(PARKED_POLL) {
-                break turn;
+        let (turn, place) = loop {
+            if let Ok((turn, place, _)) = grants.recv_timeout(PARKED_POLL) {
+                break (turn, place);
             }
             let (queue, now) = (&mut scheduler.state.lock().queue, Instant::now());
             if (is_unwanted(now) || queue.is_stalled(now))
-                && let Some(turn) = queue.force(self.turn.get(), now)
+                && let Some(turn) = queue.force(last, now)
             {
-                break turn;
+                break (turn, scheduler.cores.place(Lane::Search, Thread::current().core));
             }
         };
         self.turn.set(turn);
+        self.place.set(Some(place.enter()));
         true
     }
 }

@@ -51,7 +51,7 @@ struct Method {
     send: SendBatch,
 }
 
-type SendBatch = fn(&Rpc, &Replica, Vec<Bytes>, Instant) -> Result<Parts<Slice>, CallError>;
+type SendBatch = fn(&Rpc, &Replica, Vec<Bytes>, Duration, Instant) -> Result<Parts<Slice>, CallError>;
 
 impl Errand {
     /// `call` is an encoded `Guarded<C>`. Dropping the receiver gives the call up.
@@ -61,8 +61,9 @@ impl Errand {
         call: Bytes,
         deadline: Instant,
     ) -> (Self, oneshot::Receiver<Result<Bytes, CallError>>) {
-        let send: SendBatch = |rpc, replica, calls, deadline| {
-            rpc.call_in_parts(&replica.address, &Addressed::<C>::new(replica.slots, calls), deadline)
+        let send: SendBatch = |rpc, replica, calls, patience, deadline| {
+            let batch = Addressed::<C>::new(replica.slots, calls).with_patience(patience);
+            rpc.call_in_parts(&replica.address, &batch, deadline)
         };
         let (method, (answer, answered)) =
             (Method { number: C::METHOD, link: C::LINK, send }, oneshot::channel());
@@ -128,6 +129,8 @@ fn weight(error: &CallError) -> u8 {
 pub struct Delivery {
     shards: Arc<Shards>,
     replicas: Arc<Replicas>,
+    /// The wave's pace. An answer waits that long at most to share a message.
+    pace: Duration,
     /// For each partition, the replica chosen for the first round. Later rounds find its caches warm.
     usual: Vec<Option<usize>>,
     /// By number; `None` once settled.
@@ -138,10 +141,10 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(shards: Arc<Shards>) -> Self {
+    pub fn new(shards: Arc<Shards>, pace: Duration) -> Self {
         let replicas = shards.replicas();
         let usual = vec![None; replicas.len()];
-        Self { shards, replicas, usual, calls: Vec::new(), due: Vec::new(), attempts: Vec::new() }
+        Self { shards, replicas, pace, usual, calls: Vec::new(), due: Vec::new(), attempts: Vec::new() }
     }
 
     pub fn send(&mut self, errands: Vec<Errand>) {
@@ -204,7 +207,7 @@ impl Delivery {
             return Some(Need::Replica);
         }
         let peers = self.replicas[usize::from(replica.partition)].iter().map(|peer| peer.standing());
-        let soonest = peers.filter(Standing::is_sound).map(|peer| peer.delay()).min()?;
+        let soonest = peers.filter(Standing::is_sound).map(|peer| peer.delay(0)).min()?;
         let is_late = standing.transit + standing.queue_wait > 2 * soonest + LATE;
         (is_quiet || *is_behind || is_late).then_some(Need::Hedge)
     }
@@ -284,7 +287,7 @@ impl Delivery {
                 let partition: usize = due[0].0;
                 let standings =
                     Vec::from_iter(self.replicas[partition].iter().map(|replica| replica.standing()));
-                let preferred = self.preference(partition, &standings);
+                let preferred = self.preference(partition, &standings, due.len());
                 let mut chosen = Vec::from_iter(
                     due.iter()
                         .filter_map(|&(_, number, need)| self.choose(number, need, &standings, &preferred)),
@@ -301,13 +304,18 @@ impl Delivery {
         }
     }
 
-    /// The places of a partition's ready replicas, the most promising first.
-    fn preference(&mut self, partition: usize, standings: &[Standing]) -> Vec<usize> {
+    /// The places of a partition's ready replicas, the most promising for this many calls first.
+    fn preference(&mut self, partition: usize, standings: &[Standing], calls: usize) -> Vec<usize> {
         let mut places = Vec::from_iter((0..standings.len()).filter(|&place| standings[place].is_ready()));
         places.sort_by_cached_key(|&place| {
             let Standing { silent, in_rotation, .. } = standings[place];
             let noise = DELAY_NOISE * (self.shards.env.random() % 256) as u32 / 256;
-            (silent, !in_rotation, self.usual[partition] != Some(place), standings[place].delay() + noise)
+            (
+                silent,
+                !in_rotation,
+                self.usual[partition] != Some(place),
+                standings[place].delay(calls) + noise,
+            )
         });
         self.usual[partition] = places.first().copied();
         places
@@ -360,7 +368,7 @@ impl Delivery {
         };
         let (replica, calls) =
             (self.replicas[partition][place].clone(), errands().map(|errand| errand.call.clone()));
-        match (method.send)(&self.shards.rpc, &replica, calls.collect(), deadline) {
+        match (method.send)(&self.shards.rpc, &replica, calls.collect(), self.pace, deadline) {
             Ok(slices) => {
                 replica.note_sent(numbers.len());
                 let (link, owed, sent) =

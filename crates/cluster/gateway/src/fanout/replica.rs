@@ -15,8 +15,8 @@ use tokio::time::Instant;
 /// One slow message must not keep a replica unused for long.
 const LONGEST_TRANSIT: Duration = Duration::from_millis(200);
 
-/// About what one more call adds to a shard's queue. It stands for the calls that the last report does not yet show.
-const WAIT_PER_CALL: Duration = Duration::from_micros(100);
+/// A call costs this much even where its work is next to nothing.
+const LEAST_WAIT_PER_CALL: Duration = Duration::from_micros(100);
 
 /// The followed replicas of each partition.
 pub type Replicas = Vec<Vec<Arc<Replica>>>;
@@ -38,6 +38,7 @@ pub struct Standing {
     /// Newer than `progress`, since every reply brings it up to date.
     pub applied: Commits,
     pub queue_wait: Duration,
+    wait_per_search: Duration,
     /// A moving mean of the time that a request and its reply spend on the way.
     pub transit: Duration,
     /// When it last said anything.
@@ -58,9 +59,11 @@ impl Standing {
         self.is_ready() && self.in_rotation && !self.silent
     }
 
-    /// How long one more call would take, apart from its own work.
-    pub fn delay(&self) -> Duration {
-        self.transit + self.queue_wait + WAIT_PER_CALL * self.owed
+    /// How long it would take to get through this many more calls. Those that it owes stand for the calls that its
+    /// last report does not yet show.
+    pub fn delay(&self, calls: usize) -> Duration {
+        let per_call = self.wait_per_search.max(LEAST_WAIT_PER_CALL);
+        self.transit + self.queue_wait + per_call * (self.owed + calls as u32)
     }
 
     /// `asked` is when the request was sent, if this is the first reply to it.
@@ -71,7 +74,8 @@ impl Standing {
                 (self.transit * 3 + (now - asked).saturating_sub(load.held).min(LONGEST_TRANSIT)) / 4;
         }
         self.applied = self.applied.merge(load.applied);
-        (self.queue_wait, self.heard, self.silent) = (load.queue_wait, Some(now), false);
+        (self.queue_wait, self.wait_per_search) = (load.queue_wait, load.wait_per_search);
+        (self.heard, self.silent) = (Some(now), false);
     }
 }
 

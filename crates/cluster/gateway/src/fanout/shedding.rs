@@ -4,6 +4,9 @@
 //! it should be. So under any overload the queue settles at one length, and the shards never run dry. Scaling matters:
 //! if an empty queue let everything in, a large overload would fill it many times over before that was reported.
 //!
+//! That length is a trade. A search that is refused is lost, so a rush or a merge may make a long queue. But a queue
+//! that lasts only makes every search late, so it is cut once searches have been refused for a while.
+//!
 //! A slow link or a slow search makes no queue, and sheds nothing.
 
 use std::{
@@ -16,12 +19,17 @@ use tidemark_api::ApiError;
 
 use crate::error::overloaded;
 
-/// Longer than the queues that chance makes below capacity, yet leaving a search time for all else within 200 ms.
-const LONGEST_QUEUE: Duration = Duration::from_millis(55);
+/// Leaves most searches time for all else within 200 ms.
+const LONGEST_QUEUE: Duration = Duration::from_millis(90);
+/// Under a lasting overload. It is still enough to keep every replica busy.
+const STANDING_QUEUE: Duration = Duration::from_millis(35);
 /// A queue this much longer refuses every search, a little before the shards would refuse work themselves.
 const FULL_EXCESS: Duration = Duration::from_millis(55);
-/// About how many waves make up "lately".
+/// About how many waves make up "lately", and "a while".
 const REMEMBERED_WAVES: f64 = 32.0;
+const LASTING_WAVES: f64 = 256.0;
+/// An overload is lasting once this share of searches has been refused for a while.
+const LASTING_SHARE: f64 = 0.1;
 /// What scaling starts from after a long stall, so that searches are all let in again within a second or so.
 const LEAST_SHARE: f64 = 0.05;
 
@@ -31,9 +39,10 @@ pub struct Shedding(Mutex<State>);
 #[derive(Default)]
 struct State {
     queue_wait: Duration,
-    /// The share of searches to refuse, and its moving mean.
+    /// The share of searches to refuse, and its two moving means.
     share: f64,
     lately: f64,
+    for_a_while: f64,
     /// The shares that searches have been charged since the last refusal.
     charged: f64,
 }
@@ -44,11 +53,13 @@ pub struct Admitted;
 impl Shedding {
     /// Once for each wave.
     pub fn set_queue_wait(&self, wait: Duration) {
-        let excess = (wait.as_secs_f64() - LONGEST_QUEUE.as_secs_f64()) / FULL_EXCESS.as_secs_f64();
         let state = &mut *self.0.lock();
+        let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((state.for_a_while / LASTING_SHARE).min(1.0));
+        let excess = (wait.as_secs_f64() - (LONGEST_QUEUE - cut).as_secs_f64()) / FULL_EXCESS.as_secs_f64();
         let let_in = (1.0 - state.lately).max(LEAST_SHARE) * (1.0 - excess);
         (state.queue_wait, state.share) = (wait, 1.0 - let_in.clamp(0.0, 1.0));
         state.lately += (state.share - state.lately) / REMEMBERED_WAVES;
+        state.for_a_while += (state.share - state.for_a_while) / LASTING_WAVES;
     }
 
     pub fn queue_wait(&self) -> Duration {
@@ -129,7 +140,7 @@ mod tests {
         for offered in [5, 8, 12, 24] {
             let (_, answered, longest) = serve(|_| offered);
             assert!(
-                answered == 4000 && longest < 100,
+                answered == 4000 && longest < 60,
                 "{offered}: {answered} answered, after up to {longest} ms"
             );
         }
@@ -137,7 +148,7 @@ mod tests {
 
     #[test]
     fn a_short_rush_refuses_nothing() {
-        assert_eq!(serve(|tick| if (5100..5150).contains(&tick) { 8 } else { 3 }).0, 0);
+        assert_eq!(serve(|tick| if (5100..5180).contains(&tick) { 8 } else { 3 }).0, 0);
     }
 
     #[test]

@@ -121,7 +121,7 @@ impl Waves {
 
             let pace = pace(shards.partitions(), queue_wait);
             for convoy in &convoys {
-                shards.env.spawn(convoy.clone().run(Delivery::new(shards.clone()), pace / 4));
+                shards.env.spawn(convoy.clone().run(Delivery::new(shards.clone(), pace), pace / 4));
             }
             self.started.send_replace(Arc::new(Wave { number, requests, survey, started }));
 

@@ -21,12 +21,24 @@ const FUSION_K: f64 = 60.0;
 /// over 8 partitions asks again.
 const DEPTH_MARGIN: f64 = 3.5;
 
+/// The same for the hits that come with them. About one page in twenty lacks one, and fetches it.
+const HITS_MARGIN: f64 = 1.8;
+
 /// How many candidates to ask of each partition at first.
 pub fn first_depth(candidates: u32, partitions: u16) -> u32 {
     let chance = 1.0 / f64::from(partitions);
     let share = f64::from(candidates) * chance;
     let depth = share + DEPTH_MARGIN * (share * (1.0 - chance)).sqrt() + 2.0;
     (depth.ceil() as u32).min(candidates)
+}
+
+/// How many of the best of a partition's `depth` candidates nearly always include all that it gives to a page of
+/// `limit`. The partition can't tell which of them fall outside the cluster-wide cut.
+pub fn likely_hits(limit: usize, depth: u32, candidates: u32) -> u8 {
+    let share = f64::from(depth) / f64::from(candidates);
+    let expected = limit as f64 * share;
+    let margin = if depth < candidates { HITS_MARGIN * expected.sqrt() } else { 0.0 };
+    (expected + margin).ceil() as u8
 }
 
 /// What orders the hits.

@@ -84,9 +84,9 @@ impl<'a> Pin<'a> {
         GapsWanted { waivers, tolerated: self.wanted.tolerate_missing, with_ids: false }
     }
 
-    /// How many requests share this one's messages, at most.
-    pub fn wave_size(&self) -> usize {
-        self.seat.wave.requests
+    /// Whether no other request shares this one's wave.
+    pub fn is_alone(&self) -> bool {
+        self.seat.wave.requests <= 1
     }
 
     pub fn partitions(&self) -> u16 {

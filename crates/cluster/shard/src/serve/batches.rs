@@ -1,29 +1,28 @@
 //! Answers a gateway's batch of calls, in slices.
 //!
-//! Each call waits for the commits that it names, and then for a thread. The answers go back together, except that none
-//! waits for a call that lacks its commits or has turned out to be slow. So most batches cost one reply.
+//! Each call waits for the commits that it names, and then for a thread. The answers go back together if they are all
+//! ready within the batch's patience. So most batches cost one reply, and a slow call holds up no other for long.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{
-    Stream, StreamExt,
-    stream::{self, FuturesUnordered, SelectAll},
-};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tidemark_core::View;
-use tidemark_env::{Kind, Lane, Unserved};
+use tidemark_env::{Batch, Kind, Lane, Unserved};
 use tidemark_rpc::{PartSender, Router};
 use tidemark_store::Store;
 use tidemark_wire::{
     Refusal,
     shard::{self, Addressed, Guarded, Load, ReadError, SLICE_EVERY, ShardCall, Slice},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{replica::Replica, shard::Shard, usage::Meter};
 
 /// Gives up waiting this early, so that the caller learns why instead of timing out.
 const REPLY_MARGIN: Duration = Duration::from_millis(10);
+/// Keeps the loop that looks for answers from spinning.
+const LEAST_PATIENCE: Duration = Duration::from_millis(1);
 /// A slice takes no more answers once it is this large, which keeps it within the limit on a message.
 const FULL_SLICE_BYTES: usize = 1 << 20;
 
@@ -48,9 +47,11 @@ pub(super) fn route<C: StoreCall>(router: &Router, shard: &Arc<Shard>) {
 }
 
 pub(super) fn load(shard: &Shard, replica: &Replica, arrived: Instant) -> Load {
+    let searches = shard.env.load(Lane::Search);
     Load {
         applied: replica.state().applied,
-        queue_wait: shard.env.load(Lane::Search).wait,
+        queue_wait: searches.wait,
+        wait_per_search: searches.wait_per_job,
         held: arrived.elapsed(),
     }
 }
@@ -67,28 +68,25 @@ async fn answer<C: StoreCall>(
         (place, checked::<C>(replica, &call, deadline - REPLY_MARGIN).await)
     });
     let mut checks = FuturesUnordered::from_iter(checks).ready_chunks(behind.max(1));
-    let mut running = SelectAll::new();
+    let (jobs, mut answers) = (Batch::default(), Vec::new());
+    let (patience, mut last_slice) = (batch.patience.clamp(LEAST_PATIENCE, SLICE_EVERY), arrived);
+    let mut next_look = pin!(sleep_until(arrived + patience));
     loop {
-        let mut answers = Vec::new();
         tokio::select! {
             biased;
             Some(checked) = checks.next() => {
                 behind -= checked.len();
-                let mut calls = Vec::with_capacity(checked.len());
-                for (place, call) in checked {
-                    match call {
-                        Ok(call) => calls.push((place, call)),
-                        Err(refusal) => answers.push((place, Err(refusal))),
-                    }
-                }
-                running.push(Box::pin(run(&shard, replica, calls, deadline)));
-                if answers.is_empty() {
-                    continue;
-                }
+                let accepted = checked.into_iter().filter_map(|(place, call)| {
+                    let call = call.map_err(|refusal| answers.push((place, Err(refusal)))).ok()?;
+                    Some((place, job(&shard, replica, call)))
+                });
+                shard.env.schedule_all(&jobs, C::KIND, deadline, Vec::from_iter(accepted));
+                continue;
             }
-            Some(finished) = running.next() => answers = finished,
-            () = sleep(SLICE_EVERY) => {}
+            () = jobs.ended(), if behind == 0 => {}
+            () = &mut next_look => {}
         }
+        answers.extend(jobs.take().into_iter().map(|(place, reply)| (place, reply.unwrap_or_else(refusal))));
         unanswered -= answers.len();
         let slice = |answers| Slice { load: load(&shard, replica, arrived), is_behind: behind > 0, answers };
         while let Some(end) = full_slice(&answers) {
@@ -97,7 +95,12 @@ async fn answer<C: StoreCall>(
         if unanswered == 0 {
             return Ok(slice(answers));
         }
-        slices.send(slice(answers));
+        let now = Instant::now();
+        if !answers.is_empty() || now >= last_slice + SLICE_EVERY {
+            slices.send(slice(std::mem::take(&mut answers)));
+            last_slice = now;
+        }
+        next_look.as_mut().reset((now + patience).min(last_slice + SLICE_EVERY));
     }
 }
 
@@ -124,27 +127,18 @@ async fn checked<C: StoreCall>(replica: &Replica, call: &[u8], deadline: Instant
     }
 }
 
-/// Queues the calls at once. Their answers come in as few groups as the slow ones allow.
-fn run<C: StoreCall>(
+fn job<C: StoreCall>(
     shard: &Shard,
     replica: &Replica,
-    calls: Vec<(u16, C)>,
-    deadline: Instant,
-) -> impl Stream<Item = Vec<Answer>> + use<C> {
-    let (places, calls): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
-    let jobs = calls.into_iter().map(|call| {
-        let (store, meter) = (replica.store.clone(), shard.meter.clone());
-        (deadline, move |stop: &dyn Fn() -> bool| Ok(shard::encode(&call.run(&store, &meter, stop)?)))
-    });
-    stream::unfold((shard.env.schedule_all(C::KIND, jobs), places), |(mut jobs, places)| async move {
-        let finished = jobs.next(places.len()).await.into_iter();
-        let answers = Vec::from_iter(finished.map(|(job, outcome)| {
-            let reply = outcome.unwrap_or_else(|unserved| match unserved {
-                Unserved::Overloaded => Err(Refusal::Overloaded),
-                Unserved::DeadlinePassed => Err(Refusal::DeadlinePassed),
-            });
-            (places[job], reply)
-        }));
-        (!answers.is_empty()).then_some((answers, (jobs, places)))
+    call: C,
+) -> impl FnOnce(&dyn Fn() -> bool) -> Result<Bytes, Refusal> + use<C> {
+    let (store, meter) = (replica.store.clone(), shard.meter.clone());
+    move |stop| Ok(shard::encode(&call.run(&store, &meter, stop)?))
+}
+
+fn refusal(unserved: Unserved) -> Result<Bytes, Refusal> {
+    Err(match unserved {
+        Unserved::Overloaded => Refusal::Overloaded,
+        Unserved::DeadlinePassed => Refusal::DeadlinePassed,
     })
 }

@@ -16,7 +16,7 @@ use tidemark_wire::shard::{
 use crate::{
     fanout::Shards,
     metrics::Metrics,
-    ranking::{Merged, Place, Plan, Ranked, first_depth},
+    ranking::{Merged, Place, Plan, Ranked, first_depth, likely_hits},
     staleness::Evidence,
     view::{Failure, Pin, stored_fields},
 };
@@ -24,13 +24,8 @@ use crate::{
 /// A page that mass sealing has emptied asks for ever more keys at once, up to this many.
 const MAX_FETCH_KEYS: usize = 1000;
 
-/// With this many partitions or more, each sends its best few hits with its candidates, so that most pages need no
-/// further round. With fewer, or with many searches to share that round, fetching the surplus costs more than it saves.
-const PARTITIONS_FOR_HITS: u16 = 8;
-const LARGEST_WAVE_FOR_HITS: usize = 16;
-/// Enough for nine pages in ten, if they have up to this limit.
-const HITS_WITH_GATHER: u8 = 5;
-const LIMIT_FOR_HITS: usize = 10;
+/// Partitions send hits with their candidates only for a page of up to this many.
+const LIMIT_FOR_HITS: usize = 16;
 
 /// Hits that came with the candidates.
 type AtHand = Vec<(DocKey, Fetched)>;
@@ -123,19 +118,17 @@ impl Attempt<'_> {
         Ok((replies, gather))
     }
 
-    /// Hits are brought along only for a first page, whose gather has the seals of its own barrier.
+    /// Under load a further round costs a search more time than anything but the gather, so each partition sends its
+    /// likeliest hits at once. Not for a later page, whose gather has older seals, and not with snippets, which are
+    /// too dear to make on the off chance.
     async fn gather(&self, gather: Gather) -> Result<(Vec<Gathered>, AtHand), Failure> {
         let Self { plan, pin, .. } = self;
-        let is_short_first_page =
-            plan.resume.is_none() && plan.snippets.is_none() && plan.limit <= LIMIT_FOR_HITS;
-        if !is_short_first_page
-            || pin.partitions() < PARTITIONS_FOR_HITS
-            || pin.wave_size() > LARGEST_WAVE_FOR_HITS
-        {
+        if plan.resume.is_some() || plan.snippets.is_some() || plan.limit > LIMIT_FOR_HITS || pin.is_alone() {
             return Ok((pin.ask_all(&gather).await?, AtHand::new()));
         }
+        let hits = likely_hits(plan.limit, gather.depth, gather.candidates);
         let (replies, hits): (_, Vec<_>) =
-            pin.ask_all(&GatherHits { gather, hits: HITS_WITH_GATHER }).await?.into_iter().unzip();
+            pin.ask_all(&GatherHits { gather, hits }).await?.into_iter().unzip();
         Ok((replies, hits.into_iter().flatten().collect()))
     }
 
