@@ -127,7 +127,7 @@ impl Paged {
         }
     }
 
-    /// Reads scattered rows that are seldom wanted again, each a range of a section. While data is being paged in, those
+    /// Reads scattered rows that are seldom wanted again, each a range of a section. Where memory is short, those
     /// that are not in memory come from the disk together, into `copies`, and push nothing out of the cache.
     pub fn read_scattered<'a>(
         rows: impl Iterator<Item = (&'a Self, Range<usize>)>,
@@ -136,7 +136,7 @@ impl Paged {
         let rows = Vec::from_iter(rows.map(|(section, range)| (section, &section.bytes[range])));
         let in_files = rows.iter().enumerate();
         *copies = guard::read_uncached(
-            in_files.filter_map(|(place, &(section, row))| Some((place, &**section.file.as_ref()?, row))),
+            in_files.filter_map(|(place, &(section, row))| Some((place, section.file.as_ref()?, row))),
         );
         let mut copies = copies.iter().peekable();
         let read = |(place, (section, row)): (usize, (&Self, &'a [u8]))| {

@@ -7,6 +7,7 @@
 //! (after a create, rename or remove) by [`Disk::sync_dir`] on its folder. Anything else may be lost, kept,
 //! or kept in part.
 
+mod cache_room;
 mod memory;
 mod page_ins;
 mod real;
@@ -39,6 +40,11 @@ pub trait Disk: Send + Sync {
     /// Starts reading in a part of a mapped file, and does not wait for it. It takes about a microsecond.
     /// It does nothing where [`Self::page_ins`] would miss those pages.
     fn read_ahead(&self, _mapped: &[u8]) {}
+
+    /// About how many bytes of files can be cached. It may only decide how to read them.
+    fn cache_room(&self) -> u64 {
+        u64::MAX
+    }
 
     /// Opens a mapped file for reads past the cache, where the system has them.
     fn open_uncached(&self, _path: &str) -> Option<Uncached> {

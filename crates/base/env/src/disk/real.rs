@@ -114,6 +114,10 @@ impl Disk for RealDisk {
         let _ = unsafe { rustix::mm::madvise(start, offset + mapped.len(), rustix::mm::Advice::WillNeed) };
     }
 
+    fn cache_room(&self) -> u64 {
+        super::cache_room::bytes().unwrap_or(u64::MAX)
+    }
+
     fn open_uncached(&self, path: &str) -> Option<Uncached> {
         self.at(path, |path| Ok(Uncached::open(path))).ok().flatten()
     }

@@ -19,6 +19,23 @@ impl Uncached {
         system::open(path).map(|file| Self(Some(file)))
     }
 
+    /// Drops whole pages from the cache. `mapped` is where the file's bytes from `offset` on are mapped.
+    ///
+    /// # Safety
+    ///
+    /// `mapped` must lie in a mapping of a file. Other memory would be zeroed.
+    pub unsafe fn evict(&self, offset: usize, mapped: &[u8]) {
+        #[cfg(target_os = "linux")]
+        if let Some((file, length)) = self.0.as_ref().zip(std::num::NonZero::new(mapped.len() as u64)) {
+            use rustix::{fs, mm};
+            // SAFETY: the mapping is of a file, so its pages come back as they were.
+            let _ = unsafe {
+                mm::madvise(mapped.as_ptr().cast_mut().cast(), mapped.len(), mm::Advice::LinuxDontNeed)
+            };
+            let _ = fs::fadvise(file, offset as u64, Some(length), fs::Advice::DontNeed);
+        }
+    }
+
     /// Each of these ranges, in order. No read counts as a page-in.
     pub fn read_all(parts: &[(&Self, Range<usize>)]) -> io::Result<Vec<Bytes>> {
         let files = parts.iter().map(|(file, range)| (file.0.as_ref().expect("it is open"), range.clone()));

@@ -64,6 +64,11 @@ impl Column {
         self.strings.prefetch(start..end.min(start + 1024));
     }
 
+    /// For [`Paged::read_scattered`].
+    pub fn place_of(&self, row: u32) -> (&Paged, Range<usize>) {
+        (&self.strings, self.span(row))
+    }
+
     /// Where a row's string is. Finding that reads none of it.
     pub fn span(&self, row: u32) -> Range<usize> {
         self.ends.span(row as usize, |end: &U40| end.get())

@@ -103,9 +103,9 @@ impl KeywordSegment {
         content::rules_of(self.texts.get(row)).0
     }
 
-    /// A row's text as [`content`] packed it.
-    pub(crate) fn packed_text(&self, row: u32) -> &[u8] {
-        self.texts.get(row)
+    /// Where a row's text is, as [`content`] packed it.
+    pub(crate) fn place_of_text(&self, row: u32) -> (&tidemark_segment::Paged, std::ops::Range<usize>) {
+        self.texts.place_of(row)
     }
 
     /// Whether its file lacks the sketches that searches read. They are then kept in memory, until a merge rewrites it.

@@ -1,5 +1,6 @@
 //! Works out what commits do to the statistics. This is most of the tally's work, and needs no lock and no order.
 
+use tidemark_segment::{Paged, undecodable};
 use tidemark_text::Words;
 
 use super::{
@@ -60,12 +61,14 @@ impl Change {
         let mut sums = Sums::new((8 * words).min(SUM_SLOTS).max(2 * longest as usize + 1), &mut self.words);
         let mut keys = Vec::new();
         let mut stems = self.stems.as_ref().map(|change| StemCounter::new(&change.stems));
-        // In a loop of their own, the cache misses of finding the texts overlap.
-        let packed = Vec::from_iter(rows.iter().map(|&(segment, row)| segment.packed_text(row)));
-        for (place, (&(segment, row), &length)) in rows.iter().zip(&lengths).enumerate() {
+        // Found together, the texts' misses overlap, in the caches and on the disk.
+        let mut copies = Vec::new();
+        let packed =
+            Paged::read_scattered(rows.iter().map(|&(segment, row)| segment.place_of_text(row)), &mut copies);
+        for (place, (stored, &length)) in packed.iter().zip(&lengths).enumerate() {
             packed.get(place + 1).inspect(|next| content::prefetch(next));
-            let text = segment.text(row);
-            let mut words = Words::under(segment.rules(row), &text);
+            let text = content::decompress(stored).unwrap_or_else(|_| undecodable("text"));
+            let mut words = Words::under(content::rules_of(stored).0, &text);
             keys.clear();
             loop {
                 words.read_ordinary(|head| {

@@ -123,6 +123,11 @@ impl GuardedFile {
         self.checksums.blocks()
     }
 
+    pub(super) fn blocks_of_window(&self, window: usize) -> Range<usize> {
+        let blocks = blocks_of(window * WINDOW_BYTES..(window + 1) * WINDOW_BYTES);
+        blocks.start..blocks.end.min(self.blocks())
+    }
+
     pub(super) fn epoch(&self, page_ins: Option<u64>) -> Option<u64> {
         self.watch.epoch(page_ins)
     }

@@ -14,11 +14,12 @@
 mod checksums;
 mod file;
 mod paging;
+mod pass;
 mod reads;
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 pub(crate) use checksums::{BLOCK_BYTES, SECTION as CHECKSUMS};
@@ -39,6 +40,7 @@ pub struct Guard {
     /// How many more quiet checks would show that the data is in memory.
     unrest: AtomicU32,
     opened_files: AtomicU32,
+    is_memory_short: AtomicBool,
     busy: Busy,
 }
 
@@ -46,7 +48,7 @@ pub struct Guard {
 #[derive(Default)]
 #[repr(align(128))]
 struct Busy {
-    /// Checks made during unrest. They are the clock by which a page counts as lately used.
+    /// Checks made while the disk is needed. They are the clock by which a page counts as lately used.
     checks: AtomicU32,
     verified_bytes: AtomicU64,
 }
@@ -54,8 +56,8 @@ struct Busy {
 impl Guard {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let last_page_ins = disk.page_ins().unwrap_or(NEVER).into();
-        let (damaged, unrest, opened_files, busy) = Default::default();
-        Self { disk, damaged, last_page_ins, unrest, opened_files, busy }
+        let (damaged, unrest, opened_files, is_memory_short, busy) = Default::default();
+        Self { disk, damaged, last_page_ins, unrest, opened_files, is_memory_short, busy }
     }
 
     /// The path of the first such file.
@@ -76,6 +78,17 @@ impl Guard {
     #[inline]
     pub fn is_paging(&self) -> bool {
         self.unrest.load(Relaxed) > 0
+    }
+
+    /// Whether the files are too large to be cached. What is read or written only once is then kept out of the cache.
+    pub fn is_memory_short(&self) -> bool {
+        self.is_memory_short.load(Relaxed)
+    }
+
+    /// Tells it how large all the files are. A quarter is texts and positions that few searches read, and the kernel
+    /// can be left to evict those.
+    pub fn expect_bytes(&self, bytes: u64) {
+        self.is_memory_short.store(bytes / 4 * 3 > self.disk.cache_room(), Relaxed);
     }
 
     fn note_unrest(&self) {
@@ -100,7 +113,7 @@ impl Guard {
             // Unless the data is being paged in already, those blocks are most likely a scrub's or a write's.
             None => {}
         }
-        if self.is_paging() {
+        if self.is_paging() || self.is_memory_short() {
             self.busy.checks.fetch_add(1, Relaxed);
         }
         page_ins

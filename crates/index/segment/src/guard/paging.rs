@@ -6,15 +6,15 @@
 use std::{
     ops::Range,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU8, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
-use tidemark_env::disk::Uncached;
+use tidemark_env::disk::{Uncached, cached_parts};
 
-use super::{GuardedFile, file::blocks_of};
+use super::{GuardedFile, file::blocks_of, reads};
 
 pub(super) const PAGE_BYTES: usize = 4096;
 /// Passes over a file read this much at a time. A search that waits behind it loses under a millisecond.
@@ -23,8 +23,7 @@ pub(super) const WINDOW_BYTES: usize = 1 << 20;
 const TICK_CHECKS: u32 = 1024;
 /// A page that was used within this many ticks is not asked for: a system call for each read took a quarter of the CPU.
 const LIKELY_CACHED_TICKS: u8 = 16;
-/// A row whose page is wanted twice within this many ticks is let into the cache. So popular rows stay there, and
-/// memory that falls free is filled again.
+/// A row whose page is wanted twice within this many ticks is let into the cache. So popular rows stay there.
 const POPULAR_TICKS: u8 = 2;
 
 /// The tick at which each page was last wanted while data was being paged in, or 0.
@@ -72,33 +71,48 @@ impl GuardedFile {
         }
     }
 
-    /// Asks for the window of this number, if the file has one.
-    pub(super) fn read_window(&self, number: usize) {
-        if let Some(window) = self.bytes().chunks(WINDOW_BYTES).nth(number) {
-            self.guard.disk.read_ahead(window);
+    /// Asks for the window of this number, if the file has one. Where memory is short, returns the parts that were
+    /// not in it.
+    pub(super) fn read_window(&self, number: usize) -> Vec<Range<usize>> {
+        let Some(window) = self.bytes().chunks(WINDOW_BYTES).nth(number) else { return Vec::new() };
+        let (start, mut absent) = (number * WINDOW_BYTES, Vec::new());
+        if self.guard.is_memory_short() {
+            let mut from = 0;
+            for cached in cached_parts(window).into_iter().chain(Some(window.len()..window.len())) {
+                absent.extend((from < cached.start).then_some(start + from..start + cached.start));
+                from = cached.end;
+            }
+        }
+        self.guard.disk.read_ahead(window);
+        absent
+    }
+
+    pub(super) fn evict(&self, part: Range<usize>) {
+        if let Some(file) = &self.uncached {
+            // SAFETY: a disk that has such files maps them.
+            unsafe { file.evict(part.start, &self.bytes()[part]) };
         }
     }
 
-    /// Brings a part of the file into memory in long reads, and marks it as in use, ahead of the searches that will want it.
+    /// Brings a part of the file into memory in long reads, ahead of the searches that will want it.
     pub(crate) fn warm(&self, part: &[u8]) {
-        let mut ahead = part.chunks(WINDOW_BYTES);
-        ahead.next().inspect(|window| self.guard.disk.read_ahead(window));
         for window in part.chunks(WINDOW_BYTES) {
-            ahead.next().inspect(|window| self.guard.disk.read_ahead(window));
-            window.iter().step_by(PAGE_BYTES).for_each(|byte| _ = std::hint::black_box(*byte));
+            self.guard.disk.read_ahead(window);
+            // Waiting for each keeps the disk's queue short.
+            std::hint::black_box(window.last().copied());
         }
     }
 
     /// Whether `part` should be read past the cache. If not, it is on its way.
+    #[inline]
     fn is_better_uncached(&self, part: &[u8]) -> bool {
         let range = self.range_of(part);
-        if self.uncached.is_none() || part.is_empty() {
+        if self.uncached.is_none() || part.is_empty() || !self.guard.is_memory_short() {
             self.read_ahead(part);
             return false;
         } else if self.is_cached(range.clone()) {
             return false;
         }
-        self.guard.note_unrest();
         let is_popular = self.use_page(range.start) < POPULAR_TICKS;
         if is_popular {
             self.guard.disk.read_ahead(part);
@@ -110,24 +124,24 @@ impl GuardedFile {
 /// Verified copies of those of `parts` that are not in memory, each with its place among them. The caller reads the
 /// others in place.
 pub(crate) fn read_uncached<'a>(
-    parts: impl Iterator<Item = (usize, &'a GuardedFile, &'a [u8])>,
+    parts: impl Iterator<Item = (usize, &'a Arc<GuardedFile>, &'a [u8])>,
 ) -> Vec<(usize, Bytes)> {
-    let absent = Vec::from_iter(
-        parts.filter(|(_, file, part)| file.guard.is_paging() && file.is_better_uncached(part)),
-    );
+    let absent = Vec::from_iter(parts.filter(|(_, file, part)| file.is_better_uncached(part)));
     if absent.is_empty() {
         return Vec::new();
     }
-    let reads = Vec::from_iter(absent.iter().map(|(_, file, part)| {
+    let wanted = Vec::from_iter(absent.iter().map(|(_, file, part)| {
         (file.uncached.as_ref().expect("it was looked at"), file.bytes_of(&blocks_of(file.range_of(part))))
     }));
-    let Ok(copies) = Uncached::read_all(&reads) else {
+    let Ok(copies) = Uncached::read_all(&wanted) else {
         absent.iter().for_each(|(_, file, part)| file.guard.disk.read_ahead(part));
         return Vec::new();
     };
     let verified =
-        absent.into_iter().zip(reads).zip(copies).map(|(((place, file, part), (_, read)), copy)| {
-            file.judge(blocks_of(read.clone()), &copy);
+        absent.into_iter().zip(wanted).zip(copies).map(|(((place, file, part), (_, read)), copy)| {
+            if !file.judge(blocks_of(read.clone()), &copy) {
+                reads::involve(file);
+            }
             let start = file.range_of(part).start - read.start;
             (place, copy.slice(start..start + part.len()))
         });

@@ -8,6 +8,7 @@ use super::{
     BLOCK_BYTES, Guard, GuardedFile,
     file::blocks_of,
     paging::{PAGE_BYTES, WINDOW_BYTES},
+    pass::Pass,
 };
 
 /// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in
@@ -38,8 +39,7 @@ struct FileReads {
     file: Arc<GuardedFile>,
     /// Pages of a long job that were verified on the way. It may still be reading them.
     earlier: FixedBitSet,
-    /// The same for a job that reads in order. It notes whole windows, so most of its reads need no note.
-    windows: FixedBitSet,
+    pass: Pass,
 }
 
 thread_local! {
@@ -54,6 +54,11 @@ impl GuardedFile {
             READS.with_borrow_mut(|reads| reads.note(self, part));
         }
     }
+}
+
+/// Makes the job on this thread, if there is one, answer for a file that it reads past the cache.
+pub(super) fn involve(file: &Arc<GuardedFile>) {
+    READS.with_borrow_mut(|reads| _ = (reads.jobs > 0).then(|| reads.place_of(file)));
 }
 
 impl Reads {
@@ -72,7 +77,7 @@ impl Reads {
         }
         if self.is_in_order {
             for window in range.start / WINDOW_BYTES..range.end.div_ceil(WINDOW_BYTES) {
-                if !self.files[place].windows.contains(window) {
+                if !self.files[place].pass.is_in(window) {
                     self.note_window(place, window);
                 }
             }
@@ -99,28 +104,23 @@ impl Reads {
         self.notes.push(Note { place: place as u32, start: blocks.start as u32, end: blocks.end as u32 });
     }
 
-    /// Notes all of a window, and asks for the next.
+    /// A job that reads in order notes whole windows, so most of its reads need no note.
     #[cold]
     fn note_window(&mut self, place: usize, window: usize) {
         if self.notes.len() == WINDOWS_BETWEEN_CHECKS {
             self.verify(false);
             self.notes.clear();
         }
-        let FileReads { file, windows, .. } = &mut self.files[place];
-        if !windows.contains(window.wrapping_sub(1)) {
-            file.read_window(window);
-        }
-        file.read_window(window + 1);
-        windows.grow_and_insert(window);
-        let blocks = blocks_of_window(file, window);
+        let FileReads { file, pass, .. } = &mut self.files[place];
+        pass.enter(file, window);
+        let blocks = file.blocks_of_window(window);
         self.push(place, blocks);
     }
 
-    #[cold]
     fn place_of(&mut self, file: &Arc<GuardedFile>) -> usize {
         let place = self.files.iter().position(|reads| Arc::ptr_eq(&reads.file, file)).unwrap_or_else(|| {
-            let (earlier, windows) = Default::default();
-            self.files.push(FileReads { file: file.clone(), earlier, windows });
+            let (earlier, pass) = Default::default();
+            self.files.push(FileReads { file: file.clone(), earlier, pass });
             self.files.len() - 1
         });
         self.places[usize::from(file.number)] = place as u8;
@@ -159,13 +159,15 @@ impl Reads {
                 runs.push(start as usize..end as usize);
             }
         }
-        for (FileReads { file, earlier, windows }, doubted) in self.files.iter().zip(doubted) {
+        for (FileReads { file, earlier, pass }, doubted) in self.files.iter().zip(doubted) {
             let Some((epoch, mut runs)) = doubted else { continue };
             if self.is_in_order {
                 if with_earlier {
-                    runs = windows.ones().map(|window| blocks_of_window(file, window)).collect();
+                    pass.entered().for_each(|window| file.verify_window(file.blocks_of_window(window)));
+                } else {
+                    let is_left = |run: &Range<usize>| !pass.is_in(run.start * BLOCK_BYTES / WINDOW_BYTES);
+                    runs.into_iter().filter(|run| !is_left(run)).for_each(|run| file.verify_window(run));
                 }
-                runs.into_iter().for_each(|window| file.verify_window(window));
                 continue;
             }
             if with_earlier {
@@ -175,11 +177,6 @@ impl Reads {
             file.verify(&joined(runs), epoch);
         }
     }
-}
-
-fn blocks_of_window(file: &GuardedFile, window: usize) -> Range<usize> {
-    let blocks = blocks_of(window * WINDOW_BYTES..(window + 1) * WINDOW_BYTES);
-    blocks.start..blocks.end.min(file.blocks())
 }
 
 /// Sorts runs of blocks, and joins those that touch.

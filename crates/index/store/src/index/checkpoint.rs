@@ -87,7 +87,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let path = files::segment_path(F::INDEX, number);
         let write = || {
             let file = self.disk.create(&path)?;
-            let mut out = PageWriter::new(&*file);
+            let mut out = PageWriter::new(&*file, !self.guard.is_memory_short());
             merge.write(SectionWriter::with_block_checksums(&mut out))?;
             out.flush()?;
             file.sync()?;
@@ -99,7 +99,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let open = || {
             let sections = files::map_segment(&self.guard, &path)?;
             // Where memory is short, a pass over all of it would make its cold parts seem to be in use.
-            if self.guard.is_paging() || !sections.file().is_some_and(|file| file.verify_cached()) {
+            if self.guard.is_memory_short() || !sections.file().is_some_and(|file| file.verify_cached()) {
                 sections.warm(F::COLD_SECTIONS);
             }
             merge.open(&sections, Some(number)).map_err(StoreError::damaged(&path))

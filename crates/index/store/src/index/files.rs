@@ -77,13 +77,18 @@ pub struct PageWriter<'a> {
     file: &'a dyn File,
     page: Vec<u8>,
     written: u64,
+    /// Whether what is written is left in the cache.
+    stays_cached: bool,
 }
 
 impl<'a> PageWriter<'a> {
     const PAGE_BYTES: usize = 2 << 20;
 
-    pub fn new(file: &'a dyn File) -> Self {
-        Self { file, page: Vec::new(), written: 0 }
+    /// What a file that is not to stay cached may take of the cache.
+    const PASSING_BYTES: u64 = 32 << 20;
+
+    pub fn new(file: &'a dyn File, stays_cached: bool) -> Self {
+        Self { file, page: Vec::new(), written: 0, stays_cached }
     }
 }
 
@@ -102,6 +107,9 @@ impl Write for PageWriter<'_> {
         self.file.start_sync(self.written, self.page.len());
         self.written += self.page.len() as u64;
         self.page.clear();
+        if !self.stays_cached && self.written.is_multiple_of(Self::PASSING_BYTES) {
+            self.file.sync().and_then(|()| self.file.forget_cached())?;
+        }
         Ok(())
     }
 }

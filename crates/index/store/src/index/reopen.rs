@@ -56,9 +56,11 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
 
     let names =
         manifests.iter().flat_map(|(index, it)| it.segments.iter().map(move |&number| (index, number)));
+    let names = Vec::from_iter(names);
     let size = |&(index, number): &(Index, u64)| {
         disk.open(&files::segment_path(index, number)).and_then(|file| file.size()).unwrap_or(0)
     };
+    shared.guard.expect_bytes(names.iter().map(size).sum());
     let files = spread(threads, names, size, |(index, number)| read_file(shared, index, number));
     let mut files: Vec<File> = files.into_iter().collect::<Result<_, _>>()?;
 
@@ -107,8 +109,9 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
 
 fn read_file(Shared { disk, guard, .. }: &Shared, index: Index, number: u64) -> Result<File, StoreError> {
     let path = files::segment_path(index, number);
-    // This brings the file into the cache far faster than page faults would.
-    files::verify(&path, &*disk.open(&path).map_err(StoreError::reading(&path))?)?;
+    // A plain read brings the file into the cache far faster than page faults would.
+    let verify = if guard.is_memory_short() { files::verify_on_device } else { files::verify };
+    verify(&path, &*disk.open(&path).map_err(StoreError::reading(&path))?)?;
     let sections = files::map_segment(guard, &path)?;
     let sorted = SortedFile::new(index, &sections).map_err(StoreError::damaged(&path))?;
     Ok(File { number, sections, sorted })
@@ -128,7 +131,7 @@ impl File {
     }
 
     fn into_segment<F: IndexFormat>(self) -> Result<Arc<Segment<F>>, StoreError> {
-        // Where memory is short, reading the other files has pushed this one out.
+        // Where memory is short, the file was not cached as it was verified.
         self.sections.warm(F::COLD_SECTIONS);
         let segment = Segment::open(&self.sections, Some(self.number), self.sorted.into_lives().into_iter());
         segment.map(Arc::new).map_err(StoreError::damaged(&files::segment_path(F::INDEX, self.number)))

@@ -22,10 +22,13 @@ fn hash(ordinal: Ordinal, born: u32) -> u64 {
 }
 
 impl Locator {
-    pub fn new(rows: impl ExactSizeIterator<Item = (Ordinal, u32)>) -> Self {
+    pub fn new(rows: impl ExactSizeIterator<Item = (Ordinal, u32)> + Clone) -> Self {
+        const AHEAD: usize = 24;
+        let mut ahead = rows.clone().skip(AHEAD);
         let row_mask = (rows.len() as u32 + 1).next_power_of_two() - 1;
         let mut locator = Self { slots: vec![EMPTY; rows.len() * 4 / 3 + 1].into(), row_mask };
         for (row, (ordinal, born)) in rows.enumerate() {
+            ahead.next().inspect(|&(ordinal, born)| locator.prefetch(ordinal, born));
             let hash = hash(ordinal, born);
             let free = locator.places(hash).find(|&place| locator.slots[place] == EMPTY);
             locator.slots[free.expect("there are more slots than rows")] =
