@@ -40,7 +40,7 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Part {
-    /// Queries of several kinds, on 22 mapped segments
+    /// Queries of several kinds, on 14 mapped segments
     Searches(searches::Options),
     /// Small commits with their merges and statistics
     Writes,

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
-use tidemark_core::Commit;
+use tidemark_core::{Commit, Filter};
 use tidemark_fields::FieldsSegment;
 use tidemark_keyword::{Instructions, KeywordSegment, Ranking, Source, Tally, search_with};
 use tidemark_segment::{Collector, RowFilter, Scored, Sections, Stopped};
@@ -23,8 +23,7 @@ use tidemark_workload::Corpus;
 use crate::{kinds, open, timed, write_documents, write_to};
 
 /// Each segment's share of 10,000 rows: files near the cap, those still growing, and the latest commits.
-const SEGMENTS: [u64; 22] =
-    [1900, 1750, 1600, 1500, 1300, 1000, 400, 300, 60, 60, 60, 24, 20, 7, 7, 6, 1, 1, 1, 1, 1, 1];
+const SEGMENTS: [u64; 14] = [2000, 1900, 1800, 1700, 1500, 700, 250, 90, 40, 12, 4, 2, 1, 1];
 const COMMIT: Commit = Commit(1);
 
 #[derive(clap::Args)]
@@ -43,6 +42,9 @@ pub struct Options {
     step_down: usize,
     #[arg(long, default_value_t = 4000)]
     queries: u64,
+    /// Threads that search at once, and so share the memory's bandwidth
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
     /// Chooses the queries
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -55,6 +57,8 @@ fn mapped(path: PathBuf, write: impl FnOnce(&mut dyn Write)) -> Bytes {
     }
     // SAFETY: nothing changes the file while it is mapped.
     let map = unsafe { memmap2::Mmap::map(&File::open(&path).expect("the file exists")) }.expect("it maps");
+    // As a store asks. Where the file system has no huge pages, this does nothing.
+    _ = map.advise(memmap2::Advice::HugePage);
     Bytes::from_owner(map)
 }
 
@@ -139,6 +143,8 @@ pub fn run(corpus: &Corpus, options: &Options) {
     let tally = timed(&mut rebuilding, || Tally::rebuild(COMMIT, &segments, visible));
     let instructions = Vec::from_iter(Instructions::available()).into_iter().rev().nth(options.step_down);
     let instructions = instructions.expect("there are that many instruction sets");
+    let searchers =
+        rayon::ThreadPoolBuilder::new().num_threads(options.threads).build().expect("threads start");
     println!("statistics rebuilt in {rebuilding:.2?}; {instructions:?}; times in µs");
     println!("kind           mean     p50     p99     max  offered  statistics  recounted  score sum");
 
@@ -159,12 +165,15 @@ pub fn run(corpus: &Corpus, options: &Options) {
         let share_at = |query, at| {
             tally.statistics(query, at, &segments, visible, &mut || Ok(())).expect("nothing stops it")
         };
-        let (mut times, mut offered, mut score_sum) = (vec![Duration::ZERO; queries.len()], 0, 0.0);
-        for ((query, filter), time) in queries.iter().zip(&filters).zip(&mut times) {
+        let of_two_partitions = |query| {
             let (share, mut statistics) =
                 (timed(&mut counting, || share_at(query, COMMIT)), Statistics::default());
             (0..2).for_each(|_| statistics.add(&share));
             statistics.total_length += statistics.total_length / 50;
+            statistics
+        };
+        let statistics = Vec::from_iter(queries.iter().map(of_two_partitions));
+        let measure = |((query, filter), statistics): ((_, &Filter), _)| {
             let mut best =
                 Best { hidden: &hidden, depth: options.depth, scores: BinaryHeap::new(), offered: 0 };
             let search = || {
@@ -175,12 +184,18 @@ pub fn run(corpus: &Corpus, options: &Options) {
                     segment,
                     filter: matcher.as_ref().map(|matcher| matcher as _),
                 });
-                search_with(instructions, &Vec::from_iter(sources), query, &statistics, &mut best)
+                search_with(instructions, &Vec::from_iter(sources), query, statistics, &mut best)
             };
-            timed(time, search).expect("nothing stops it");
-            offered += best.offered;
-            score_sum += best.scores.iter().map(|score| f64::from(f32::from_bits(score.0))).sum::<f64>();
-        }
+            let mut time = Duration::ZERO;
+            timed(&mut time, search).expect("nothing stops it");
+            let scores =
+                best.scores.into_sorted_vec().into_iter().map(|score| f64::from(f32::from_bits(score.0)));
+            (time, best.offered, scores.sum::<f64>())
+        };
+        let searches = queries.par_iter().zip(&filters).zip(&statistics).with_max_len(1);
+        let results: Vec<_> = searchers.install(|| searches.map(measure).collect());
+        let mut times = Vec::from_iter(results.iter().map(|result| result.0));
+        let (offered, score_sum) = results.iter().fold((0, 0.0), |sums, it| (sums.0 + it.1, sums.1 + it.2));
         // No log reaches this commit.
         queries.iter().for_each(|query| drop(timed(&mut recounting, || share_at(query, Commit::ZERO))));
         times.sort();

@@ -140,6 +140,13 @@ impl<'a> Blocks<'a> {
         }
     }
 
+    /// Starts loading this many postings from the start of a block, if they take no more bits than is usual.
+    #[inline(always)]
+    pub(super) fn prefetch_run(&self, block: usize, postings: usize) {
+        let start = block.checked_sub(1).map_or(0, |before| self.ends[before].get() as usize);
+        (start..start + 2 * postings + 63).step_by(64).for_each(|at| prefetch(self.packed, at));
+    }
+
     pub fn blocks(&self) -> usize {
         self.last_rows.len() + 1
     }

@@ -34,7 +34,10 @@ pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
 pub(crate) use positions::append_positions;
 pub(crate) use short::{NewShort, SHORT_POSITION_BYTES, SHORT_POSTINGS, Short};
-pub(crate) use sketch::{CLASS_TFS, QUAD, STRETCH, STRIP_ROWS, Sketch, Stretch, Strip, class_in};
+pub(crate) use sketch::{
+    CLASS_TFS, FullQuads, INVERTED, PackedQuads, QUAD, QUAD_ROWS, Quads, STRETCH, STRIP_ROWS, Sketch, Strip,
+    class_in,
+};
 pub(crate) use sketch_in_memory::{SKETCH_ALIGNMENT, SketchInMemory};
 pub(crate) use writer::{NewList, PADDING};
 
@@ -136,11 +139,15 @@ impl<'a> Postings<'a> {
         }
     }
 
-    /// Starts loading the tfs of the block after this one, which is where a window may end.
+    /// Starts loading some blocks of a list that has no bitmap, as far as there are any, and their tfs.
     #[inline(always)]
-    pub fn prefetch_block_tfs(&self, block: usize) {
-        prefetch(self.small_tfs, (block + 1) * BLOCK);
-        prefetch(self.small_tfs, (block + 1) * BLOCK + 64);
+    pub fn prefetch_blocks(&self, blocks: std::ops::Range<usize>) {
+        let Rows::Sparse(rows) = &self.rows else { return };
+        let postings = blocks.start * BLOCK..self.count.min(blocks.end * BLOCK);
+        if !postings.is_empty() {
+            (postings.start..postings.end + 63).step_by(64).for_each(|at| prefetch(self.small_tfs, at));
+            rows.prefetch_run(blocks.start, postings.len());
+        }
     }
 
     /// Starts loading what finding a row's posting in a bitmap reads.

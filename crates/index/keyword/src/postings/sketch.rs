@@ -1,30 +1,43 @@
 //! A common word's list in the form that a search sweeps: nearly its tf in every row, in a byte for four rows.
 //!
-//! Rows come in *strips* of 256. Cell `i` of a strip stands for its rows `i`, `i + 64`, `i + 128` and `i + 192`. Its
-//! high four bits say which of them have the word, and its low four give the *class* of their greatest tf. Empty
-//! cells are left out, so one SIMD step spreads a strip's cells over a register, and any strip is found at once.
+//! Rows come in *strips* of 256, and four strips make a *quad*. Cell `i` of a strip stands for its rows `i`, `i + 64`,
+//! `i + 128` and `i + 192`. Its high four bits say which of them have the word, and its low four give the *class* of
+//! their greatest tf. A cell with no row is 0. Unless the word is in most cells, the empty ones are left out, and each
+//! strip has a *head* with a bit for each cell that is kept.
 //!
-//! A sketch is stored as its cells, a head for each strip unless it keeps every cell, where each group's cells start,
-//! and each strip's greatest class.
+//! | Part | Form |
+//! | --- | --- |
+//! | quads | four heads of 8 bytes and then their cells; or 256 cells |
+//! | padding | enough to read the last quad as if it kept every cell |
+//! | where each quad starts, and where the last ends | 4 bytes each, only with heads |
+//! | each quad's greatest class, its *peak* | a byte each |
+
+use std::ops::Range;
 
 use zerocopy::{
-    FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
-    little_endian::{U16, U32, U64},
+    IntoBytes,
+    little_endian::{U32, U64},
+    transmute_ref,
 };
 
 use super::NewList;
-use crate::{
-    encoding::{Reader, ones, prefetch},
-    segment::ZONES_AT_ONCE,
-};
+use crate::encoding::{Reader, prefetch};
 
 pub(crate) const STRIP_ROWS: u32 = 256;
-/// The strips that a [`Stretch`] can reach.
-pub(crate) const STRETCH: usize = 64;
 /// The strips that are swept together, with their sums in 16 registers.
 pub(crate) const QUAD: usize = 4;
-/// A head counts its cells from the start of a group of this many strips, which takes 16 bits.
-const GROUP: usize = 1024;
+pub(crate) const QUAD_ROWS: u32 = QUAD as u32 * STRIP_ROWS;
+/// The peaks that are read at once, which are those of the largest zone.
+pub(crate) const STRETCH: usize = 16;
+
+const LINE: usize = 64;
+/// How far a sweep prefetches.
+const BYTES_AHEAD: usize = 1024;
+const HEADS_BYTES: usize = QUAD * size_of::<U64>();
+const MOST_QUAD_BYTES: usize = HEADS_BYTES + QUAD * LINE;
+
+/// The bit for a cell's last row is set if that row *lacks* the word, which is what a byte shuffle needs to give 0.
+pub(crate) const INVERTED: u8 = 0x80;
 
 /// The greatest tf of each class.
 pub(crate) const CLASS_TFS: [u32; 16] = [0, 1, 2, 3, 4, 5, 6, 8, 10, 13, 17, 23, 32, 48, 96, i32::MAX as u32];
@@ -43,66 +56,46 @@ static CLASSES: [u8; 256] = {
 /// 9% slower: see `journal/keyword-sketches.md`.
 const SKETCHED_ONE_IN: usize = 256;
 const FEWEST_POSTINGS: usize = 64;
-/// A word in one row in this many keeps its few empty cells, so that finding a strip needs no head.
-const FULL_ONE_IN: usize = 6;
-
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-struct Head {
-    /// A bit for each cell that is kept.
-    kept: U64,
-    start: U16,
-}
-
-type Line = [u8; 64];
+/// For a word in one row in this many, heads would take about as much room as the empty cells.
+const FULL_ONE_IN: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Sketch<'a> {
-    /// Goes on for a [`QUAD`] past the last strip. Empty if every cell is kept.
-    heads: &'a [Head],
-    /// Where each group's cells start.
-    groups: &'a [U32],
-    /// The greatest class in each strip, and in a [`STRETCH`] past the last.
+    quads: &'a [u8],
+    /// Empty if every cell is kept.
+    starts: &'a [U32],
+    /// Goes on for a [`STRETCH`] past the last quad.
     peaks: &'a [u8],
-    /// Has a line from every head's start, or for every strip and a [`QUAD`] more.
-    cells: &'a [u8],
-    cells_per_strip: u32,
-    is_full: bool,
 }
 
 /// One strip: which cells it keeps, and those cells, followed by other bytes.
 #[derive(Clone, Copy)]
 pub(crate) struct Strip<'a> {
-    pub kept: u64,
+    pub kept: &'a U64,
     pub cells: &'a [u8; 64],
 }
 
-/// The strips of one zone, as a sweep reads them.
+/// A sketch's quads from some quad on, as a sweep reads them. Reading one starts loading a later one.
 #[derive(Clone, Copy)]
-pub(crate) enum Stretch<'a> {
-    Full(FullStretch<'a>),
-    Packed(PackedStretch<'a>),
+pub(crate) enum Quads<'a> {
+    Full(FullQuads<'a>),
+    Packed(PackedQuads<'a>),
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct FullStretch<'a> {
-    lines: &'a [Line],
-    /// How many lines on it prefetches.
-    ahead: usize,
-}
+pub(crate) struct FullQuads<'a>(&'a [[[u8; 64]; QUAD]]);
 
 #[derive(Clone, Copy)]
-pub(crate) struct PackedStretch<'a> {
-    heads: &'a [Head],
-    /// From the start of the first head's group.
-    cells: &'a [u8],
-    /// How many heads and cells on it prefetches.
-    ahead: [usize; 2],
+pub(crate) struct PackedQuads<'a> {
+    bytes: &'a [u8],
+    starts: &'a [U32],
+    /// A whole quad can be read from here. Only a damaged one starts later.
+    last_start: usize,
 }
 
 impl<'a> Sketch<'a> {
     /// Names the stored form, and which lists have one. Files with another get their sketches made in memory.
-    pub const LAYOUT: u32 = 1;
+    pub const LAYOUT: u32 = 2;
 
     /// Whether a list of `count` postings is swept as a sketch. Every list with a bitmap is.
     #[inline]
@@ -110,164 +103,225 @@ impl<'a> Sketch<'a> {
         count >= FEWEST_POSTINGS.max(rows as usize / SKETCHED_ONE_IN)
     }
 
+    #[inline]
+    fn keeps_every_cell(count: usize, rows: u32) -> bool {
+        count * FULL_ONE_IN >= rows as usize
+    }
+
     /// Appends the sketch of a list in a segment of `rows` rows.
     pub fn write(list: NewList<'_>, rows: u32, out: &mut Vec<u8>) {
-        let strips = rows.div_ceil(STRIP_ROWS) as usize + QUAD;
-        let (is_full, first_cell) = (list.rows.len() * FULL_ONE_IN >= rows as usize, out.len());
-        let (mut heads, mut groups) = (Vec::with_capacity(strips), Vec::new());
-        let mut peaks = vec![0; strips - QUAD + STRETCH];
-        let mut postings = list.rows.iter().zip(list.tfs).peekable();
-        for (strip, peak) in peaks[..strips].iter_mut().enumerate() {
-            let (mut own, mut kept) = ([0; 64], 0);
-            while let Some((&row, &tf)) = postings.next_if(|&(&row, _)| (row / STRIP_ROWS) as usize == strip)
-            {
-                let (cell, class) = (&mut own[row as usize % 64], CLASSES[tf.min(255) as usize]);
-                *cell = *cell & 0xf0 | 0x10 << (row / 64 % 4) | class.max(*cell & 0xf);
-                (kept, *peak) = (kept | 1 << (row % 64), class.max(*peak));
+        crate::wide::wide(
+            #[inline(always)]
+            || Self::write_with_any_instructions(list, rows, out),
+        );
+    }
+
+    #[inline(always)]
+    fn write_with_any_instructions(list: NewList<'_>, rows: u32, out: &mut Vec<u8>) {
+        let (quads, is_full) =
+            (rows.div_ceil(QUAD_ROWS) as usize, Self::keeps_every_cell(list.rows.len(), rows));
+        let mut heads = vec![if is_full { u64::MAX } else { 0 }; QUAD * quads];
+        if !is_full {
+            list.rows.iter().for_each(|&row| heads[(row / STRIP_ROWS) as usize] |= 1 << (row % 64));
+        }
+
+        let (first, mut end) = (out.len(), out.len());
+        out.resize(
+            first + if is_full { quads * QUAD * LINE } else { quads * HEADS_BYTES + list.rows.len() },
+            0,
+        );
+        let (mut starts, mut cells_at) = (Vec::with_capacity(quads + 1), Vec::with_capacity(heads.len()));
+        for heads in heads.as_chunks::<QUAD>().0 {
+            if !is_full {
+                starts.push(U32::new((end - first) as u32));
+                out[end..][..HEADS_BYTES].copy_from_slice(heads.map(U64::new).as_bytes());
+                end += HEADS_BYTES;
             }
-            let cells = (out.len() - first_cell) as u32;
-            if strip.is_multiple_of(GROUP) {
-                groups.push(U32::new(cells));
-            }
-            if is_full {
-                out.extend_from_slice(&own);
-            } else {
-                let start = (cells - groups[strip / GROUP].get()) as u16;
-                heads.push(Head { kept: kept.into(), start: start.into() });
-                out.extend(ones(kept).map(|cell| own[cell as usize % 64]));
+            for head in heads {
+                cells_at.push(end);
+                end += head.count_ones() as usize;
             }
         }
-        for part in [&[0; 64], heads.as_bytes(), groups.as_bytes(), &peaks] {
-            out.extend_from_slice(part);
+        if let Some(&last) = starts.last() {
+            starts.push(U32::new((end - first) as u32));
+            end = first + last.get() as usize + MOST_QUAD_BYTES;
         }
+        out.resize(end, 0);
+
+        let mut peaks = vec![0; quads + STRETCH];
+        for (&row, &tf) in list.rows.iter().zip(list.tfs) {
+            let (strip, class) = ((row / STRIP_ROWS) as usize, CLASSES[tf.min(255) as usize]);
+            let cell =
+                &mut out[cells_at[strip] + (heads[strip] & ((1 << (row % 64)) - 1)).count_ones() as usize];
+            let before = if *cell == 0 { INVERTED } else { *cell };
+            *cell = (before & 0xf0 ^ 0x10 << (row / 64 % 4)) | class.max(before & 0xf);
+            peaks[strip / QUAD] = peaks[strip / QUAD].max(class);
+        }
+        out.extend_from_slice(starts.as_bytes());
+        out.extend_from_slice(&peaks);
     }
 
     /// Reads all that [`Self::write`] appended for a list of `count` postings.
     #[inline]
     pub fn read(stored: &'a [u8], count: usize, rows: u32) -> Self {
-        let (strips, is_full) = (rows.div_ceil(STRIP_ROWS) as usize, count * FULL_ONE_IN >= rows as usize);
-        let (heads, groups) = (if is_full { 0 } else { strips + QUAD }, (strips + QUAD).div_ceil(GROUP));
-        let cells = stored.len() - heads * size_of::<Head>() - groups * size_of::<U32>() - strips - STRETCH;
+        let quads = rows.div_ceil(QUAD_ROWS) as usize;
+        let starts = if Self::keeps_every_cell(count, rows) { 0 } else { quads + 1 };
         let mut reader = Reader(stored);
         Self {
-            cells: reader.array(cells),
-            heads: reader.array(heads),
-            groups: reader.array(groups),
+            quads: reader.array(stored.len().saturating_sub(starts * size_of::<U32>() + quads + STRETCH)),
+            starts: reader.array(starts),
             peaks: reader.0,
-            cells_per_strip: if is_full { 64 } else { (cells as u32 - 64).div_ceil(strips as u32) },
-            is_full,
         }
     }
 
     #[inline(always)]
-    fn lines(&self) -> &'a [Line] {
-        self.cells.as_chunks().0
+    fn is_full(&self) -> bool {
+        self.starts.is_empty()
     }
 
-    /// The greatest class in each strip from `first` on.
+    #[inline(always)]
+    fn start(&self, quad: usize) -> usize {
+        if self.is_full() { quad * QUAD * LINE } else { self.starts[quad].get() as usize }
+    }
+
+    /// The greatest class in each quad from `first` on.
     #[inline(always)]
     pub fn peaks(&self, first: usize) -> &[u8; STRETCH] {
-        prefetch(self.peaks, first + ZONES_AT_ONCE * STRETCH);
         self.peaks[first..].first_chunk().expect("the peaks are padded")
     }
 
-    /// The strips from `first` to the end of its zone. Reading one starts loading the one that is `ahead` further on.
     #[inline(always)]
-    pub fn stretch(&self, first: usize, ahead: usize) -> Stretch<'a> {
-        if self.is_full {
-            return Stretch::Full(FullStretch { lines: &self.lines()[first..], ahead });
+    pub fn quads_from(&self, first: usize) -> Quads<'a> {
+        if self.is_full() {
+            return Quads::Full(FullQuads(&self.quads.as_chunks().0.as_chunks().0[first..]));
         }
-        let heads = &self.heads[first..];
-        let cells = &self.cells[self.groups[first / GROUP].get() as usize..];
-        Stretch::Packed(PackedStretch {
-            heads,
-            cells,
-            ahead: [ahead + QUAD, ahead * self.cells_per_strip as usize + 128],
-        })
+        let last_start = self.quads.len().checked_sub(MOST_QUAD_BYTES).expect("the quads are padded");
+        Quads::Packed(PackedQuads { bytes: self.quads, starts: &self.starts[first..], last_start })
     }
 
     #[inline(always)]
     pub fn strip(&self, strip: usize) -> Strip<'a> {
-        if self.is_full {
-            return Strip { kept: u64::MAX, cells: &self.lines()[strip] };
+        if self.is_full() {
+            return Strip { kept: &U64::MAX_VALUE, cells: &self.quads.as_chunks().0[strip] };
         }
-        let Head { kept, start } = self.heads[strip];
-        let start = self.groups[strip / GROUP].get() as usize + usize::from(start);
-        Strip { kept: kept.get(), cells: self.cells[start..].first_chunk().expect("the cells are padded") }
+        let quad = self.quads[self.start(strip / QUAD)..].first_chunk().expect("the quads are padded");
+        let (heads, place) = (heads_of(quad), strip % QUAD);
+        let before = |at: usize| heads[at].get().count_ones() as usize * usize::from(at < place);
+        let cells = &quad[HEADS_BYTES + before(0) + before(1) + before(2)..];
+        Strip { kept: &heads[place], cells: cells.first_chunk().expect("a strip keeps at most a line") }
     }
 
-    /// Starts loading what a search of the segment reads first.
-    pub fn prefetch_start(&self) {
-        (0..self.peaks.len().min(ZONES_AT_ONCE * STRETCH))
-            .step_by(64)
-            .for_each(|at| prefetch(self.peaks, at));
-        prefetch(self.groups, 0);
-    }
-
-    /// Starts loading the strips that a sweep from `first` on reads before any that it has asked for itself.
+    /// Starts loading the peaks of some quads, as far as there are any.
     #[inline(always)]
-    pub fn prefetch_sweep(&self, first: usize, ahead: usize) {
-        let strips = (ahead + QUAD).min(self.peaks.len() - STRETCH - first);
-        let mut start = 64 * first;
-        if !self.is_full {
-            (first..first + strips + 5).step_by(6).for_each(|strip| prefetch(self.heads, strip));
-            start = if first == 0 {
-                0
-            } else {
-                self.groups[first / GROUP].get() as usize + usize::from(self.heads[first].start)
-            };
-        }
-        (start / 64..(start + strips * self.cells_per_strip as usize) / 64 + 2)
-            .for_each(|line| prefetch(self.lines(), line));
+    pub fn prefetch_peaks(&self, quads: Range<usize>) {
+        prefetch_all(self.peaks, quads);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_starts(&self, quads: Range<usize>) {
+        prefetch_all(self.starts, quads.start..quads.end + 1);
+    }
+
+    /// Starts loading what a sweep from `first` on reads before anything that it has asked for itself.
+    #[inline(always)]
+    pub fn prefetch_sweep(&self, first: usize) {
+        let start = if first == 0 { 0 } else { self.start(first) };
+        prefetch_all(self.quads, start..start + BYTES_AHEAD);
+        self.prefetch_starts(first..first + BYTES_AHEAD / HEADS_BYTES);
     }
 
     /// The first of two steps that let the cache misses of many strips overlap.
     #[inline(always)]
-    pub fn prefetch_head(&self, strip: usize) {
-        if self.is_full { prefetch(self.lines(), strip) } else { prefetch(self.heads, strip) }
+    pub fn prefetch_start(&self, strip: usize) {
+        if self.is_full() { prefetch(self.quads, strip * LINE) } else { prefetch(self.starts, strip / QUAD) }
     }
 
+    /// Where a strip's cells start is in the heads, so this goes by the mean of its quad.
     #[inline(always)]
-    pub fn prefetch_cells(&self, strip: usize) {
-        if !self.is_full {
-            let cells = self.strip(strip).cells;
-            prefetch(cells, 0);
-            prefetch(cells, 63);
-        }
+    pub fn prefetch_strip(&self, strip: usize) {
+        let Some(&[start, end]) = self.starts.get(strip / QUAD..).and_then(<[U32]>::first_chunk) else {
+            return prefetch(self.quads, strip * LINE);
+        };
+        let (start, cells) =
+            (start.get() as usize, end.get().wrapping_sub(start.get()).saturating_sub(HEADS_BYTES as u32));
+        let own = start + HEADS_BYTES + cells as usize * (strip % QUAD) / QUAD;
+        prefetch(self.quads, start);
+        prefetch(self.quads, own);
+        prefetch(self.quads, own + LINE - 1);
     }
+}
+
+/// Starts loading as much of a range as the slice has.
+#[inline(always)]
+fn prefetch_all<T>(slice: &[T], range: Range<usize>) {
+    let (mut at, end) = (range.start, range.end.min(slice.len()));
+    while at < end {
+        prefetch(slice, at);
+        at += LINE / size_of::<T>();
+    }
+    if range.start < end {
+        prefetch(slice, end - 1);
+    }
+}
+
+#[inline(always)]
+fn heads_of(quad: &[u8; MOST_QUAD_BYTES]) -> &[U64; QUAD] {
+    transmute_ref!(quad.first_chunk::<HEADS_BYTES>().expect("it has heads"))
+}
+
+#[inline(always)]
+fn strips_of(quad: &[u8; MOST_QUAD_BYTES]) -> [Strip<'_>; QUAD] {
+    let (heads, mut next) = (heads_of(quad), HEADS_BYTES);
+    let mut strip = |place: usize| {
+        let cells = quad[next..].first_chunk().expect("a strip keeps at most a line");
+        next += heads[place].get().count_ones() as usize;
+        Strip { kept: &heads[place], cells }
+    };
+    [strip(0), strip(1), strip(2), strip(3)]
 }
 
 /// The class that bounds a row's tf, and whether that is its tf. `quarter` has a bit for which of the cell's rows it is.
 #[inline(always)]
 pub(crate) fn class_in(cell: u8, quarter: u8) -> (u8, bool) {
-    let class = if cell >> 4 & quarter != 0 { cell & 0xf } else { 0 };
-    (class, class <= if cell >> 4 == quarter { LAST_EXACT_CLASS } else { 1 })
+    let rows = (cell ^ INVERTED) >> 4;
+    let class = if rows & quarter != 0 { cell & 0xf } else { 0 };
+    (class, class <= if rows == quarter { LAST_EXACT_CLASS } else { 1 })
 }
 
-impl<'a> FullStretch<'a> {
+impl<'a> FullQuads<'a> {
     /// The cells of four strips.
     #[inline(always)]
-    pub fn quad(&self, quad: usize) -> [&'a [u8; 64]; QUAD] {
-        let lines: &[Line; QUAD] = self.lines[QUAD * quad..].first_chunk().expect("the cells are padded");
-        (0..QUAD).for_each(|line| tidemark_segment::prefetch(lines.as_ptr().wrapping_add(line + self.ahead)));
-        lines.each_ref()
+    pub fn read(&self, quad: usize) -> &'a [[u8; 64]; QUAD] {
+        let ahead = self.0[quad].as_ptr().wrapping_byte_add(2 * BYTES_AHEAD);
+        (0..QUAD).for_each(|line| tidemark_segment::prefetch(ahead.wrapping_add(line)));
+        &self.0[quad]
     }
 }
 
-impl<'a> PackedStretch<'a> {
+impl<'a> PackedQuads<'a> {
     #[inline(always)]
-    pub fn quad(&self, quad: usize) -> [Strip<'a>; QUAD] {
-        let heads: &[Head; QUAD] = self.heads[QUAD * quad..].first_chunk().expect("the heads are padded");
-        let last_start = self.cells.len().checked_sub(64).expect("the cells are padded");
-        let strip = |Head { kept, start }| {
-            // SAFETY: 64 bytes follow `last_start`. Only a damaged head starts later.
-            let cells = unsafe { &*self.cells.as_ptr().add(usize::from(start).min(last_start)).cast() };
-            Strip { kept: kept.get(), cells }
-        };
-        let strips = [strip(heads[0]), strip(heads[1]), strip(heads[2]), strip(heads[3])];
-        tidemark_segment::prefetch(heads.as_ptr().wrapping_add(self.ahead[0]));
-        tidemark_segment::prefetch(strips[0].cells.as_ptr().wrapping_add(self.ahead[1]));
-        tidemark_segment::prefetch(strips[2].cells.as_ptr().wrapping_add(self.ahead[1]));
+    pub fn read(&self, quad: usize) -> [Strip<'a>; QUAD] {
+        let start = self.last_start.min(self.starts[quad].get() as usize);
+        // SAFETY: that many bytes follow `last_start`.
+        let strips = strips_of(unsafe { &*self.bytes.as_ptr().add(start).cast() });
+        let ahead = |at: *const u8| tidemark_segment::prefetch(at.wrapping_add(BYTES_AHEAD));
+        ahead(strips[0].kept.as_bytes().as_ptr());
+        ahead(strips[1].cells.as_ptr());
+        ahead(strips[3].cells.as_ptr());
         strips
+    }
+
+    /// Prefetches as reading the quad would.
+    #[inline(always)]
+    pub fn pass_over(&self, quad: usize) {
+        let ahead = self.bytes.as_ptr().wrapping_add(self.starts[quad].get() as usize + BYTES_AHEAD);
+        tidemark_segment::prefetch(ahead);
+        tidemark_segment::prefetch(ahead.wrapping_add(LINE));
+    }
+
+    /// Starts loading the starts of a later zone.
+    #[inline(always)]
+    pub fn enter_zone(&self, quad: usize) {
+        tidemark_segment::prefetch(self.starts.as_ptr().wrapping_add(quad + 3 * STRETCH));
     }
 }

@@ -38,7 +38,7 @@ pub(super) struct Finalists {
 impl Finalists {
     /// Adds rows of the current window, and reads what their scores need while that is in the cache.
     #[inline(always)]
-    fn add(&mut self, kernels: impl Kernels, plan: &Plan<'_>, streams: &[Stream], rows: &[u32]) {
+    fn add(&mut self, kernels: impl Kernels, plan: &Plan<'_>, streams: &[Stream], base: u32, rows: &[u32]) {
         let (first, lists) = (self.rows.len(), self.tfs.len().max(plan.lists.len()));
         self.rows.extend(rows);
         self.cells.resize(lists, [0; BATCH]);
@@ -52,17 +52,17 @@ impl Finalists {
         }
         let strips = &strips[..count];
         for (sketch, _) in &plan.sketches {
-            strips.iter().for_each(|&(strip, _)| sketch.prefetch_head(strip));
+            strips.iter().for_each(|&(strip, _)| sketch.prefetch_start(strip));
         }
         for (&(index, _), stream) in plan.rare.iter().zip(streams) {
             let (tfs, postings) = (&mut self.tfs[index], &plan.lists[index].postings);
             if first == 0 {
                 *tfs = [0; BATCH];
             }
-            stream.find(rows, |place, posting| tfs[first + place] = postings.tf(posting));
+            stream.find(rows, base, |place, posting| tfs[first + place] = postings.tf(posting));
         }
         for (sketch, _) in &plan.sketches {
-            strips.iter().for_each(|&(strip, _)| sketch.prefetch_cells(strip));
+            strips.iter().for_each(|&(strip, _)| sketch.prefetch_strip(strip));
         }
         let mut places = [0; BATCH];
         places[first..].iter_mut().zip(rows).for_each(|(place, &row)| *place = (row % 64) as u8);
@@ -185,10 +185,13 @@ impl Run<'_> {
             let batch;
             (batch, rows) = rows.split_at(rows.len().min(BATCH - self.finalists.rows.len()));
             if !batch.is_empty() {
-                self.finalists.add(kernels, plan, &self.sweep.streams, batch);
+                apart!(
+                    kernels,
+                    self.finalists.add(kernels, plan, &self.sweep.scatter.streams, self.window.base, batch)
+                );
             }
             if self.finalists.rows.len() >= WORTH_SCORING || self.window.is_growing() {
-                self.score_finalists(kernels, plan)?;
+                apart!(kernels, self.score_finalists(kernels, plan))?;
             }
             if rows.is_empty() {
                 return Ok(());

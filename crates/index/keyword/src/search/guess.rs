@@ -10,7 +10,7 @@
 use super::{Ranking, plan::Plan};
 
 /// Standard deviations of room for luck, and further places for when few are expected.
-const DEVIATIONS: f32 = 1.5;
+const DEVIATIONS: f32 = 2.3;
 const SPARE_PLACES: f32 = 0.7;
 
 /// With this many rows offered and still no guess, nearly all were ineligible.

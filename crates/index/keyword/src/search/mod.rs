@@ -9,11 +9,22 @@
 //! end. One whose guess turns out too high is searched again. The guess comes from the smallest segments, which
 //! are the newest; if the ranking takes none of their rows, as when the other indexes lag, the largest go first.
 
+/// Runs an expression through [`Kernels::apart`].
+macro_rules! apart {
+    ($kernels:expr, $work:expr) => {
+        $kernels.apart(
+            #[inline(always)]
+            || $work,
+        )
+    };
+}
+
 mod finalists;
 mod guess;
 mod kernels;
 mod plan;
 mod roots;
+mod scatter;
 mod stream;
 mod sweep;
 mod window;
@@ -156,19 +167,22 @@ impl Run<'_> {
         while next_row < plan.lengths.rows() {
             let threshold = self.threshold();
             // Whatever has a computed bound below this has a score below the threshold, rounding included.
-            self.window.advance(kernels, plan, next_row, self.damping, threshold * self.safety);
+            apart!(
+                kernels,
+                self.window.advance(kernels, plan, next_row, self.damping, threshold * self.safety)
+            );
             next_row = self.window.rows.end;
             reaching.clear();
-            let work = self.sweep.run(kernels, plan, &self.window, &mut reaching);
+            let work = apart!(kernels, self.sweep.run(kernels, plan, &self.window, &mut reaching));
             self.spend(work)?;
             self.take_finalists(kernels, plan, &reaching)?;
             self.window.adapt(reaching.len(), self.threshold() > threshold);
             if self.threshold() == 0.0 && self.guess.gives_up() {
-                self.score_finalists(kernels, plan)?;
+                apart!(kernels, self.score_finalists(kernels, plan))?;
                 return Ok(false);
             }
         }
-        self.score_finalists(kernels, plan)?;
+        apart!(kernels, self.score_finalists(kernels, plan))?;
         Ok(true)
     }
 

@@ -5,11 +5,15 @@ use std::collections::BTreeMap;
 use tidemark_segment::{RowFilter, Stopped};
 use tidemark_text::{Query, TermId};
 
-use super::{Source, roots::Root};
+use super::{
+    Source,
+    roots::Root,
+    window::{MAX_QUADS, Window},
+};
 use crate::{
     Stop,
     groups::Groups,
-    postings::{Blocks, Postings, Rows, Sketch},
+    postings::{Blocks, Postings, QUAD_ROWS, Rows, Sketch},
     segment::{Lengths, WordHash},
 };
 
@@ -35,6 +39,7 @@ pub(super) struct Plan<'a> {
     /// The places and rows of the rare lists, and the others' sketches and weights.
     pub rare: Vec<(usize, Blocks<'a>)>,
     pub sketches: Vec<(Sketch<'a>, f32)>,
+    pub sketch_ranks: Vec<usize>,
     pub filter: Option<&'a dyn RowFilter>,
     pub groups: Option<Groups<'a>>,
     /// About what share of the rows pass the filter.
@@ -61,6 +66,7 @@ impl<'a> Plan<'a> {
             place,
             lengths: &source.segment.lengths,
             share: source.filter.map_or(1.0, RowFilter::share),
+            sketch_ranks: lists.iter().filter(|list| list.sketch.is_some()).map(|list| list.rank).collect(),
             lists,
             rare,
             sketches,
@@ -72,10 +78,25 @@ impl<'a> Plan<'a> {
         }
     }
 
+    /// Starts loading what the first window reads first.
     pub fn prefetch(&self) {
         self.lengths.prefetch_start();
-        self.rare.iter().for_each(|&(index, _)| self.lists[index].postings.prefetch());
-        self.sketches.iter().for_each(|(sketch, _)| sketch.prefetch_start());
+        let rows = self.lengths.rows() as usize;
+        for &(index, blocks) in &self.rare {
+            self.lists[index].postings.prefetch();
+            let share = (blocks.blocks() * MAX_QUADS * QUAD_ROWS as usize / rows).min(blocks.blocks());
+            self.lists[index].postings.prefetch_blocks(0..share.max(1));
+        }
+        self.sketches.iter().for_each(|(sketch, _)| sketch.prefetch_peaks(0..MAX_QUADS));
+    }
+
+    /// The same for the window after this one.
+    #[inline(always)]
+    pub fn prefetch_after(&self, window: &Window) {
+        let next = (window.rows.end / QUAD_ROWS) as usize;
+        if window.rows.end < self.lengths.rows() && window.rows.len() > 16_384 {
+            self.sketches.iter().for_each(|(sketch, _)| sketch.prefetch_peaks(next..next + MAX_QUADS));
+        }
     }
 }
 

@@ -1,35 +1,35 @@
-//! A rare list's postings in one window, decoded into arrays.
+//! The postings that the rare lists have in one window, each with a bound on its score.
 
 use std::ops::Range;
 
 use super::{
     kernels::{Kernels, LANES},
     plan::List,
-    window::Window,
+    window::{Window, Zone},
 };
 use crate::postings::{BLOCK, Blocks, rank_in_block};
 
-/// The rows that are added up between two tests for the end.
-const GROUP: usize = 4;
+/// A posting's row, counted from [`Window::base`], above a byte that bounds its score. Entries order as their rows do.
+pub(super) type Entry = u32;
+pub(super) const ROW_SHIFT: u32 = u8::BITS;
 
+/// One list's.
 #[derive(Default)]
 pub(super) struct Stream {
-    /// The rows of whole blocks, and then [`LANES`] times `u32::MAX`.
-    rows: Vec<u32>,
+    /// The rows of whole blocks. Those of the window become entries, which [`LANES`] times `u32::MAX` follow.
+    entries: Vec<Entry>,
     blocks: Range<usize>,
     /// The places of the window's own.
     own: Range<usize>,
-    /// A bound on each of their scores, with the same padding.
-    bounds: Vec<u8>,
-    /// Those that were added up last.
-    done: Range<usize>,
+    /// The first that has not been taken.
+    next: usize,
 }
 
-/// Sets a buffer's length without touching what it has.
+/// Gives a buffer at least this length, without touching what it has.
 #[inline(always)]
-fn grow<T: Clone + Default>(buffer: &mut Vec<T>, length: usize) {
+pub(super) fn grow<T: Clone>(buffer: &mut Vec<T>, length: usize, filler: T) {
     if buffer.len() < length {
-        buffer.resize(length.next_power_of_two(), T::default());
+        buffer.resize(length.next_power_of_two(), filler);
     }
 }
 
@@ -44,32 +44,32 @@ impl Stream {
     pub fn load(&mut self, kernels: impl Kernels, list: &List<'_>, blocks: &Blocks<'_>, window: &Window) {
         let first = blocks.covering(window.rows.start, self.blocks.end.saturating_sub(1));
         let last = blocks.covering(window.rows.end - 1, first);
-        grow(&mut self.rows, (last + 1 - first) * BLOCK + LANES);
-        let decoded = self.rows.as_chunks_mut().0;
-        let is_kept = self.blocks.contains(&first);
-        if is_kept && first > self.blocks.start {
-            decoded[0] = decoded[first - self.blocks.start];
-        }
-        for (block, rows) in (first..=last).zip(decoded.iter_mut()).skip(usize::from(is_kept)) {
-            list.postings.prefetch_block_tfs(block);
+        self.blocks = first..last + 1;
+        grow(&mut self.entries, self.blocks.len() * BLOCK + 2 * LANES, 0);
+        let decoded = self.entries.as_chunks_mut().0;
+        for (block, rows) in self.blocks.clone().zip(decoded.iter_mut()) {
             blocks.unpack(block, rows);
         }
-        self.blocks = first..last + 1;
         let end = (last - first) * BLOCK + rank_in_block(&decoded[last - first], window.rows.end);
-        let start = rank_in_block(&decoded[0], window.rows.start);
-        (self.own, self.done) = (start..end, 0..0);
-        grow(&mut self.bounds, self.own.len() + LANES);
-        self.rows[self.blocks.len() * BLOCK..][..LANES].fill(u32::MAX);
-        let tfs = &list.postings.small_tfs[first * BLOCK + self.own.start..];
-        let groups = self.rows[self.own.start..].as_chunks().0.iter().zip(tfs.as_chunks().0);
-        let bounds = self.bounds[..self.own.len().next_multiple_of(LANES)].as_chunks_mut().0;
-        for (bounds, (rows, tfs)) in bounds.iter_mut().zip(groups) {
-            *bounds = kernels.bounds(rows, tfs, list.weight * window.scale, window);
+        self.next = rank_in_block(&decoded[0], window.rows.start);
+        self.own = self.next..end.max(self.next);
+
+        let tfs = list.postings.small_tfs[first * BLOCK + self.next..].as_chunks().0;
+        let rows = self.entries[self.next..][..self.own.len().next_multiple_of(LANES)].as_chunks_mut().0;
+        for (rows, tfs) in rows.iter_mut().zip(tfs) {
+            *rows = kernels.entries(rows, tfs, list.weight * window.scale, window);
         }
+        self.entries[self.own.end..][..LANES].fill(u32::MAX);
+    }
+
+    /// Starts loading the blocks after the window's, and half as many again, since later rows are longer.
+    #[inline(always)]
+    pub fn prefetch_next(&self, list: &List<'_>) {
+        list.postings.prefetch_blocks(self.blocks.end..self.blocks.end + self.blocks.len() * 3 / 2);
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + self.rows.capacity() * size_of::<u32>() + self.bounds.capacity()
+        size_of::<Self>() + self.entries.capacity() * size_of::<Entry>()
     }
 
     pub fn len(&self) -> usize {
@@ -78,47 +78,42 @@ impl Stream {
 
     /// Visits those of some ascending rows of the window that the list has, by their places, with their postings.
     #[inline(always)]
-    pub fn find(&self, rows: &[u32], mut visit: impl FnMut(usize, usize)) {
-        let (Some(&first), Some(&last), own) = (rows.first(), rows.last(), &self.rows[self.own.clone()])
+    pub fn find(&self, rows: &[u32], base: u32, mut visit: impl FnMut(usize, usize)) {
+        let (Some(&first), Some(&last), own) = (rows.first(), rows.last(), &self.entries[self.own.clone()])
         else {
             return;
         };
-        let (start, end) = (own.partition_point(|&row| row < first), own.partition_point(|&row| row <= last));
+        let row_of = |entry: &Entry| base + (entry >> ROW_SHIFT);
+        let start = own.partition_point(|entry| row_of(entry) < first);
+        let end = own.partition_point(|entry| row_of(entry) <= last).max(start);
         let (own, first_posting) = (&own[start..end], self.blocks.start * BLOCK + self.own.start + start);
         if own.len() < rows.len() {
-            for (posting, row) in (first_posting..).zip(own) {
-                _ = rows.binary_search(row).map(|place| visit(place, posting));
+            for (posting, entry) in (first_posting..).zip(own) {
+                _ = rows.binary_search(&row_of(entry)).map(|place| visit(place, posting));
             }
         } else {
             for (place, row) in rows.iter().enumerate() {
-                _ = own.binary_search(row).map(|at| visit(place, first_posting + at));
+                _ = own.binary_search_by_key(row, row_of).map(|at| visit(place, first_posting + at));
             }
         }
     }
 
-    /// Visits the next rows, up to `end`, each with its bound. It also visits a few more
-    /// with bounds of 0, which spares a branch that could not be foreseen. `end` must be within the window.
+    /// Copies the next entries that are in a zone to the start of `out`, with their rows counted from the zone's
+    /// first, and returns how many those are. It also overwrites up to [`LANES`] more, which spares a branch that
+    /// could not be foreseen.
     #[inline(always)]
-    pub fn advance(&mut self, end: u32, mut visit: impl FnMut(u32, u8)) {
-        let (start, mut done) = (self.done.end, self.done.end);
-        let rows = self.rows[self.own.start + start..].as_chunks::<GROUP>().0;
-        for (rows, bounds) in rows.iter().zip(self.bounds[start..].as_chunks::<GROUP>().0) {
-            if rows[GROUP - 1] >= end {
-                for at in 0..GROUP - 1 {
-                    visit(rows[at], std::hint::select_unpredictable(rows[at] < end, bounds[at], 0));
-                    done += usize::from(rows[at] < end);
-                }
+    pub fn take(&mut self, kernels: impl Kernels, zone: &Zone, out: &mut [Entry]) -> usize {
+        let (first, end, mut count) = (zone.rows.start << ROW_SHIFT, zone.rows.end << ROW_SHIFT, 0);
+        let own = &self.entries[self.next..];
+        for (entries, out) in own.as_chunks::<LANES>().0.iter().zip(out.as_chunks_mut::<LANES>().0) {
+            *out = std::array::from_fn(|lane| entries[lane].wrapping_sub(first));
+            let below = kernels.leading_below(entries, end);
+            count += below;
+            if below < LANES {
                 break;
             }
-            (0..GROUP).for_each(|at| visit(rows[at], bounds[at]));
-            done += GROUP;
         }
-        self.done = start..done;
-    }
-
-    /// The rows of the last [`Self::advance`].
-    #[inline(always)]
-    pub fn last_rows(&self) -> &[u32] {
-        &self.rows[self.own.start..][self.done.clone()]
+        self.next += count;
+        count
     }
 }

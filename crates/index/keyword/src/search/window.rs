@@ -4,18 +4,19 @@
 
 use std::{array, ops::Range};
 
-use super::{kernels::Kernels, plan::Plan};
+use super::{kernels::Kernels, plan::Plan, stream::grow};
 use crate::{
     bm25::{self, Damping},
-    postings::{CLASS_TFS, STRETCH, STRIP_ROWS},
+    postings::{CLASS_TFS, QUAD_ROWS, STRETCH, STRIP_ROWS},
     segment::{MAX_ZONE_ROWS, ZONES_AT_ONCE},
 };
 
 /// The most zones in a window. Each window costs some waits for memory, so they are as large as they can be.
 pub(super) const ZONES: usize = ZONES_AT_ONCE;
+pub(super) const MAX_QUADS: usize = ZONES * STRETCH;
 const MAX_ROWS: u32 = (ZONES * MAX_ZONE_ROWS) as u32;
 const MIN_ROWS: u32 = STRIP_ROWS;
-const _: () = assert!(MAX_ZONE_ROWS == STRETCH * STRIP_ROWS as usize);
+const _: () = assert!(MAX_ZONE_ROWS == STRETCH * QUAD_ROWS as usize);
 
 /// With no threshold yet, any posting reaches 255 at this scale, and none overflows.
 const MAX_SCALE: f32 = 1e30;
@@ -35,11 +36,23 @@ pub(super) fn bound_of(scaled: f32) -> u8 {
     (if scaled < 254.0 { scaled + 0.501 } else { 255.0 } + 8_388_608.0).to_bits() as u8
 }
 
+/// The part of a zone that a window has, widened to whole quads.
+pub(super) struct Zone {
+    /// Its place among the window's.
+    pub place: usize,
+    /// These two are counted from [`Window::base`].
+    pub rows: Range<u32>,
+    pub quads: Range<usize>,
+    /// A bit for each strip of those quads that the window has.
+    pub strips: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Window {
+    /// They start at a whole strip.
     pub rows: Range<u32>,
-    /// The zones that the rows lie in.
-    pub zones: Range<usize>,
+    /// The first row of the first zone, which may be before the window's own. Strips and quads are counted from it.
+    pub base: u32,
     pub zone_shift: u32,
     /// From scores to bounds.
     pub scale: f32,
@@ -47,8 +60,10 @@ pub(super) struct Window {
     pub dampings: [f32; ZONES],
     /// For each sketch and zone.
     tables: Vec<[Table; ZONES]>,
-    /// For each sketch and strip, the most that this sketch and the later ones add to a row; and a last run of zeros.
-    rests: Vec<u8>,
+    /// For each sketch and quad, what a row needs before this sketch and the later ones; and a last run of 255.
+    needs: Vec<u8>,
+    /// The length of each run of `needs`.
+    run: usize,
     /// The threshold is read before each window, so while it is rising fast, windows have to be small.
     most_rows: u32,
 }
@@ -59,38 +74,45 @@ impl Window {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.tables) + self.rests.len()
+        size_of_val(&*self.tables) + self.needs.len()
     }
 
-    /// The first row of the first zone, which may be before the window's own.
+    /// The segment's quad that starts at [`Self::base`].
     #[inline(always)]
-    pub fn base(&self) -> u32 {
-        (self.zones.start as u32) << self.zone_shift
-    }
-
-    /// The segment's strip that is the window's first. All other strips here are counted from it.
-    #[inline(always)]
-    pub fn first_strip(&self) -> usize {
-        (self.rows.start / STRIP_ROWS) as usize
+    pub fn base_quad(&self) -> usize {
+        (self.base / QUAD_ROWS) as usize
     }
 
     #[inline(always)]
-    pub fn strips(&self) -> usize {
-        self.rows.len().div_ceil(STRIP_ROWS as usize)
+    pub fn base_strip(&self) -> usize {
+        (self.base / STRIP_ROWS) as usize
     }
 
-    /// The strips that the window has of each of its zones.
     #[inline(always)]
-    pub fn strips_by_zone(&self) -> impl Iterator<Item = Range<usize>> + use<> {
-        let (before, strips) = (((self.rows.start - self.base()) / STRIP_ROWS) as usize, self.strips());
-        let each = (1 << self.zone_shift) / STRIP_ROWS as usize;
-        (0..self.zones.len())
-            .map(move |zone| (zone * each).saturating_sub(before)..((zone + 1) * each - before).min(strips))
+    pub fn strips(&self) -> Range<usize> {
+        ((self.rows.start - self.base) / STRIP_ROWS) as usize
+            ..(self.rows.end - self.base).div_ceil(STRIP_ROWS) as usize
+    }
+
+    #[inline(always)]
+    pub fn zones(&self) -> impl Iterator<Item = Zone> + use<> {
+        let (rows, shift) = (self.rows.start - self.base..self.rows.end - self.base, self.zone_shift);
+        (0..((rows.end - 1) >> shift) + 1).map(move |place| {
+            let own = (place << shift).max(rows.start)..((place + 1) << shift).min(rows.end);
+            let (first, end) = (own.start / QUAD_ROWS, own.end.div_ceil(QUAD_ROWS));
+            let strips = own.len().div_ceil(STRIP_ROWS as usize);
+            Zone {
+                place: place as usize,
+                rows: first * QUAD_ROWS..end * QUAD_ROWS,
+                quads: first as usize..end as usize,
+                strips: u64::MAX >> (64 - strips) << (own.start % QUAD_ROWS / STRIP_ROWS),
+            }
+        })
     }
 
     #[inline(always)]
     pub fn zone_of(&self, strip: usize) -> usize {
-        ((self.rows.start - self.base() + strip as u32 * STRIP_ROWS) >> self.zone_shift) as usize % ZONES
+        ((strip as u32 * STRIP_ROWS) >> self.zone_shift) as usize % ZONES
     }
 
     #[inline(always)]
@@ -98,11 +120,11 @@ impl Window {
         &self.tables[sketch]
     }
 
-    /// For each strip, the most that the sketches from `first` on add to a row. It goes on for a stretch more.
+    /// For each quad, the least sum from which the sketches from `first` on could lift a row to the threshold.
+    /// It goes on for a stretch more.
     #[inline(always)]
-    pub fn rest(&self, first: usize) -> &[u8] {
-        let run = self.strips() + STRETCH;
-        &self.rests[first * run..][..run]
+    pub fn needs(&self, first: usize) -> &[u8] {
+        &self.needs[first * self.run..][..self.run]
     }
 
     pub fn is_growing(&self) -> bool {
@@ -125,30 +147,34 @@ impl Window {
     pub fn advance(&mut self, kernels: impl Kernels, plan: &Plan<'_>, row: u32, damping: Damping, cut: f32) {
         let (lengths, first) = (plan.lengths, plan.lengths.zone_of(row));
         self.rows = row..lengths.zone_rows(first + ZONES - 1).end.min(row + self.most_rows);
-        self.zones = first..lengths.zone_of(self.rows.end - 1) + 1;
-        self.zone_shift = lengths.zone_shift();
+        (self.base, self.zone_shift) = (lengths.zone_rows(first).start, lengths.zone_shift());
         for (own, length) in self.dampings.iter_mut().zip(lengths.shortest_from(first)) {
             *own = damping.of(length);
         }
         self.scale = (255.0 / cut).min(MAX_SCALE);
 
-        let (sketches, run) = (plan.sketches.len(), self.strips() + STRETCH);
-        self.tables.resize(self.tables.len().max(sketches), [Table::default(); ZONES]);
-        self.rests.resize(self.rests.len().max((sketches + 1) * run), 0);
-        for (zone, strips) in self.strips_by_zone().enumerate() {
-            let (mut shares, damping) = ([0.0; 16], self.dampings[zone]);
-            for (share, tf) in shares.iter_mut().zip(CLASS_TFS) {
-                *share = bm25::score(1.0, tf, damping) * self.scale;
-            }
-            let mut rest = [0; STRETCH];
-            // A zone of fewer strips writes past them, where the next zone then writes.
-            self.rests[sketches * run + strips.start..][..STRETCH].copy_from_slice(&rest);
-            for (place, &(ref sketch, weight)) in plan.sketches.iter().enumerate().rev() {
-                let table = kernels.table(&shares, weight);
-                let own = kernels.look_up(sketch.peaks(self.first_strip() + strips.start), &table);
-                rest = array::from_fn(|strip| rest[strip].saturating_add(own[strip]));
-                self.tables[place][zone] = table;
-                self.rests[place * run + strips.start..][..STRETCH].copy_from_slice(&rest);
+        let (sketches, quads) =
+            (plan.sketches.len(), (self.rows.end - self.base).div_ceil(QUAD_ROWS) as usize);
+        let (run, base) = (quads + STRETCH, self.base_quad());
+        self.run = run;
+        grow(&mut self.tables, sketches, [Table::default(); ZONES]);
+        grow(&mut self.needs, (sketches + 1) * run, 0);
+        let (mut shares, mut firsts, mut zones) = ([[0.0; 16]; ZONES], [0; ZONES], 0);
+        for Zone { place, quads, .. } in self.zones() {
+            shares[place] =
+                array::from_fn(|class| bm25::score(1.0, CLASS_TFS[class], self.dampings[place]) * self.scale);
+            (firsts[place], zones) = (quads.start, place + 1);
+        }
+        self.needs[sketches * run..][..run].fill(u8::MAX);
+        for (place, (sketch, weight)) in plan.sketches.iter().enumerate().rev() {
+            let (own, later) = self.needs[place * run..][..2 * run].split_at_mut(run);
+            for ((table, shares), &first) in self.tables[place].iter_mut().zip(&shares).zip(&firsts[..zones])
+            {
+                *table = kernels.table(shares, *weight);
+                let later = later[first..].first_chunk().expect("it is padded");
+                // A zone of fewer quads writes past them, where the next zone then writes.
+                *own[first..].first_chunk_mut().expect("it is padded") =
+                    kernels.lessen(later, sketch.peaks(base + first), table);
             }
         }
     }

@@ -13,19 +13,20 @@ use tidemark_segment::Stopped;
 use super::{
     Run,
     plan::Plan,
+    stream::{Entry, ROW_SHIFT},
     window::{Table, Window, ZONES, bound_of},
 };
 use crate::{
     bm25,
     encoding::ones,
-    postings::{LARGE_TF, Strip},
+    postings::{INVERTED, LARGE_TF, QUAD, STRETCH, STRIP_ROWS, Strip},
 };
 
 /// The postings that are dealt with at a time.
 pub(super) const LANES: usize = 16;
 
 /// A bound on the score of each row of a strip.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, zerocopy::FromBytes, zerocopy::IntoBytes)]
 #[repr(C, align(64))]
 pub(super) struct Sums(pub [[u8; 64]; 4]);
 
@@ -34,15 +35,55 @@ impl Sums {
 }
 
 pub(super) trait Kernels: Copy {
-    /// Bounds the scores of some postings in a window, for a weight on its scale.
+    /// Compiles `work`, which must be marked `#[inline(always)]`, with these instructions and as a function of its
+    /// own. Within one large function, a loop would keep its values on the stack.
+    #[inline(never)]
+    fn apart<T>(self, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
+    /// The entries of some postings in a window, for a weight on its scale.
     #[inline(always)]
-    fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
-        let zones = rows.map(|row| (row.wrapping_sub(window.base()) >> window.zone_shift) as usize % ZONES);
-        let dampings = zones.map(|zone| window.dampings[zone]);
+    fn entries(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [Entry; LANES] {
+        let rows = rows.map(|row| row.wrapping_sub(window.base));
+        let dampings = rows.map(|row| window.dampings[(row >> window.zone_shift) as usize % ZONES]);
         array::from_fn(|lane| {
             let damping = if tfs[lane] == LARGE_TF { 0.0 } else { dampings[lane] };
-            bound_of(bm25::score(weight, tfs[lane].into(), damping))
+            rows[lane] << ROW_SHIFT | u32::from(bound_of(bm25::score(weight, tfs[lane].into(), damping)))
         })
+    }
+
+    /// How many entries come before the first that is at least `end`.
+    #[inline(always)]
+    fn leading_below(self, entries: &[Entry; LANES], end: Entry) -> usize {
+        (0..LANES).fold(0, |bits, lane| bits | u32::from(entries[lane] < end) << lane).trailing_ones()
+            as usize
+    }
+
+    /// A bit for each strip in which some entry of a zone has `reached` what its quad needs.
+    #[inline(always)]
+    fn strips_reaching(
+        self,
+        entries: &[[Entry; LANES]],
+        reached: &[[u8; LANES]],
+        needs: &[u8; STRETCH],
+    ) -> u64 {
+        entries.as_flattened().iter().zip(reached.as_flattened()).fold(0, |strips, (entry, &sum)| {
+            let strip = (entry >> ROW_SHIFT) / STRIP_ROWS % 64;
+            strips | u64::from(sum >= needs[strip as usize / QUAD]) << strip
+        })
+    }
+
+    /// What each quad needs before a sketch, from what it needs after it.
+    #[inline(always)]
+    fn lessen(self, needs: &[u8; STRETCH], peaks: &[u8; STRETCH], table: &Table) -> [u8; STRETCH] {
+        array::from_fn(|quad| needs[quad].saturating_sub(table[usize::from(peaks[quad] % 16)]))
+    }
+
+    /// A bit for each strip whose quad needs nothing.
+    #[inline(always)]
+    fn strips_of_zeros(self, needs: &[u8; STRETCH]) -> u64 {
+        needs.iter().rfold(0, |bits, &need| bits << QUAD | if need == 0 { 0xf } else { 0 })
     }
 
     /// Bounds each class's score, from what it scores for a weight of 1 on the window's scale.
@@ -63,11 +104,11 @@ pub(super) trait Kernels: Copy {
     /// All of a strip's cells, with 0 for the empty ones.
     #[inline(always)]
     fn spread(self, strip: Strip<'_>) -> [u8; 64] {
-        if strip.kept == u64::MAX {
+        if strip.kept.get() == u64::MAX {
             return *strip.cells;
         }
         let mut cells = [0; 64];
-        ones(strip.kept).zip(strip.cells).for_each(|(place, &cell)| cells[place as usize % 64] = cell);
+        ones(strip.kept.get()).zip(strip.cells).for_each(|(place, &cell)| cells[place as usize % 64] = cell);
         cells
     }
 
@@ -84,7 +125,7 @@ pub(super) trait Kernels: Copy {
         let bounds = self.look_up(cells, table);
         for (quarter, sums) in sums.0.iter_mut().enumerate() {
             for (sum, (cell, bound)) in sums.iter_mut().zip(cells.iter().zip(bounds)) {
-                *sum = sum.saturating_add(if cell & 0x10 << quarter != 0 { bound } else { 0 });
+                *sum = sum.saturating_add(if (cell ^ INVERTED) & 0x10 << quarter != 0 { bound } else { 0 });
             }
         }
     }
@@ -117,12 +158,23 @@ pub(super) trait Kernels: Copy {
         strips.iter().rfold(0, |bits, [a, b, c, d]| bits << 1 | u64::from(a | b | c | d != 0))
     }
 
+    /// Whether any row of a quad has a sum of at least `need`.
+    #[inline(always)]
+    fn quad_reaches(self, sums: &[Sums; QUAD], need: u8) -> bool {
+        let [a, b, c, d] = sums;
+        self.any_reaches(&Sums([self.most(a), self.most(b), self.most(c), self.most(d)]), need, None)
+    }
+
+    /// The greatest sum in each cell.
+    #[inline(always)]
+    fn most(self, Sums([a, b, c, d]): &Sums) -> [u8; 64] {
+        array::from_fn(|cell| a[cell].max(b[cell]).max(c[cell].max(d[cell])))
+    }
+
     /// Whether a row has a sum of at least `need`. Where `rows` has no bit for one, its sum counts as 0.
     #[inline(always)]
     fn any_reaches(self, sums: &Sums, need: u8, rows: Option<&[usize; 4]>) -> bool {
-        let [a, b, c, d] = &sums.0;
-        let most: [u8; 64] = array::from_fn(|cell| a[cell].max(b[cell]).max(c[cell].max(d[cell])));
-        if !self.has_at_least(&most, need) {
+        if !self.has_at_least(&self.most(sums), need) {
             return false;
         }
         let Some(rows) = rows else { return true };
@@ -141,11 +193,11 @@ impl Kernels for Portable {
     /// With no instruction that spreads cells, it is quicker to add only those that there are.
     #[inline(always)]
     fn add_strip(self, sums: &mut Sums, strip: Strip<'_>, table: &Table) {
-        if strip.kept == u64::MAX {
+        if strip.kept.get() == u64::MAX {
             return self.add(sums, strip.cells, table);
         }
-        for (place, &cell) in ones(strip.kept).zip(strip.cells) {
-            for quarter in ones((cell >> 4).into()) {
+        for (place, &cell) in ones(strip.kept.get()).zip(strip.cells) {
+            for quarter in ones(((cell ^ INVERTED) >> 4).into()) {
                 let sum = &mut sums.0[quarter as usize % 4][place as usize % 64];
                 *sum = sum.saturating_add(table[usize::from(cell % 16)]);
             }
@@ -187,11 +239,9 @@ impl Instructions {
         match self.0 {
             Level::Portable => run.all(Portable, plans),
             #[cfg(target_arch = "x86_64")]
-            // SAFETY: only `available` makes this level, after finding its features.
-            Level::Avx2 => unsafe { x86::run_avx2(run, plans) },
+            Level::Avx2 => run.all(x86::Avx2, plans),
             #[cfg(target_arch = "x86_64")]
-            // SAFETY: as above.
-            Level::Avx512 => unsafe { x86::run_avx512(run, plans) },
+            Level::Avx512 => run.all(x86::Avx512, plans),
         }
     }
 }

@@ -2,15 +2,13 @@
 
 use std::arch::x86_64::*;
 
-use tidemark_segment::Stopped;
 use zerocopy::transmute;
 
 use super::{Kernels, LANES, Sums};
 use crate::{
-    postings::{LARGE_TF, Strip},
+    postings::{INVERTED, LARGE_TF, STRETCH, STRIP_ROWS, Strip},
     search::{
-        Run,
-        plan::Plan,
+        stream::{Entry, ROW_SHIFT},
         window::{Table, Window},
     },
 };
@@ -31,23 +29,13 @@ pub fn has_avx512() -> bool {
         && is_x86_feature_detected!("avx512vpopcntdq")
 }
 
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
-pub fn run_avx2(run: &mut Run<'_>, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
-    run.all(Avx2, plans)
-}
-
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,avx512vpopcntdq")]
-pub fn run_avx512(run: &mut Run<'_>, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
-    run.all(Avx512, plans)
-}
-
-/// Exists only inside [`run_avx2`], so its features are present.
+/// Made only after its features have been found.
 #[derive(Clone, Copy)]
-struct Avx2;
+pub struct Avx2;
 
-/// Exists only inside [`run_avx512`], so its features are present.
+/// Likewise.
 #[derive(Clone, Copy)]
-struct Avx512;
+pub struct Avx512;
 
 /// For 8 bits, the shuffle that moves packed bytes to the places of the set bits and zeroes the others.
 static SPREAD: [u64; 256] = {
@@ -64,6 +52,35 @@ static SPREAD: [u64; 256] = {
 };
 
 impl Kernels for Avx2 {
+    #[inline(always)]
+    fn apart<T>(self, work: impl FnOnce() -> T) -> T {
+        #[inline(never)]
+        #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+        fn run<T>(work: impl FnOnce() -> T) -> T {
+            work()
+        }
+        // SAFETY: the features are present.
+        unsafe { run(work) }
+    }
+
+    #[inline(always)]
+    fn lessen(self, needs: &[u8; STRETCH], peaks: &[u8; STRETCH], table: &Table) -> [u8; STRETCH] {
+        // SAFETY: the features are present.
+        unsafe {
+            let bounds = _mm_shuffle_epi8(transmute!(*table), transmute!(*peaks));
+            transmute!(_mm_subs_epu8(transmute!(*needs), bounds))
+        }
+    }
+
+    #[inline(always)]
+    fn strips_of_zeros(self, needs: &[u8; STRETCH]) -> u64 {
+        // SAFETY: the features are present.
+        unsafe {
+            let quads = _mm_movemask_epi8(_mm_cmpeq_epi8(transmute!(*needs), _mm_setzero_si128()));
+            _pdep_u64(quads as u64, 0x1111_1111_1111_1111) * 0xf
+        }
+    }
+
     #[inline(always)]
     fn has_at_least(self, sums: &[u8; 64], need: u8) -> bool {
         self.at_least(sums, need) != 0
@@ -84,6 +101,7 @@ impl Kernels for Avx2 {
 
     #[inline(always)]
     fn spread(self, Strip { kept, cells: packed }: Strip<'_>) -> [u8; 64] {
+        let kept = kept.get();
         // SAFETY: the features are present. The bits before a group of 16 number at most 48, so its 16 cells are
         // within the 64.
         unsafe {
@@ -104,7 +122,7 @@ impl Kernels for Avx2 {
         // SAFETY: the features are present.
         unsafe {
             let bounds: [__m256i; 2] = transmute!(self.look_up(cells, table));
-            let cells: [__m256i; 2] = transmute!(*cells);
+            let cells: [__m256i; 2] = transmute!(cells.map(|cell| cell ^ INVERTED));
             for (quarter, sums) in sums.0.iter_mut().enumerate() {
                 let bit = _mm256_set1_epi8((0x10_u8 << quarter) as i8);
                 let mut halves: [__m256i; 2] = transmute!(*sums);
@@ -137,10 +155,23 @@ impl Kernels for Avx2 {
 
 impl Kernels for Avx512 {
     #[inline(always)]
-    fn bounds(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [u8; LANES] {
+    fn apart<T>(self, work: impl FnOnce() -> T) -> T {
+        #[inline(never)]
+        #[target_feature(
+            enable = "avx2,bmi1,bmi2,popcnt,avx512bw,avx512vl,avx512vbmi,avx512vbmi2,avx512vpopcntdq"
+        )]
+        fn run<T>(work: impl FnOnce() -> T) -> T {
+            work()
+        }
+        // SAFETY: the features are present.
+        unsafe { run(work) }
+    }
+
+    #[inline(always)]
+    fn entries(self, rows: &[u32; LANES], tfs: &[u8; LANES], weight: f32, window: &Window) -> [Entry; LANES] {
         // SAFETY: the features are present.
         unsafe {
-            let offsets = _mm512_sub_epi32(transmute!(*rows), _mm512_set1_epi32(window.base() as i32));
+            let offsets = _mm512_sub_epi32(transmute!(*rows), _mm512_set1_epi32(window.base as i32));
             let zones = _mm512_srlv_epi32(offsets, _mm512_set1_epi32(window.zone_shift as i32));
             let is_exact = _mm_cmpneq_epu8_mask(transmute!(*tfs), _mm_set1_epi8(LARGE_TF as i8));
             let [low, high]: [__m512; 2] = transmute!(window.dampings);
@@ -149,8 +180,57 @@ impl Kernels for Avx512 {
             let shares = _mm512_mul_ps(tfs, _mm512_rcp14_ps(_mm512_add_ps(tfs, dampings)));
             // The reciprocal may be low by one part in 2^14, which is under 0.016 of a byte's unit.
             let scores = _mm512_fmadd_ps(shares, _mm512_set1_ps(weight), _mm512_set1_ps(1.02));
-            transmute!(_mm512_cvtusepi32_epi8(_mm512_cvttps_epu32(scores)))
+            let bounds = _mm512_min_epu32(_mm512_cvttps_epu32(scores), _mm512_set1_epi32(u8::MAX.into()));
+            transmute!(_mm512_or_si512(_mm512_slli_epi32::<ROW_SHIFT>(offsets), bounds))
         }
+    }
+
+    #[inline(always)]
+    fn leading_below(self, entries: &[Entry; LANES], end: Entry) -> usize {
+        // SAFETY: the features are present.
+        unsafe { _mm512_cmplt_epu32_mask(transmute!(*entries), _mm512_set1_epi32(end as i32)) }
+            .trailing_ones() as usize
+    }
+
+    #[inline(always)]
+    fn lessen(self, needs: &[u8; STRETCH], peaks: &[u8; STRETCH], table: &Table) -> [u8; STRETCH] {
+        Avx2.lessen(needs, peaks, table)
+    }
+
+    #[inline(always)]
+    fn strips_of_zeros(self, needs: &[u8; STRETCH]) -> u64 {
+        Avx2.strips_of_zeros(needs)
+    }
+
+    #[inline(always)]
+    fn strips_reaching(
+        self,
+        entries: &[[Entry; LANES]],
+        reached: &[[u8; LANES]],
+        needs: &[u8; STRETCH],
+    ) -> u64 {
+        // SAFETY: the features are present. A shift by 32 or more gives 0, so each strip is in one of the halves.
+        unsafe {
+            let (needs, one) = (_mm512_cvtepu8_epi32(transmute!(*needs)), _mm512_set1_epi32(1));
+            let (mut low, mut high) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+            for (&entries, &reached) in entries.iter().zip(reached) {
+                let strips = _mm512_srli_epi32::<{ ROW_SHIFT + STRIP_ROWS.ilog2() }>(transmute!(entries));
+                let needs = _mm512_permutexvar_epi32(_mm512_srli_epi32::<2>(strips), needs);
+                let reaches = _mm512_cmpge_epu32_mask(_mm512_cvtepu8_epi32(transmute!(reached)), needs);
+                let in_high = _mm512_xor_si512(strips, _mm512_set1_epi32(32));
+                low = _mm512_mask_or_epi32(low, reaches, low, _mm512_sllv_epi32(one, strips));
+                high = _mm512_mask_or_epi32(high, reaches, high, _mm512_sllv_epi32(one, in_high));
+            }
+            let pairs = _mm512_or_si512(_mm512_unpacklo_epi32(low, high), _mm512_unpackhi_epi32(low, high));
+            _mm512_reduce_or_epi64(pairs) as u64
+        }
+    }
+
+    #[inline(always)]
+    fn most(self, sums: &Sums) -> [u8; 64] {
+        let [a, b, c, d]: [__m512i; 4] = transmute!(sums.0);
+        // SAFETY: the features are present.
+        transmute!(unsafe { _mm512_max_epu8(_mm512_max_epu8(a, b), _mm512_max_epu8(c, d)) })
     }
 
     #[inline(always)]
@@ -176,16 +256,13 @@ impl Kernels for Avx512 {
     #[inline(always)]
     fn spread(self, strip: Strip<'_>) -> [u8; 64] {
         // SAFETY: the features are present.
-        unsafe { transmute!(_mm512_maskz_expand_epi8(strip.kept, in_register(transmute!(*strip.cells)))) }
+        transmute!(unsafe { expand(strip) })
     }
 
     #[inline(always)]
     fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Table) {
-        let (cells, bounds) = (transmute!(*cells), transmute!(self.look_up(cells, table)));
-        for (quarter, sums) in sums.0.iter_mut().enumerate() {
-            // SAFETY: the features are present.
-            *sums = transmute!(unsafe { add_where(transmute!(*sums), bounds, cells, 0x10 << quarter) });
-        }
+        // SAFETY: the features are present.
+        sums.0 = transmute!(unsafe { add_cells(transmute!(sums.0), transmute!(*cells), table) });
     }
 
     #[inline(always)]
@@ -220,7 +297,8 @@ impl Kernels for Avx512 {
 
     #[inline(always)]
     fn any_reaches(self, sums: &Sums, need: u8, rows: Option<&[usize; 4]>) -> bool {
-        let [a, b, c, d] = rows.map_or([u64::MAX; 4], |&rows| transmute!(rows));
+        let Some(&rows) = rows else { return self.at_least(&self.most(sums), need) != 0 };
+        let [a, b, c, d]: [u64; 4] = transmute!(rows);
         // SAFETY: the features are present.
         unsafe {
             let sums: [__m512i; 4] = transmute!(sums.0);
@@ -232,33 +310,56 @@ impl Kernels for Avx512 {
     }
 }
 
-/// Keeps a load apart from the instruction that uses it. Expanding straight from memory takes three times as long.
+/// The instruction waits for the last value of its destination, even when it keeps none of it. So here the
+/// destination is the source, which the compiler would not see to.
 #[inline]
-#[target_feature(enable = "avx512bw")]
-fn in_register(mut bytes: __m512i) -> __m512i {
-    // SAFETY: it does nothing.
+#[target_feature(enable = "avx512bw,avx512vbmi2")]
+fn expand(Strip { kept, cells }: Strip<'_>) -> __m512i {
+    let mut cells: __m512i = transmute!(*cells);
+    // SAFETY: it reads only `kept`, and changes only the registers that it names.
     unsafe {
-        std::arch::asm!("/* {0} */", inout(zmm_reg) bytes, options(pure, nomem, nostack, preserves_flags))
-    };
-    bytes
+        std::arch::asm!(
+            "kmovq {mask}, [{kept}]",
+            "vpexpandb {cells}{{{mask}}}{{z}}, {cells}",
+            mask = out(kreg) _,
+            kept = in(reg) kept,
+            cells = inout(zmm_reg) cells,
+            options(pure, readonly, nostack, preserves_flags),
+        );
+    }
+    cells
 }
 
-/// Adds the bounds whose cells have a bit. From intrinsics, the compiler makes four instructions of these two.
+/// Each of four shuffles reads a cell's class and one more of its bits, and finds 0 unless that row has the word.
+/// That is twice as quick as adding under masks. From intrinsics, the compiler makes six shuffles.
 #[inline]
-#[target_feature(enable = "avx512bw")]
-fn add_where(mut sums: __m512i, bounds: __m512i, cells: __m512i, bit: u8) -> __m512i {
+#[target_feature(enable = "avx512bw,avx512vbmi")]
+fn add_cells([mut a, mut b, mut c, mut d]: [__m512i; 4], cells: __m512i, table: &Table) -> [__m512i; 4] {
+    let table = _mm512_broadcast_i32x4(transmute!(*table));
+    let _bounds: __m512i;
     // SAFETY: it changes only the registers that it names.
     unsafe {
         std::arch::asm!(
-            "vptestmb {has}, {cells}, {bit}",
-            "vpaddusb {sums}{{{has}}}, {sums}, {bounds}",
-            has = out(kreg) _,
-            cells = in(zmm_reg) cells,
-            bit = in(zmm_reg) _mm512_set1_epi8(bit as i8),
-            sums = inout(zmm_reg) sums,
-            bounds = in(zmm_reg) bounds,
+            "vpermb {bounds}, {cells}, {with_bit_4}",
+            "vpaddusb {a}, {a}, {bounds}",
+            "vpermb {bounds}, {cells}, {with_bit_5}",
+            "vpaddusb {b}, {b}, {bounds}",
+            "vpshufb {bounds}, {table}, {cells}",
+            "vpaddusb {d}, {d}, {bounds}",
+            "vpermi2b {cells}, {zeros}, {table}",
+            "vpaddusb {c}, {c}, {cells}",
+            a = inout(zmm_reg) a,
+            b = inout(zmm_reg) b,
+            c = inout(zmm_reg) c,
+            d = inout(zmm_reg) d,
+            bounds = out(zmm_reg) _bounds,
+            cells = inout(zmm_reg) cells => _,
+            table = in(zmm_reg) table,
+            with_bit_4 = in(zmm_reg) _mm512_maskz_mov_epi64(0b1100_1100, table),
+            with_bit_5 = in(zmm_reg) _mm512_maskz_mov_epi64(0b1111_0000, table),
+            zeros = in(zmm_reg) _mm512_setzero_si512(),
             options(pure, nomem, nostack, preserves_flags),
         );
     }
-    sums
+    [a, b, c, d]
 }
