@@ -1,4 +1,4 @@
-//! What this process has used of the machine. For reports only: nothing may be decided from it.
+//! What this process has used of the machine. No answer may depend on it.
 
 use std::time::Duration;
 
@@ -17,12 +17,22 @@ pub(crate) fn thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
 
-pub(crate) fn process_usage() -> ProcessUsage {
+/// Gives the sizes that the kernel lists for this process, by name.
+fn sizes() -> impl Fn(&str) -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let kibibytes = |name| {
-        status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB")?.trim().parse().ok())
-    };
-    let bytes = |name| kibibytes(name).map_or(0, |count: u64| count << 10);
+    move |name| {
+        let kibibytes =
+            status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB")?.trim().parse().ok());
+        kibibytes.map_or(0, |count: u64| count << 10)
+    }
+}
+
+pub(crate) fn unpageable_bytes() -> u64 {
+    ["RssAnon:", "VmLck:"].map(sizes()).iter().sum()
+}
+
+pub(crate) fn process_usage() -> ProcessUsage {
+    let bytes = sizes();
     ProcessUsage {
         cpu: read_clock(ClockId::ProcessCPUTime),
         resident_bytes: bytes("VmRSS:"),
