@@ -76,14 +76,23 @@ async fn swapped_disks_are_used_where_they_are_and_can_be_swapped_back() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn replacing_every_machine_in_its_own_zone_leaves_each_partition_in_every_zone() {
+/// Replaces each shard's machine by one in its own zone. With `all_at_once`, the new ones all start before the first drain.
+async fn replace_every_machine(all_at_once: bool) {
     let shape = Shape { voters: 1, partitions: 3, replicas: 3, gateways: 1, zones: 3, ..Shape::default() };
     let (cluster, client) = loaded(shape).await;
     let mut old = Vec::from_iter(cluster.map().await.unwrap().with_role(Role::Shard).cloned());
-    old.sort_by_key(|member| member.partition);
+    if all_at_once {
+        for member in &old {
+            cluster.add_in_zone(Role::Shard, false, member.zone.clone());
+            cluster.until_healthy(seconds(20)).await.unwrap();
+        }
+    } else {
+        old.sort_by_key(|member| member.partition);
+    }
     for member in old {
-        cluster.add_in_zone(Role::Shard, false, member.zone);
+        if !all_at_once {
+            cluster.add_in_zone(Role::Shard, false, member.zone);
+        }
         cluster.administer(&member.address, NodeAction::Drain).await.unwrap();
         while partition_of(&cluster, &member.address).await.is_some() {
             sleep(seconds(1)).await;
@@ -92,6 +101,16 @@ async fn replacing_every_machine_in_its_own_zone_leaves_each_partition_in_every_
     }
     until_spread(&cluster, 3).await;
     assert_all_held(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replacing_every_machine_in_its_own_zone_leaves_each_partition_in_every_zone() {
+    replace_every_machine(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn starting_all_the_new_machines_before_the_first_drain_does_too() {
+    replace_every_machine(true).await;
 }
 
 /// Restarts partition 0's shards in one zone and the others in a second and third, which only a trade can mend.
