@@ -62,7 +62,19 @@ An earlier run had 27.7 s of 503s for such searches, and its cause was not known
 log nodes' disks, the shards', both, or one that all shared. One run had 20 s of them: "commit 509 has not been reached; the node is at 507".
 The shards were behind the session on an overloaded machine. The errors began a second before the disks were filled, ended
 while they were still full, and came back once there was room. The same run again had none. In the simulation, with every disk full and then the log standing still, all such searches are answered.
-So the likely cause is shards that lag, for which a refusal is right. The earlier run's own logs were not examined.
+
+2dc3b9e was then simulated under a stream of puts, with no room for 28 s:
+
+| Disks without room | Puts | Searches with a session |
+| --- | --- | --- |
+| The log nodes', the shards' or both | 12 or 300 kB each | None failed, in 12 runs |
+| The shards', which reported it | 2 MB each, refused from then on | None failed |
+| The shards', which did not report it | 2 MB each, accepted until the lag bound | All failed from 10 s in until there was room. None failed without a session |
+
+The last has the flag's marks: one unbroken run, and only with a session. A shard stops applying once it holds 192 MiB that it could not save, so that a
+disk shows as lag and not as memory, and a session then names a commit that it lacks. It takes that much acknowledged data after the last checkpoint: a
+backlog when the disks fill, or a disk that is slow or fails writes without looking full. So both ways that were found are shards behind the session, for which a refusal is
+right. The earlier run's logs are gone, so which of them it met is not known.
 
 ## Does the simulation find them?
 
