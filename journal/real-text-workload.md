@@ -48,3 +48,15 @@ the checker flags its scores in the fourth digit. Those runs time it, and do not
 - **`--phrases 1`, `--proximity 1`, `--writes 1`.** A figure with nothing to count failed the run: the top 10's overlap, since the
   dense stage went unjudged under a phrase, and fresh neighbours, when there were none.
 - **Gateways at 0.01 ms a search.** Only those that were asked were counted. They now stand for the rest.
+
+## "Staleness is understated" on a starved machine
+
+One run in 41 gave this alarm after two other causes had been mended. The check was then changed so that a writer
+counts only from the commit that acknowledged its first batch. A second reading, without that run's record, found:
+
+- **It is as strict.** The two rules differ only if that batch was sent twice, and only for views from before its acknowledged commit. The cluster may
+  rightly know nothing of the writer there, and missing documents are still held against it. A test pins the commit at which the writer starts to count.
+- **A real fault is unlikely, but not ruled out.** With one clock, staleness is at least the time since the stage's `source_time`, which is no later than any known
+  writer's watermark. So the alarm needs a writer that the view does not know, a missing document that was overlooked, or an error in the benchmark's own clock.
+- **There was such an error.** The benchmark read the monotonic clock and then the wall clock. A thread that is put aside between the two runs ahead by that long for
+  the whole run, and the check allows 2 ms. It takes the tightest of three readings. Neither cause was seen to happen.

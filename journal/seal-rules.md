@@ -58,3 +58,10 @@ An `at` is three bare numbers, and a restored cluster passes through the same on
 
 The offset comes from the time of day, not from the backup's commits alone. The old cluster may have run on long after the backup,
 and the same backup may be restored twice. Its price is that error messages and metrics from inside count from 1.
+
+## In the simulation
+
+The oracle of `tidemark check` knows every document, to check BM25, and a rule deletes at a commit that no client is told. So rules have a
+load of their own under the same faults, judged only by the order of calls: what a swept rule covers is never shown, and what none can cover is shown at the end.
+150 seeds made 3,398 rules and lifted 1,620, and none failed. With the sequencer's check of the rules' version taken out, 58 of 60 failed:
+52 first showed a sealed filing, and 6 hid one that no rule covered.
