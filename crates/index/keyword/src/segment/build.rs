@@ -55,16 +55,22 @@ impl Texts {
     fn read(&mut self, rules: Rules, text: &str) -> u32 {
         let mut words = Words::under(rules, text);
         self.keys.clear();
-        loop {
-            words.read_ordinary(|head| self.keys.push(self.vocabulary.expect(WordKey::of_ordinary(head))));
-            let Some((word, marks)) = words.next_with_marks() else { break };
-            if marks != Marks::NONE {
-                let position = self.keys.len() as u32;
-                self.marks.extend(marks.iter().map(|mark| (self.mark_numbers[mark as usize], position)));
-            }
-            let key = self.vocabulary.key(&word);
-            self.keys.push(self.vocabulary.expect(key));
-        }
+        wide(
+            #[inline(always)]
+            || loop {
+                words.read_ordinary(
+                    #[inline(always)]
+                    |head| self.keys.push(self.vocabulary.expect(WordKey::of_ordinary(head))),
+                );
+                let Some((word, marks)) = words.next_with_marks() else { break };
+                if marks != Marks::NONE {
+                    let position = self.keys.len() as u32;
+                    self.marks.extend(marks.iter().map(|mark| (self.mark_numbers[mark as usize], position)));
+                }
+                let key = self.vocabulary.key(&word);
+                self.keys.push(self.vocabulary.expect(key));
+            },
+        );
         self.vocabulary.number(&self.keys, &mut self.numbers);
         self.keys.len() as u32
     }
@@ -148,9 +154,9 @@ fn write_words(
         || {
             let (mut rows, mut tfs) = (vec![0; lengths.rows() as usize], vec![0; lengths.rows() as usize]);
             let (mut short, mut start) = (NewShort::EMPTY, 0);
-            for (key, &end) in vocabulary.keys(order).iter().zip(ends) {
+            for (found, &end) in vocabulary.spellings(order).iter().zip(ends) {
                 let own = &occurrences[std::mem::replace(&mut start, end as usize)..end as usize];
-                let word = vocabulary.spelling_of(key);
+                let word = vocabulary.spelling(found);
                 if (1..=SHORT_POSTINGS).contains(&own.len()) {
                     let (mut end, mut sizes) = (0, 0);
                     short.count = each_posting(own, |posting, tf, Occurrence { row, position }| {

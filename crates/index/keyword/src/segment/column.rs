@@ -64,8 +64,7 @@ impl Column {
         self.strings.prefetch(start..end.min(start + 1024));
     }
 
-    /// For [`Paged::read_scattered`].
-    pub fn place_of(&self, row: u32) -> (&Paged, Range<usize>) {
+    pub fn place(&self, row: u32) -> (&Paged, Range<usize>) {
         (&self.strings, self.span(row))
     }
 

@@ -3,6 +3,7 @@
 mod build;
 mod column;
 mod dictionary;
+mod fates;
 mod guide;
 mod lengths;
 mod merge;
@@ -14,7 +15,7 @@ use std::io;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use tidemark_segment::{Damaged, Format, Origin, SectionWriter, Sections, undecodable};
+use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections, undecodable};
 use tidemark_text::{Mark, Rules, Term};
 
 use column::{Column, Names};
@@ -103,9 +104,13 @@ impl KeywordSegment {
         content::rules_of(self.texts.get(row)).0
     }
 
-    /// Where a row's text is, as [`content`] packed it.
-    pub(crate) fn place_of_text(&self, row: u32) -> (&tidemark_segment::Paged, std::ops::Range<usize>) {
-        self.texts.place_of(row)
+    /// Some rows' texts as [`content`] packed them. Those that are not in memory are read together, into `copies`.
+    pub(crate) fn packed_texts<'a>(
+        rows: &[(&'a Self, u32)],
+        copies: &'a mut Vec<(usize, Bytes)>,
+    ) -> Vec<&'a [u8]> {
+        rows.iter().for_each(|&(segment, row)| segment.texts.prefetch_end(row));
+        Paged::read_scattered(rows.iter().map(|&(segment, row)| segment.texts.place(row)), copies)
     }
 
     /// Whether its file lacks the sketches that searches read. They are then kept in memory, until a merge rewrites it.

@@ -10,6 +10,7 @@ use tidemark_segment::Origin;
 use super::{
     KeywordSegment,
     dictionary::{DictionaryWriter, Entry, Spelling},
+    fates::{Fate, Fates},
     ranks::Ranks,
 };
 use crate::{
@@ -25,27 +26,6 @@ const SHORT_BYTES: usize = 32;
 /// A batch whose postings average more bytes of positions than this is copied straight from the inputs. Gathering
 /// would gain nothing there, and would hold the positions of a word that fills long texts twice.
 const MOST_GATHERED_BYTES: usize = 64;
-
-/// What becomes of an old row: its new row, above two bits for the logarithm of its positions' width.
-#[derive(Clone, Copy)]
-struct Fate(u32);
-
-impl Fate {
-    /// The new row of an old one that is left behind.
-    const DROPPED: u32 = u32::MAX >> 2;
-
-    fn new(row: u32, position_width: usize) -> Self {
-        Self(row << 2 | position_width.ilog2())
-    }
-
-    fn row(self) -> u32 {
-        self.0 >> 2
-    }
-
-    fn position_bytes(self, tf: u32) -> usize {
-        (tf as usize) << (self.0 & 3)
-    }
-}
 
 /// One input's list of one word.
 struct List {
@@ -65,16 +45,14 @@ struct Word<'a> {
 
 pub(super) struct Moving<'a> {
     inputs: &'a [&'a KeywordSegment],
-    /// Of all the inputs' rows, end to end, and where each input's begin.
-    fates: Vec<Fate>,
-    first_rows: Vec<u32>,
+    fates: Fates,
     ranks: Ranks,
 
     words: Vec<Word<'a>>,
     lists: Vec<List>,
     /// The batch's postings are the first `count` of these arrays.
     count: usize,
-    /// Places in `fates`, until they are looked up; then fates.
+    /// The inputs' rows, until they are looked up; then fates.
     rows: Vec<u32>,
     tfs: Vec<u32>,
     /// Where each one's bytes start in `positions`, and then where the last one's end.
@@ -90,24 +68,13 @@ pub(super) struct Moving<'a> {
 
 impl<'a> Moving<'a> {
     pub fn new(inputs: &'a [&'a KeywordSegment], origins: &[Origin]) -> Self {
-        let (mut fates, mut first_rows) = (Vec::new(), Vec::new());
-        for KeywordSegment { lengths, .. } in inputs {
-            first_rows.push(fates.len() as u32);
-            fates
-                .extend((0..lengths.rows()).map(|row| Fate::new(Fate::DROPPED, lengths.position_width(row))));
-        }
-        assert!(fates.len() < Fate::DROPPED as usize, "a merge takes fewer than 2^30 rows");
-        for (new_row, &Origin { segment, row }) in (0..).zip(origins) {
-            let width = inputs[segment as usize].lengths.position_width(row);
-            fates[(first_rows[segment as usize] + row) as usize] = Fate::new(new_row, width);
-        }
+        let fates = Fates::new(inputs, origins);
         let (words, lists, count, rows, tfs, starts, positions) = Default::default();
         let (order, new_rows, new_tfs) = Default::default();
         let ranks = Ranks::new(origins.len() as u32);
         Self {
             inputs,
             fates,
-            first_rows,
             ranks,
             words,
             lists,
@@ -126,7 +93,7 @@ impl<'a> Moving<'a> {
     #[inline(always)]
     pub fn add_list(&mut self, input: usize, entry: Entry<'a>) {
         let Some(short) = Short::read(entry.record) else { return self.add_long_list(input, entry) };
-        let (section, first_row) = (self.inputs[input].dictionary.section(), self.first_rows[input]);
+        let (section, first_row) = (self.inputs[input].dictionary.section(), self.fates.first_rows[input]);
         section.note(short.postings());
         let start = self.add_room(input, short.count, short.positions_at(section));
         let tfs: &[u8; SHORT_POSTINGS] = short.tfs().first_chunk().expect("the section is padded");
@@ -140,7 +107,7 @@ impl<'a> Moving<'a> {
         wide(
             #[inline(always)]
             || {
-                let (segment, first_row) = (self.inputs[input], self.first_rows[input]);
+                let (segment, first_row) = (self.inputs[input], self.fates.first_rows[input]);
                 let list = segment.postings(entry);
                 let positions_at = list.position_offset(0);
                 // There are too many streams of positions for the processor to follow them itself.
@@ -192,8 +159,7 @@ impl<'a> Moving<'a> {
         if self.count == 0 {
             return Ok(());
         }
-        let fates = &self.fates[..];
-        self.rows[..self.count].iter_mut().for_each(|row| *row = fates[*row as usize].0);
+        self.fates.look_up(&mut self.rows[..self.count]);
         self.gather_positions();
         let (mut words, mut start) = (std::mem::take(&mut self.words), 0);
         let mut short = NewShort::EMPTY;
@@ -266,7 +232,7 @@ impl<'a> Moving<'a> {
             short.positions[end..][..SHORT_POSITION_BYTES]
                 .copy_from_slice(&self.positions[self.starts[place]..][..SHORT_POSITION_BYTES]);
             end += fate.position_bytes(tf);
-            sizes += NewShort::size(fate.position_bytes(tf), fate.0 & 3);
+            sizes += NewShort::size(fate.position_bytes(tf), fate.width_log());
         }
         short.sizes = sizes;
         writer.add_short(word.spelling, short)

@@ -67,6 +67,7 @@ impl Vocabulary {
     }
 
     /// Appends each key's number.
+    #[inline(never)]
     pub fn number(&mut self, keys: &[WordKey], numbers: &mut Vec<u32>) {
         // In pieces, so that room is made for words as they turn out to be new.
         for keys in keys.chunks(1024) {
@@ -96,44 +97,45 @@ impl Vocabulary {
         }
     }
 
-    /// The keys of these words. In a loop of their own, the cache misses overlap.
-    pub fn keys(&self, numbers: &[u32]) -> Vec<[u8; Spelling::PADDED_BYTES]> {
-        numbers.iter().map(|&number| self.keys[number as usize].padded()).collect()
+    /// The spellings of these words, if they are their own keys. In a loop of their own, the cache misses overlap.
+    pub fn spellings(&self, numbers: &[u32]) -> Vec<Result<[u8; Spelling::PADDED_BYTES], u32>> {
+        numbers.iter().map(|&number| self.keys[number as usize].head().map(u128::to_le_bytes)).collect()
     }
 
-    /// The word that has one of [these keys](Self::keys).
+    /// The word of one of [those](Self::spellings).
     #[inline(always)]
-    pub fn spelling_of<'a>(&'a self, key: &'a [u8; Spelling::PADDED_BYTES]) -> Spelling<'a> {
-        match WordKey::of_ordinary(u128::from_le_bytes(*key)).spelling() {
-            Ok(word) => Spelling { padded: key, length: word.len() },
+    pub fn spelling<'a>(&'a self, found: &'a Result<[u8; Spelling::PADDED_BYTES], u32>) -> Spelling<'a> {
+        match found {
+            Ok(padded) => {
+                Spelling { padded, length: 16 - u128::from_le_bytes(*padded).leading_zeros() as usize / 8 }
+            }
             Err(place) => {
-                let word = self.long_words[place as usize].as_bytes();
+                let word = self.long_words[*place as usize].as_bytes();
                 Spelling { padded: word, length: word.len() }
             }
         }
-    }
-
-    #[inline]
-    fn spelling(&self, number: u32) -> &[u8] {
-        self.keys[number as usize]
-            .spelling()
-            .unwrap_or_else(|place| self.long_words[place as usize].as_bytes())
     }
 
     /// The words' numbers, in the order of their spellings.
     pub fn sorted(&self) -> Vec<u32> {
         // A number with as much of its word's start as fits above it: plain integers sort quickest.
         let number_mask = self.keys.len().next_power_of_two() as u64 - 1;
-        let start = |key: &WordKey| match key.spelling() {
-            Ok(_) => key.first_bytes(),
-            Err(place) => *self.long_words[place as usize].as_bytes().first_chunk().expect("it is long"),
+        // The first 16 bytes as a number, and the rest.
+        let parts = |key: &WordKey| match key.head() {
+            Ok(head) => (head.swap_bytes(), &[][..]),
+            Err(place) => {
+                let (word, mut head) = (self.long_words[place as usize].as_bytes(), [0; 16]);
+                let (first, rest) = word.split_at(word.len().min(16));
+                head[..first.len()].copy_from_slice(first);
+                (u128::from_be_bytes(head), rest)
+            }
         };
         let packed =
-            (0..).zip(&self.keys).map(|(number, key)| u64::from_be_bytes(start(key)) & !number_mask | number);
+            (0..).zip(&self.keys).map(|(number, key)| (parts(key).0 >> 64) as u64 & !number_mask | number);
         let mut packed: Vec<u64> = packed.collect();
         packed.sort_unstable();
         for alike in packed.chunk_by_mut(|a, b| (a ^ b) <= number_mask).filter(|alike| alike.len() > 1) {
-            alike.sort_unstable_by_key(|packed| self.spelling((packed & number_mask) as u32));
+            alike.sort_unstable_by_key(|packed| parts(&self.keys[(packed & number_mask) as usize]));
         }
         packed.into_iter().map(|packed| (packed & number_mask) as u32).collect()
     }

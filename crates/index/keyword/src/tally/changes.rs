@@ -1,13 +1,13 @@
 //! Works out what commits do to the statistics. This is most of the tally's work, and needs no lock and no order.
 
-use tidemark_segment::{Paged, undecodable};
+use tidemark_segment::undecodable;
 use tidemark_text::Words;
 
 use super::{
     Totals,
     stems::{StemChange, StemCounter},
 };
-use crate::{KeywordSegment, content, word_key::WordKey};
+use crate::{KeywordSegment, content, wide::wide, word_key::WordKey};
 
 /// Slots in which dying rows' words are summed: few enough to stay in the processor's cache.
 const SUM_SLOTS: usize = 4096;
@@ -59,30 +59,22 @@ impl Change {
         let Some(&longest) = lengths.iter().max() else { return };
         let words = lengths.iter().map(|&length| length as usize).sum::<usize>();
         let mut sums = Sums::new((8 * words).min(SUM_SLOTS).max(2 * longest as usize + 1), &mut self.words);
-        let mut keys = Vec::new();
+        let mut heads = Vec::new();
         let mut stems = self.stems.as_ref().map(|change| StemCounter::new(&change.stems));
-        // Found together, the texts' misses overlap, in the caches and on the disk.
         let mut copies = Vec::new();
-        let packed =
-            Paged::read_scattered(rows.iter().map(|&(segment, row)| segment.place_of_text(row)), &mut copies);
-        for (place, (stored, &length)) in packed.iter().zip(&lengths).enumerate() {
-            packed.get(place + 1).inspect(|next| content::prefetch(next));
-            let text = content::decompress(stored).unwrap_or_else(|_| undecodable("text"));
-            let mut words = Words::under(content::rules_of(stored).0, &text);
-            keys.clear();
-            loop {
-                words.read_ordinary(|head| {
-                    keys.push(WordKey::of_ordinary(head));
-                    stems.iter_mut().for_each(|stems| stems.add_word(head));
-                });
-                let Some(word) = words.next_word() else { break };
-                keys.push(WordKey::of_read(&word));
-                stems.iter_mut().for_each(|stems| stems.add_word(word.head));
-            }
+        let packed = KeywordSegment::packed_texts(rows, &mut copies);
+        let mut keys = Vec::new();
+        for (place, &length) in lengths.iter().enumerate() {
+            packed.get(place + 2).inspect(|next| content::prefetch(next));
+            let text = content::decompress(packed[place]).unwrap_or_else(|_| undecodable("text"));
+            read_words(Words::under(content::rules_of(packed[place]).0, &text), &mut keys, &mut heads);
             // Only a damaged text, whose result is thrown away, can be longer.
             keys.truncate(length as usize);
             sums.subtract_row(&keys);
-            stems.iter_mut().for_each(|stems| stems.end_row(-1));
+            if let Some(stems) = &mut stems {
+                heads.iter().for_each(|&head| stems.add_word(head));
+                stems.end_row(-1);
+            }
         }
         sums.finish();
         self.stems
@@ -90,6 +82,28 @@ impl Change {
             .zip(&mut stems)
             .for_each(|(change, stems)| change.gains.push(stems.take_gains()));
     }
+}
+
+/// Leaves each word's key and [head](tidemark_text::Word::head) in the two lists.
+#[inline(never)]
+fn read_words(mut words: Words<'_>, keys: &mut Vec<WordKey>, heads: &mut Vec<u128>) {
+    keys.clear();
+    heads.clear();
+    wide(
+        #[inline(always)]
+        || loop {
+            words.read_ordinary(
+                #[inline(always)]
+                |head| {
+                    keys.push(WordKey::of_ordinary(head));
+                    heads.push(head);
+                },
+            );
+            let Some(word) = words.next_word() else { break };
+            keys.push(WordKey::of_read(&word));
+            heads.push(word.head);
+        },
+    );
 }
 
 #[derive(Clone, Copy, Default)]
@@ -116,23 +130,25 @@ impl<'a> Sums<'a> {
         Self { slots: vec![Sum::default(); slots.next_power_of_two()], row: 0, out }
     }
 
+    #[inline(never)]
     fn subtract_row(&mut self, keys: &[WordKey]) {
         self.row += 1;
-        let (mask, mut end) = (self.slots.len() - 1, self.out.len());
-        self.out.resize(end + keys.len(), Default::default());
+        let (row, mask, start) = (self.row, self.slots.len() - 1, self.out.len());
+        self.out.resize(start + keys.len(), Default::default());
+        let (slots, out, mut count) = (&mut self.slots[..=mask], &mut self.out[start..], 0);
         for &key in keys {
             let mut place = (key.table_hash() >> 32) as usize & mask;
-            while (self.slots[place].last_row == self.row) & !self.slots[place].key.is(key) {
+            while key.differs_if(slots[place].key, slots[place].last_row == row) {
                 place = (place + 1) & mask;
             }
-            let Sum { key: old, change, last_row } = self.slots[place];
+            let Sum { key: old, change, last_row } = slots[place];
             let is_same = old.is(key);
-            self.out[end] = (old, change);
-            end += usize::from(!is_same & (change != 0));
-            let change = change * i32::from(is_same) - i32::from(last_row != self.row);
-            self.slots[place] = Sum { key, change, last_row: self.row };
+            out[count] = (old, change);
+            count += usize::from(!is_same & (change != 0));
+            let change = change * i32::from(is_same) - i32::from(last_row != row);
+            slots[place] = Sum { key, change, last_row: row };
         }
-        self.out.truncate(end);
+        self.out.truncate(start + count);
     }
 
     fn finish(self) {
