@@ -7,7 +7,7 @@ use tidemark_segment::SectionWriter;
 use tidemark_text::{Mark, Marks, Rules, Words};
 
 use super::{
-    Column, FIELDS, LENGTHS, Lengths, TEXTS, dictionary::DictionaryWriter, mark_word, vocabulary::Vocabulary,
+    Column, FIELDS, Lengths, TEXTS, dictionary::DictionaryWriter, mark_word, vocabulary::Vocabulary,
 };
 use crate::{
     content,
@@ -126,8 +126,7 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
         filings.push(Filing { place, fields, frame, length, words, marks });
     }
     filings.sort_unstable_by_key(|filing| (filing.length, filing.place));
-    let lengths = Lengths::from_sorted(filings.iter().map(|filing| filing.length));
-    out.section(LENGTHS, lengths.stored())?;
+    let lengths = Lengths::write(&Vec::from_iter(filings.iter().map(|filing| filing.length)), out)?;
     Column::write(FIELDS, filings.iter().map(|filing| filing.fields.as_bytes()), out)?;
     Column::write(TEXTS, filings.iter().map(|filing| filing.frame), out)?;
 

@@ -3,12 +3,17 @@
 //! Sorting by length gives the rows of a zone nearly the same length, which makes bounds tight, and lets most
 //! lengths be read from a table small enough to stay in the processor's cache.
 
-use std::ops::Range;
+use std::{io, iter, ops::Range};
 
-use bytes::Bytes;
-use zerocopy::little_endian::U32;
+use tidemark_segment::{Damaged, SectionWriter, Sections};
+use zerocopy::{IntoBytes, little_endian::U32};
 
 use crate::encoding::{array, prefetch};
+
+/// Each length that rows have, and how many have it.
+const COUNTS: &str = "k.counts";
+/// Files of 2dc3b9e have each row's length instead.
+const EACH_LENGTH: &str = "k.length";
 
 /// The most rows in a zone: a byte for each fits the first-level cache.
 pub(crate) const MAX_ZONE_ROWS: usize = 1 << 14;
@@ -22,21 +27,15 @@ pub(crate) const ZONES_AT_ONCE: usize = 32;
 const RUN: usize = 256;
 
 /// A run's first length, and in the low 9 bits how many rows have it, if the others are one word longer.
-/// Otherwise 0.
+/// Otherwise those bits are 0, and the rest is its place among the uneven runs.
 #[derive(Clone, Copy)]
 struct Run(u32);
 
-impl Run {
-    fn new(lengths: &[U32]) -> Self {
-        let (first, last) = (lengths[0].get(), lengths[lengths.len() - 1].get());
-        let shorter = lengths.partition_point(|length| length.get() == first) as u32;
-        Self(if last - first <= 1 && first < 1 << 23 { first << 9 | shorter } else { 0 })
-    }
-}
-
 pub(crate) struct Lengths {
-    stored: Bytes,
+    rows: u32,
     runs: Vec<Run>,
+    /// The lengths of the runs in which they change fast: nearly all of a small segment's, and few of a large one's.
+    uneven: Vec<[u32; RUN]>,
     /// The least length in each zone, and padding.
     shortest: Vec<u32>,
     zone_shift: u32,
@@ -46,37 +45,59 @@ pub(crate) struct Lengths {
 }
 
 impl Lengths {
-    pub fn new(stored: Bytes) -> Self {
-        let all: &[U32] = array(&stored);
-        let total = all.iter().map(|length| u64::from(length.get())).sum();
-        let zone_rows = (all.len() as u32 / WANTED_ZONES).clamp(MIN_ZONE_ROWS, MAX_ZONE_ROWS as u32);
-        let zone_shift = zone_rows.ilog2();
+    pub fn from_sorted(all: &[u32]) -> Self {
+        let zone_shift = (all.len() as u32 / WANTED_ZONES).clamp(MIN_ZONE_ROWS, MAX_ZONE_ROWS as u32).ilog2();
+        let mut uneven = Vec::new();
+        let run = |lengths: &[u32]| {
+            let (first, last) = (lengths[0], lengths[lengths.len() - 1]);
+            if last.wrapping_sub(first) <= 1 && first < 1 << 23 {
+                return Run(first << 9 | lengths.partition_point(|&length| length == first) as u32);
+            }
+            uneven.push(std::array::from_fn(|place| lengths.get(place).copied().unwrap_or(last)));
+            Run((uneven.len() as u32 - 1) << 9)
+        };
         Self {
-            runs: all.chunks(RUN).map(Run::new).collect(),
-            shortest: all
-                .chunks(1 << zone_shift)
-                .map(|zone| zone[0].get())
-                .chain([0; ZONES_AT_ONCE])
-                .collect(),
+            rows: all.len() as u32,
+            runs: all.chunks(RUN).map(run).collect(),
+            uneven,
+            shortest: all.chunks(1 << zone_shift).map(|zone| zone[0]).chain([0; ZONES_AT_ONCE]).collect(),
             zone_shift,
-            wide_from: [1 << 8, 1 << 16]
-                .map(|most| all.partition_point(|length| length.get() <= most) as u32),
-            total,
-            stored,
+            wide_from: [1 << 8, 1 << 16].map(|most| all.partition_point(|&length| length <= most) as u32),
+            total: all.iter().copied().map(u64::from).sum(),
         }
     }
 
-    pub fn from_sorted(lengths: impl Iterator<Item = u32>) -> Self {
-        Self::new(lengths.flat_map(u32::to_le_bytes).collect())
+    /// Writes the section of these lengths, which ascend.
+    pub fn write(all: &[u32], out: &mut SectionWriter<'_>) -> io::Result<Self> {
+        let counts = all.chunk_by(|a, b| a == b).map(|alike| [alike[0], alike.len() as u32].map(U32::new));
+        out.section(COUNTS, Vec::from_iter(counts).as_bytes())?;
+        Ok(Self::from_sorted(all))
     }
 
-    pub fn stored(&self) -> &[u8] {
-        &self.stored
+    pub fn open(sections: &Sections) -> Result<Self, Damaged> {
+        let all: Vec<u32> = match sections.get(COUNTS) {
+            Ok(counts) => {
+                let counts: &[[U32; 2]] = array(&counts);
+                // Each row takes some bytes of the file, so more rows than those are damage.
+                if counts.iter().map(|[_, rows]| u64::from(rows.get())).sum::<u64>() > sections.size() {
+                    return Err(Damaged::Malformed(COUNTS));
+                }
+                counts
+                    .iter()
+                    .flat_map(|[length, rows]| iter::repeat_n(length.get(), rows.get() as usize))
+                    .collect()
+            }
+            Err(_) => array::<U32>(sections.paged(EACH_LENGTH)?.read_all())
+                .iter()
+                .map(|length| length.get())
+                .collect(),
+        };
+        Ok(Self::from_sorted(&all))
     }
 
     #[inline(always)]
     pub fn rows(&self) -> u32 {
-        (self.stored.len() / 4) as u32
+        self.rows
     }
 
     pub fn total(&self) -> u64 {
@@ -91,9 +112,10 @@ impl Lengths {
 
     #[inline(always)]
     pub fn of(&self, row: u32) -> u32 {
-        match self.guess(row) {
-            (length, true) => length,
-            _ => self.read(row),
+        let (Run(run), place) = (self.runs[row as usize / RUN], row % RUN as u32);
+        match run & 0x1ff {
+            0 => self.uneven[run as usize >> 9][place as usize],
+            shorter => (run >> 9) + u32::from(place >= shorter),
         }
     }
 
@@ -109,26 +131,15 @@ impl Lengths {
         prefetch(&self.runs, 0);
     }
 
-    /// Starts loading what [`Self::of`] is likely to read. The stored array is read only where lengths change fast.
+    /// Starts loading what [`Self::of`] is likely to read. A small segment's runs are in the cache already.
     #[inline(always)]
     pub fn prefetch(&self, row: u32) {
         prefetch(&self.runs, row as usize / RUN);
-        if self.rows() < 1 << 16 {
-            prefetch(&self.stored, row as usize * size_of::<u32>());
+        if self.rows < 1 << 16
+            && let Some(&Run(run)) = self.runs.get(row as usize / RUN)
+        {
+            prefetch(self.uneven.as_flattened(), (run as usize >> 9) * RUN + row as usize % RUN);
         }
-    }
-
-    /// The length from the small table, and whether it is right.
-    #[inline(always)]
-    pub fn guess(&self, row: u32) -> (u32, bool) {
-        let Run(run) = self.runs[row as usize / RUN];
-        ((run >> 9) + u32::from(row % RUN as u32 >= run & 0x1ff), run != 0)
-    }
-
-    /// The length from the stored array, which is seldom in the cache.
-    #[inline(always)]
-    pub fn read(&self, row: u32) -> u32 {
-        u32::from_le_bytes(self.stored.as_chunks().0[row as usize])
     }
 
     #[inline(always)]

@@ -8,7 +8,7 @@ use std::io;
 use tidemark_segment::{Origin, SectionWriter};
 
 use super::{
-    Column, FIELDS, KeywordSegment, LENGTHS, Lengths, TEXTS,
+    Column, FIELDS, KeywordSegment, Lengths, TEXTS,
     dictionary::{DictionaryWriter, Entries, Entry, Spelling},
     moving::Moving,
 };
@@ -27,8 +27,8 @@ pub(super) fn merge(
         .flat_map(|(segment, (_, rows))| rows.iter().map(move |&row| Origin { segment, row }))
         .collect();
     origins.sort_by_key(|origin| source(origin).length(origin.row));
-    let lengths = Lengths::from_sorted(origins.iter().map(|origin| source(origin).length(origin.row)));
-    out.section(LENGTHS, lengths.stored())?;
+    let lengths =
+        Lengths::write(&Vec::from_iter(origins.iter().map(|origin| source(origin).length(origin.row))), out)?;
     Column::write(FIELDS, origins.iter().map(|origin| source(origin).fields.get(origin.row)), out)?;
     Column::write(TEXTS, origins.iter().map(|origin| source(origin).texts.get(origin.row)), out)?;
     let segments = Vec::from_iter(inputs.iter().map(|input| input.0));

@@ -30,7 +30,6 @@ use crate::{
     word_key::WordKey,
 };
 
-const LENGTHS: &str = "k.length";
 const FIELDS: Names = ["k.fields", "k.f.ends"];
 const TEXTS: Names = ["k.texts", "k.t.ends"];
 
@@ -185,7 +184,7 @@ impl Format for KeywordSegment {
     }
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
-        let lengths = Lengths::new(sections.get(LENGTHS)?);
+        let lengths = Lengths::open(sections)?;
         let mut segment = Self {
             dictionary: Dictionary::open(sections)?,
             made_sketches: None,
@@ -201,7 +200,7 @@ impl Format for KeywordSegment {
     fn row_bytes(&self, row: u32) -> u64 {
         let share = f64::from(self.length(row)) / self.lengths.total().max(1) as f64;
         let stored = self.fields.span(row).len() + self.texts.span(row).len();
-        // Its length and the ends of its two strings take 14 bytes.
-        (self.dictionary.bytes() as f64 * share) as u64 + stored as u64 + 14
+        // The ends of its two strings take 10 bytes.
+        (self.dictionary.bytes() as f64 * share) as u64 + stored as u64 + 10
     }
 }
