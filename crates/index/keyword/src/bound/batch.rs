@@ -7,13 +7,14 @@ use tidemark_text::{Mark, Places, TermId};
 
 use super::{
     join::STRAYS,
+    lists::HitsOf,
     part::Part,
     seek::{Found, Seeks},
-    wide::wide,
 };
 use crate::{
     encoding::prefetch,
     postings::{Postings, append_positions},
+    wide::wide,
 };
 
 /// The most rows in a batch. A [`Mask`] has a bit for each.
@@ -132,8 +133,9 @@ impl Batch {
     /// The postings of one row and root come one after another.
     #[inline(always)]
     fn find_postings<'p>(&mut self, parts: &'p [Part<'p>], columns: &[usize], rows: Mask) -> Vec<Read<'p>> {
-        // What is sought in the sparse lists of words: the rows, and for each its column and slot.
+        // What is sought in sparse lists: the rows, and for each its column, slot and part.
         let (mut seeks, mut sought, mut seekers) = (Seeks::default(), Vec::new(), Vec::new());
+        let mut has_sought_root = false;
         let mut wanted = Vec::with_capacity(columns.len() * 4);
         for &column in columns {
             let mut left = rows & !self.columns[column].loaded;
@@ -145,12 +147,16 @@ impl Batch {
                 let (term, first_sought) = (&lists.terms[column], sought.len());
                 left &= later;
                 slots(own).for_each(|slot| self.columns[column].ranges[slot % ROWS] = (0, 0));
-                if term.has_hits {
+                if term.hits != HitsOf::Nothing {
                     slots(own).for_each(|slot| hits.prefetch(self.rows[slot].1));
-                } else if let Some((list, blocks)) = lists.blocks(column).next() {
+                }
+                if term.hits != HitsOf::AllSparse && !term.sparse.is_empty() {
                     sought.extend(slots(own).map(|slot| self.rows[slot].1));
-                    seekers.extend(slots(own).map(|slot| (column as u32, slot as u32, &lists.all[list])));
-                    seeks.add(0, blocks, &sought, first_sought);
+                    seekers.extend(slots(own).map(|slot| (column as u32, slot as u32, &lists.all)));
+                    for (list, blocks) in lists.blocks(column) {
+                        seeks.add(list as u32, blocks, &sought, first_sought);
+                    }
+                    has_sought_root |= term.hits == HitsOf::Strays;
                 }
                 for (_, bitmap) in lists.bitmaps(column) {
                     for row in slots(own).map(|slot| self.rows[slot].1 as usize) {
@@ -158,7 +164,9 @@ impl Batch {
                         prefetch(bitmap.ranks, row / 128);
                     }
                 }
-                wanted.extend((term.has_hits || !term.dense.is_empty()).then_some((column, part, own)));
+                wanted.extend(
+                    (term.hits != HitsOf::Nothing || !term.dense.is_empty()).then_some((column, part, own)),
+                );
             }
         }
         let mut reads = Vec::with_capacity(rows.count_ones() as usize * columns.len().min(4));
@@ -168,9 +176,11 @@ impl Batch {
         };
         self.found.clear();
         seeks.run(&sought, &mut self.found);
-        for (&place, &posting) in self.found.places.iter().zip(&self.found.postings) {
-            let (column, slot, list) = seekers[place as usize];
-            reads.push(read(column, slot, list, posting as usize));
+        for (list, places, postings) in self.found.lists() {
+            for (&place, &posting) in places.iter().zip(postings) {
+                let (column, slot, lists) = seekers[place as usize];
+                reads.push(read(column, slot, &lists[list as usize], posting as usize));
+            }
         }
         for (term, part, own) in wanted {
             let Part { lists, hits, .. } = &parts[part as usize];
@@ -181,7 +191,7 @@ impl Batch {
                         reads.push(read(column, slot, &lists.all[list], bitmap.rank(row)));
                     }
                 }
-                if !lists.terms[term].has_hits {
+                if lists.terms[term].hits == HitsOf::Nothing {
                     continue;
                 }
                 for hit in hits.of(row, term) {
@@ -193,6 +203,9 @@ impl Batch {
                     });
                 }
             }
+        }
+        if has_sought_root {
+            reads.sort_unstable_by_key(|read| (read.column, read.slot));
         }
         reads
     }

@@ -4,10 +4,10 @@
 
 use fixedbitset::Block;
 
-use super::wide::wide;
 use crate::{
     encoding::prefetch,
     postings::{BLOCK, Bitmap, Blocks},
+    wide::wide,
 };
 
 /// Bitmaps are combined this many words at a time, in registers.
@@ -31,10 +31,12 @@ pub(super) fn scatter(blocks: &Blocks<'_>, bits: &mut [Block]) {
     let mut rows = [0; BLOCK];
     for block in 0..blocks.blocks() {
         blocks.prefetch_block(block + BLOCKS_AHEAD);
-        let count = blocks.unpack(block, &mut rows);
-        if count < BLOCK {
-            rows[..count].iter().for_each(|&row| insert(bits, row));
-            continue;
+        if !blocks.deal(block, &mut rows) {
+            let count = blocks.unpack(block, &mut rows);
+            if count < BLOCK {
+                rows[..count].iter().for_each(|&row| insert(bits, row));
+                continue;
+            }
         }
         // Neighbours often share a word, and each would wait for the one before.
         for at in 0..BLOCK / 8 {

@@ -44,9 +44,8 @@ fn by_words_alone<'a>(
         are_scores_exact: false,
         estimate: 0,
     };
-    let need = query.condition().map_or_else(|| Need::Terms((0..query.terms().len()).collect()), Need::of);
     let mut joiner = Joiner::new(sources);
-    matches.find_candidates(sources, need, &mut joiner, None, stop)?;
+    matches.find_candidates(sources, Need::of(query), &mut joiner, None, stop)?;
     joiner.put_back();
     Ok(matches)
 }

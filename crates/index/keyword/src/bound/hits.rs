@@ -35,6 +35,7 @@ pub(super) struct Hits {
 }
 
 impl Hits {
+    /// For about so many rows.
     pub fn new(segment: &KeywordSegment, candidates: usize) -> Self {
         let shift = (segment.rows() as usize / candidates.max(1)).max(1).ilog2();
         Self {

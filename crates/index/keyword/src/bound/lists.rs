@@ -6,11 +6,12 @@ use fixedbitset::Block;
 use tidemark_segment::Stopped;
 use tidemark_text::TermId;
 
-use super::{bits, wide::wide};
+use super::bits;
 use crate::{
     KeywordSegment, Stop,
     postings::{BLOCK, Bitmap, Blocks, Postings, Rows},
     segment::Entry,
+    wide::wide,
 };
 
 /// A root may stand for any number of words. It is asked whether to stop after this many.
@@ -25,7 +26,16 @@ pub(super) struct Stray {
     pub positions_at: usize,
 }
 
-#[derive(Clone, Default)]
+/// Which of a term's postings of the candidates are among the part's hits.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum HitsOf {
+    Nothing,
+    Strays,
+    /// Its sparse lists and its strays.
+    AllSparse,
+}
+
+#[derive(Clone)]
 pub(super) struct TermLists {
     /// Places in [`Lists::all`].
     pub dense: Range<usize>,
@@ -35,8 +45,7 @@ pub(super) struct TermLists {
     pub postings: usize,
     /// Those of its sparse lists and strays.
     pub sparse_postings: usize,
-    /// The part's hits have all that its sparse lists and strays hold of the candidates.
-    pub has_hits: bool,
+    pub hits: HitsOf,
 }
 
 #[derive(Default)]
@@ -108,7 +117,7 @@ impl<'a> Lists<'a> {
             sparse_postings: self.all[first_sparse..].iter().map(Postings::count).sum::<usize>()
                 + strays.len(),
             strays,
-            has_hits: false,
+            hits: HitsOf::Nothing,
         });
     }
 
@@ -159,6 +168,11 @@ impl<'a> Lists<'a> {
     pub fn keep_only(&mut self, strays: Vec<Stray>) {
         self.strays = strays;
         self.terms.iter_mut().for_each(|term| term.strays = 0..0);
+    }
+
+    /// How many of the roots' lists must be searched for a row's positions.
+    pub fn searched(&self) -> usize {
+        self.terms.iter().filter(|term| term.hits == HitsOf::Strays).map(|term| term.sparse.len()).sum()
     }
 
     pub fn all_bitmaps(&self, terms: &[TermId]) -> Vec<&Bitmap<'a>> {

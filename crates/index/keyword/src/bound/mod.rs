@@ -12,6 +12,7 @@
 
 mod batch;
 mod bits;
+mod columns;
 mod every;
 mod hits;
 mod join;
@@ -27,12 +28,12 @@ mod row_set;
 mod score;
 mod seek;
 mod sieve;
+mod sweep;
 mod tester;
 
 use tidemark_segment::Stopped;
-use tidemark_text::{Condition, Mark, Pattern, Query, Statistics};
+use tidemark_text::{Condition, Mark, Pattern, Query, Statistics, Term};
 
-use crate::wide::{self, wide};
 use batch::Row;
 pub use every::matching_rows;
 use join::Joiner;
@@ -40,14 +41,16 @@ use narrow::Narrowing;
 use need::Need;
 use open::Opener;
 use part::Part;
-pub(crate) use roots::count_root;
+pub(crate) use roots::{MOST_KEPT_APART, count_root};
 use row_set::RowSet;
 use score::{Scorer, Step};
+use sweep::Sweep;
 use tester::Tester;
 
 use crate::{
     Source, Stop,
     bm25::{self, Damping},
+    wide::wide,
 };
 
 /// With fewer matches than this, the stages would test most candidates, and that is quicker in their own order.
@@ -57,6 +60,8 @@ const FIRST_SAMPLE: usize = 32;
 const LEAST_SAMPLED_MATCHES: usize = 5;
 /// Fewer candidates than one row in this many are kept as a list alone, which frees their bits for the next segment.
 const LISTED_ONE_IN: usize = 128;
+/// A root that fewer documents have is merged into one list for the plain search, however many words it has.
+const SHORT_ROOT_ONE_IN: u64 = 12;
 /// Candidates that are tested between two allocations.
 const TESTED_AT_ONCE: usize = 4096;
 
@@ -74,30 +79,46 @@ pub struct Matches<'a> {
 }
 
 impl<'a> Matches<'a> {
-    /// The query must have a condition.
+    /// Whether a query is best searched this way: it has a condition, or a root too short to suit the plain search.
+    pub fn suits(sources: &[Source<'_>], query: &Query, statistics: &Statistics) -> bool {
+        let is_short = |(term, &frequency): (&Term, &u64)| {
+            let largest = || sources.iter().map(|source| source.segment).max_by_key(|segment| segment.rows());
+            term.root
+                && frequency * SHORT_ROOT_ONE_IN > statistics.documents
+                && largest()
+                    .is_some_and(|segment| roots::has_many_common_words(segment, term.text.as_bytes()))
+        };
+        query.condition().is_some()
+            || query.groups().is_empty() && query.terms().iter().zip(&statistics.frequencies).any(is_short)
+    }
+
     pub fn new(
         sources: &[Source<'a>],
         query: &'a Query,
         statistics: &'a Statistics,
         stop: Stop<'_>,
     ) -> Result<Self, Stopped> {
-        let condition = query.condition().expect("the query has a condition");
+        let condition = query.condition();
         let mut matches = Self {
             query,
             statistics,
             parts: Vec::new(),
             part_of: vec![None; sources.len()],
-            tester: Tester::new(query, condition),
-            are_scores_exact: query.groups().iter().all(|group| requires(condition, group)),
+            tester: condition.and_then(|condition| Tester::new(query, condition)),
+            are_scores_exact: query
+                .groups()
+                .iter()
+                .all(|group| condition.is_some_and(|it| requires(it, group))),
             estimate: 0,
         };
         let damping = Damping::new(statistics.documents, statistics.total_length);
-        let (mut scorer, mut joiner) = (Scorer::new(matches.steps(), damping), Joiner::new(sources));
+        let (mut scorer, mut joiner) =
+            (Scorer::new(matches.steps(), query.terms().len(), damping), Joiner::new(sources));
         // A root's positions cannot be found until it is scored.
         let has_roots = query.terms().iter().any(|term| term.root);
         matches.find_candidates(
             sources,
-            Need::of(condition),
+            Need::of(query),
             &mut joiner,
             has_roots.then_some(&mut scorer),
             stop,
@@ -162,15 +183,31 @@ impl<'a> Matches<'a> {
             if let Some(tester) = self.tester.as_mut().filter(|_| Some(segment.rows()) == most_rows) {
                 tester.sieve.put_strictest_first(&postings);
             }
-            let mut candidates =
-                Narrowing { lists: &lists, rows: segment.rows(), joiner, stop }.candidates(&need, filter)?;
+            let sweep =
+                scorer.as_deref().map(|scorer| Sweep { segment, lists: &lists, need: &need, filter, scorer });
+            let swept = sweep.filter(Sweep::is_worthwhile).map(|sweep| sweep.run(stop));
+            let (mut candidates, scores) = match swept.transpose()?.flatten() {
+                Some((candidates, scores)) => (candidates, Some(scores)),
+                None => (
+                    Narrowing { lists: &lists, rows: segment.rows(), joiner, stop }
+                        .candidates(&need, filter)?,
+                    None,
+                ),
+            };
             if candidates.count() == 0 {
                 continue;
             } else if candidates.count() * LISTED_ONE_IN < segment.rows() as usize {
                 candidates = RowSet::of_list(candidates.into_list());
             }
             let mut part = Part::new(place, segment, lists, candidates);
-            scorer.iter_mut().try_for_each(|scorer| scorer.score(&mut part, joiner, stop))?;
+            match (&mut scorer, scores) {
+                (Some(scorer), Some(scores)) => {
+                    part.scores = scores;
+                    scorer.add_stray_hits(&mut part);
+                }
+                (Some(scorer), None) => scorer.score(&mut part, joiner, stop)?,
+                (None, _) => {}
+            }
             self.part_of[place] = Some(self.parts.len() as u32);
             self.parts.push(part);
         }

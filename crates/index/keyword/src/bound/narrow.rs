@@ -13,9 +13,8 @@ use super::{
     lists::Lists,
     need::Need,
     row_set::RowSet,
-    wide::wide,
 };
-use crate::Stop;
+use crate::{Stop, wide::wide};
 
 // Costs, in the time that it takes to set the bit of one posting: about a nanosecond.
 /// Listing a row that passes a filter.

@@ -1,6 +1,7 @@
 //! What a condition asks of a row's words, leaving aside where they stand.
 
-use tidemark_text::{Condition, Pattern, TermId};
+use fixedbitset::Block;
+use tidemark_text::{Condition, Pattern, Query, TermId};
 
 #[derive(Clone, PartialEq)]
 pub(super) enum Need {
@@ -19,9 +20,10 @@ enum Doubt {
 }
 
 impl Need {
-    /// Every row that meets the condition has this, and no other if the condition needs no positions.
-    pub fn of(condition: &Condition) -> Self {
-        Self::meeting(condition, Doubt::Include)
+    /// Every row that matches the query has this, and no other if the query needs no positions.
+    pub fn of(query: &Query) -> Self {
+        let any_term = || Self::Terms((0..query.terms().len()).collect());
+        query.condition().map_or_else(any_term, |condition| Self::meeting(condition, Doubt::Include))
     }
 
     fn meeting(condition: &Condition, doubt: Doubt) -> Self {
@@ -95,6 +97,37 @@ impl Need {
             Self::All(parts) | Self::Any(parts) => parts.iter().map(|part| part.sum(figure)).sum(),
             Self::Not(inner) => inner.sum(figure),
         }
+    }
+
+    /// The share of rows that would have it, if terms fell on rows at random so many times a row.
+    pub fn share(&self, density: &impl Fn(TermId) -> f32) -> f32 {
+        match self {
+            Self::Terms(terms) => {
+                let density: f32 = terms.iter().map(|&term| density(term)).sum();
+                density / (1.0 + density)
+            }
+            Self::All(parts) => parts.iter().map(|part| part.share(density)).product(),
+            Self::Any(parts) => 1.0 - parts.iter().map(|part| 1.0 - part.share(density)).product::<f32>(),
+            Self::Not(inner) => 1.0 - inner.share(density),
+        }
+    }
+
+    /// Clears the bits of the rows that lack it. `present` has each term's bits.
+    pub fn keep(&self, present: &[Vec<Block>], rows: &mut [Block]) {
+        let mut any = vec![0; rows.len()];
+        let mut add = |more: &[Block]| any.iter_mut().zip(more).for_each(|(any, more)| *any |= more);
+        let kept = |need: &Self| {
+            let mut own = rows.to_vec();
+            need.keep(present, &mut own);
+            own
+        };
+        match self {
+            Self::All(parts) => return parts.iter().for_each(|part| part.keep(present, rows)),
+            Self::Terms(terms) => terms.iter().for_each(|&term| add(&present[term])),
+            Self::Any(parts) => parts.iter().for_each(|part| add(&kept(part))),
+            Self::Not(inner) => add(&Vec::from_iter(kept(inner).into_iter().map(|word| !word))),
+        }
+        rows.iter_mut().zip(any).for_each(|(own, any)| *own &= any);
     }
 
     /// One or more, of which a row must have all.

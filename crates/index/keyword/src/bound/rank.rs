@@ -3,12 +3,14 @@
 use fixedbitset::FixedBitSet;
 use tidemark_segment::{Collector, Scored, Stopped};
 
-use super::{Matches, batch::Row, part::Part, tester::Tester, wide::wide};
-use crate::{Instructions, Ranking, Source, search_with};
+use super::{Matches, batch::Row, part::Part, tester::Tester};
+use crate::{Instructions, Ranking, Source, search_with, wide::wide};
 
 /// Scores are counted in this many equal steps, to find those that cut off a wanted number of rows.
 const STEPS: usize = 2048;
-/// Scores that are compared at once.
+/// Of more scores than this, only the highest of each group is counted, which may make a band larger than is wanted.
+const MOST_COUNTED: usize = 1 << 14;
+/// The scores in a group, which are compared at once.
 const LANES: usize = 32;
 /// Rows that are tested between two looks at the threshold.
 const TESTED_AT_ONCE: usize = 128;
@@ -60,15 +62,14 @@ struct Testing<'r, 'a> {
 impl Testing<'_, '_> {
     /// Goes down through bands of scores, each with half as many rows as all before it.
     fn best_first(&mut self, only: Option<&[FixedBitSet]>) -> Result<(), Stopped> {
-        let highest = |part: &Part<'_>| part.scores.iter().fold(0, |most, score| score.to_bits().max(most));
-        let most = wide(
-            #[inline(always)]
-            || self.parts.iter().map(highest).max(),
-        );
-        let scale = ((STEPS - 1) as f32 / f32::from_bits(most.unwrap_or(0))).min(f32::MAX);
+        let are_few = self.parts.iter().map(|part| part.scores.len()).sum::<usize>() <= MOST_COUNTED;
+        let peaks = Vec::from_iter(self.parts.iter().map(|part| peaks(&part.scores)));
+        let most = peaks.iter().flatten().fold(0, |most, score| score.to_bits().max(most));
+        let scale = ((STEPS - 1) as f32 / f32::from_bits(most)).min(f32::MAX);
         let mut counts = [0_u32; STEPS];
-        for part in self.parts {
-            part.scores.iter().for_each(|score| counts[(score * scale) as i32 as usize % STEPS] += 1);
+        for (part, peaks) in self.parts.iter().zip(&peaks) {
+            let counted = if are_few { &part.scores } else { peaks };
+            counted.iter().for_each(|score| counts[(score * scale) as i32 as usize % STEPS] += 1);
         }
         let (mut step, mut taken, mut above, mut band) = (STEPS, 0, f32::INFINITY, Vec::new());
         while step > 0 && above > self.ranking.threshold() {
@@ -80,13 +81,15 @@ impl Testing<'_, '_> {
             // A row that scores zero has none of the words.
             let least = if step == 0 { 0.0 } else { step as f32 / scale }.max(f32::from_bits(1));
             band.clear();
-            for (at, part) in (0..).zip(self.parts) {
-                let rows = part.candidates.listed().unwrap_or_default();
-                scores_within(&part.scores, least.max(self.ranking.threshold())..above, |place| {
-                    if only.is_none_or(|only| only[part.place].contains(rows[place] as usize)) {
-                        band.push(((at, rows[place]), part.scores[place]));
-                    }
-                });
+            for ((at, part), peaks) in (0..).zip(self.parts).zip(&peaks) {
+                let places = places_within(&part.scores, peaks, least.max(self.ranking.threshold())..above);
+                let mut rows = places.clone();
+                part.candidates.name(&mut rows);
+                let scored =
+                    rows.into_iter().zip(places).map(|(row, place)| ((at, row), part.scores[place as usize]));
+                band.extend(
+                    scored.filter(|it| only.is_none_or(|only| only[part.place].contains(it.0.1 as usize))),
+                );
             }
             if band.len() <= MOST_SORTED {
                 band.sort_unstable_by_key(|&(_, score)| !score.to_bits());
@@ -118,22 +121,43 @@ impl Testing<'_, '_> {
     }
 }
 
-fn scores_within(scores: &[f32], band: std::ops::Range<f32>, mut visit: impl FnMut(usize)) {
+/// The highest of each group of scores. None is negative, so their bits are in their order.
+fn peaks(scores: &[f32]) -> Vec<f32> {
+    let mut peaks = vec![0.0; scores.len().div_ceil(LANES)];
+    wide(
+        #[inline(always)]
+        || {
+            let (groups, rest) = scores.as_chunks::<LANES>();
+            for (peak, group) in peaks.iter_mut().zip(groups) {
+                *peak = f32::from_bits((0..LANES).fold(0, |most, lane| group[lane].to_bits().max(most)));
+            }
+            if let Some(last) = peaks.get_mut(groups.len()) {
+                *last = rest.iter().copied().fold(0.0, f32::max);
+            }
+        },
+    );
+    peaks
+}
+
+fn places_within(scores: &[f32], peaks: &[f32], band: std::ops::Range<f32>) -> Vec<u32> {
+    let mut places = Vec::new();
     wide(
         #[inline(always)]
         || {
             let is_within = |score: f32| (score >= band.start) & (score < band.end);
             let (groups, rest) = scores.as_chunks::<LANES>();
-            for (first, group) in (0..).step_by(LANES).zip(groups) {
-                let within =
-                    (0..LANES).fold(0, |bits, lane| bits | u32::from(is_within(group[lane])) << lane);
-                crate::encoding::ones(within.into()).for_each(|lane| visit(first + lane as usize));
+            for ((first, group), &peak) in (0..).step_by(LANES).zip(groups).zip(peaks) {
+                if peak >= band.start {
+                    let within =
+                        (0..LANES).fold(0, |bits, lane| bits | u32::from(is_within(group[lane])) << lane);
+                    places.extend(crate::encoding::ones(within.into()).map(|lane| first + lane));
+                }
             }
-            (scores.len() - rest.len()..scores.len())
-                .filter(|&place| is_within(scores[place]))
-                .for_each(visit);
+            let rest = scores.len() - rest.len()..scores.len();
+            places.extend(rest.filter(|&place| is_within(scores[place])).map(|place| place as u32));
         },
     );
+    places
 }
 
 impl Collector for Testing<'_, '_> {

@@ -1,10 +1,14 @@
-//! What the statistics need to know of a root's rows.
+//! What the statistics and the choice of a search need to know of a root's rows.
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::Stopped;
 
 use super::{bits, lists::Lists, narrow::SORTED_ONE_IN};
-use crate::{KeywordSegment, Stop};
+use crate::{KeywordSegment, Stop, postings::Sketch};
+
+/// The plain search keeps up to so many of a root's common words apart. With more, too many rows have several, and the
+/// sum of their bounds is too loose.
+pub(crate) const MOST_KEPT_APART: usize = 8;
 
 /// How many of the `visible` rows have a word of the root.
 pub(crate) fn count_root(
@@ -23,4 +27,10 @@ pub(crate) fn count_root(
     let mut bits = vec![0; visible.as_slice().len()];
     lists.add_sparse_rows(0, &mut bits, stop)?;
     Ok(bits::count_union(&mut bits, &lists.all_bitmaps(&[0]), visible.as_slice()) as u64)
+}
+
+/// Whether the plain search would have to merge all the root's lists.
+pub(super) fn has_many_common_words(segment: &KeywordSegment, root: &[u8]) -> bool {
+    let lists = segment.dictionary.of_root(root).map(|entry| segment.postings(entry));
+    lists.filter(|list| Sketch::suits(list.count(), segment.rows())).nth(MOST_KEPT_APART).is_some()
 }

@@ -2,7 +2,8 @@
 
 use fixedbitset::FixedBitSet;
 
-use super::{bits, wide::wide};
+use super::bits;
+use crate::{encoding::ones, wide::wide};
 
 /// It has its bits, its list, or both.
 #[derive(Clone)]
@@ -58,6 +59,32 @@ impl RowSet {
                 || bits::list(bits.as_slice(), self.count),
             )
         })
+    }
+
+    /// Replaces some ascending places among the rows with the rows.
+    pub fn name(&self, places: &mut [u32]) {
+        let (Some(bits), None) = (&self.bits, &self.listed) else {
+            let rows = self.listed().unwrap_or_default();
+            return places.iter_mut().for_each(|place| *place = rows[*place as usize]);
+        };
+        wide(
+            #[inline(always)]
+            || {
+                let (words, mut at, mut before) = (bits.as_slice(), 0, 0);
+                for place in places {
+                    for step in [64, 1] {
+                        while let Some(count) = words.get(at..at + step).map(|run| bits::count(run) as u32)
+                            && before + count <= *place
+                        {
+                            (at, before) = (at + step, before + count);
+                        }
+                    }
+                    let bit =
+                        ones(words[at] as u64).nth((*place - before) as usize).expect("there are so many");
+                    *place = 64 * at as u32 + bit;
+                }
+            },
+        );
     }
 
     pub fn into_list(mut self) -> Vec<u32> {

@@ -5,15 +5,15 @@ use tidemark_segment::Stopped;
 use super::{
     hits::Hits,
     join::{self, AHEAD, Joiner, STRAYS},
-    lists::{Lists, Stray},
+    lists::{HitsOf, Lists, Stray},
     part::Part,
     seek::Found,
-    wide::wide,
 };
 use crate::{
     Stop,
     bm25::{self, Damping},
     encoding::prefetch,
+    wide::wide,
 };
 
 /// What is done with the lists of one term.
@@ -27,14 +27,34 @@ pub(super) struct Step {
 
 pub(super) struct Scorer {
     /// In the order in which a score adds them.
-    steps: Vec<Step>,
-    damping: Damping,
+    pub steps: Vec<Step>,
+    /// How many the query has.
+    pub terms: usize,
+    pub damping: Damping,
     tfs: Vec<u32>,
 }
 
 impl Scorer {
-    pub fn new(steps: Vec<Step>, damping: Damping) -> Self {
-        Self { steps, damping, tfs: Vec::new() }
+    pub fn new(steps: Vec<Step>, terms: usize, damping: Damping) -> Self {
+        Self { steps, terms, damping, tfs: Vec::new() }
+    }
+
+    /// For a part that a sweep has scored. Only its strays get hits, as the other lists can be searched.
+    pub fn add_stray_hits(&self, part: &mut Part<'_>) {
+        let (Part { segment, lists, candidates, hits, .. }, mut kept) = (part, Vec::<Stray>::new());
+        let tested = || self.steps.iter().filter(|step| step.needs_hits).map(|step| step.term);
+        *hits = Hits::new(segment, tested().map(|term| lists.terms[term].strays.len()).sum());
+        for term in tested() {
+            let start = kept.len();
+            kept.extend(lists.strays_of(term).iter().filter(|stray| candidates.contains(stray.row)));
+            if !hits.make_room(kept.len() - start) {
+                kept = Vec::new();
+                break;
+            }
+            (start..kept.len()).for_each(|at| hits.add(kept[at].row, term, STRAYS, at as u32));
+            lists.terms[term].hits = HitsOf::Strays;
+        }
+        lists.keep_only(kept);
     }
 
     pub fn score(&mut self, part: &mut Part<'_>, joiner: &mut Joiner, stop: Stop<'_>) -> Result<(), Stopped> {
@@ -71,7 +91,7 @@ impl Scorer {
                     }
                 },
             );
-            lists.terms[term].has_hits = needs_hits;
+            lists.terms[term].hits = if needs_hits { HitsOf::AllSparse } else { HitsOf::Nothing };
         }
         joiner.end_rows(rows);
         lists.keep_only(kept_strays);

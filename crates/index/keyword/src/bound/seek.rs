@@ -84,9 +84,12 @@ impl<'l> Seeks<'l> {
             if let Some(ahead) = self.0.get(at + AHEAD) {
                 ahead.blocks.prefetch_block(ahead.block as usize);
             }
-            blocks.unpack(*block as usize, &mut decoded);
+            let is_dealt = blocks.deal(*block as usize, &mut decoded);
+            if !is_dealt {
+                blocks.unpack(*block as usize, &mut decoded);
+            }
             let sought = &rows[places.start as usize..places.end as usize];
-            find(&decoded, block * BLOCK as u32, sought, places.start, found);
+            find(&decoded, is_dealt, block * BLOCK as u32, sought, places.start, found);
             if self.0.get(at + 1).is_none_or(|next| next.list != *list) {
                 found.end_list(*list);
             }
@@ -105,14 +108,22 @@ fn count_up_to(rows: &[u32], last: u32) -> usize {
     LANES * groups.len() + rest.iter().filter(|&&row| row <= last).count()
 }
 
-/// Adds those of the rows that a block has.
+/// Adds those of the rows that a block has. Only a processor with AVX-512 [deals](Blocks::deal) blocks.
 #[inline(always)]
-fn find(block: &[u32; BLOCK], first_posting: u32, rows: &[u32], first_place: u32, found: &mut Found) {
+fn find(
+    block: &[u32; BLOCK],
+    is_dealt: bool,
+    first_posting: u32,
+    rows: &[u32],
+    first_place: u32,
+    found: &mut Found,
+) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the feature is present.
-        return unsafe { x86::find(block, first_posting, rows, first_place, found) };
+        return unsafe { x86::find(block, is_dealt, first_posting, rows, first_place, found) };
     }
+    assert!(!is_dealt);
     find_plainly(block, first_posting, rows, first_place, found);
 }
 
@@ -136,7 +147,14 @@ mod x86 {
     /// Sixteen binary searches at once, in registers.
     #[target_feature(enable = "avx512f")]
     #[inline]
-    pub fn find(block: &[u32; BLOCK], first_posting: u32, rows: &[u32], first_place: u32, found: &mut Found) {
+    pub fn find(
+        block: &[u32; BLOCK],
+        is_dealt: bool,
+        first_posting: u32,
+        rows: &[u32],
+        first_place: u32,
+        found: &mut Found,
+    ) {
         let (splat, lanes) = (
             |value: u32| _mm512_set1_epi32(value as i32),
             _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15),
@@ -152,7 +170,8 @@ mod x86 {
             let (even, odd) = (part(low.0, high.0), part(low.1, high.1));
             [even.0, odd.0, even.1, odd.1]
         };
-        let (low, high) = (columns(0), columns(4));
+        let dealt = |half| [piece(half), piece(2 + half), piece(4 + half), piece(6 + half)];
+        let (low, high) = if is_dealt { (dealt(0), dealt(1)) } else { (columns(0), columns(4)) };
         let member = |column: usize, groups| _mm512_permutex2var_epi32(low[column], groups, high[column]);
 
         found.places.reserve(rows.len() + LANES);
@@ -215,7 +234,7 @@ mod tests {
             let rows = Vec::from_iter((0..row + 3).filter(|_| random.random_bool(share)));
             let (mut best, mut plain) = (Found::default(), Found::default());
             for _ in 0..2 {
-                find(&block, 256, &rows, 7, &mut best);
+                find(&block, false, 256, &rows, 7, &mut best);
                 find_plainly(&block, 256, &rows, 7, &mut plain);
             }
             assert_eq!(plain.places.len(), 2 * rows.iter().filter(|row| block.contains(row)).count());

@@ -22,6 +22,8 @@ const LONG_PASS: usize = 1 << 14;
 
 pub(super) enum Sieve {
     Link(Link),
+    /// The row has this mark somewhere.
+    Marked(Mark),
     All(Vec<Sieve>),
     Any(Vec<Sieve>),
 }
@@ -88,13 +90,15 @@ impl Sieve {
                 Self::all(pairs(slots.len()).filter_map(|(left, right)| {
                     let (between, left, right) = (&slots[left + 1..right], &slots[left], &slots[right]);
                     let longest = |slot: &Slot| slot.spellings.iter().map(Vec::len).max().unwrap_or(0);
-                    let is_bounded = between.iter().all(|slot| slot.list.is_none());
-                    (is_bounded && !left.may_be_empty() && !right.may_be_empty()).then(|| {
-                        Link::following(
-                            ends(left, <[_]>::last),
-                            ends(right, <[_]>::first),
-                            between.iter().map(longest).sum(),
-                        )
+                    // A list between them may hold any number of words.
+                    let lists =
+                        between.iter().filter_map(|slot| slot.list).map(|list| Self::Marked(list.marks()[0]));
+                    (!left.may_be_empty() && !right.may_be_empty()).then(|| {
+                        let between = between.iter().map(longest).sum();
+                        let link =
+                            Link::following(ends(left, <[_]>::last), ends(right, <[_]>::first), between);
+                        let mut any = Vec::from_iter([link].into_iter().chain(lists));
+                        if any.len() == 1 { any.remove(0) } else { Self::Any(any) }
                     })
                 }))
             }
@@ -131,7 +135,7 @@ impl Sieve {
 
     pub fn passes_all(&self) -> bool {
         match self {
-            Self::Link(_) => false,
+            Self::Link(_) | Self::Marked(_) => false,
             Self::All(parts) => parts.iter().all(Self::passes_all),
             Self::Any(parts) => parts.iter().any(Self::passes_all),
         }
@@ -142,7 +146,15 @@ impl Sieve {
         let (Self::All(parts) | Self::Any(parts)) = self else { return };
         parts.iter_mut().for_each(|part| part.put_strictest_first(postings));
         parts.sort_by_cached_key(|part| {
-            let Self::Link(Link { left, right, connector, max_gap }) = part else { return (u32::MAX, 0) };
+            let first = match part {
+                Self::Any(any) if any.iter().skip(1).all(|other| matches!(other, Self::Marked(_))) => {
+                    any.first()
+                }
+                _ => Some(part),
+            };
+            let Some(Self::Link(Link { left, right, connector, max_gap })) = first else {
+                return (u32::MAX, 0);
+            };
             let usual_words = match connector.reach {
                 Reach::Words(_) if *max_gap != u32::MAX => 1,
                 Reach::Words(words) => words,
@@ -164,6 +176,11 @@ impl Sieve {
         match self {
             _ if rows == 0 => Ok(0),
             Self::Link(link) => link.sift(batch, parts, rows, stop),
+            Self::Marked(mark) => {
+                let column = batch.column_of(*mark);
+                batch.load(parts, &[column], rows);
+                Ok(having(batch, column, rows))
+            }
             Self::All(all) => all.iter().try_fold(rows, |left, part| part.sift(batch, parts, left, stop)),
             Self::Any(any) => any
                 .iter()

@@ -14,6 +14,8 @@ use crate::Stop;
 
 /// A batch ends at this many words of text, which bounds its memory and the time between checks for a stop.
 const BATCH_WORDS: u32 = 1 << 18;
+/// About how many rows lie between the ends of a block, in the usual list of a short root.
+const BLOCK_ROWS: usize = 1 << 17;
 
 pub(super) struct Tester<'a> {
     query: &'a Query,
@@ -61,6 +63,25 @@ fn add_marks(pattern: &Pattern, marks: &mut Vec<Mark>) {
     }
 }
 
+/// Those of a batch's rows whose positions cannot be found, or are quicker to get from their texts.
+fn by_text(parts: &[Part<'_>], rows: &[Row]) -> Mask {
+    let (mut mask, mut first) = (0, 0);
+    for own in rows.chunk_by(|a, b| a.0 == b.0) {
+        let (Part { segment, lists, hits, .. }, last) = (&parts[own[0].0 as usize], own[own.len() - 1].1);
+        // Searching a list for a row takes as long as reading a word, unless other rows share the block.
+        let is_dear = |lists| {
+            lists > 0
+                && lists * (1 + (last - own[0].1) as usize / BLOCK_ROWS).min(own.len())
+                    > own.len() * segment.length(last) as usize
+        };
+        if hits.have_overflowed || is_dear(lists.searched()) {
+            mask |= Mask::MAX >> (ROWS - own.len()) << first;
+        }
+        first += own.len();
+    }
+    mask
+}
+
 impl<'a> Tester<'a> {
     /// Nothing, if every candidate matches.
     pub fn new(query: &'a Query, condition: &'a Condition) -> Option<Self> {
@@ -104,13 +125,13 @@ impl<'a> Tester<'a> {
     ) -> Result<(), Stopped> {
         while !rows.is_empty() {
             stop()?;
-            let (mut count, mut words, mut by_text) = (0, 0, 0);
+            let (mut count, mut words) = (0, 0);
             while count < rows.len().min(ROWS) && words < BATCH_WORDS {
-                let (Part { segment, hits, .. }, row) = (&parts[rows[count].0 as usize], rows[count].1);
-                by_text |= Mask::from(hits.have_overflowed) << count;
+                let (segment, row) = (parts[rows[count].0 as usize].segment, rows[count].1);
                 words += if segment.lengths.position_width(row) == 1 { 1 << 8 } else { segment.length(row) };
                 count += 1;
             }
+            let by_text = by_text(parts, &rows[..count]);
             let all = self.batch.begin(&rows[..count]);
             let mut matching = self.by_positions(parts, all & !by_text, stop)?;
             for slot in slots(by_text) {

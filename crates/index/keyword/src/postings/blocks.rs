@@ -3,6 +3,9 @@
 //! A block is its bit width and then its gaps. Full blocks use the SIMD layout of `BitPacker4x`; a shorter
 //! last one packs its gaps end to end. A list of several blocks starts with a table of them.
 
+#[cfg(target_arch = "x86_64")]
+mod dealt;
+
 use bitpacking::{BitPacker, BitPacker4x};
 use zerocopy::little_endian::U32;
 
@@ -154,11 +157,8 @@ impl<'a> Blocks<'a> {
     /// Pads a short block with `u32::MAX`. Returns the number of its rows.
     #[inline(always)]
     pub fn unpack(&self, block: usize, rows: &mut [u32; BLOCK]) -> usize {
-        let (previous, start) = match block.checked_sub(1) {
-            Some(before) => (self.last_rows[before].get(), self.ends[before].get() as usize),
-            None => (0, 0),
-        };
-        let (width, packed) = (self.packed[start], &self.packed[start + 1..]);
+        let (previous, packed) = self.start_of(block);
+        let (width, packed) = (packed[0], &packed[1..]);
         let count = (self.count - block * BLOCK).min(BLOCK);
         #[cfg(target_arch = "x86_64")]
         if count == BLOCK && width <= super::x86::MAX_WIDTH && is_x86_feature_detected!("avx512f") {
@@ -173,6 +173,34 @@ impl<'a> Blocks<'a> {
             read_short_block(previous, packed, width, count, |index, row| rows[index] = row);
         }
         count
+    }
+
+    /// Unpacks a full block with the row of posting `4 * turn + hand` at `32 * hand + turn`, if that is quicker than
+    /// [`Self::unpack`]. Returns whether it did.
+    #[inline(always)]
+    #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+    pub fn deal(&self, block: usize, rows: &mut [u32; BLOCK]) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        if let (previous, [width, packed @ ..]) = self.start_of(block)
+            && (block + 1) * BLOCK <= self.count
+            && *width <= dealt::MAX_WIDTH
+            && packed.len() >= 8 * usize::from(*width) + 128
+            && dealt::is_supported()
+        {
+            // SAFETY: the feature is present.
+            unsafe { dealt::unpack(previous, packed, *width, rows) };
+            return true;
+        }
+        false
+    }
+
+    /// The row that a block's gaps start from, and its bytes.
+    #[inline(always)]
+    fn start_of(&self, block: usize) -> (u32, &'a [u8]) {
+        match block.checked_sub(1) {
+            Some(before) => (self.last_rows[before].get(), &self.packed[self.ends[before].get() as usize..]),
+            None => (0, self.packed),
+        }
     }
 
     /// The only block that could hold `row`. It is quickest to find a little after `near`.

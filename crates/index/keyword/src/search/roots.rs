@@ -12,12 +12,10 @@ use tidemark_text::Term;
 
 use crate::{
     KeywordSegment, Stop,
+    bound::MOST_KEPT_APART,
     postings::{NewList, PADDING, Postings, Sketch, SketchInMemory},
     segment::Entry,
 };
-
-/// With more common words than this, too many rows have several, and the sum of their bounds is too loose.
-const MOST_KEPT_APART: usize = 8;
 
 /// One root in one segment.
 pub(super) struct Root<'a> {

@@ -63,8 +63,10 @@ fn the_best_matches_are_those_of_reading_every_text() {
     let (exact, whole, split) =
         (Exact::new(&texts), one_segment(&texts), random_layout(random, &texts, &visible));
     let (whole, split) = (Searcher::new(&whole, &visible), Searcher::new(&split, &visible));
-    // The first has more hits than a segment keeps, and the second is left to the plain search.
-    let fixed = ["wb! /9 wc! /p wd! /p we! /p wf! /p wg!", "\"wb wb\" wc"].map(str::to_owned);
+    // The first is left to the plain search. The others have roots so short that all their lists are swept.
+    let fixed =
+        ["\"wb wb\" wc", "wb! /9 wc! /p wd! /p we! /p wf! /p wg!", "wb! wcb", "wc! +1 wd! NOT (we! AND wf)"];
+    let fixed = fixed.map(str::to_owned);
     let (mut with_few, mut with_many) = (0, 0);
     for source in fixed.into_iter().chain(Vec::from_iter((0..70).map(|_| query(random)))) {
         let query = Query::parse(&source, Syntax::Legal).unwrap();
@@ -88,4 +90,20 @@ fn the_best_matches_are_those_of_reading_every_text() {
         }
     }
     assert!(with_few >= 5 && with_many >= 10, "{with_few} and {with_many}");
+}
+
+#[test]
+fn a_short_root_scores_exactly_however_often_a_text_has_it() {
+    let random = &mut StdRng::seed_from_u64(2);
+    let usual = Vec::from_iter((0..1500).map(|_| text(random)));
+    for often in ["wb ".repeat(254), "wb wbb ".repeat(127) + "wbc", "wbcdefg ".repeat(300)] {
+        let texts = [&usual[..], &[often + " wc"]].concat();
+        let (visible, exact, parts) = (vec![true; texts.len()], Exact::new(&texts), one_segment(&texts));
+        for source in ["wb! wc!", "wb! /2 wc!"] {
+            let query = Query::parse(source, Syntax::Legal).unwrap();
+            let expected = Vec::from_iter((0..texts.len()).filter(|&n| query.matches(&texts[n])));
+            let all = Searcher::new(&parts, &visible).best(&query, usize::MAX);
+            exact.check(&all, &expected, &query, &exact.statistics(&query, &visible));
+        }
+    }
 }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use fixedbitset::FixedBitSet;
 use rand::{Rng, rngs::StdRng, seq::SliceRandom};
 use tidemark_core::Commit;
-use tidemark_keyword::{Instructions, KeywordSegment, Ranking, Source, Tally, encode_under, search_with};
+use tidemark_keyword::{
+    Instructions, KeywordSegment, Matches, Ranking, Source, Tally, encode_under, search_with,
+};
 use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_text::{Query, Rules, Statistics};
 
@@ -158,7 +160,11 @@ impl<'a> Searcher<'a> {
             })
             .collect();
         let mut best = Best { searcher: self, limit, hits: Vec::new(), offered: HashSet::new() };
-        search_with(instructions, &sources, query, statistics, &mut best).unwrap();
+        if query.condition().is_none() && Matches::suits(&sources, query, statistics) {
+            Matches::new(&sources, query, statistics, &mut || Ok(())).unwrap().rank(None, &mut best).unwrap();
+        } else {
+            search_with(instructions, &sources, query, statistics, &mut best).unwrap();
+        }
         self.last_offers.set(best.offered.len());
         keep_best(&mut best.hits, limit);
         best.hits

@@ -30,17 +30,20 @@ fn sources<'a>(
     sources.collect()
 }
 
-/// If the query has a condition, the rows that meet it and pass the filter. Both stages use them.
+/// If the query has a condition or a very short root, the rows that match and pass the filter. Both stages may use them.
 pub(super) fn matches<'a>(
     reader: &'a Reader<'_>,
     stage: &'a KeywordStage,
     filters: Option<&'a SegmentFilters<'_>>,
     stop: &dyn Fn() -> bool,
 ) -> Result<Option<Matches<'a>>, Stopped> {
-    let find = |_| {
-        Matches::new(&sources(reader, filters, None), &stage.query, &stage.statistics, &mut || check(stop))
-    };
-    stage.query.condition().map(find).transpose()
+    let (query, statistics) = (&stage.query, &stage.statistics);
+    if query.condition().is_none() && !query.terms().iter().any(|term| term.root) {
+        return Ok(None);
+    }
+    let sources = sources(reader, filters, None);
+    let find = || Matches::new(&sources, query, statistics, &mut || check(stop));
+    Matches::suits(&sources, query, statistics).then(find).transpose()
 }
 
 pub(super) fn search(
