@@ -35,8 +35,8 @@ pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
 pub(crate) use positions::append_positions;
 pub(crate) use short::{NewShort, SHORT_POSITION_BYTES, SHORT_POSTINGS, Short};
 pub(crate) use sketch::{
-    CLASS_TFS, FullQuads, INVERTED, PackedQuads, QUAD, QUAD_ROWS, Quads, STRETCH, STRIP_ROWS, Sketch, Strip,
-    class_in,
+    BYTES_AHEAD, CLASS_TFS, INVERTED, PackedQuad, QUAD, QUAD_ROWS, STRETCH, STRIP_ROWS, Sketch, Stretch,
+    Strip, class_in,
 };
 pub(crate) use sketch_in_memory::{SKETCH_ALIGNMENT, SketchInMemory};
 pub(crate) use writer::{NewList, PADDING};

@@ -32,7 +32,7 @@ pub(crate) const STRETCH: usize = 16;
 
 const LINE: usize = 64;
 /// How far a sweep prefetches.
-const BYTES_AHEAD: usize = 1024;
+pub(crate) const BYTES_AHEAD: usize = 1024;
 const HEADS_BYTES: usize = QUAD * size_of::<U64>();
 const MOST_QUAD_BYTES: usize = HEADS_BYTES + QUAD * LINE;
 
@@ -75,22 +75,16 @@ pub(crate) struct Strip<'a> {
     pub cells: &'a [u8; 64],
 }
 
-/// A sketch's quads from some quad on, as a sweep reads them. Reading one starts loading a later one.
+/// A quad with heads, followed by other bytes.
 #[derive(Clone, Copy)]
-pub(crate) enum Quads<'a> {
-    Full(FullQuads<'a>),
-    Packed(PackedQuads<'a>),
-}
+pub(crate) struct PackedQuad<'a>(pub &'a [u8; MOST_QUAD_BYTES]);
 
+/// Up to a [`STRETCH`] of quads with heads, as a sweep reads them.
 #[derive(Clone, Copy)]
-pub(crate) struct FullQuads<'a>(&'a [[[u8; 64]; QUAD]]);
-
-#[derive(Clone, Copy)]
-pub(crate) struct PackedQuads<'a> {
+pub(crate) struct Stretch<'a> {
+    /// A whole quad can be read from each start.
+    starts: [u32; STRETCH],
     bytes: &'a [u8],
-    starts: &'a [U32],
-    /// A whole quad can be read from here. Only a damaged one starts later.
-    last_start: usize,
 }
 
 impl<'a> Sketch<'a> {
@@ -190,25 +184,41 @@ impl<'a> Sketch<'a> {
         self.peaks[first..].first_chunk().expect("the peaks are padded")
     }
 
+    /// The cells of each strip, if none is left out.
     #[inline(always)]
-    pub fn quads_from(&self, first: usize) -> Quads<'a> {
-        if self.is_full() {
-            return Quads::Full(FullQuads(&self.quads.as_chunks().0.as_chunks().0[first..]));
+    pub fn full(&self) -> Option<&'a [[u8; 64]]> {
+        self.is_full().then(|| self.quads.as_chunks().0)
+    }
+
+    /// The quads from `first` on, of a sketch that is not full.
+    #[inline(always)]
+    pub fn stretch(&self, first: usize) -> Stretch<'a> {
+        let own = &self.starts[first..];
+        tidemark_segment::prefetch(own.as_ptr().wrapping_add(3 * STRETCH));
+        let mut starts = [0; STRETCH];
+        match own.first_chunk::<STRETCH>() {
+            Some(own) => starts = std::array::from_fn(|quad| own[quad].get()),
+            None => starts.iter_mut().zip(own).for_each(|(start, own)| *start = own.get()),
         }
-        let last_start = self.quads.len().checked_sub(MOST_QUAD_BYTES).expect("the quads are padded");
-        Quads::Packed(PackedQuads { bytes: self.quads, starts: &self.starts[first..], last_start })
+        // Only a damaged quad starts later.
+        let last = self.quads.len().checked_sub(MOST_QUAD_BYTES).expect("the quads are padded") as u32;
+        Stretch { starts: std::array::from_fn(|quad| starts[quad].min(last)), bytes: self.quads }
     }
 
     #[inline(always)]
     pub fn strip(&self, strip: usize) -> Strip<'a> {
-        if self.is_full() {
-            return Strip { kept: &U64::MAX_VALUE, cells: &self.quads.as_chunks().0[strip] };
+        match self.full() {
+            Some(strips) => Strip { kept: &U64::MAX_VALUE, cells: &strips[strip] },
+            None => self.packed_strip(strip),
         }
-        let quad = self.quads[self.start(strip / QUAD)..].first_chunk().expect("the quads are padded");
-        let (heads, place) = (heads_of(quad), strip % QUAD);
-        let before = |at: usize| heads[at].get().count_ones() as usize * usize::from(at < place);
-        let cells = &quad[HEADS_BYTES + before(0) + before(1) + before(2)..];
-        Strip { kept: &heads[place], cells: cells.first_chunk().expect("a strip keeps at most a line") }
+    }
+
+    /// The same for a sketch that is not full.
+    #[inline(always)]
+    pub fn packed_strip(&self, strip: usize) -> Strip<'a> {
+        let start = self.starts[strip / QUAD].get() as usize;
+        let quad = self.quads[start..start + MOST_QUAD_BYTES].first_chunk().expect("it has that many");
+        PackedQuad(quad).strip(strip % QUAD)
     }
 
     /// Starts loading the peaks of some quads, as far as there are any.
@@ -264,22 +274,6 @@ fn prefetch_all<T>(slice: &[T], range: Range<usize>) {
     }
 }
 
-#[inline(always)]
-fn heads_of(quad: &[u8; MOST_QUAD_BYTES]) -> &[U64; QUAD] {
-    transmute_ref!(quad.first_chunk::<HEADS_BYTES>().expect("it has heads"))
-}
-
-#[inline(always)]
-fn strips_of(quad: &[u8; MOST_QUAD_BYTES]) -> [Strip<'_>; QUAD] {
-    let (heads, mut next) = (heads_of(quad), HEADS_BYTES);
-    let mut strip = |place: usize| {
-        let cells = quad[next..].first_chunk().expect("a strip keeps at most a line");
-        next += heads[place].get().count_ones() as usize;
-        Strip { kept: &heads[place], cells }
-    };
-    [strip(0), strip(1), strip(2), strip(3)]
-}
-
 /// The class that bounds a row's tf, and whether that is its tf. `quarter` has a bit for which of the cell's rows it is.
 #[inline(always)]
 pub(crate) fn class_in(cell: u8, quarter: u8) -> (u8, bool) {
@@ -288,40 +282,30 @@ pub(crate) fn class_in(cell: u8, quarter: u8) -> (u8, bool) {
     (class, class <= if rows == quarter { LAST_EXACT_CLASS } else { 1 })
 }
 
-impl<'a> FullQuads<'a> {
-    /// The cells of four strips.
+impl<'a> PackedQuad<'a> {
     #[inline(always)]
-    pub fn read(&self, quad: usize) -> &'a [[u8; 64]; QUAD] {
-        let ahead = self.0[quad].as_ptr().wrapping_byte_add(2 * BYTES_AHEAD);
-        (0..QUAD).for_each(|line| tidemark_segment::prefetch(ahead.wrapping_add(line)));
-        &self.0[quad]
+    pub fn strip(self, place: usize) -> Strip<'a> {
+        let heads: &[U64; QUAD] = transmute_ref!(self.0.first_chunk::<HEADS_BYTES>().expect("it has heads"));
+        let before = |at: usize| heads[at].get().count_ones() as usize * usize::from(at < place);
+        let cells = &self.0[HEADS_BYTES + before(0) + before(1) + before(2)..];
+        Strip { kept: &heads[place], cells: cells.first_chunk().expect("a strip keeps at most a line") }
+    }
+
+    /// Starts loading the quad that a sweep comes to some time after this one.
+    #[inline(always)]
+    pub fn prefetch_ahead(self) {
+        (0..3).for_each(|line| {
+            tidemark_segment::prefetch(self.0.as_ptr().wrapping_add(BYTES_AHEAD + line * LINE))
+        });
     }
 }
 
-impl<'a> PackedQuads<'a> {
-    #[inline(always)]
-    pub fn read(&self, quad: usize) -> [Strip<'a>; QUAD] {
-        let start = self.last_start.min(self.starts[quad].get() as usize);
-        // SAFETY: that many bytes follow `last_start`.
-        let strips = strips_of(unsafe { &*self.bytes.as_ptr().add(start).cast() });
-        let ahead = |at: *const u8| tidemark_segment::prefetch(at.wrapping_add(BYTES_AHEAD));
-        ahead(strips[0].kept.as_bytes().as_ptr());
-        ahead(strips[1].cells.as_ptr());
-        ahead(strips[3].cells.as_ptr());
-        strips
-    }
+impl<'a> Stretch<'a> {
+    pub const NONE: Self = Self { starts: [0; STRETCH], bytes: &[0; MOST_QUAD_BYTES] };
 
-    /// Prefetches as reading the quad would.
     #[inline(always)]
-    pub fn pass_over(&self, quad: usize) {
-        let ahead = self.bytes.as_ptr().wrapping_add(self.starts[quad].get() as usize + BYTES_AHEAD);
-        tidemark_segment::prefetch(ahead);
-        tidemark_segment::prefetch(ahead.wrapping_add(LINE));
-    }
-
-    /// Starts loading the starts of a later zone.
-    #[inline(always)]
-    pub fn enter_zone(&self, quad: usize) {
-        tidemark_segment::prefetch(self.starts.as_ptr().wrapping_add(quad + 3 * STRETCH));
+    pub fn quad(&self, place: usize) -> PackedQuad<'a> {
+        // SAFETY: that many bytes follow each start.
+        PackedQuad(unsafe { &*self.bytes.as_ptr().add(self.starts[place % STRETCH] as usize).cast() })
     }
 }

@@ -2,7 +2,7 @@
 
 use tidemark_segment::{Scored, Stopped, undecodable};
 
-use super::{Run, kernels::Kernels, plan::Plan, stream::Stream};
+use super::{Run, kernels::Kernels, plan::Plan, stream::Stream, window::Window};
 use crate::{
     bm25,
     encoding::{ones, prefetch},
@@ -38,7 +38,14 @@ pub(super) struct Finalists {
 impl Finalists {
     /// Adds rows of the current window, and reads what their scores need while that is in the cache.
     #[inline(always)]
-    fn add(&mut self, kernels: impl Kernels, plan: &Plan<'_>, streams: &[Stream], base: u32, rows: &[u32]) {
+    fn add(
+        &mut self,
+        kernels: impl Kernels,
+        plan: &Plan<'_>,
+        streams: &[Stream],
+        window: &Window,
+        rows: &[u32],
+    ) {
         let (first, lists) = (self.rows.len(), self.tfs.len().max(plan.lists.len()));
         self.rows.extend(rows);
         self.cells.resize(lists, [0; BATCH]);
@@ -51,18 +58,12 @@ impl Finalists {
             (*strip, count) = (((own[0] / STRIP_ROWS) as usize, own), count + 1);
         }
         let strips = &strips[..count];
-        for (sketch, _) in &plan.sketches {
-            strips.iter().for_each(|&(strip, _)| sketch.prefetch_start(strip));
-        }
         for (&(index, _), stream) in plan.rare.iter().zip(streams) {
             let (tfs, postings) = (&mut self.tfs[index], &plan.lists[index].postings);
             if first == 0 {
                 *tfs = [0; BATCH];
             }
-            stream.find(rows, base, |place, posting| tfs[first + place] = postings.tf(posting));
-        }
-        for (sketch, _) in &plan.sketches {
-            strips.iter().for_each(|&(strip, _)| sketch.prefetch_strip(strip));
+            stream.find(kernels, rows, window, |place, posting| tfs[first + place] = postings.tf(posting));
         }
         let mut places = [0; BATCH];
         places[first..].iter_mut().zip(rows).for_each(|(place, &row)| *place = (row % 64) as u8);
@@ -187,7 +188,7 @@ impl Run<'_> {
             if !batch.is_empty() {
                 apart!(
                     kernels,
-                    self.finalists.add(kernels, plan, &self.sweep.scatter.streams, self.window.base, batch)
+                    self.finalists.add(kernels, plan, &self.sweep.scatter.streams, &self.window, batch)
                 );
             }
             if self.finalists.rows.len() >= WORTH_SCORING || self.window.is_growing() {

@@ -26,7 +26,9 @@ mod plan;
 mod roots;
 mod scatter;
 mod stream;
+mod survivors;
 mod sweep;
+mod swept;
 mod window;
 
 use std::cell::Cell;
@@ -40,6 +42,7 @@ pub use kernels::Instructions;
 use kernels::Kernels;
 use plan::Plan;
 use sweep::Sweep;
+use swept::Swept;
 use window::Window;
 
 use crate::{
@@ -110,6 +113,7 @@ pub fn search_with(
         ranking,
         window,
         sweep,
+        reaching: Vec::with_capacity(256),
         finalists: Finalists::default(),
         work: 0,
     };
@@ -129,6 +133,8 @@ struct Run<'a> {
     guess: Guess,
     window: Window,
     sweep: Sweep,
+    /// The rows of the current window that reached the threshold.
+    reaching: Vec<u32>,
     finalists: Finalists,
     /// Roughly the nanoseconds spent since the ranking was last asked whether to stop.
     work: usize,
@@ -137,6 +143,7 @@ struct Run<'a> {
 impl Run<'_> {
     #[inline(always)]
     fn all(&mut self, kernels: impl Kernels, plans: &mut [Plan<'_>]) -> Result<(), Stopped> {
+        let mut swept = Swept::new();
         for is_first_pass in [true, false] {
             for place in 0..plans.len() {
                 if is_first_pass {
@@ -147,7 +154,7 @@ impl Run<'_> {
                 } else {
                     continue;
                 }
-                if self.segment(kernels, &mut plans[place])? {
+                if self.segment(kernels, &mut plans[place], &mut swept)? {
                     plans[place].guess = self.guess.score();
                 } else {
                     plans[place].guess = f32::INFINITY;
@@ -160,10 +167,15 @@ impl Run<'_> {
 
     /// Returns false if it gives up, because the small segments are no way to a threshold.
     #[inline(always)]
-    fn segment(&mut self, kernels: impl Kernels, plan: &mut Plan<'_>) -> Result<bool, Stopped> {
+    fn segment<'a, K: Kernels>(
+        &mut self,
+        kernels: K,
+        plan: &mut Plan<'a>,
+        swept: &mut Swept<'a, K>,
+    ) -> Result<bool, Stopped> {
         self.sweep.begin_segment(plan);
         plan.offered_before = plan.offered.len();
-        let (mut next_row, mut reaching) = (0, Vec::new());
+        let (mut next_row, mut reaching) = (0, std::mem::take(&mut self.reaching));
         while next_row < plan.lengths.rows() {
             let threshold = self.threshold();
             // Whatever has a computed bound below this has a score below the threshold, rounding included.
@@ -173,7 +185,7 @@ impl Run<'_> {
             );
             next_row = self.window.rows.end;
             reaching.clear();
-            let work = apart!(kernels, self.sweep.run(kernels, plan, &self.window, &mut reaching));
+            let work = apart!(kernels, self.sweep.run(kernels, plan, &self.window, swept, &mut reaching));
             self.spend(work)?;
             self.take_finalists(kernels, plan, &reaching)?;
             self.window.adapt(reaching.len(), self.threshold() > threshold);
@@ -182,6 +194,7 @@ impl Run<'_> {
                 return Ok(false);
             }
         }
+        self.reaching = reaching;
         apart!(kernels, self.score_finalists(kernels, plan))?;
         Ok(true)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{
     kernels::{Kernels, LANES},
     plan::List,
-    window::{Window, Zone},
+    window::{Window, ZONES, Zone},
 };
 use crate::postings::{BLOCK, Blocks, rank_in_block};
 
@@ -23,6 +23,8 @@ pub(super) struct Stream {
     own: Range<usize>,
     /// The first that has not been taken.
     next: usize,
+    /// For each zone that has been taken, the place of its first.
+    zone_starts: [u32; ZONES],
 }
 
 /// Gives a buffer at least this length, without touching what it has.
@@ -78,22 +80,26 @@ impl Stream {
 
     /// Visits those of some ascending rows of the window that the list has, by their places, with their postings.
     #[inline(always)]
-    pub fn find(&self, rows: &[u32], base: u32, mut visit: impl FnMut(usize, usize)) {
-        let (Some(&first), Some(&last), own) = (rows.first(), rows.last(), &self.entries[self.own.clone()])
-        else {
-            return;
-        };
-        let row_of = |entry: &Entry| base + (entry >> ROW_SHIFT);
-        let start = own.partition_point(|entry| row_of(entry) < first);
-        let end = own.partition_point(|entry| row_of(entry) <= last).max(start);
-        let (own, first_posting) = (&own[start..end], self.blocks.start * BLOCK + self.own.start + start);
-        if own.len() < rows.len() {
-            for (posting, entry) in (first_posting..).zip(own) {
-                _ = rows.binary_search(&row_of(entry)).map(|place| visit(place, posting));
+    pub fn find(
+        &self,
+        kernels: impl Kernels,
+        rows: &[u32],
+        window: &Window,
+        mut visit: impl FnMut(usize, usize),
+    ) {
+        let mut at = 0;
+        for (place, &row) in rows.iter().enumerate() {
+            let row = row - window.base;
+            at = self.zone_starts[(row >> window.zone_shift) as usize % ZONES].max(at);
+            for entries in self.entries[at as usize..].as_chunks().0 {
+                let below = kernels.leading_below(entries, row << ROW_SHIFT);
+                at += below as u32;
+                if below < LANES {
+                    break;
+                }
             }
-        } else {
-            for (place, row) in rows.iter().enumerate() {
-                _ = own.binary_search_by_key(row, row_of).map(|at| visit(place, first_posting + at));
+            if self.entries[at as usize] >> ROW_SHIFT == row {
+                visit(place, self.blocks.start * BLOCK + at as usize);
             }
         }
     }
@@ -104,6 +110,7 @@ impl Stream {
     #[inline(always)]
     pub fn take(&mut self, kernels: impl Kernels, zone: &Zone, out: &mut [Entry]) -> usize {
         let (first, end, mut count) = (zone.rows.start << ROW_SHIFT, zone.rows.end << ROW_SHIFT, 0);
+        self.zone_starts[zone.place % ZONES] = self.next as u32;
         let own = &self.entries[self.next..];
         for (entries, out) in own.as_chunks::<LANES>().0.iter().zip(out.as_chunks_mut::<LANES>().0) {
             *out = std::array::from_fn(|lane| entries[lane].wrapping_sub(first));

@@ -110,9 +110,17 @@ impl Window {
         })
     }
 
+    /// From a strip to the place of its zone.
     #[inline(always)]
-    pub fn zone_of(&self, strip: usize) -> usize {
-        ((strip as u32 * STRIP_ROWS) >> self.zone_shift) as usize % ZONES
+    pub fn zone_of(&self) -> impl Fn(usize) -> usize + use<> {
+        let shift = self.zone_shift - STRIP_ROWS.ilog2();
+        move |strip| (strip >> shift) % ZONES
+    }
+
+    /// Each sketch's.
+    #[inline(always)]
+    pub fn tables_of(&self, zone: &Zone) -> impl Iterator<Item = &Table> {
+        self.tables.iter().map(|tables| &tables[zone.place % ZONES])
     }
 
     #[inline(always)]

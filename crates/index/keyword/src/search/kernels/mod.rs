@@ -19,7 +19,7 @@ use super::{
 use crate::{
     bm25,
     encoding::ones,
-    postings::{INVERTED, LARGE_TF, QUAD, STRETCH, STRIP_ROWS, Strip},
+    postings::{INVERTED, LARGE_TF, PackedQuad, QUAD, STRETCH, STRIP_ROWS, Strip},
 };
 
 /// The postings that are dealt with at a time.
@@ -35,6 +35,11 @@ impl Sums {
 }
 
 pub(super) trait Kernels: Copy {
+    /// A [`Table`] in the form that adding cells takes.
+    type Adder: Copy;
+
+    fn adder(self, table: &Table) -> Self::Adder;
+
     /// Compiles `work`, which must be marked `#[inline(always)]`, with these instructions and as a function of its
     /// own. Within one large function, a loop would keep its values on the stack.
     #[inline(never)]
@@ -120,19 +125,20 @@ pub(super) trait Kernels: Copy {
     }
 
     /// Adds to each row that a strip's cells have the table's entry for its cell.
-    #[inline(always)]
-    fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Table) {
-        let bounds = self.look_up(cells, table);
-        for (quarter, sums) in sums.0.iter_mut().enumerate() {
-            for (sum, (cell, bound)) in sums.iter_mut().zip(cells.iter().zip(bounds)) {
-                *sum = sum.saturating_add(if (cell ^ INVERTED) & 0x10 << quarter != 0 { bound } else { 0 });
-            }
-        }
-    }
+    fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Self::Adder);
 
     #[inline(always)]
-    fn add_strip(self, sums: &mut Sums, strip: Strip<'_>, table: &Table) {
+    fn add_strip(self, sums: &mut Sums, strip: Strip<'_>, table: &Self::Adder) {
         self.add(sums, &self.spread(strip), table);
+    }
+
+    /// It also prefetches as [`PackedQuad::prefetch_ahead`] does.
+    #[inline(always)]
+    fn add_quad(self, sums: &mut [Sums; QUAD], quad: PackedQuad<'_>, table: &Self::Adder) {
+        quad.prefetch_ahead();
+        for (place, sums) in sums.iter_mut().enumerate() {
+            self.add_strip(sums, quad.strip(place), table);
+        }
     }
 
     #[inline(always)]
@@ -190,6 +196,23 @@ pub(super) trait Kernels: Copy {
 struct Portable;
 
 impl Kernels for Portable {
+    type Adder = Table;
+
+    #[inline(always)]
+    fn adder(self, table: &Table) -> Table {
+        *table
+    }
+
+    #[inline(always)]
+    fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Table) {
+        let bounds = self.look_up(cells, table);
+        for (quarter, sums) in sums.0.iter_mut().enumerate() {
+            for (sum, (cell, bound)) in sums.iter_mut().zip(cells.iter().zip(bounds)) {
+                *sum = sum.saturating_add(if (cell ^ INVERTED) & 0x10 << quarter != 0 { bound } else { 0 });
+            }
+        }
+    }
+
     /// With no instruction that spreads cells, it is quicker to add only those that there are.
     #[inline(always)]
     fn add_strip(self, sums: &mut Sums, strip: Strip<'_>, table: &Table) {

@@ -6,7 +6,7 @@ use zerocopy::transmute;
 
 use super::{Kernels, LANES, Sums};
 use crate::{
-    postings::{INVERTED, LARGE_TF, STRETCH, STRIP_ROWS, Strip},
+    postings::{BYTES_AHEAD, INVERTED, LARGE_TF, PackedQuad, QUAD, STRETCH, STRIP_ROWS, Strip},
     search::{
         stream::{Entry, ROW_SHIFT},
         window::{Table, Window},
@@ -52,6 +52,13 @@ static SPREAD: [u64; 256] = {
 };
 
 impl Kernels for Avx2 {
+    type Adder = Table;
+
+    #[inline(always)]
+    fn adder(self, table: &Table) -> Table {
+        *table
+    }
+
     #[inline(always)]
     fn apart<T>(self, work: impl FnOnce() -> T) -> T {
         #[inline(never)]
@@ -154,6 +161,26 @@ impl Kernels for Avx2 {
 }
 
 impl Kernels for Avx512 {
+    /// The table four times over, and the same with zeros where an index lacks bit 4, and where it lacks bit 5.
+    type Adder = [__m512i; 3];
+
+    #[inline(always)]
+    fn adder(self, table: &Table) -> Self::Adder {
+        // SAFETY: the features are present.
+        unsafe {
+            let all = _mm512_broadcast_i32x4(transmute!(*table));
+            [all, _mm512_maskz_mov_epi64(0b1100_1100, all), _mm512_maskz_mov_epi64(0b1111_0000, all)]
+        }
+    }
+
+    #[inline(always)]
+    fn add_quad(self, sums: &mut [Sums; QUAD], quad: PackedQuad<'_>, table: &Self::Adder) {
+        // SAFETY: the features are present.
+        for (sums, cells) in sums.iter_mut().zip(unsafe { expand_quad(quad) }) {
+            self.add(sums, &transmute!(cells), table);
+        }
+    }
+
     #[inline(always)]
     fn apart<T>(self, work: impl FnOnce() -> T) -> T {
         #[inline(never)]
@@ -260,9 +287,9 @@ impl Kernels for Avx512 {
     }
 
     #[inline(always)]
-    fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Table) {
+    fn add(self, sums: &mut Sums, cells: &[u8; 64], table: &Self::Adder) {
         // SAFETY: the features are present.
-        sums.0 = transmute!(unsafe { add_cells(transmute!(sums.0), transmute!(*cells), table) });
+        sums.0 = transmute!(unsafe { add_cells(transmute!(sums.0), transmute!(*cells), *table) });
     }
 
     #[inline(always)]
@@ -330,12 +357,56 @@ fn expand(Strip { kept, cells }: Strip<'_>) -> __m512i {
     cells
 }
 
+/// The same for four strips. A sweep is bound by its number of instructions, and the compiler takes ten more.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
+fn expand_quad(PackedQuad(quad): PackedQuad<'_>) -> [__m512i; QUAD] {
+    let (a, b, c, d);
+    // SAFETY: three heads have at most 192 bits, so it reads only the quad. It changes only the registers that it names.
+    unsafe {
+        std::arch::asm!(
+            "popcnt {one}, [{quad}]",
+            "popcnt {two}, [{quad} + 8]",
+            "popcnt {three}, [{quad} + 16]",
+            "add {two}, {one}",
+            "add {three}, {two}",
+            "vmovdqu8 {a}, [{quad} + 32]",
+            "kmovq {mask}, [{quad}]",
+            "vpexpandb {a}{{{mask}}}{{z}}, {a}",
+            "vmovdqu8 {b}, [{quad} + {one} + 32]",
+            "kmovq {mask}, [{quad} + 8]",
+            "vpexpandb {b}{{{mask}}}{{z}}, {b}",
+            "vmovdqu8 {c}, [{quad} + {two} + 32]",
+            "kmovq {mask}, [{quad} + 16]",
+            "vpexpandb {c}{{{mask}}}{{z}}, {c}",
+            "vmovdqu8 {d}, [{quad} + {three} + 32]",
+            "kmovq {mask}, [{quad} + 24]",
+            "vpexpandb {d}{{{mask}}}{{z}}, {d}",
+            "prefetcht0 [{quad} + {ahead}]",
+            "prefetcht0 [{quad} + {one} + 32 + {ahead}]",
+            "prefetcht0 [{quad} + {three} + 32 + {ahead}]",
+            quad = in(reg) quad,
+            one = out(reg) _,
+            two = out(reg) _,
+            three = out(reg) _,
+            mask = out(kreg) _,
+            a = out(zmm_reg) a,
+            b = out(zmm_reg) b,
+            c = out(zmm_reg) c,
+            d = out(zmm_reg) d,
+            ahead = const BYTES_AHEAD,
+            options(pure, readonly, nostack),
+        );
+    }
+    [a, b, c, d]
+}
+
 /// Each of four shuffles reads a cell's class and one more of its bits, and finds 0 unless that row has the word.
 /// That is twice as quick as adding under masks. From intrinsics, the compiler makes six shuffles.
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vbmi")]
-fn add_cells([mut a, mut b, mut c, mut d]: [__m512i; 4], cells: __m512i, table: &Table) -> [__m512i; 4] {
-    let table = _mm512_broadcast_i32x4(transmute!(*table));
+fn add_cells(sums: [__m512i; 4], cells: __m512i, tables: [__m512i; 3]) -> [__m512i; 4] {
+    let ([mut a, mut b, mut c, mut d], [table, with_bit_4, with_bit_5]) = (sums, tables);
     let _bounds: __m512i;
     // SAFETY: it changes only the registers that it names.
     unsafe {
@@ -355,8 +426,8 @@ fn add_cells([mut a, mut b, mut c, mut d]: [__m512i; 4], cells: __m512i, table: 
             bounds = out(zmm_reg) _bounds,
             cells = inout(zmm_reg) cells => _,
             table = in(zmm_reg) table,
-            with_bit_4 = in(zmm_reg) _mm512_maskz_mov_epi64(0b1100_1100, table),
-            with_bit_5 = in(zmm_reg) _mm512_maskz_mov_epi64(0b1111_0000, table),
+            with_bit_4 = in(zmm_reg) with_bit_4,
+            with_bit_5 = in(zmm_reg) with_bit_5,
             zeros = in(zmm_reg) _mm512_setzero_si512(),
             options(pure, nomem, nostack, preserves_flags),
         );

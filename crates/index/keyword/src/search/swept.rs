@@ -1,0 +1,107 @@
+//! Adds the first sketches to a zone's quads, each with its sums in registers. This is the loop that a search spends
+//! most time in.
+
+use super::{
+    kernels::{Kernels, Sums},
+    scatter::STRIPS,
+    survivors::{Bits, Room},
+    window::{Table, Window, Zone},
+};
+use crate::{
+    encoding::ones,
+    postings::{BYTES_AHEAD, QUAD, STRETCH, Sketch, Stretch},
+};
+
+type Cells = [u8; 64];
+
+/// The first bit of each quad that has one for some strip.
+#[inline(always)]
+pub(super) fn quads_of(strips: u64) -> u64 {
+    (strips | strips >> 1 | strips >> 2 | strips >> 3) & 0x1111_1111_1111_1111
+}
+
+/// The sketches that are swept, as they are read in one zone.
+pub(super) struct Swept<'a, K: Kernels> {
+    packed: Vec<(K::Adder, Stretch<'a>)>,
+    full: Vec<(K::Adder, &'a [[Cells; QUAD]])>,
+}
+
+/// What a zone's quads start from and have to reach.
+#[derive(Clone, Copy)]
+pub(super) struct Task<'a> {
+    /// A bit for each strip that may have a finalist.
+    pub wanted: u64,
+    pub scattered: &'a [[Sums; QUAD]; STRETCH],
+    pub needs: &'a [u8; STRETCH],
+    pub passing: Option<&'a [Bits; STRIPS]>,
+}
+
+impl<'a, K: Kernels> Swept<'a, K> {
+    pub fn new() -> Self {
+        Self { packed: Vec::new(), full: Vec::new() }
+    }
+
+    #[inline(always)]
+    pub fn begin_window(&mut self, kernels: K, sketches: &[(Sketch<'a>, f32)]) {
+        let full = sketches.iter().filter(|(sketch, _)| sketch.full().is_some()).count();
+        self.packed.resize(sketches.len() - full, (kernels.adder(&Table::default()), Stretch::NONE));
+        self.full.resize(full, (kernels.adder(&Table::default()), &[]));
+    }
+
+    #[inline(always)]
+    pub fn enter(&mut self, kernels: K, sketches: &[(Sketch<'a>, f32)], window: &Window, zone: &Zone) {
+        let first = window.base_quad() + zone.quads.start;
+        let (mut packed, mut full) = (self.packed.iter_mut(), self.full.iter_mut());
+        for ((sketch, _), table) in sketches.iter().zip(window.tables_of(zone)) {
+            match sketch.full() {
+                Some(cells) => {
+                    *full.next().expect("they were counted") =
+                        (kernels.adder(table), &cells.as_chunks().0[first..])
+                }
+                None => {
+                    *packed.next().expect("they were counted") = (kernels.adder(table), sketch.stretch(first))
+                }
+            }
+        }
+    }
+
+    /// Pushes the strips that are alive with these sketches added.
+    #[inline(always)]
+    pub fn run(&self, kernels: K, zone: &Zone, task: &Task<'_>, alive: &mut Room<'_>) {
+        let (Task { wanted, scattered, needs, passing }, packed, full) =
+            (*task, &self.packed[..], &self.full[..]);
+        // The quads that are passed over must still start loading later ones.
+        for quad in ones(quads_of(zone.strips) & !quads_of(wanted)).map(|first| first as usize / QUAD) {
+            packed.iter().for_each(|(_, stretch)| stretch.quad(quad).prefetch_ahead());
+            full.iter().for_each(|(_, quads)| prefetch_ahead(&quads[quad]));
+        }
+        for quad in ones(quads_of(wanted)).map(|first| first as usize / QUAD % STRETCH) {
+            let mut sums = scattered[quad];
+            for (table, stretch) in packed {
+                kernels.add_quad(&mut sums, stretch.quad(quad), table);
+            }
+            for (table, quads) in full {
+                prefetch_ahead(&quads[quad]);
+                for (sums, cells) in sums.iter_mut().zip(&quads[quad]) {
+                    kernels.add(sums, cells, table);
+                }
+            }
+            if kernels.quad_reaches(&sums, needs[quad]) {
+                for (at, sums) in sums.iter().enumerate() {
+                    let strip = QUAD * quad + at;
+                    alive.push_if(
+                        kernels.any_reaches(sums, needs[quad], passing.map(|all| &all[strip]))
+                            & (wanted >> strip & 1 == 1),
+                        strip,
+                        sums,
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn prefetch_ahead(quad: &[Cells; QUAD]) {
+    quad.iter().for_each(|cells| tidemark_segment::prefetch(cells.as_ptr().wrapping_add(2 * BYTES_AHEAD)));
+}
