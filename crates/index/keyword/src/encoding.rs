@@ -92,5 +92,5 @@ pub(crate) fn ones(mut bits: u64) -> impl Iterator<Item = u32> {
 /// Hints that `slice[index]` will be read soon. The index may be out of range.
 #[inline(always)]
 pub(crate) fn prefetch<T>(slice: &[T], index: usize) {
-    tidemark_segment::prefetch_far(slice.as_ptr().wrapping_add(index));
+    tidemark_segment::prefetch(slice.as_ptr().wrapping_add(index));
 }

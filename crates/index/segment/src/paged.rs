@@ -7,7 +7,7 @@ use zerocopy::{FromBytes, Immutable, Unaligned};
 
 use crate::{
     guard::{self, BLOCK_BYTES, GuardedFile},
-    prefetch_far,
+    prefetch,
 };
 
 const CACHE_LINE: usize = 64;
@@ -115,7 +115,7 @@ impl Paged {
     #[inline]
     pub fn prefetch(&self, range: Range<usize>) {
         let part = self.bytes.get(range.start..range.end.min(self.len())).unwrap_or_default();
-        part.iter().step_by(CACHE_LINE).for_each(|line| prefetch_far(line));
+        part.iter().step_by(CACHE_LINE).for_each(|line| prefetch(line));
         self.read_ahead(part);
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fixedbitset::{Block, FixedBitSet};
 
-use crate::prefetch_far;
+use crate::prefetch;
 
 const BLOCK_ROWS: usize = Block::BITS as usize;
 
@@ -69,7 +69,7 @@ impl RowFilter for FixedBitSet {
 
     fn test(&self, rows: &[u32], passed: &mut [bool]) {
         rows.iter()
-            .for_each(|&row| prefetch_far(self.as_slice().as_ptr().wrapping_add(row as usize / BLOCK_ROWS)));
+            .for_each(|&row| prefetch(self.as_slice().as_ptr().wrapping_add(row as usize / BLOCK_ROWS)));
         for (&row, passed) in rows.iter().zip(passed) {
             *passed &= self.contains(row as usize);
         }

@@ -187,7 +187,7 @@ impl<'a> Sketch<'a> {
     /// The cells of each strip, if none is left out.
     #[inline(always)]
     pub fn full(&self) -> Option<&'a [[u8; 64]]> {
-        self.is_full().then(|| self.quads.as_chunks().0)
+        self.is_full().then_some(self.quads.as_chunks().0)
     }
 
     /// The quads from `first` on, of a sketch that is not full.

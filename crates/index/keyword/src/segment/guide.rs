@@ -5,7 +5,7 @@
 
 use std::{ops::Range, sync::OnceLock};
 
-use tidemark_segment::{checked_apart, prefetch_far};
+use tidemark_segment::checked_apart;
 
 use super::{Dictionary, Entry};
 use crate::encoding::{U40, array, prefetch};
@@ -65,7 +65,12 @@ impl<'a, 'r> RootSearch<'a, 'r> {
             let end = start + self.starts[start..].iter().take_while(|&&own| own <= most).count();
             let order: &[U40] =
                 order.entries(start.saturating_sub(1) * SPACING..(end * SPACING).min(order.count::<U40>()));
-            order.iter().take(2 * AHEAD).step_by(8).chain(order.last()).for_each(|at| prefetch_far(at));
+            order
+                .iter()
+                .take(2 * AHEAD)
+                .step_by(8)
+                .chain(order.last())
+                .for_each(|at| tidemark_segment::prefetch(at));
             self.order = Some(order);
         }
         false

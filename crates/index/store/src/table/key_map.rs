@@ -3,7 +3,7 @@
 //! It is a plain array with linear probing, because a place in that can be prefetched and one in a library's
 //! table cannot. A slot keeps a [tag](super::tag) of its key, so that growing reads no entries.
 
-use tidemark_segment::prefetch_far;
+use tidemark_segment::prefetch;
 
 use super::Ordinal;
 
@@ -39,7 +39,7 @@ impl KeyMap {
     }
 
     pub fn prefetch(&self, tag: u32) {
-        prefetch_far(self.slots.as_ptr().wrapping_add(self.home(tag)));
+        prefetch(self.slots.as_ptr().wrapping_add(self.home(tag)));
     }
 
     /// The ordinals whose keys have this tag. There is seldom more than one.

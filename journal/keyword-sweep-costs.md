@@ -1,0 +1,3 @@
+# What a keyword sweep costs
+
+See [sweeping sketches](keyword-sketches.md).
