@@ -75,8 +75,7 @@ fn nothing_is_verified_twice_while_nothing_is_paged_in() {
 
     disk.rot_bit("other", 0).unwrap();
     assert_eq!(verified_by(1, 0..10), BLOCK as u64);
-    verified_by(1000, 0..10);
-    assert_eq!(verified_by(10, 0..10), 0);
+    assert_eq!(verified_by(1000, 0..10), 0);
     assert_eq!(verified_by(10, BLOCK..BLOCK + 10), BLOCK as u64);
 
     file.verify_cached_if_due();

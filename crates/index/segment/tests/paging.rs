@@ -41,7 +41,7 @@ fn rows_that_are_not_in_memory_are_verified_and_stay_out_of_it() {
 
         let (guard, file) = open();
         let rows = checked(|| Sections::of_file(file).unwrap().paged("rows").unwrap());
-        guard.expect_bytes(u64::MAX);
+        guard.fit_to_memory(u64::MAX);
         let read = || {
             let (wanted, mut copies) = (ranges.iter().map(|range| (&rows, range.clone())), Vec::new());
             checked(|| Paged::read_scattered(wanted, &mut copies).concat())

@@ -213,7 +213,7 @@ impl Store {
     /// Makes one merge if one is due. Returns whether to call again at once, rather than after a pause.
     pub fn maintain(&self, index: Index, tier: Tier) -> Result<bool, StoreError> {
         if tier == Tier::Disk {
-            self.guard.expect_bytes(self.bytes());
+            self.guard.fit_to_memory(self.bytes());
         }
         self.checked(|| match (index, tier) {
             (_, Tier::Memory) => Ok(with_index!(self, index, |store| store.merge_in_memory())),

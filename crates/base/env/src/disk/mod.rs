@@ -21,7 +21,7 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 pub use memory::{DiskImage, MemoryDisk};
 pub use real::RealDisk;
-pub use uncached::{Uncached, cached_parts};
+pub use uncached::{Uncached, cached_parts, lock_in_memory, unlock_in_memory};
 pub use watch::Watch;
 
 pub trait Disk: Send + Sync {

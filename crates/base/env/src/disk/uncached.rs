@@ -70,6 +70,18 @@ pub fn cached_parts(mapped: &[u8]) -> Vec<Range<usize>> {
     parts
 }
 
+/// Keeps the pages of a part of a mapped file from being evicted, until they are unlocked or unmapped. It fails past
+/// the process's limit on locked memory, which is usually a few megabytes.
+pub fn lock_in_memory(mapped: &[u8]) -> io::Result<()> {
+    // SAFETY: locking changes no memory.
+    Ok(unsafe { rustix::mm::mlock(mapped.as_ptr().cast_mut().cast(), mapped.len()) }?)
+}
+
+pub fn unlock_in_memory(mapped: &[u8]) {
+    // SAFETY: nor does unlocking. If it fails, the pages stay locked until they are unmapped.
+    let _ = unsafe { rustix::mm::munlock(mapped.as_ptr().cast_mut().cast(), mapped.len()) };
+}
+
 #[cfg(all(target_os = "linux", target_endian = "little"))]
 mod system {
     use std::os::{fd::AsRawFd, unix::fs::OpenOptionsExt};

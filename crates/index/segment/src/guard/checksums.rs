@@ -55,9 +55,13 @@ impl Checksums {
         self.stored.len() / 4 + self.later.len() - 1
     }
 
+    pub fn stored_before(&self, block: usize) -> Option<&[u8; 4]> {
+        self.stored.as_chunks().0.get(block)
+    }
+
     fn before(&self, block: usize) -> u32 {
-        let stored = self.stored.as_chunks().0;
-        stored.get(block).map_or_else(|| self.later[block - stored.len()], |bytes| u32::from_le_bytes(*bytes))
+        let later = || self.later[block - self.stored.len() / 4];
+        self.stored_before(block).map_or_else(later, |bytes| u32::from_le_bytes(*bytes))
     }
 
     pub fn prefetch(&self, block: usize) {

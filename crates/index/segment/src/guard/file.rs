@@ -5,25 +5,24 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tidemark_env::disk::{Uncached, Watch, cached_parts};
 
 use super::{
     BLOCK_BYTES, Guard, NEVER,
     checksums::Checksums,
-    paging::{LastUses, WINDOW_BYTES},
+    marks::Marks,
+    paging::{LastUses, PAGE_BYTES, WINDOW_BYTES},
+    pins::Window,
 };
 use crate::prefetch_far;
 
 /// Scattered blocks are asked for this many turns before they are verified.
 const AHEAD: usize = 4;
-/// Looking up one run's marks takes about as long as verifying this much of a file in one pass.
-const BYTES_WORTH_A_LOOK: usize = 256;
 
 /// A mapped file that ends in the CRC-32 of all before it.
 pub struct GuardedFile {
@@ -32,38 +31,14 @@ pub struct GuardedFile {
     pub(super) number: u8,
     pub(super) uncached: Option<Uncached>,
     pub(super) last_uses: LastUses,
+    pub(super) windows: Box<[Window]>,
     path: String,
     bytes: Bytes,
     watch: Arc<Watch>,
     checksums: Checksums,
     /// The epoch in which all blocks were verified.
     all_verified: AtomicU64,
-    marks: Mutex<Option<Arc<Marks>>>,
-}
-
-/// A bit for each block that has been verified in one epoch. They are kept only for an epoch that lasts.
-struct Marks {
-    epoch: u64,
-    words: Box<[AtomicU64]>,
-    /// How many runs have been looked up, since the last pass over the whole file.
-    looks: AtomicUsize,
-}
-
-impl Marks {
-    fn words_of(&self, blocks: Range<usize>) -> impl Iterator<Item = (&AtomicU64, u64)> {
-        (blocks.start / 64..blocks.end.div_ceil(64)).map(move |word| {
-            let (start, end) = (blocks.start.saturating_sub(word * 64), (blocks.end - word * 64).min(64));
-            (&self.words[word], u64::MAX << start & u64::MAX >> (64 - end))
-        })
-    }
-
-    fn has(&self, blocks: Range<usize>) -> bool {
-        self.words_of(blocks).all(|(word, bits)| word.load(Relaxed) & bits == bits)
-    }
-
-    fn add(&self, blocks: Range<usize>) {
-        self.words_of(blocks).for_each(|(word, bits)| _ = word.fetch_or(bits, Relaxed));
-    }
+    marks: Marks,
 }
 
 pub(super) fn blocks_of(bytes: Range<usize>) -> Range<usize> {
@@ -79,18 +54,23 @@ impl GuardedFile {
         let Some(checksums) = Checksums::of(&bytes, |part| guard.disk.read_ahead(part)) else {
             return Ok(None);
         };
-        Ok(Some(Arc::new(Self {
+        let file = Arc::new(Self {
             guard: guard.clone(),
             number: guard.opened_files.fetch_add(1, Relaxed) as u8,
             uncached,
             last_uses: LastUses::new(bytes.len()),
+            windows: (0..bytes.len().div_ceil(WINDOW_BYTES)).map(|_| Window::default()).collect(),
             path: path.into(),
             bytes,
             watch,
+            marks: Marks::new(checksums.blocks()),
             checksums,
             all_verified: NEVER.into(),
-            marks: Mutex::default(),
-        })))
+        });
+        if file.uncached.is_some() {
+            guard.opened.lock().push(Arc::downgrade(&file));
+        }
+        Ok(Some(file))
     }
 
     pub fn path(&self) -> &str {
@@ -125,7 +105,17 @@ impl GuardedFile {
 
     pub(super) fn blocks_of_window(&self, window: usize) -> Range<usize> {
         let blocks = blocks_of(window * WINDOW_BYTES..(window + 1) * WINDOW_BYTES);
-        blocks.start..blocks.end.min(self.blocks())
+        blocks.start.min(self.blocks())..blocks.end.min(self.blocks())
+    }
+
+    /// Where the file stores a block's checksum.
+    pub(super) fn offset_of_checksum(&self, block: usize) -> Option<usize> {
+        self.checksums.stored_before(block).map(|stored| self.range_of(stored).start)
+    }
+
+    /// How often other programs have used the file. Nothing, while one may be using it.
+    pub(super) fn foreign_uses(&self) -> Option<u64> {
+        self.watch.epoch(Some(0))
     }
 
     pub(super) fn epoch(&self, page_ins: Option<u64>) -> Option<u64> {
@@ -146,7 +136,6 @@ impl GuardedFile {
         }
         if is_whole {
             self.all_verified.store(epoch.unwrap_or(NEVER), Relaxed);
-            *self.marks.lock() = None;
         }
         is_whole
     }
@@ -160,10 +149,7 @@ impl GuardedFile {
 
     /// Makes that pass once the jobs of this epoch have spent as much as it costs on looking up marks.
     pub fn verify_cached_if_due(&self) {
-        let is_due = |marks: &Marks| marks.looks.load(Relaxed) * BYTES_WORTH_A_LOOK > self.bytes.len();
-        let marks = self.marks.lock().clone();
-        if let Some(marks) = marks.filter(|marks| is_due(marks)) {
-            marks.looks.store(0, Relaxed);
+        if self.marks.have_cost_a_pass() {
             self.verify_cached_if_doubted();
         }
     }
@@ -176,9 +162,12 @@ impl GuardedFile {
         absent.try_for_each(|window| self.verify_on_device(window))
     }
 
-    /// For blocks that may have been evicted since they were used. Those are not brought in again.
+    /// For a window that may have been evicted since it was used. It is not brought in again.
     pub(super) fn verify_window(&self, blocks: Range<usize>) {
-        if !self.verify_if_cached(blocks.clone()) && self.verify_on_device(blocks.clone()).is_err() {
+        if !self.is_trusted(blocks.start * BLOCK_BYTES / WINDOW_BYTES, self.foreign_uses())
+            && !self.verify_if_cached(blocks.clone())
+            && self.verify_on_device(blocks.clone()).is_err()
+        {
             self.verify_in_place(blocks);
         }
     }
@@ -186,37 +175,32 @@ impl GuardedFile {
     /// Verifies runs of blocks in place. `epoch` must have been read before this call, so that a page-in during it
     /// outdates the result.
     pub(super) fn verify(&self, runs: &[Range<usize>], epoch: Option<u64>) {
-        let marks = epoch.filter(|_| !self.guard.is_paging()).and_then(|epoch| self.marks_for(epoch));
-        marks.iter().for_each(|marks| _ = marks.looks.fetch_add(runs.len(), Relaxed));
-        let is_marked = |run: &&Range<usize>| marks.as_ref().is_some_and(|marks| marks.has((*run).clone()));
-        let unmarked = Vec::from_iter(runs.iter().filter(|run| !is_marked(run)));
-        let prefetch = |run: &&Range<usize>| {
+        // Where memory is short, no epoch lasts.
+        let epoch = epoch.filter(|_| !self.guard.is_memory_short());
+        let lacking = epoch.map(|epoch| self.marks.lacking(runs, epoch));
+        let runs = lacking.as_deref().unwrap_or(runs);
+        if self.guard.is_paging() {
+            // A job may note more than it reads, so these need not be in memory.
+            let long = runs.iter().map(|run| self.bytes_of(run)).filter(|range| range.len() > 2 * PAGE_BYTES);
+            long.for_each(|range| self.guard.disk.read_ahead(&self.bytes[range]));
+        }
+        let prefetch = |run: &Range<usize>| {
             self.checksums.prefetch(run.start);
             self.bytes[self.bytes_of(run)].iter().step_by(64).take(32).for_each(|line| prefetch_far(line));
         };
-        let mut ahead = unmarked.iter();
+        let mut ahead = runs.iter();
         ahead.by_ref().take(AHEAD).for_each(prefetch);
-        for &run in &unmarked {
+        for run in runs {
             ahead.next().map(prefetch);
             // A mark follows the verdict, so a job that relies on it finds any damage recorded.
             if self.verify_in_place(run.clone()) {
-                marks.iter().for_each(|marks| marks.add(run.clone()));
+                epoch.inspect(|&epoch| self.marks.add(run, epoch));
             }
         }
-        let blocks: usize = unmarked.iter().map(|run| run.len()).sum();
-        if blocks > 0 {
+        if !runs.is_empty() {
+            let blocks: usize = runs.iter().map(Range::len).sum();
             self.guard.busy.verified_bytes.fetch_add((blocks * BLOCK_BYTES) as u64, Relaxed);
         }
-    }
-
-    /// Nothing, if a later epoch has begun.
-    fn marks_for(&self, epoch: u64) -> Option<Arc<Marks>> {
-        let mut marks = self.marks.lock();
-        if marks.as_ref().is_none_or(|marks| marks.epoch < epoch) {
-            let words = (0..self.blocks().div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
-            *marks = Some(Arc::new(Marks { epoch, words, looks: 0.into() }));
-        }
-        marks.clone().filter(|marks| marks.epoch == epoch)
     }
 
     /// Condemns the file unless `bytes` are what these blocks should hold.
@@ -228,7 +212,7 @@ impl GuardedFile {
         is_sound
     }
 
-    fn verify_in_place(&self, blocks: Range<usize>) -> bool {
+    pub(super) fn verify_in_place(&self, blocks: Range<usize>) -> bool {
         self.judge(blocks.clone(), &self.bytes[self.bytes_of(&blocks)])
     }
 

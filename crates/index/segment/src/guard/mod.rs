@@ -13,34 +13,44 @@
 
 mod checksums;
 mod file;
+mod marks;
 mod paging;
 mod pass;
+mod pins;
 mod reads;
 
 use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+    Arc, OnceLock, Weak,
+    atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
 pub(crate) use checksums::{BLOCK_BYTES, SECTION as CHECKSUMS};
 pub use file::GuardedFile;
 pub(crate) use paging::read_uncached;
+use parking_lot::Mutex;
+use pins::Pins;
 pub use reads::{checked, checked_apart, checked_in_order, undecodable, verify_reads};
 use tidemark_env::Disk;
 
-/// The data counts as being in memory once this many checks in a row have found nothing read from the disk.
-const QUIET_CHECKS: u32 = 256;
+/// Each block that is paged in adds one to the unrest, up to the most, and each check takes one away. Above the
+/// least, data counts as being paged in. So a stray page now and then changes nothing.
+const LEAST_UNREST: u64 = 256;
+const MOST_UNREST: u64 = 1024;
 const NEVER: u64 = u64::MAX;
 
 /// Knows whether any of a store's files has been found damaged, and whether they are being paged in.
 pub struct Guard {
     disk: Arc<dyn Disk>,
     damaged: OnceLock<String>,
-    last_page_ins: AtomicU64,
-    /// How many more quiet checks would show that the data is in memory.
-    unrest: AtomicU32,
+    /// The clock by which a page counts as lately used.
+    tick: AtomicU8,
+    is_paging: AtomicBool,
     opened_files: AtomicU32,
     is_memory_short: AtomicBool,
+    /// The files whose pages can be locked.
+    opened: Mutex<Vec<Weak<GuardedFile>>>,
+    /// Held through a round of locking.
+    pins: Mutex<Pins>,
     busy: Busy,
 }
 
@@ -48,16 +58,18 @@ pub struct Guard {
 #[derive(Default)]
 #[repr(align(128))]
 struct Busy {
-    /// Checks made while the disk is needed. They are the clock by which a page counts as lately used.
+    last_page_ins: AtomicU64,
+    unrest: AtomicU64,
+    /// Checks that found a file in doubt.
     checks: AtomicU32,
     verified_bytes: AtomicU64,
 }
 
 impl Guard {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let last_page_ins = disk.page_ins().unwrap_or(NEVER).into();
-        let (damaged, unrest, opened_files, is_memory_short, busy) = Default::default();
-        Self { disk, damaged, last_page_ins, unrest, opened_files, is_memory_short, busy }
+        let busy = Busy { last_page_ins: disk.page_ins().unwrap_or(0).into(), ..Busy::default() };
+        let (damaged, tick, is_paging, opened_files, is_memory_short, opened, pins) = Default::default();
+        Self { disk, damaged, tick, is_paging, opened_files, is_memory_short, opened, pins, busy }
     }
 
     /// The path of the first such file.
@@ -77,7 +89,7 @@ impl Guard {
     /// Whether jobs have lately needed the disk. It only decides how to read, never what to verify.
     #[inline]
     pub fn is_paging(&self) -> bool {
-        self.unrest.load(Relaxed) > 0
+        self.is_paging.load(Relaxed)
     }
 
     /// Whether the files are too large to be cached. What is read or written only once is then kept out of the cache.
@@ -85,37 +97,29 @@ impl Guard {
         self.is_memory_short.load(Relaxed)
     }
 
-    /// Tells it how large all the files are. A quarter is texts and positions that few searches read, and the kernel
-    /// can be left to evict those.
-    pub fn expect_bytes(&self, bytes: u64) {
-        self.is_memory_short.store(bytes / 4 * 3 > self.disk.cache_room(), Relaxed);
-    }
-
-    fn note_unrest(&self) {
-        // Every read looks at this, so it is seldom written.
-        if self.unrest.load(Relaxed) < QUIET_CHECKS - 8 {
-            self.unrest.store(QUIET_CHECKS, Relaxed);
-        }
-    }
-
     /// Brings the files' watches up to date too, which makes it all that their epochs need.
     fn page_ins(&self) -> Option<u64> {
         self.disk.foreign_writes();
         let page_ins = self.disk.page_ins();
-        match page_ins {
-            Some(count) if count == self.last_page_ins.load(Relaxed) => {
-                let _ = self.unrest.fetch_update(Relaxed, Relaxed, |unrest| unrest.checked_sub(1));
-            }
-            Some(count) => {
-                self.last_page_ins.store(count, Relaxed);
-                self.note_unrest();
-            }
-            // Unless the data is being paged in already, those blocks are most likely a scrub's or a write's.
-            None => {}
-        }
-        if self.is_paging() || self.is_memory_short() {
-            self.busy.checks.fetch_add(1, Relaxed);
-        }
+        // Blocks that cannot be told apart just now are most likely a scrub's or a write's.
+        page_ins.inspect(|&count| self.follow(count));
         page_ins
+    }
+
+    /// Works out how to read. Every read looks at the result, so that is written only when it changes.
+    fn follow(&self, page_ins: u64) {
+        let Busy { last_page_ins, unrest, .. } = &self.busy;
+        let new = page_ins.saturating_sub(last_page_ins.load(Relaxed));
+        if new == 0 && unrest.load(Relaxed) == 0 {
+            return;
+        }
+        last_page_ins.fetch_max(page_ins, Relaxed);
+        let level = (unrest.load(Relaxed) + new).saturating_sub(1).min(MOST_UNREST);
+        unrest.store(level, Relaxed);
+        let (is_paging, tick) = (level > LEAST_UNREST, (page_ins / paging::TICK_PAGE_INS) as u8);
+        if (is_paging, tick) != (self.is_paging(), self.tick.load(Relaxed)) {
+            self.is_paging.store(is_paging, Relaxed);
+            self.tick.store(tick, Relaxed);
+        }
     }
 }

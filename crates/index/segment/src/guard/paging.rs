@@ -19,12 +19,12 @@ use super::{GuardedFile, file::blocks_of, reads};
 pub(super) const PAGE_BYTES: usize = 4096;
 /// Passes over a file read this much at a time. A search that waits behind it loses under a millisecond.
 pub(super) const WINDOW_BYTES: usize = 1 << 20;
-/// A tick of the clock, in checks: about 300 searches.
-const TICK_CHECKS: u32 = 1024;
+/// A tick of the clock, in page-ins, which are mostly counted in blocks of 512 bytes: 32 MiB.
+pub(super) const TICK_PAGE_INS: u64 = 1 << 16;
 /// A page that was used within this many ticks is not asked for: a system call for each read took a quarter of the CPU.
-const LIKELY_CACHED_TICKS: u8 = 16;
+const LIKELY_CACHED_TICKS: u8 = 8;
 /// A row whose page is wanted twice within this many ticks is let into the cache. So popular rows stay there.
-const POPULAR_TICKS: u8 = 2;
+const POPULAR_TICKS: u8 = 1;
 
 /// The tick at which each page was last wanted while data was being paged in, or 0.
 pub(super) struct LastUses {
@@ -44,7 +44,7 @@ impl GuardedFile {
         let LastUses { pages, ticks } = &self.last_uses;
         let last =
             &ticks.get_or_init(|| (0..*pages).map(|_| AtomicU8::new(0)).collect())[offset / PAGE_BYTES];
-        let now = ((self.guard.busy.checks.load(Relaxed) / TICK_CHECKS) as u8).max(1);
+        let now = self.guard.tick.load(Relaxed).max(1);
         let before = last.load(Relaxed);
         if before != now {
             last.store(now, Relaxed);
@@ -62,6 +62,11 @@ impl GuardedFile {
 
     fn read_ahead_unless_recent(&self, part: &[u8]) {
         let Range { start, end } = self.range_of(part);
+        if (start / WINDOW_BYTES..end.div_ceil(WINDOW_BYTES))
+            .all(|window| self.is_locked_at(window * WINDOW_BYTES))
+        {
+            return;
+        }
         let mut age = self.use_page(start);
         if (end - 1) / PAGE_BYTES != start / PAGE_BYTES {
             age = age.max(self.use_page(end - 1));
@@ -110,9 +115,10 @@ impl GuardedFile {
         if self.uncached.is_none() || part.is_empty() || !self.guard.is_memory_short() {
             self.read_ahead(part);
             return false;
-        } else if self.is_cached(range.clone()) {
+        } else if self.is_locked_at(range.start) || self.is_cached(range.clone()) {
             return false;
         }
+        self.count_use(&blocks_of(range.clone()), 1);
         let is_popular = self.use_page(range.start) < POPULAR_TICKS;
         if is_popular {
             self.guard.disk.read_ahead(part);

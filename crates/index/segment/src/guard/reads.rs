@@ -1,6 +1,10 @@
 //! What the job on each thread has read.
 
-use std::{cell::RefCell, ops::Range, sync::Arc};
+use std::{
+    cell::RefCell,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use fixedbitset::FixedBitSet;
 
@@ -9,6 +13,7 @@ use super::{
     file::blocks_of,
     paging::{PAGE_BYTES, WINDOW_BYTES},
     pass::Pass,
+    pins::CHECKS_A_SAMPLE,
 };
 
 /// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in
@@ -148,19 +153,23 @@ impl Reads {
             let epoch = file.epoch(page_ins);
             if !file.is_verified(epoch) {
                 doubted.resize(self.files.len(), None);
-                doubted[place] = Some((epoch, Vec::new()));
+                doubted[place] = Some((epoch, file.foreign_uses(), Vec::new()));
             }
         }
-        if doubted.is_empty() {
-            return;
-        }
+        let Some((guard, _)) = known.filter(|_| !doubted.is_empty()) else { return };
+        let is_sample =
+            guard.busy.checks.fetch_add(1, Relaxed).is_multiple_of(CHECKS_A_SAMPLE) && !self.is_in_order;
         for &Note { place, start, end } in &self.notes {
-            if let Some((_, runs)) = &mut doubted[place as usize] {
-                runs.push(start as usize..end as usize);
+            if let Some((_, foreign_uses, runs)) = &mut doubted[place as usize] {
+                let (file, run) = (&self.files[place as usize].file, start as usize..end as usize);
+                file.add_untrusted(&run, *foreign_uses, runs);
+                if is_sample {
+                    file.count_use(&run, CHECKS_A_SAMPLE.into());
+                }
             }
         }
         for (FileReads { file, earlier, pass }, doubted) in self.files.iter().zip(doubted) {
-            let Some((epoch, mut runs)) = doubted else { continue };
+            let Some((epoch, foreign_uses, mut runs)) = doubted else { continue };
             if self.is_in_order {
                 if with_earlier {
                     pass.entered().for_each(|window| file.verify_window(file.blocks_of_window(window)));
@@ -172,9 +181,11 @@ impl Reads {
             }
             if with_earlier {
                 let blocks = |page| page * BLOCKS_A_PAGE..file.blocks().min((page + 1) * BLOCKS_A_PAGE);
-                runs.extend(earlier.ones().map(blocks));
+                earlier.ones().for_each(|page| file.add_untrusted(&blocks(page), foreign_uses, &mut runs));
             }
-            file.verify(&joined(runs), epoch);
+            if !runs.is_empty() {
+                file.verify(&joined(runs), epoch);
+            }
         }
     }
 }

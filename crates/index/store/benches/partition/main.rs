@@ -252,6 +252,19 @@ impl Bench {
     }
 }
 
+/// Reads a page from the disk so many times a second, as a process does whose idle pages are evicted.
+fn page_in_strays(folder: &Path, rate: f64, until: Instant) {
+    let path = folder.join("stray");
+    std::fs::write(&path, [1; 4096]).unwrap();
+    let file = std::fs::File::open(&path).unwrap();
+    file.sync_all().unwrap();
+    while Instant::now() < until {
+        fadvise(&file, 0, None, fs::Advice::DontNeed).unwrap();
+        std::fs::read(&path).unwrap();
+        thread::sleep(Duration::from_secs_f64(1.0 / rate));
+    }
+}
+
 fn main() {
     let options = Options::parse_from(std::env::args().filter(|argument| argument != "--bench"));
     let Some(folder) = &options.folder.clone() else {
@@ -328,13 +341,21 @@ fn main() {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             bench.search(&query);
             bench.note("search: wall time", due.elapsed());
+            // The first seconds of a small memory go on learning what to keep in it.
+            if started.elapsed().as_secs() < bench.options.settle {
+                due = Instant::now();
+                bench.timings.lock().retain(|name, _| !name.starts_with("search"));
+            }
         }
     };
     bench.with_upkeep(
         |index| bench.churn(index, first_block, started, duration),
         || {
             thread::sleep(4 * COMMIT_PERIOD);
-            thread::scope(|scope| (0..searchers).for_each(|seed| _ = scope.spawn(move || search(seed))));
+            thread::scope(|scope| {
+                (0..searchers).for_each(|seed| _ = scope.spawn(move || search(seed)));
+                bench.options.strays.inspect(|&rate| page_in_strays(folder, rate, started + duration));
+            });
         },
     );
     let commits = duration.div_duration_f32(COMMIT_PERIOD) as u64;

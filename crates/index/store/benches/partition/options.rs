@@ -43,6 +43,12 @@ pub struct Options {
     /// Searches a second under writes, from all threads together. Otherwise they go as fast as they can
     #[arg(long)]
     pub rate: Option<f64>,
+    /// Under writes, leave out the searches of this many first seconds
+    #[arg(long, default_value_t = 0)]
+    pub settle: u64,
+    /// Under writes, page-ins a second that have nothing to do with the store
+    #[arg(long)]
+    pub strays: Option<f64>,
     /// A percentage of the files to drop from memory first. Set a --rate, and read the searches' wall time
     #[arg(long, default_value_t = 0)]
     pub evicted: u64,

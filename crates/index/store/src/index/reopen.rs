@@ -60,7 +60,7 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     let size = |&(index, number): &(Index, u64)| {
         disk.open(&files::segment_path(index, number)).and_then(|file| file.size()).unwrap_or(0)
     };
-    shared.guard.expect_bytes(names.iter().map(size).sum());
+    shared.guard.fit_to_memory(names.iter().map(size).sum());
     let files = spread(threads, names, size, |(index, number)| read_file(shared, index, number));
     let mut files: Vec<File> = files.into_iter().collect::<Result<_, _>>()?;
 
