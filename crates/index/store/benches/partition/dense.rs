@@ -78,7 +78,7 @@ impl Bench {
     }
 }
 
-fn filter_kind(query: &Query) -> &'static str {
+pub fn filter_kind(query: &Query) -> &'static str {
     match query.restriction.as_ref().map(|it| (it.case.is_some(), !it.courts.is_empty(), it.filed.is_some()))
     {
         None => "no filter",

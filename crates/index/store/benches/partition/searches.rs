@@ -13,7 +13,7 @@ use tidemark_text::Syntax;
 use tidemark_vector::{Corpus as _, Vectors};
 use tidemark_workload::{Query, QueryKind};
 
-use crate::Bench;
+use crate::{Bench, dense::filter_kind};
 
 const PAGE: usize = 10;
 const SEARCHES_A_COMMIT: u64 = 64;
@@ -34,6 +34,7 @@ impl Bench {
         let (store, shape) = (&self.store, self.corpus.shape());
         let syntax = if query.wording.is_plain { Syntax::Plain } else { Syntax::Legal };
         let text = Arc::new(tidemark_text::Query::parse(&query.wording.text, syntax).unwrap());
+        let text_binds = text.binds();
         let vector = Arc::new(Vectors::quantize(&query.vector, shape.dense_dims).unwrap());
         let probes = store.assignment().1.values().next_back().map(|codebook| codebook.probes(&vector));
         let tokens = Some(Arc::new(Vectors::quantize(&query.tokens, shape.token_dims).unwrap()));
@@ -68,8 +69,8 @@ impl Bench {
         let note = |step: &str, time: Duration| {
             self.note(format!("search: {step}"), time);
             self.note(format!("search: {step}, {kind}"), time);
-            if query.restriction.is_some() {
-                self.note(format!("search: {step}, with a filter"), time);
+            if !text_binds {
+                self.note(format!("search: {step}, plain, {}", filter_kind(query)), time);
             }
         };
         laps.windows(2).for_each(|pair| note(pair[1].0, pair[1].1 - pair[0].1));
