@@ -12,10 +12,7 @@ use std::{ops::Range, sync::OnceLock};
 
 use fixedbitset::FixedBitSet;
 
-use crate::{
-    segment::{Field, Layout},
-    sweep::{self, CodeRange},
-};
+use crate::segment::{Field, Layout};
 
 const CUTS: usize = 32;
 /// Reading a bit for every row takes as long as setting the bits of one row in this many.
@@ -163,17 +160,7 @@ impl Recipe {
 }
 
 fn kept<'a>(field: &Field<'_>, (code, rows): &'a Kept, codes: fn(usize) -> Range<usize>) -> &'a FixedBitSet {
-    shared(rows, || {
-        let (mut rows, codes) = (FixedBitSet::with_capacity(field.rows()), [CodeRange::of(&codes(*code))]);
-        match field.layout {
-            Layout::Narrow(column) => sweep::mark_ranges(rows.as_mut_slice(), column, &codes),
-            Layout::Wide(column) => {
-                sweep::mark_ranges::<[u8; 2]>(rows.as_mut_slice(), zerocopy::transmute_ref!(column), &codes)
-            }
-            Layout::Lists(_) => unreachable!("only a column has an index"),
-        }
-        rows
-    })
+    shared(rows, || field.rows_of(&[codes(*code)]))
 }
 
 fn run<'a>(field: &Field<'a>, codes: &Range<usize>) -> &'a [u32] {

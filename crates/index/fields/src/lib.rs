@@ -4,8 +4,10 @@
 //! dictionary places. A field that most rows have once, with few distinct values, is a column of one or
 //! two bytes a row. Any other field lists its rows by value, and so costs nothing in the rows that lack it.
 
+mod bands;
 mod column_index;
 mod dictionary;
+mod field_test;
 mod matcher;
 mod segment;
 mod sweep;
@@ -13,8 +15,10 @@ mod term;
 mod values;
 mod write;
 
+pub use bands::{Bands, Overlap};
 pub use dictionary::Sought;
+pub use field_test::{FieldTest, GatheredCodes, Marker};
 pub use matcher::Matcher;
 pub use segment::FieldsSegment;
-pub use sweep::bytes_within;
+pub use sweep::{PIECE_ROWS, bytes_within};
 pub use values::Ranks;

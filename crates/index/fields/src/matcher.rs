@@ -4,17 +4,15 @@ use std::{cell::OnceCell, ops::Range};
 
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::Filter;
-use tidemark_segment::{RowFilter, prefetch, prefetch_far};
+use tidemark_segment::{RowFilter, prefetch};
 
 use crate::{
     FieldsSegment, Sought,
     column_index::Recipe,
-    segment::{Field, Layout},
-    sweep::{self, Code, CodeRange},
+    segment::Field,
+    sweep::{Codes, Column},
 };
 
-/// Up to this many ranges of terms, a pass over the column for each beats a table look-up for each row.
-const MOST_RANGE_PASSES: usize = 12;
 const TESTED_AT_ONCE: usize = 256;
 /// About how long a pass over a bit for every row takes, for each row. A [`Recipe`] counts its cost in these.
 const PASS_NANOS: f32 = 0.005;
@@ -57,18 +55,6 @@ struct Sieve {
     is_exact: bool,
 }
 
-#[derive(Clone, Copy)]
-enum Column<'a> {
-    Narrow(&'a [u8]),
-    Wide(&'a [[u8; 2]]),
-}
-
-/// The codes that a column must hold.
-enum Codes {
-    Ranges(Vec<CodeRange>),
-    Set(FixedBitSet),
-}
-
 impl FieldsSegment {
     pub fn matcher(&self, filter: &Filter) -> Matcher<'_> {
         self.matcher_of(&Sought::new(filter))
@@ -88,13 +74,10 @@ impl FieldsSegment {
                 let (codes, terms, (recipe, sieve)) = (Codes::new(&terms), terms.clone(), Default::default());
                 (at_most, Test::Column(ColumnTest { field, column, terms, codes, recipe, sieve }))
             };
-            match field.layout {
-                Layout::Narrow(column) => tests.push(test(Column::Narrow(column))),
-                Layout::Wide(column) => tests.push(test(Column::Wide(zerocopy::transmute_ref!(column)))),
-                Layout::Lists(lists) => {
-                    let mut own = FixedBitSet::with_capacity(rows);
-                    let found = terms.iter().flat_map(|terms| &lists[field.span(terms)]);
-                    found.for_each(|row| own.insert(row.get() as usize));
+            match field.column() {
+                Some(column) => tests.push(test(column)),
+                None => {
+                    let mut own = field.rows_of(&terms);
                     if let Some((_, earlier)) = &listed {
                         own &= earlier;
                     }
@@ -115,31 +98,13 @@ impl Matcher<'_> {
         self.tests.iter().all(|test| test.matches(row as usize))
     }
 
-    /// Sets a bit for each of the rows from `first` on that matches. Bits past the segment's end mean nothing.
-    pub fn mark(&self, first: u32, blocks: &mut [Block]) {
-        let Some((test, others)) = self.tests.split_first() else { return blocks.fill(Block::MAX) };
-        test.mark(first as usize, blocks);
-        for test in others {
-            let mut passing = vec![0; blocks.len()];
-            test.mark(first as usize, &mut passing);
-            blocks.iter_mut().zip(passing).for_each(|(block, passing)| *block &= passing);
-        }
-    }
-
-    /// Asks for the start of what [`Self::mark`] will read for these rows.
+    /// Asks for what [`Self::matches`] will read.
     #[inline]
-    pub fn prefetch(&self, rows: Range<u32>) {
-        /// A longer run is fetched as it is read.
-        const MOST_ROWS: usize = 2048;
-        let end = rows.start as usize + rows.len().min(MOST_ROWS).next_multiple_of(Block::BITS as usize);
+    pub fn prefetch(&self, row: u32) {
         for test in &self.tests {
-            let Test::Column(test) = test else { continue };
-            let (start, width) = match test.column {
-                Column::Narrow(column) => (column.as_ptr(), 1),
-                Column::Wide(column) => (column.as_ptr().cast(), 2),
-            };
-            let lines = (rows.start as usize * width..end * width + 63).step_by(64);
-            lines.for_each(|offset| tidemark_segment::prefetch_far(start.wrapping_add(offset)));
+            if let Test::Column(test) = test {
+                test.column.prefetch(row as usize);
+            }
         }
     }
 
@@ -214,43 +179,17 @@ impl RowFilter for Matcher<'_> {
         for test in &self.tests {
             match test {
                 Test::Rows(listed) => listed.test(rows, passed),
-                Test::Column(ColumnTest { column: Column::Narrow(column), codes, .. }) => {
-                    codes.test(column, rows, passed)
-                }
-                Test::Column(ColumnTest { column: Column::Wide(column), codes, .. }) => {
-                    codes.test(column, rows, passed)
-                }
+                Test::Column(test) => test.test(rows, passed),
             }
         }
     }
 }
 
 impl Test<'_> {
-    fn mark(&self, first: usize, blocks: &mut [Block]) {
-        match self {
-            Self::Column(test) => match test.column {
-                Column::Narrow(column) => test.codes.mark(blocks, &column[first..]),
-                Column::Wide(column) => test.codes.mark(blocks, &column[first..]),
-            },
-            Self::Rows(rows) => {
-                let own = |place| rows.as_slice().get(place).map_or(0, |&bits| bits as u128);
-                for (place, block) in (first / Block::BITS as usize..).zip(blocks) {
-                    let pair = own(place + 1) << Block::BITS | own(place);
-                    *block = (pair >> (first % Block::BITS as usize)) as Block;
-                }
-            }
-        }
-    }
-
     #[inline]
     fn matches(&self, row: usize) -> bool {
         match self {
-            Self::Column(ColumnTest { column: Column::Narrow(column), codes, .. }) => {
-                codes.contains(column[row].get())
-            }
-            Self::Column(ColumnTest { column: Column::Wide(column), codes, .. }) => {
-                codes.contains(column[row].get())
-            }
+            Self::Column(test) => test.codes.contains(test.column.code(row)),
             Self::Rows(rows) => rows.contains(row),
         }
     }
@@ -267,10 +206,15 @@ impl ColumnTest<'_> {
     }
 
     fn rows(&self) -> FixedBitSet {
-        match (self.recipe(), self.column) {
-            (Some(recipe), _) => recipe.rows(&self.field),
-            (None, Column::Narrow(column)) => self.codes.sweep(column),
-            (None, Column::Wide(column)) => self.codes.sweep(column),
+        self.recipe().map_or_else(|| self.codes.sweep(self.column), |recipe| recipe.rows(&self.field))
+    }
+
+    fn test(&self, rows: &[u32], passed: &mut [bool]) {
+        for (rows, passed) in rows.chunks(TESTED_AT_ONCE).zip(passed.chunks_mut(TESTED_AT_ONCE)) {
+            rows.iter().for_each(|&row| self.column.prefetch(row as usize));
+            for (&row, passed) in rows.iter().zip(passed) {
+                *passed &= self.codes.contains(self.column.code(row as usize));
+            }
         }
     }
 
@@ -320,52 +264,5 @@ impl Sieve {
             *block &= sets.iter().fold(0, |own, set| own ^ set.as_slice()[place]);
         }
         self.is_exact
-    }
-}
-
-impl Codes {
-    fn new(terms: &[Range<usize>]) -> Self {
-        if terms.len() <= MOST_RANGE_PASSES {
-            Self::Ranges(terms.iter().map(CodeRange::of).collect())
-        } else {
-            Self::Set(terms.iter().cloned().flatten().collect())
-        }
-    }
-
-    fn sweep(&self, column: &[impl Code]) -> FixedBitSet {
-        let mut rows = FixedBitSet::with_capacity(column.len());
-        self.mark(rows.as_mut_slice(), column);
-        rows
-    }
-
-    fn test(&self, column: &[impl Code], rows: &[u32], passed: &mut [bool]) {
-        for (rows, passed) in rows.chunks(TESTED_AT_ONCE).zip(passed.chunks_mut(TESTED_AT_ONCE)) {
-            rows.iter().for_each(|&row| prefetch_far(column.as_ptr().wrapping_add(row as usize)));
-            let mut codes = [0; TESTED_AT_ONCE];
-            codes.iter_mut().zip(rows).for_each(|(code, &row)| *code = column[row as usize].get());
-            let tested = passed.iter_mut().zip(codes);
-            match self {
-                Self::Ranges(ranges) if let [only] = ranges[..] => {
-                    tested.for_each(|(passed, code)| *passed &= only.contains(code))
-                }
-                _ => tested.for_each(|(passed, code)| *passed &= self.contains(code)),
-            }
-        }
-    }
-
-    fn mark(&self, blocks: &mut [Block], column: &[impl Code]) {
-        let column = &column[..column.len().min(blocks.len() * Block::BITS as usize)];
-        match self {
-            Self::Ranges(ranges) => sweep::mark_ranges(blocks, column, ranges),
-            Self::Set(set) => sweep::mark_where(blocks, column, |code| set.contains(code.into())),
-        }
-    }
-
-    #[inline]
-    fn contains(&self, code: u16) -> bool {
-        match self {
-            Self::Ranges(ranges) => ranges.iter().any(|range| range.contains(code)),
-            Self::Set(set) => set.contains(code.into()),
-        }
     }
 }

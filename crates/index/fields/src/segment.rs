@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::OnceLock};
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use tidemark_segment::{Damaged, Paged, Sections};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
@@ -12,6 +13,7 @@ use zerocopy::{
 use crate::{
     column_index::{ColumnIndex, shared},
     dictionary::Shapes,
+    sweep::{Codes, Column},
 };
 
 pub(crate) const ROWS: &str = "f.rows";
@@ -73,7 +75,7 @@ pub(crate) enum Layout<'a> {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Field<'a> {
-    place: usize,
+    pub place: usize,
     pub name: &'a [u8],
     pub layout: Layout<'a>,
     segment: &'a FieldsSegment,
@@ -167,6 +169,27 @@ impl<'a> Field<'a> {
     /// Those of its segment.
     pub fn rows(&self) -> usize {
         self.segment.rows()
+    }
+
+    pub fn column(&self) -> Option<Column<'a>> {
+        match self.layout {
+            Layout::Narrow(column) => Some(Column::Narrow(column)),
+            Layout::Wide(column) => Some(Column::Wide(zerocopy::transmute_ref!(column))),
+            Layout::Lists(_) => None,
+        }
+    }
+
+    /// The rows of some ascending ranges of terms, by a pass over the column or over their lists.
+    pub fn rows_of(&self, terms: &[Range<usize>]) -> FixedBitSet {
+        let Layout::Lists(lists) = self.layout else {
+            return Codes::new(terms).sweep(self.column().expect("it has no lists"));
+        };
+        let mut rows = FixedBitSet::with_capacity(self.rows());
+        terms
+            .iter()
+            .flat_map(|terms| &lists[self.span(terms)])
+            .for_each(|row| rows.insert(row.get() as usize));
+        rows
     }
 
     /// It must be a column.

@@ -2,13 +2,13 @@
 
 mod strategies;
 
-use std::{io, ops::Bound};
+use std::{collections::BTreeSet, io, ops::Bound};
 
 use proptest::{collection::vec, prelude::*};
 use serde_json::{Value, json};
 use strategies::{PLAIN_TEXT, as_json, condition, plain_scalar};
 use tidemark_core::{Condition, Filter, Scalar};
-use tidemark_fields::FieldsSegment;
+use tidemark_fields::{FieldsSegment, Marker, Sought};
 use tidemark_segment::{Origin, RowFilter, SectionWriter, Sections};
 
 fn written(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<()>) -> (FieldsSegment, Vec<u8>) {
@@ -33,13 +33,7 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
     assert_eq!(segment.matcher(filter).rows(), matcher.rows(), "rows kept from the first time differ");
     assert!(matcher.at_most() >= expected.len());
 
-    for first in (0..rows.len()).step_by(37) {
-        let mut blocks = [0; 2];
-        matcher.mark(first as u32, &mut blocks);
-        for (bit, row) in rows[first..].iter().take(128).enumerate() {
-            assert_eq!(blocks[bit / 64] >> (bit % 64) & 1 == 1, passes(row), "{filter:?} from {first}");
-        }
-    }
+    filter.0.iter().for_each(|only| assert_test_agrees(segment, rows, &Filter(vec![only.clone()])));
 
     for first in (0..rows.len()).step_by(64 * 21) {
         let mut blocks = vec![usize::MAX; (rows.len() - first).div_ceil(64).min(21)];
@@ -57,6 +51,34 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
     let (backwards, mut passed) = (Vec::from_iter((0..end).rev()), vec![true; rows.len()]);
     matcher.test(&backwards, &mut passed);
     assert!(passed.into_iter().eq(rows.iter().rev().map(passes)), "{filter:?}");
+}
+
+/// Takes one condition. It must give the same rows by its column, and by the bands that it overlaps.
+fn assert_test_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
+    let all = Vec::from_iter(0..rows.len() as u32);
+    let passes = |&row: &u32| filter.matches(rows[row as usize].as_object().unwrap());
+    let expected = Vec::from_iter(all.iter().copied().filter(passes));
+    let Some(test) = segment.tests_of(&Sought::new(filter)).next().unwrap().1 else {
+        return assert_eq!(expected, [0; 0], "{filter:?}");
+    };
+    let sifted = |marker: Marker<'_>, list: &[u32]| {
+        let firsts = Vec::from_iter((0..list.len() as u32).step_by(27));
+        let mut masks = Vec::from_iter(list.chunks(27).map(|piece| (1 << piece.len()) - 1));
+        marker.sift(&firsts, &mut masks);
+        let is_kept = |&place: &usize| masks[place / 27] >> (place % 27) & 1 == 1;
+        assert!((0..list.len()).all(|place| is_kept(&place) == marker.passes(place as u32)));
+        Vec::from_iter((0..list.len()).filter(is_kept).map(|place| list[place]))
+    };
+    assert_eq!(sifted(test.marker(), &all), expected, "{filter:?}");
+
+    let (bands, mut banded) = (segment.bands().nth(test.field()).unwrap(), BTreeSet::new());
+    for overlap in bands.overlapping(&test) {
+        let list = bands.rows(overlap.band, &test);
+        let passing = sifted(test.marker_of_list(&list, &test.gather(&list)), &list);
+        assert!(!overlap.is_whole || passing == list, "{filter:?}");
+        banded.extend(passing);
+    }
+    assert_eq!(Vec::from_iter(banded), expected, "{filter:?}");
 }
 
 fn scalar() -> impl Strategy<Value = Scalar> {

@@ -16,7 +16,9 @@ mod train;
 pub use cells::{
     Assignment, Codebook, CodebookVersion, Codebooks, Directive, Effect, Generation, Moved, Probes, Reach,
 };
-pub use dense::{DenseCollector, DenseSearch, DenseSegment, Hopeful, Matching, Subset, encode_dense};
+pub use dense::{
+    DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching, Part, Subset, encode_dense,
+};
 pub use quantize::{InvalidVector, Vectors, check};
 pub use token::{MaxSim, TokenSegment, encode_tokens};
 pub use train::{Corpus, Sample, Settler, Trainer, train};

@@ -1,12 +1,14 @@
-//! One dense segment's copy of the fields, and running a filter on it.
+//! One dense segment's copy of the fields.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
-use parking_lot::RwLock;
-use tidemark_core::{Commit, Condition, Filter, Index, Scalar};
-use tidemark_fields::FieldsSegment;
+use tidemark_core::{Commit, Index};
+use tidemark_fields::{Bands, FieldTest, FieldsSegment, GatheredCodes};
 use tidemark_segment::{Origin, SectionWriter, Sections};
-use tidemark_vector::{Matching, Subset};
+use tidemark_vector::{DenseSegment, Subset};
 
 use super::{BATCH, Dense};
 use crate::{
@@ -20,26 +22,23 @@ use crate::{
 const BYTES_A_ROW: usize = 16;
 /// A field that takes less than a byte in this many rows has too few matches to be worth copying.
 const RAREST_FIELD: usize = 8;
-/// A condition on up to this many values is answered from the rows kept for each.
-const MOST_VALUES: usize = 8;
-/// A kept value takes up to 8 bytes a row and 4 KiB. A copy keeps this many, and one more for this many rows.
-const KEPT_VALUES: (usize, usize) = (256, 2048);
+/// No more bands are made, nor codes gathered for them, once they take this much.
+const KEPT_BYTES_AN_ENTRY: usize = 16;
 
 /// Some fields of one dense segment's live rows, as of one keyword commit. They are numbered like its entries.
 pub struct FieldsCopy {
     pub at: Commit,
     names: Vec<Vec<u8>>,
-    fields: FieldsSegment,
-    /// The rows of the values that filters have named.
-    values: RwLock<BTreeMap<String, Arc<Subset>>>,
+    pub fields: FieldsSegment,
+    /// By the field's place. Each band's entries are kept from when a filter first needs them.
+    bands: Vec<(Box<[OnceLock<Band>]>, Bands)>,
+    kept_bytes: AtomicUsize,
 }
 
-/// The rows of a segment that may pass a filter, with what it takes to go through them.
-pub struct Projected<'a> {
-    pub matching: Matching<'a>,
-    pub at_most: usize,
-    /// The rows of columns that are tested, if every cell is scanned.
-    pub swept: usize,
+pub struct Band {
+    pub subset: Arc<Subset>,
+    /// By the field's place.
+    codes: Box<[OnceLock<GatheredCodes>]>,
 }
 
 impl FieldsCopy {
@@ -78,56 +77,49 @@ impl FieldsCopy {
         .ok()?;
         let fields = Sections::open(bytes.into()).and_then(|sections| FieldsSegment::open(&sections));
         let fields = fields.expect("fields read back as they were written");
-        Some(Self { at, names, fields, values: RwLock::default() })
+        let bands = fields.bands().map(|bands| (unset(bands.count()), bands));
+        Some(Self { at, names, bands: bands.collect(), fields, kept_bytes: AtomicUsize::new(0) })
     }
 
-    /// Starts from the values of the narrowest condition that has few, and tests the others' columns.
-    pub fn project(&self, segment: &Dense, filter: &Filter) -> Projected<'_> {
-        let mut conditions: Vec<_> =
-            filter.0.iter().filter(|(name, _)| self.names.iter().any(|own| own == name.as_bytes())).collect();
-        let listed = conditions.iter().enumerate().filter_map(|(place, (name, condition))| {
-            let Condition::AnyOf(values) = condition else { return None };
-            let values = Some(values).filter(|values| values.len() <= MOST_VALUES)?;
-            let subsets: Vec<_> =
-                values.iter().map(|value| self.rows_with(segment, name, value)).collect::<Option<_>>()?;
-            Some((subsets.iter().map(|subset| subset.rows().len()).sum::<usize>(), place, subsets))
-        });
-        let (mut at_most, mut among) = (segment.rows() as usize, None);
-        if let Some((rows, place, subsets)) = listed.min_by_key(|&(rows, ..)| rows) {
-            conditions.remove(place);
-            (at_most, among) = (rows, Some(subsets));
-        }
-        let rest = Filter(conditions.into_iter().cloned().collect());
-        let passing = (!rest.0.is_empty()).then(|| self.fields.matcher(&rest));
-        let swept = if among.is_none() && passing.is_some() { at_most } else { 0 };
-        // The copy counts entries, of which most rows have two.
-        let rows_of =
-            |entries: usize| entries * segment.rows() as usize / segment.format.entries().max(1) as usize;
-        at_most = passing.as_ref().map_or(at_most, |matcher| rows_of(matcher.at_most()).min(at_most));
-        Projected { matching: Matching { among, passing, ..Matching::default() }, at_most, swept }
+    pub fn has_field(&self, name: &str) -> bool {
+        self.names.iter().any(|own| own == name.as_bytes())
     }
 
-    /// Nothing, if there is no room to keep them.
-    fn rows_with(&self, segment: &Dense, name: &str, value: &Scalar) -> Option<Arc<Subset>> {
-        let key = format!("{name:?}{value:?}");
-        let kept = self.values.read();
-        if let Some(subset) = kept.get(&key) {
-            return Some(subset.clone());
-        }
-        let has_room = kept.len() < KEPT_VALUES.0 + segment.rows() as usize / KEPT_VALUES.1;
-        drop(kept);
-        let matcher =
-            self.fields.matcher(&Filter(vec![(name.into(), Condition::AnyOf(vec![value.clone()]))]));
-        if matcher.at_most() == 0 {
-            return Some(Subset::new(&segment.format, Vec::new()));
-        } else if !has_room {
-            return None;
-        }
-        let all = Matching { passing: Some(matcher), ..Matching::default() }.to_set(&segment.format);
-        let subset = Subset::of_entries(&segment.format, all.ones().map(|row| row as u32).collect());
-        self.values.write().insert(key, subset.clone());
-        Some(subset)
+    pub fn bands(&self, test: &FieldTest<'_>) -> &Bands {
+        &self.bands[test.field()].1
     }
+
+    /// Whether a band of the first test's field may be used, with the codes of the others' fields.
+    pub fn may_use<'t>(
+        &self,
+        segment: &DenseSegment,
+        (test, band): (&FieldTest<'_>, usize),
+        mut others: impl Iterator<Item = &'t FieldTest<'t>>,
+    ) -> bool {
+        let kept = self.bands[test.field()].0[band].get();
+        self.kept_bytes.load(Relaxed) < KEPT_BYTES_AN_ENTRY * segment.entries() as usize
+            || kept.is_some_and(|kept| others.all(|other| kept.codes[other.field()].get().is_some()))
+    }
+
+    pub fn band(&self, segment: &DenseSegment, test: &FieldTest<'_>, band: usize) -> &Band {
+        let (kept, bands) = &self.bands[test.field()];
+        kept[band].get_or_init(|| {
+            let subset = Subset::of_entries(segment, &bands.rows(band, test));
+            self.kept_bytes.fetch_add(subset.bytes(), Relaxed);
+            Band { subset, codes: unset(self.bands.len()) }
+        })
+    }
+
+    pub fn codes<'b>(&self, band: &'b Band, test: &FieldTest<'_>) -> &'b GatheredCodes {
+        band.codes[test.field()].get_or_init(|| {
+            self.kept_bytes.fetch_add(band.subset.entries().len() * test.width().unwrap_or(0), Relaxed);
+            test.gather(band.subset.entries())
+        })
+    }
+}
+
+fn unset<T>(count: usize) -> Box<[OnceLock<T>]> {
+    (0..count).map(|_| OnceLock::new()).collect()
 }
 
 /// The fields to copy, going by the largest keyword segment: the smallest first, while they fit.

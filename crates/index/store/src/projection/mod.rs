@@ -1,8 +1,8 @@
 //! Copies of the commonest fields in the dense segments' row order, so that a filter picks dense rows directly.
 //! Going from each matching keyword row to its dense row instead costs several cache misses a match.
 //!
-//! A copy lives in memory, and only narrows what is scored: every candidate is still tested against its
-//! keyword row. So it may name too many rows, but never too few. Take a search at keyword commit K, and a
+//! A copy lives in memory, and narrows what is scored. A candidate that it cannot [vouch for](Projected::proves) is tested
+//! against its keyword row. So it may name too many rows, but never too few. Take a search at keyword commit K, and a
 //! document whose keyword row there passes the filter. That row was born
 //!
 //! - by the time of the copy, which is not used for an earlier K. Then it is the row that was copied;
@@ -13,6 +13,7 @@
 //! earlier dense commits, such as later pages, use the projections of their own time.
 
 mod copy;
+mod projected;
 
 use std::sync::{
     Arc, Weak,
@@ -21,11 +22,12 @@ use std::sync::{
 
 use arc_swap::ArcSwap;
 use copy::FieldsCopy;
-pub use copy::Projected;
 use parking_lot::Mutex;
-use tidemark_core::{Commit, Filter, Index, Revision};
+pub use projected::Projected;
+use tidemark_core::{Commit, Index, Revision};
+use tidemark_fields::Sought;
 use tidemark_segment::verify_reads;
-use tidemark_vector::{DenseSegment, Matching, Subset};
+use tidemark_vector::{DenseSegment, Subset};
 
 use crate::{
     Store,
@@ -114,17 +116,15 @@ impl Projector {
 }
 
 impl Projections {
-    /// The segment's rows that may pass a filter at a keyword commit, apart from keyword rows after
-    /// `keyword_through`. That is all of them, if it has no copy that serves the commit.
-    pub fn project(&self, segment: &Dense, filter: &Filter, keyword: Commit) -> Projected<'_> {
-        let Some(Projection { copy, unknown, .. }) = self.find(segment).filter(|own| own.copy.at <= keyword)
-        else {
-            return Projected { matching: Matching::default(), at_most: segment.rows() as usize, swept: 0 };
-        };
-        let mut projected = copy.project(segment, filter);
-        projected.matching.add(unknown.clone());
-        projected.at_most += unknown.rows().len();
-        projected
+    /// Nothing, if the segment has no copy that serves the filter at this keyword commit.
+    pub fn project<'a>(
+        &'a self,
+        segment: &'a Dense,
+        sought: &Sought<'_>,
+        keyword: Commit,
+    ) -> Option<Projected<'a>> {
+        let Projection { copy, unknown, .. } = self.find(segment).filter(|own| own.copy.at <= keyword)?;
+        Projected::new(&segment.format, copy, unknown, sought)
     }
 
     fn find(&self, segment: &Dense) -> Option<&Projection> {
@@ -159,7 +159,7 @@ impl Store {
         let large = segments.filter(|(segment, _)| is_large(segment));
         let list = large.filter_map(|(segment, rewritten)| {
             let kept = old.find(segment).and_then(|projection| {
-                let unknown = projection.unknown.rows().iter().copied().chain(rewritten);
+                let unknown = projection.unknown_rows(segment).chain(rewritten);
                 let projection = Projection::new(segment, projection.copy.clone(), unknown, dense_from);
                 (!projection.is_stale(segment, keyword_through)).then_some(projection)
             });
@@ -219,8 +219,12 @@ impl Projection {
         Self { segment: Arc::downgrade(segment), copy, unknown: Subset::new(&segment.format, unknown) }
     }
 
+    fn unknown_rows(&self, segment: &Dense) -> impl Iterator<Item = u32> {
+        self.unknown.entries().iter().copied().filter(|&entry| entry < segment.rows())
+    }
+
     fn is_stale(&self, segment: &Dense, keyword: Commit) -> bool {
-        self.unknown.rows().len() * STALE_SHARE > segment.rows() as usize
+        self.unknown.entries().len() * STALE_SHARE > segment.format.entries() as usize
             && keyword.0 >= self.copy.at.0 + LEAST_AGE_COMMITS
     }
 }

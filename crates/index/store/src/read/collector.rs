@@ -10,10 +10,10 @@ use tidemark_keyword::Ranking;
 use tidemark_requests::{Gather, LeftOut};
 use tidemark_segment::{Collector, Scored, Stopped};
 
-use super::{Reader, check, conditions::Conditions, gone::Weeded, scarce::Pass};
+use super::{Reader, check, gone::Weeded, scarce::Pass};
 use crate::{
     formats::IndexFormat,
-    segment::{self, Segment},
+    segment::Segment,
     table::{Ordinal, Version},
 };
 
@@ -22,6 +22,8 @@ pub(super) type Stage = (Vec<Ranked>, Vec<LeftOut>);
 
 /// Rows are tested this many at a time, with their cache misses overlapped.
 const BATCH: usize = 32;
+/// A list has room for up to this many from the start.
+const USUAL_DEPTH: u32 = 128;
 
 /// Ordered best first: by score, descending, and then by key.
 #[derive(Clone, Copy)]
@@ -93,7 +95,8 @@ pub struct Held(f32, Best, Best, PerIndex<Best>);
 pub struct StageCollector<'a, F> {
     pub(super) reader: &'a Reader<'a>,
     pub segments: &'a [Arc<Segment<F>>],
-    pub conditions: Option<Conditions<'a>>,
+    /// The rows offered have been tested by their keyword rows, if they have any.
+    pub has_conditions: bool,
     same_revision: bool,
     stop: &'a dyn Fn() -> bool,
     /// A test was cut short, so the list may be wrong.
@@ -116,13 +119,12 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         reader: &'a Reader<'a>,
         segments: &'a [Arc<Segment<F>>],
         request: &Gather,
-        conditions: Option<Conditions<'a>>,
         stop: &'a dyn Fn() -> bool,
     ) -> Self {
         Self {
             reader,
             segments,
-            conditions,
+            has_conditions: false,
             same_revision: request.same_revision,
             stop,
             is_stopped: false,
@@ -130,7 +132,10 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             sealed_since: 0,
             weeded: Weeded::default(),
             threshold: if request.depth == 0 { f32::INFINITY } else { f32::NEG_INFINITY },
-            best: Best::new(request.depth),
+            best: Best {
+                heap: BinaryHeap::with_capacity(request.depth.min(USUAL_DEPTH) as usize),
+                ..Best::new(request.depth)
+            },
             tied: Best::new(request.candidates.saturating_sub(request.depth)),
             left_out: PerIndex::from_fn(|_| Best::new(request.candidates)),
         }
@@ -183,12 +188,16 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             ranked.born = PerIndex::from_fn(|index| born[index].filter(|_| revisions[index] == newest));
         }
 
-        let Some(conditions) = &mut self.conditions else { return Some(ranked) };
         // With no keyword row, nobody can say that it would have passed.
-        let location = segment::locate(&self.reader.keyword.snapshot.segments, ordinal, born.keyword?)?;
-        let passes = conditions.pass(location);
-        self.is_stopped |= passes.is_err();
-        (passes == Ok(true)).then_some(ranked)
+        (!self.has_conditions || born.keyword.is_some()).then_some(ranked)
+    }
+
+    /// Offers a row whose life and document have been asked for. Returns whether it is eligible, later seals and all.
+    pub fn offer_one(&mut self, segment: usize, Scored { row, score }: Scored) -> bool {
+        let (segment, view) = (&self.segments[segment], self.reader.view);
+        let is_visible = segment.is_visible(row, view.at[F::INDEX]);
+        let ranked = is_visible.then(|| self.judge(segment.ordinal(row), score, view)).flatten();
+        ranked.inspect(|&ranked| self.keep(ranked)).is_some_and(|ranked| ranked.is_eligible())
     }
 
     /// Whether a document that some indexes lack, and that scores no more than this, is sure not to be reported.
@@ -256,7 +265,9 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             score: ranked.score,
             lacking: ranked.born.map(Option::is_none),
         };
-        let candidates = [self.best.heap.into_sorted_vec(), self.tied.heap.into_sorted_vec()].concat();
+        let mut candidates = self.best.heap.into_vec();
+        candidates.extend(self.tied.heap);
+        candidates.sort_unstable();
         Ok((candidates, left_out.into_iter().map(describe).collect()))
     }
 }

@@ -3,10 +3,11 @@
 use std::cell::OnceCell;
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Commit, Filter, Index};
+use tidemark_core::{Commit, Filter};
 use tidemark_fields::{Matcher, Sought};
 use tidemark_keyword::Matches;
 use tidemark_segment::{RowFilter, Stopped};
+use tidemark_vector::LooseRow;
 
 use super::{Pinned, Reader, check};
 use crate::{
@@ -46,10 +47,7 @@ impl<'a> SegmentFilters<'a> {
     }
 
     fn matches(&self, Location { segment, row }: Location) -> bool {
-        match self.rows[segment].get() {
-            Some(rows) => rows.contains(row as usize),
-            None => self.matchers[segment].matches(row),
-        }
+        self.matchers[segment].matches(row)
     }
 }
 
@@ -78,34 +76,27 @@ impl<'a> Conditions<'a> {
         Some(Self { reader, test, stop })
     }
 
-    pub fn pass(&mut self, location: Location) -> Result<bool, Stopped> {
-        match &mut self.test {
-            Test::Filter(filters) => Ok(filters.matches(location)),
-            Test::Words(matches) => matches.has(location.segment, location.row, &mut || check(self.stop)),
-        }
+    pub fn has_words(&self) -> bool {
+        matches!(self.test, Test::Words(_))
     }
 
-    /// Says that up to 64 documents are about to be tested, so that their positions can be read together.
-    /// Returns a bit for each that is thereby known to fail.
-    pub fn expect(&mut self, documents: impl Iterator<Item = Ordinal>) -> Result<u64, Stopped> {
-        let (table, at) = (&self.reader.documents.table, self.reader.view.at.keyword);
-        let held = |(place, ordinal)| Some((place, (ordinal, table.born_at(ordinal, Index::Keyword, at)?)));
-        let (places, versions): (Vec<u32>, Vec<_>) = (0..).zip(documents).filter_map(held).unzip();
-        let locations = segment::locate_all(&self.reader.keyword.snapshot.segments, &versions);
+    /// Tests the keyword rows of up to 64 versions together, and returns a bit for each that fails.
+    pub fn failing(&mut self, versions: &[(Ordinal, Commit)]) -> Result<u64, Stopped> {
+        let locations = segment::locate_all(&self.reader.keyword.snapshot.segments, versions);
         let rows = locations.iter().flatten().map(|&Location { segment, row }| (segment, row));
-        let mut failed = 0;
+        let stop = &mut || check(self.stop);
         match &mut self.test {
-            Test::Filter(filters) => {
-                rows.for_each(|(segment, row)| filters.matchers[segment].prefetch(row..row))
-            }
-            Test::Words(matches) => {
-                let stop = &mut || check(self.stop);
-                matches.expect(rows, stop)?;
-                for (place, location) in places.into_iter().zip(locations) {
-                    let Some(Location { segment, row }) = location else { continue };
-                    failed |= u64::from(!matches.has(segment, row, stop)?) << place;
-                }
-            }
+            Test::Filter(filters) => rows.for_each(|(segment, row)| filters.matchers[segment].prefetch(row)),
+            Test::Words(matches) => matches.expect(rows, stop)?,
+        }
+        let mut failed = 0;
+        for (place, location) in locations.into_iter().enumerate() {
+            let passes = match (location, &mut self.test) {
+                (None, _) => false,
+                (Some(location), Test::Filter(filters)) => filters.matches(location),
+                (Some(Location { segment, row }), Test::Words(matches)) => matches.has(segment, row, stop)?,
+            };
+            failed |= u64::from(!passes) << place;
         }
         Ok(failed)
     }
@@ -126,27 +117,29 @@ impl<'a> Conditions<'a> {
         }
     }
 
-    /// For each dense segment, the rows of the documents whose keyword rows were born after `after` and pass, and
-    /// perhaps others.
-    pub fn dense_rows(&mut self, store: &Store, after: Commit) -> Result<Vec<Vec<u32>>, Stopped> {
-        let (reader, count) = (self.reader, if after == Commit::ZERO { self.at_most() } else { 0 });
-        let mut follower = store.links.follower(reader, store.config.min_projected_rows, count);
+    /// For each dense segment, the rows of the documents whose keyword rows were born after `after` and pass the filter.
+    /// With required words, they include those that have the words.
+    pub fn dense_rows(&mut self, store: &Store, after: Commit) -> Result<Vec<Vec<LooseRow>>, Stopped> {
+        let (reader, mut listed) = (self.reader, Vec::new());
+        let mut follower = store.links.follower(reader, store.config.min_projected_rows);
         let segments = reader.keyword.snapshot.segments.iter().enumerate();
         let begun = segments.take_while(|(_, segment)| segment.span().first <= reader.view.at.keyword);
         for (place, keyword) in begun.filter(|(_, segment)| segment.span().last > after) {
-            let mut rows = match &mut self.test {
+            let rows = match &mut self.test {
                 Test::Filter(filters) => {
-                    let mut rows = Vec::new();
-                    filters.of_segment(place).list(0..keyword.rows(), &mut rows);
-                    rows
+                    listed.clear();
+                    filters.of_segment(place).list(0..keyword.rows(), &mut listed);
+                    &listed
                 }
-                Test::Words(matches) => matches.candidates(place).to_vec(),
+                Test::Words(matches) => matches.candidates(place),
             };
             if keyword.span().first <= after {
-                rows.retain(|&row| keyword.born(row) > after);
+                let later = Vec::from_iter(rows.iter().copied().filter(|&row| keyword.born(row) > after));
+                follower.follow(place, &later, self.stop)?;
+            } else {
+                follower.follow(place, rows, self.stop)?;
             }
-            follower.follow(place, &rows, self.stop)?;
         }
-        Ok(follower.found)
+        Ok(follower.finish())
     }
 }

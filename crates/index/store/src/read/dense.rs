@@ -3,40 +3,38 @@
 use std::{ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
-use tidemark_core::{Commit, Filter};
-use tidemark_requests::DenseStage;
+use tidemark_core::{Commit, Index};
+use tidemark_fields::Sought;
+use tidemark_requests::{DenseStage, Gather};
 use tidemark_segment::{Collector, Scored, Stopped};
-use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Hopeful, Matching, Subset};
+use tidemark_vector::{DenseCollector, DenseSearch, DenseSegment, Hopeful, LooseRow, Matching};
 
 use super::{
     collector::{Held, StageCollector},
+    conditions::Conditions,
     gone::Weeded,
     scarce::{Pass, Scarcity},
 };
-use crate::Store;
+use crate::{Store, projection::Projected};
 
-/// Finding one keyword row's dense row takes about as long as scanning this many rows.
-const LOOK_UP_COST: usize = 12;
-/// A copy's column is tested at about this many rows in the time that one is scanned.
-const SWEEP_SPEED: usize = 100;
-/// Starting on a cell's part of the column costs this much more. A narrow filter has most cells swept.
-const CELL_COST: usize = 1;
-/// A scan tests all the rows that score well for required words. Each takes as long as scanning this many.
+/// Costs are counted in the time that scanning one row takes. This is that of finding one keyword row's dense row.
+const LOOK_UP_COST: usize = 10;
+/// That of testing a row that scores well by its keyword row.
 const TEST_COST: usize = 120;
 /// About how many rows pass that test in a scan.
 const USUAL_PASSES: usize = 300;
-/// So few are looked up at once. A rare value is seldom asked for twice, and a copy would be swept for it.
-const FEW_MATCHES: usize = 2048;
+/// A search for the best of `n` rows scans about this many cells in `n^(1/3)`.
+const SCANNED_CELLS: f32 = 3.4;
 /// Some tens of microseconds of comparing keys.
 const KEYS_AT_ONCE: usize = 8192;
 
-pub fn search(
+pub(super) fn search<'a>(
     store: &Store,
     stage: &DenseStage,
-    candidates: u32,
-    filter: &Filter,
+    request: &Gather,
+    mut conditions: Option<Conditions<'a>>,
     scarcity: Option<&Scarcity>,
-    collector: &mut StageCollector<'_, DenseSegment>,
+    collector: &mut StageCollector<'a, DenseSegment>,
 ) -> Result<(), Stopped> {
     let (dense, at) = (&collector.reader.dense, collector.reader.view.at);
     let segments: Vec<_> = dense.snapshot.segments.iter().map(|segment| &segment.format).collect();
@@ -44,76 +42,80 @@ pub fn search(
         query: &stage.vector,
         probes: &stage.probes,
         exact: stage.exact,
-        candidates,
+        candidates: request.candidates,
         slots: store.config.shape.slots,
         assignment: &dense.snapshot.assignments.at(dense.stamp.commit),
         codebooks: &dense.snapshot.assignments.codebooks,
     };
+    collector.has_conditions = conditions.is_some();
     if let Some(scarcity) = scarcity
         && let Some(rare) = scarcity.rare_rows(collector.reader, collector.segments)
     {
         collector.pass = Pass::Rare(scarcity.lacks_plenty);
-        let rare = rare.iter().map(|rows| Matching::only(rows.ones().map(|row| row as u32).collect()));
-        let listing = Listing { cost: 0, known: Some(rare.collect()), look_up_after: None };
-        Dense::new(store, collector, Some(listing)).run(&search, &segments)?;
+        let rows = rare.iter().map(|rows| Vec::from_iter(rows.ones().map(|row| row as u32)));
+        let rare = rows.zip(&segments).map(|(rows, segment)| Matching::only(segment.loose_rows(&rows)));
+        let listing = Some(Listing::Known(rare.collect()));
+        Dense::new(store, collector, conditions.as_mut(), listing).run(&search, &segments)?;
         collector.pass = Pass::Plentiful(scarcity.lacks_plenty);
     }
-    let Some(conditions) = &mut collector.conditions else {
-        return Dense::new(store, collector, None).run(&search, &segments);
+    let Some(conditions) = &mut conditions else {
+        return Dense::new(store, collector, None, None).run(&search, &segments);
     };
 
-    let matches = conditions.at_most();
-    if let Some(passes) = conditions.estimate_with_words() {
-        // The copies know nothing of words, and a scan for a rare phrase would test nearly every row.
-        let rows: usize = segments.iter().map(|segment| segment.rows() as usize).sum();
-        let tested = rows * USUAL_PASSES / passes.max(USUAL_PASSES);
-        if matches * LOOK_UP_COST < tested * TEST_COST {
-            let listing = Some(Listing::by_look_up(0));
-            return Dense::new(store, collector, listing).run(&search, &segments);
-        }
+    let (matches, rows) =
+        (conditions.at_most(), segments.iter().map(|segment| segment.rows() as usize).sum::<usize>());
+    // The copies know nothing of words, and a scan for a rare phrase would test nearly every row.
+    let is_scan_dearer =
+        |passes: usize| matches * LOOK_UP_COST < rows * USUAL_PASSES / passes.max(USUAL_PASSES) * TEST_COST;
+    if matches <= store.config.min_projected_rows as usize
+        || conditions.estimate_with_words().is_some_and(is_scan_dearer)
+    {
+        return Dense::new(store, collector, Some(conditions), Some(Listing::LookUp { cost: 0 }))
+            .run(&search, &segments);
     }
-    if matches <= FEW_MATCHES {
-        return Dense::new(store, collector, Some(Listing::by_look_up(0))).run(&search, &segments);
-    }
-    let projections = store.projector.at(at.dense);
-    let (mut known, mut named, mut sweep_cost) = (Vec::new(), 0, 0);
-    for segment in collector.segments {
-        let projected = projections.project(segment, filter, at.keyword);
-        named += projected.at_most;
-        if projected.swept > 0 {
-            sweep_cost += projected.swept / SWEEP_SPEED + segment.format.cells() * CELL_COST;
-        }
-        known.push(projected.matching);
-    }
-    // Rows that the copies name in vain have to be scanned, if they lie in the chosen cells.
-    let listing = if sweep_cost + named.saturating_sub(matches) / 2 < matches * LOOK_UP_COST {
-        Listing { cost: 0, known: Some(known), look_up_after: Some(projections.keyword_through) }
-    } else {
-        Listing::by_look_up(matches * LOOK_UP_COST)
+    let (projections, sought) = (store.projector.at(at.dense), Sought::new(&request.filter));
+    let copies =
+        Vec::from_iter(collector.segments.iter().map(|own| projections.project(own, &sought, at.keyword)));
+    let listing = match cost_of_copies(&copies, &segments, matches) < matches * LOOK_UP_COST {
+        true => Listing::Copied { through: projections.keyword_through },
+        false => Listing::LookUp { cost: matches * LOOK_UP_COST },
     };
-    Dense::new(store, collector, Some(listing)).run(&search, &segments)
+    Dense { copies: &copies, ..Dense::new(store, collector, Some(conditions), Some(listing)) }
+        .run(&search, &segments)
+}
+
+/// Rows that the copies name in vain have to be scanned if they lie in the chosen cells, and tested if they score well.
+fn cost_of_copies(copies: &[Option<Projected<'_>>], segments: &[&DenseSegment], matches: usize) -> usize {
+    let (mut named, mut cost) = (0, 0.0);
+    for (copy, segment) in copies.iter().zip(segments) {
+        named += copy.as_ref().map_or(segment.rows() as usize, |copy| copy.at_most);
+        cost += copy.as_ref().map_or(0.0, |copy| copy.cost);
+    }
+    let (in_vain, scanned_share) =
+        (named.saturating_sub(matches), (SCANNED_CELLS / (matches as f32).cbrt()).min(1.0));
+    ((cost + 2.0 * in_vain as f32) * scanned_share) as usize
+        + USUAL_PASSES * TEST_COST * in_vain / matches.max(1)
 }
 
 /// How the rows that pass a search's conditions will be found, if they are asked for.
-struct Listing<'p> {
-    cost: usize,
+enum Listing {
     /// By dense segment.
-    known: Option<Vec<Matching<'p>>>,
-    /// Besides those, matching keyword rows born after this are looked up one by one.
-    look_up_after: Option<Commit>,
-}
-
-impl Listing<'_> {
-    fn by_look_up(cost: usize) -> Self {
-        Self { cost, known: None, look_up_after: Some(Commit::ZERO) }
-    }
+    Known(Vec<Matching<'static>>),
+    /// From each matching keyword row.
+    LookUp { cost: usize },
+    /// From the copies, and from the matching keyword rows that were born after this.
+    Copied { through: Commit },
 }
 
 struct Dense<'c, 'a> {
     store: &'c Store,
     weeded: Weeded,
     collector: &'c mut StageCollector<'a, DenseSegment>,
-    listing: Option<Listing<'c>>,
+    /// What the rows have yet to be tested for.
+    conditions: Option<&'c mut Conditions<'a>>,
+    /// By dense segment, if they were consulted.
+    copies: &'c [Option<Projected<'c>>],
+    listing: Option<Listing>,
     /// From an earlier pass.
     before: Held,
 }
@@ -122,9 +124,20 @@ impl<'c, 'a> Dense<'c, 'a> {
     fn new(
         store: &'c Store,
         collector: &'c mut StageCollector<'a, DenseSegment>,
-        listing: Option<Listing<'c>>,
+        conditions: Option<&'c mut Conditions<'a>>,
+        listing: Option<Listing>,
     ) -> Self {
-        Self { store, weeded: Weeded::default(), before: collector.held(), collector, listing }
+        let (weeded, before) = (Weeded::default(), collector.held());
+        Self { store, weeded, before, collector, conditions, copies: &[], listing }
+    }
+
+    /// For each dense segment, the rows of the documents whose keyword rows were born after `after` and may pass.
+    fn look_up(&mut self, after: Commit) -> Vec<Vec<LooseRow>> {
+        let conditions = self.conditions.as_mut().expect("a listing has conditions");
+        conditions.dense_rows(self.store, after).unwrap_or_else(|Stopped| {
+            self.collector.is_stopped = true;
+            vec![Vec::new(); self.collector.segments.len()]
+        })
     }
 
     fn run(mut self, search: &DenseSearch<'_>, segments: &[&DenseSegment]) -> Result<(), Stopped> {
@@ -154,7 +167,12 @@ impl<'c, 'a> Dense<'c, 'a> {
                     low.filter(|&(row, _)| masks.as_ref().is_none_or(|masks| masks[place][row as usize]));
                 rows.clear();
                 rows.extend(listed.map(|(row, _)| Scored { row, score: 0.0 }));
-                self.collector.offer(place, &rows);
+                for batch in rows.chunks(u64::BITS as usize) {
+                    let failed = self.expect(batch.iter().map(|scored| (place, scored.row)));
+                    for (_, &scored) in batch.iter().enumerate().filter(|(bit, _)| failed >> bit & 1 == 0) {
+                        self.collector.offer_one(place, scored);
+                    }
+                }
             }
         }
         Ok(())
@@ -181,6 +199,10 @@ impl DenseCollector for Dense<'_, '_> {
         self.collector.is_eligible(segment, row)
     }
 
+    fn offer_one(&mut self, segment: usize, row: Scored) -> bool {
+        self.collector.offer_one(segment, row)
+    }
+
     fn depth(&self) -> usize {
         self.collector.depth()
     }
@@ -194,7 +216,7 @@ impl DenseCollector for Dense<'_, '_> {
     }
 
     fn listing_cost(&self) -> Option<usize> {
-        self.listing.as_ref().map(|listing| listing.cost)
+        self.listing.as_ref().map(|listing| if let Listing::LookUp { cost } = listing { *cost } else { 0 })
     }
 
     fn live_strays(&self, segment: usize, strays: Range<u32>) -> Option<Arc<[u32]>> {
@@ -211,34 +233,51 @@ impl DenseCollector for Dense<'_, '_> {
     }
 
     fn expect(&mut self, rows: impl Iterator<Item = (usize, u32)> + Clone) -> u64 {
-        let (segments, table) = (self.collector.segments, &self.collector.reader.documents.table);
-        rows.clone().for_each(|(segment, row)| segments[segment].prefetch_row(row));
-        let documents = rows.map(|(segment, row)| segments[segment].ordinal(row));
-        documents.clone().for_each(|ordinal| table.prefetch(ordinal));
-        let failed =
-            self.collector.conditions.as_mut().map_or(Ok(0), |conditions| conditions.expect(documents));
+        let (segments, reader) = (self.collector.segments, self.collector.reader);
+        let (table, at) = (&reader.documents.table, reader.view.at);
+        let copy = |segment: usize| self.copies.get(segment).and_then(Option::as_ref);
+        for (segment, row) in rows.clone() {
+            segments[segment].prefetch_row(row);
+            copy(segment).inspect(|copy| copy.prefetch(row));
+        }
+        rows.clone().for_each(|(segment, row)| table.prefetch(segments[segment].ordinal(row)));
+        let Some(conditions) = &mut self.conditions else { return 0 };
+
+        // Rows that are dead or have no keyword row are left for the collector to turn down.
+        let (mut bits, mut versions, mut count) = ([0; 64], [Default::default(); 64], 0);
+        for (bit, (segment, row)) in
+            rows.enumerate().filter(|&(_, (own, row))| segments[own].is_visible(row, at.dense))
+        {
+            let ordinal = segments[segment].ordinal(row);
+            let Some(born) = table.born_at(ordinal, Index::Keyword, at.keyword) else { continue };
+            (bits[count], versions[count]) = (bit as u8, (ordinal, born));
+            count += usize::from(
+                conditions.has_words() || !copy(segment).is_some_and(|copy| copy.proves(row, born)),
+            );
+        }
+        let failed = if count == 0 { Ok(0) } else { conditions.failing(&versions[..count]) };
         self.collector.is_stopped |= failed.is_err();
-        failed.unwrap_or(0)
+        let failed = failed.unwrap_or(u64::MAX);
+        (0..count).fold(0, |all, place| all | (failed >> place & 1) << bits[place])
     }
 
     fn matching_rows<'m>(&mut self) -> Vec<Matching<'m>>
     where
         Self: 'm,
     {
-        let Listing { known, look_up_after, .. } =
-            self.listing.take().expect("only a search with conditions lists rows");
-        let segments = self.collector.segments;
-        let mut found = vec![Vec::new(); segments.len()];
-        if let Some(after) = look_up_after {
-            let conditions = self.collector.conditions.as_mut().expect("a listing has conditions");
-            match conditions.dense_rows(self.store, after) {
-                Ok(rows) => found = rows,
-                Err(Stopped) => self.collector.is_stopped = true,
+        match self.listing.take().expect("only a search with conditions lists rows") {
+            Listing::Known(known) => known,
+            Listing::LookUp { .. } => {
+                let found = self.look_up(Commit::ZERO);
+                // No other rows are scanned from here on.
+                self.conditions.take_if(|conditions| !conditions.has_words());
+                found.into_iter().map(Matching::only).collect()
+            }
+            Listing::Copied { through } => {
+                let known =
+                    self.copies.iter().map(|copy| copy.as_ref().map(Projected::matching).unwrap_or_default());
+                known.zip(self.look_up(through)).map(|(known, found)| known.with_loose(found)).collect()
             }
         }
-        let Some(mut known) = known else { return found.into_iter().map(Matching::only).collect() };
-        let found = segments.iter().zip(found).map(|(segment, rows)| Subset::new(&segment.format, rows));
-        known.iter_mut().zip(found).for_each(|(known, found)| known.add(found));
-        known
     }
 }

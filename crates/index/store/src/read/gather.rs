@@ -30,8 +30,7 @@ impl Store {
                 self.keyword.demand.count_search();
                 let (filters, scarcity) = (filters.as_ref(), scarcity.as_ref());
                 let mut matches = keyword::matches(reader, stage, filters, stop)?;
-                let collector =
-                    StageCollector::new(reader, &reader.keyword.snapshot.segments, request, None, stop);
+                let collector = StageCollector::new(reader, &reader.keyword.snapshot.segments, request, stop);
                 keyword = keyword::search(self, stage, filters, matches.as_mut(), scarcity, collector)?;
                 required = matches.filter(|_| stage.query.binds());
                 lap(Index::Keyword);
@@ -40,15 +39,8 @@ impl Store {
                 self.dense.demand.count_search();
                 let conditions = Conditions::new(reader, filters.as_ref(), required, stop);
                 let segments = &reader.dense.snapshot.segments;
-                let mut collector = StageCollector::new(reader, segments, request, conditions, stop);
-                dense::search(
-                    self,
-                    stage,
-                    request.candidates,
-                    &request.filter,
-                    scarcity.as_ref(),
-                    &mut collector,
-                )?;
+                let mut collector = StageCollector::new(reader, segments, request, stop);
+                dense::search(self, stage, request, conditions, scarcity.as_ref(), &mut collector)?;
                 dense = collector.finish()?;
                 lap(Index::Dense);
             }

@@ -1,20 +1,20 @@
 //! Goes from many keyword rows to the dense rows of their documents.
 //!
-//! Through the document table that takes four cache misses a row, so each keyword row remembers the dense row that
-//! was last found for it. Rows never change their documents, and a document has at most one dense row at a commit.
+//! Through the document table that takes seven cache misses a row, so each keyword row remembers the dense row that
+//! was last found for it, with its cells. Rows never change their documents, and a document has at most one dense row at a commit.
 //! So a link is right whenever its dense row is visible, and any other is found afresh. Nothing has to keep links
 //! up to date, and they cannot change an answer.
 
 use std::sync::{
     Arc, Weak,
-    atomic::{AtomicU32, Ordering::Relaxed},
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Index};
-use tidemark_segment::{Stopped, prefetch_far};
-use tidemark_vector::DenseSegment;
+use tidemark_segment::{Stopped, prefetch_far, verify_reads};
+use tidemark_vector::{DenseSegment, LooseRow};
+use zerocopy::transmute;
 
 use super::{Reader, check};
 use crate::{
@@ -22,17 +22,15 @@ use crate::{
     segment::{self, Location, Segment},
 };
 
-/// A link is a dense row's number in a space where each segment starts a new page. The first page means "none".
+/// A link has a dense row's number in a space where each segment starts a new page. The first page means "none".
 const PAGE_ROWS: u32 = 1 << 20;
 const PAGES: usize = (u32::MAX / PAGE_ROWS) as usize + 1;
 /// Rows are looked up this many at a time, with their cache misses overlapped.
-const BATCH: usize = 64;
-const AHEAD: usize = 32;
+const BATCH: usize = 256;
+const AHEAD: usize = 64;
 const ROWS_BETWEEN_CHECKS: usize = 4096;
-/// Copying this many bits of a segment's visible rows takes as long as asking about one row.
-const BITS_A_ROW: usize = 2048;
 
-type Table = Arc<[AtomicU32]>;
+type Table = Arc<[AtomicU64]>;
 
 #[derive(Default)]
 pub struct Links(Mutex<Numbering>);
@@ -65,7 +63,7 @@ impl Numbering {
 
     fn table(&mut self, segment: &Arc<Segment<KeywordFormat>>) -> Table {
         find(&self.tables, segment).cloned().unwrap_or_else(|| {
-            let table: Table = (0..segment.rows()).map(|_| AtomicU32::new(0)).collect();
+            let table: Table = (0..segment.rows()).map(|_| AtomicU64::new(0)).collect();
             self.tables.push((Arc::downgrade(segment), table.clone()));
             table
         })
@@ -73,9 +71,8 @@ impl Numbering {
 }
 
 impl Links {
-    /// For a search that will follow about `count` rows. Segments of under `least_rows` are soon merged away, and
-    /// have no links from them or to them.
-    pub(super) fn follower<'a>(&self, reader: &'a Reader<'a>, least_rows: u32, count: usize) -> Follower<'a> {
+    /// Segments of under `least_rows` are soon merged away, and have no links from them or to them.
+    pub(super) fn follower<'a>(&self, reader: &'a Reader<'a>, least_rows: u32) -> Follower<'a> {
         let (keyword, dense) = (&reader.keyword.snapshot.segments, &reader.dense.snapshot.segments);
         let mut numbering = self.0.lock();
         numbering.first_pages.retain(|(segment, _)| segment.strong_count() > 0);
@@ -88,31 +85,18 @@ impl Links {
         let first_pages =
             dense.iter().map(|own| (own.rows() >= least_rows).then(|| numbering.first_page(own)));
         let first_pages = Vec::from_iter(first_pages);
+        let mut owners = vec![u16::MAX; numbering.used_pages + 1];
         drop(numbering);
 
-        let (mut owners, mut targets) = (vec![u16::MAX; PAGES], Vec::new());
+        let mut first_links = Vec::with_capacity(dense.len());
         for (place, (segment, first_page)) in dense.iter().zip(first_pages).enumerate() {
             let first_page = first_page.filter(|_| place < u16::MAX.into());
             first_page.inspect(|&first| owners[first..first + pages(segment)].fill(place as u16));
-            let at = reader.view.at.dense;
-            let is_worth_bits =
-                first_page.is_some() && segment.span().last <= at && count * BITS_A_ROW > total(dense);
-            targets.push(Target {
-                first_link: first_page.map(|first| first as u32 * PAGE_ROWS),
-                visible: is_worth_bits.then(|| segment.visible_set(at)),
-            });
+            first_links.push(first_page.map(|first| first as u32 * PAGE_ROWS));
         }
-        Follower { reader, tables, owners, targets, found: vec![Vec::new(); dense.len()] }
+        let found = vec![Vec::new(); dense.len()];
+        Follower { reader, tables, owners, first_links, unlinked: Vec::new(), pending: Vec::new(), found }
     }
-}
-
-fn total(segments: &[Arc<Segment<DenseSegment>>]) -> usize {
-    segments.iter().map(|segment| segment.rows() as usize).sum()
-}
-
-struct Target {
-    first_link: Option<u32>,
-    visible: Option<FixedBitSet>,
 }
 
 /// Gathers the dense rows of one search.
@@ -123,76 +107,118 @@ pub(super) struct Follower<'a> {
     /// For each page, the place of its dense segment.
     owners: Vec<u16>,
     /// By dense segment.
-    targets: Vec<Target>,
-    pub found: Vec<Vec<u32>>,
+    first_links: Vec<Option<u32>>,
+    /// Keyword rows that wait to be looked up.
+    unlinked: Vec<Location>,
+    /// New links. A second cell comes from a file, so they are shared only once that has been verified.
+    pending: Vec<(Location, u64)>,
+    found: Vec<Vec<LooseRow>>,
 }
 
 impl Follower<'_> {
-    /// Adds the visible dense row of each visible row of a keyword segment, and perhaps of the others.
+    /// Adds the visible dense row of each of these rows of a keyword segment that is visible.
     pub fn follow(&mut self, place: usize, rows: &[u32], stop: &dyn Fn() -> bool) -> Result<(), Stopped> {
-        let table = self.tables[place].clone();
-        let mut unlinked = Vec::new();
         for some in rows.chunks(ROWS_BETWEEN_CHECKS) {
             check(stop)?;
-            match &table {
-                Some(table) => self.follow_links(table, some, &mut unlinked),
-                None => unlinked.extend(some),
+            self.follow_links(place, some);
+            if self.unlinked.len() >= BATCH {
+                self.look_up_unlinked();
             }
-            unlinked.chunks(BATCH).for_each(|batch| self.look_up(place, batch));
-            unlinked.clear();
         }
         Ok(())
     }
 
+    /// By dense segment.
+    pub fn finish(mut self) -> Vec<Vec<LooseRow>> {
+        self.look_up_unlinked();
+        if !self.pending.is_empty() {
+            verify_reads();
+        }
+        for (Location { segment, row }, link) in self.pending {
+            self.tables[segment].as_ref().inspect(|table| table[row as usize].store(link, Relaxed));
+        }
+        self.found
+    }
+
     /// A row's link is asked for, read, and tested for visibility in three steps, each [`AHEAD`] rows after the last.
-    fn follow_links(&mut self, table: &[AtomicU32], rows: &[u32], unlinked: &mut Vec<u32>) {
-        let (dense, at) = (&self.reader.dense.snapshot.segments, self.reader.view.at.dense);
-        let mut read = [(usize::MAX, 0); AHEAD];
-        for step in 0..rows.len() + 2 * AHEAD {
-            rows.get(step).inspect(|&&row| prefetch_far(table.as_ptr().wrapping_add(row as usize)));
-            if let Some(&row) = rows.get(step.wrapping_sub(2 * AHEAD)) {
-                let (owner, dense_row) = read[step % AHEAD];
-                let is_visible = self.targets.get(owner).is_some_and(|target| match &target.visible {
-                    Some(bits) => bits.contains(dense_row as usize),
-                    None => dense[owner].is_visible(dense_row, at),
-                });
-                if is_visible { self.found[owner].push(dense_row) } else { unlinked.push(row) }
+    fn follow_links(&mut self, place: usize, rows: &[u32]) {
+        let location = |row| Location { segment: place, row };
+        let Some(table) = &self.tables[place] else {
+            return self.unlinked.extend(rows.iter().copied().map(location));
+        };
+        let (keyword, dense) =
+            (&*self.reader.keyword.snapshot.segments[place], &self.reader.dense.snapshot.segments[..]);
+        let (at, mut read) = (self.reader.view.at, [None::<(u16, LooseRow)>; AHEAD]);
+        for &row in rows.iter().take(AHEAD) {
+            prefetch_far(table.as_ptr().wrapping_add(row as usize));
+        }
+        for step in 0..rows.len() + AHEAD {
+            if let Some(&row) = rows.get(step + AHEAD) {
+                prefetch_far(table.as_ptr().wrapping_add(row as usize));
             }
             if let Some(&row) = rows.get(step.wrapping_sub(AHEAD)) {
-                let link = table[row as usize].load(Relaxed);
-                let owner = usize::from(self.owners[(link / PAGE_ROWS) as usize]);
-                let Some(Target { first_link: Some(first), visible }) = self.targets.get(owner) else {
-                    read[step % AHEAD] = (usize::MAX, 0);
-                    continue;
-                };
-                read[step % AHEAD] = (owner, link - first);
-                match visible {
-                    Some(bits) => prefetch_far(&bits.as_slice()[(link - first) as usize / 64]),
-                    None => dense[owner].prefetch_row(link - first),
+                match read[step % AHEAD].map(|(owner, loose)| (usize::from(owner), loose)) {
+                    Some((owner, loose))
+                        if dense[owner].is_surely_visible(loose.row, at.dense)
+                            && keyword.is_surely_visible(row, at.keyword) =>
+                    {
+                        self.found[owner].push(loose)
+                    }
+                    _ => self.unlinked.push(location(row)),
                 }
+            }
+            if let Some(&row) = rows.get(step) {
+                keyword.prefetch_visibility(row, at.keyword);
+                let [link, cells]: [u32; 2] = transmute!(table[row as usize].load(Relaxed));
+                read[step % AHEAD] = self.owners.get((link / PAGE_ROWS) as usize).and_then(|&owner| {
+                    let row = link - (*self.first_links.get(usize::from(owner))?)?;
+                    dense[usize::from(owner)].prefetch_visibility(row, at.dense);
+                    Some((owner, LooseRow { row, cells: transmute!(cells) }))
+                });
             }
         }
     }
 
-    /// Goes through the document table, and leaves links to the rows that are still alive.
-    fn look_up(&mut self, place: usize, rows: &[u32]) {
-        let (keyword, dense) =
-            (&self.reader.keyword.snapshot.segments[place], &self.reader.dense.snapshot.segments);
+    fn look_up_unlinked(&mut self) {
+        let mut unlinked = std::mem::take(&mut self.unlinked);
+        unlinked.chunks(BATCH).for_each(|batch| self.look_up(batch));
+        unlinked.clear();
+        self.unlinked = unlinked;
+    }
+
+    /// Goes through the document table, and notes links to the rows that are still alive.
+    fn look_up(&mut self, rows: &[Location]) {
+        let (keyword, dense) = (&self.reader.keyword.snapshot.segments, &self.reader.dense.snapshot.segments);
         let (documents, at) = (&self.reader.documents.table, self.reader.view.at);
-        rows.iter().for_each(|&row| keyword.prefetch_row(row));
-        let visible = rows.iter().filter(|&&row| keyword.is_visible(row, at.keyword));
-        visible.clone().for_each(|&row| documents.prefetch(keyword.ordinal(row)));
-        let held = |ordinal| Some((ordinal, documents.born_at(ordinal, Index::Dense, at.dense)?));
-        let (rows, versions): (Vec<u32>, Vec<_>) =
-            visible.filter_map(|&row| Some((row, held(keyword.ordinal(row))?))).unzip();
-        for (row, location) in rows.into_iter().zip(segment::locate_all(dense, &versions)) {
-            let Some(Location { segment, row: dense_row }) = location else { continue };
-            self.found[segment].push(dense_row);
-            if let (Some(table), Some(first)) = (&self.tables[place], self.targets[segment].first_link)
-                && dense[segment].died(dense_row) == Commit::NEVER
-            {
-                table[row as usize].store(first + dense_row, Relaxed);
-            }
+        let ordinal = |own: Location| keyword[own.segment].ordinal(own.row);
+        rows.iter().for_each(|own| keyword[own.segment].prefetch_row(own.row));
+        let mut rows = rows.to_vec();
+        rows.retain(|own| keyword[own.segment].is_visible(own.row, at.keyword));
+        rows.iter().for_each(|&own| documents.prefetch(ordinal(own)));
+        let mut versions = Vec::with_capacity(rows.len());
+        rows.retain(|&own| {
+            let born = documents.born_at(ordinal(own), Index::Dense, at.dense);
+            born.inspect(|&born| versions.push((ordinal(own), born))).is_some()
+        });
+        let mut pairs = Vec::with_capacity(rows.len());
+        pairs.extend(
+            segment::locate_all(dense, &versions)
+                .into_iter()
+                .zip(rows)
+                .filter_map(|(to, from)| Some((to?, from))),
+        );
+        pairs.iter().for_each(|(to, _)| dense[to.segment].format.prefetch_loose(to.row));
+        pairs.sort_unstable_by_key(|(to, _)| to.segment);
+        for pairs in pairs.chunk_by(|(a, _), (b, _)| a.segment == b.segment) {
+            let place = pairs[0].0.segment;
+            let found = dense[place].format.loose_rows(&Vec::from_iter(pairs.iter().map(|(to, _)| to.row)));
+            self.pending.extend(pairs.iter().zip(&found).filter_map(|(&(_, from), loose)| {
+                self.tables[from.segment]
+                    .as_ref()
+                    .filter(|_| dense[place].died(loose.row) == Commit::NEVER)?;
+                Some((from, transmute!([self.first_links[place]? + loose.row, transmute!(loose.cells)])))
+            }));
+            self.found[place].extend(found);
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Only neighbours are ever merged, so an index's segments stay in commit order, and a version's birth says
 //! which segment has its row.
 
+mod alive;
 mod catalog;
 mod locator;
 mod write;
@@ -16,8 +17,9 @@ use std::{
     },
 };
 
+use alive::Alive;
 pub use catalog::{Catalog, Span};
-use fixedbitset::{Block, FixedBitSet};
+use fixedbitset::FixedBitSet;
 use locator::Locator;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, record::Put};
@@ -68,19 +70,10 @@ pub struct Waste {
 struct Deaths {
     /// In the order of their deaths. Once the segment is published, only ever appended to.
     rows: Vec<u32>,
-    /// All the other rows.
-    alive: FixedBitSet,
     /// `waste` covers this many of `rows`, under these holds.
     counted: usize,
     held: Arc<[Commit]>,
     waste: Waste,
-}
-
-impl Deaths {
-    fn push(&mut self, row: u32) {
-        self.rows.push(row);
-        self.alive.remove(row as usize);
-    }
 }
 
 pub struct Segment<F> {
@@ -95,6 +88,8 @@ pub struct Segment<F> {
     lives: Box<[Life]>,
     locator: Locator,
     deaths: Mutex<Deaths>,
+    /// The rows that are not in `deaths`. It changes only under that lock.
+    alive: Alive,
     late_deaths: Mutex<BTreeMap<u32, Commit>>,
 }
 
@@ -117,9 +112,9 @@ impl<F: Format> Segment<F> {
         });
         let lives: Box<[Life]> = lives.collect();
         dead.sort_unstable();
-        let mut deaths = Deaths { alive: FixedBitSet::with_capacity(lives.len()), ..Deaths::default() };
-        deaths.alive.insert_range(..);
-        dead.into_iter().for_each(|(_, row)| deaths.push(row));
+        let deaths = Deaths { rows: dead.into_iter().map(|(_, row)| row).collect(), ..Deaths::default() };
+        let alive = Alive::all(lives.len());
+        deaths.rows.iter().for_each(|&row| alive.remove(row));
         Ok(Self {
             format: F::open(sections)?,
             file,
@@ -128,6 +123,7 @@ impl<F: Format> Segment<F> {
             locator: Locator::new(lives.iter().map(|life| (life.ordinal, life.born))),
             gone: Gone::default(),
             deaths: Mutex::new(deaths),
+            alive,
             late_deaths: Mutex::new(late_deaths),
             catalog,
             lives,
@@ -209,6 +205,18 @@ impl<F> Segment<F> {
         self.born(row) <= commit && commit < self.died(row)
     }
 
+    /// Like [`Self::is_visible`], but it may leave out a row that has died since. It seldom reads more than a bit.
+    #[inline]
+    pub fn is_surely_visible(&self, row: u32, commit: Commit) -> bool {
+        if self.span().last <= commit { self.alive.contains(row) } else { self.is_visible(row, commit) }
+    }
+
+    /// Asks for what [`Self::is_surely_visible`] reads.
+    #[inline]
+    pub fn prefetch_visibility(&self, row: u32, commit: Commit) {
+        if self.span().last <= commit { self.alive.prefetch(row) } else { self.prefetch_row(row) }
+    }
+
     /// The rows that the index holds at `commit`. Unless the segment has later births, this costs only a copy
     /// of the bits and a step for each later death.
     pub fn visible_set(&self, commit: Commit) -> FixedBitSet {
@@ -218,7 +226,7 @@ impl<F> Segment<F> {
         let (mut visible, revived) = {
             let deaths = self.deaths.lock();
             let by_then = deaths.rows.partition_point(|&row| self.died(row) <= commit);
-            (deaths.alive.clone(), deaths.rows[by_then..].to_vec())
+            (self.alive.before(self.lives.len()), deaths.rows[by_then..].to_vec())
         };
         revived.into_iter().for_each(|row| visible.insert(row as usize));
         if self.span().last > commit {
@@ -236,7 +244,6 @@ impl<F> Segment<F> {
 
     /// Those of these rows that have not died by `commit`. Nothing, unless that is under a third of them.
     pub fn few_visible(&self, rows: Range<u32>, commit: Commit) -> Option<Vec<u32>> {
-        const WORD: u32 = Block::BITS;
         /// So few rows are scanned sooner than their lives are looked at.
         const LEAST_ROWS: usize = 512;
         if rows.len() < LEAST_ROWS {
@@ -248,19 +255,13 @@ impl<F> Segment<F> {
         while later < deaths.rows.len() && self.died(deaths.rows[deaths.rows.len() - 1 - later]) > commit {
             later = 2 * later + 16;
         }
-        if later > rows.len()
-            || 3 * deaths.alive.count_ones(rows.start as usize..rows.end as usize) >= rows.len()
-        {
+        let alive = self.alive.before(rows.end as usize);
+        if later > rows.len() || 3 * alive.count_ones(rows.start as usize..) >= rows.len() {
             return None;
         }
         let later = deaths.rows.iter().rev().take(later).filter(|row| rows.contains(row));
         let mut visible: Vec<u32> = later.copied().filter(|&row| self.died(row) > commit).collect();
-        let words = &deaths.alive.as_slice()[(rows.start / WORD) as usize..rows.end.div_ceil(WORD) as usize];
-        for (first, &word) in (rows.start / WORD * WORD..).step_by(WORD as usize).zip(words) {
-            let rest = std::iter::successors(Some(word), |bits| Some(bits & bits.wrapping_sub(1)));
-            visible.extend(rest.take_while(|&bits| bits != 0).map(|bits| first + bits.trailing_zeros()));
-        }
-        visible.retain(|row| rows.contains(row));
+        visible.extend(alive.ones().map(|row| row as u32).filter(|row| rows.contains(row)));
         Some(visible)
     }
 
@@ -288,7 +289,8 @@ impl<F> Segment<F> {
         if self.died(row) == Commit::NEVER {
             let death = Life::death(self.span(), died, || _ = self.late_deaths.lock().insert(row, died));
             self.lives[row as usize].died.store(death, Ordering::Release);
-            deaths.push(row);
+            deaths.rows.push(row);
+            self.alive.remove(row);
         }
     }
 

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use tidemark_segment::prefetch_far;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U32};
 
 use super::Place;
-use crate::{Generation, kernel::Kernel};
+use crate::Generation;
 
 /// The rows of one cell, which start where the previous run's end.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -48,7 +49,7 @@ pub(super) type CellSet = [u16];
 /// [`Place::STRAY`], in its generation.
 pub(super) const STRAYS: &CellSet = &[1];
 
-/// The first or the second entries of one generation.
+/// The first or the second entries of one generation, or both in a directory of some entries.
 struct Shelf {
     /// That of its cell 0.
     place: Place,
@@ -76,45 +77,52 @@ pub(super) struct Directory {
 impl Directory {
     /// Refuses runs that are empty, out of order or not `rows` in all.
     pub fn new(runs: &[Run], rows: usize) -> Option<Self> {
-        let bounds: Vec<u32> = [0].into_iter().chain(runs.iter().map(|run| run.end.get())).collect();
-        let ordered = bounds.is_sorted_by(|a, b| a < b) && runs.is_sorted_by(|a, b| a.place < b.place);
-        if !ordered || bounds[runs.len()] as usize != rows {
+        let directory = Self::of_runs(Some(runs).filter(|_| runs.is_sorted_by(|a, b| a.place < b.place))?);
+        if !directory.bounds.is_sorted_by(|a, b| a < b) || directory.rows() as usize != rows {
             return None;
         }
-        let first_rows = RankedSet::new(bounds[..runs.len()].iter().copied(), rows as u32);
+        let first_rows = RankedSet::new(directory.bounds[..runs.len()].iter().copied(), rows as u32);
+        Some(Self { first_rows, ..directory })
+    }
+
+    fn of_runs(runs: &[Run]) -> Self {
+        let bounds = [0].into_iter().chain(runs.iter().map(|run| run.end.get())).collect();
         let cells: Vec<u16> = runs.iter().map(|run| run.place.cell()).collect();
         let mut shelves = Vec::<Shelf>::new();
         for own in runs.chunk_by(|a, b| a.place.in_cell(0) == b.place.in_cell(0)) {
             let first = shelves.last().map_or(0, |shelf| shelf.runs.end);
             shelves.push(Shelf::new(own[0].place.in_cell(0), &cells, first..first + own.len()));
         }
-        Some(Self { bounds, cells, first_rows, shelves })
+        Self { bounds, cells, first_rows: RankedSet::default(), shelves }
     }
 
-    /// A directory of some of the rows, ascending, that gives places among them. It only finds cells' rows.
-    pub fn narrowed_to(&self, rows: &[u32]) -> Self {
-        let (mut bounds, mut cells, mut shelves) = (Vec::new(), Vec::new(), Vec::new());
+    /// Sorts some ascending entries by generation and cell alone, so that each cell has one run. Their directory gives
+    /// places among them, and only finds cells' rows.
+    pub fn narrowed_to(&self, entries: &[u32]) -> (Box<[u32]>, Self) {
+        let (mut runs, mut rest) = (Vec::new(), entries);
         for shelf in &self.shelves {
-            let [start, end] = [shelf.runs.start, shelf.runs.end]
-                .map(|run| rows.partition_point(|&row| row < self.bounds[run]));
-            let first = cells.len();
-            Kernel::best().run(
-                #[inline(always)]
-                || {
-                    for (place, &row) in (start as u32..).zip(&rows[start..end]) {
-                        let cell = self.cell_of(row);
-                        if cells[first..].last() != Some(&cell) {
-                            cells.push(cell);
-                            bounds.push(place);
-                        }
-                    }
-                },
-            );
-            shelves.extend((start < end).then(|| Shelf::new(shelf.place, &cells, first..cells.len())));
+            let mut own =
+                rest.split_off(..rest.partition_point(|&entry| entry < self.bounds[shelf.runs.end]));
+            while let Some(some @ &[first, ..]) = own {
+                let run = self.first_rows.count_through(first) - 1;
+                let length = some.iter().take_while(|&&entry| entry < self.bounds[run + 1]).count();
+                runs.push((Place::new(shelf.place.generation(), self.cells[run]), &some[..length]));
+                own = Some(&some[length..]);
+            }
         }
-        bounds.push(rows.len() as u32);
-        bounds.shrink_to_fit();
-        Self { bounds, cells: Vec::new(), first_rows: RankedSet::default(), shelves }
+        runs.sort_by_key(|&(place, _)| place);
+        let (mut sorted, mut joined) = (Vec::with_capacity(entries.len()), Vec::new());
+        for cell in runs.chunk_by(|a, b| a.0 == b.0) {
+            cell.iter().for_each(|(_, entries)| sorted.extend_from_slice(entries));
+            joined.push(Run { place: cell[0].0, end: (sorted.len() as u32).into() });
+        }
+        (sorted.into(), Self { cells: Vec::new(), ..Self::of_runs(&joined) })
+    }
+
+    /// Asks for what [`Self::cell_of`] reads first.
+    #[inline(always)]
+    pub fn prefetch_cell_of(&self, row: u32) {
+        prefetch_far(self.first_rows.words.as_ptr().wrapping_add(row as usize / 64));
     }
 
     #[inline(always)]
@@ -128,12 +136,9 @@ impl Directory {
         shelf.place.in_cell(self.cell_of(row))
     }
 
-    /// A generation's first entries, and its second.
-    pub fn entries_of(&self, generation: Generation) -> [Range<u32>; 2] {
-        [Place::new(generation, 0), Place::second(generation, 0)].map(|place| {
-            let shelf = self.shelves.iter().find(|shelf| shelf.place == place);
-            shelf.map_or(0..0, |shelf| self.bounds[shelf.runs.start]..self.bounds[shelf.runs.end])
-        })
+    pub fn rows_of(&self, generation: Generation) -> Range<u32> {
+        let shelf = self.shelves.iter().find(|shelf| shelf.place == Place::new(generation, 0));
+        shelf.map_or(0..0, |shelf| self.bounds[shelf.runs.start]..self.bounds[shelf.runs.end])
     }
 
     /// How many entries are in places that sort before this one, which is a cell 0.
@@ -162,26 +167,25 @@ impl Directory {
         found
     }
 
-    /// The first half of [`Self::find`]: adds the number of each run, as an empty range, and asks for its bounds.
+    /// The first half of [`Self::find`]: adds the number of each run, as the start of a range, and asks for its bounds.
+    #[inline(always)]
     pub fn find_runs(&self, generation: Generation, cells: &CellSet, found: &mut Vec<Range<u32>>) {
-        let shelves = self.shelves.iter().filter(|shelf| shelf.place.generation() == generation);
-        Kernel::best().run(
-            #[inline(always)]
-            || {
-                for shelf in shelves {
-                    for &cell in cells {
-                        let (bits, before) =
-                            shelf.cells.words.get(usize::from(cell / 64)).copied().unwrap_or_default();
-                        let through = bits << (63 - cell % 64);
-                        let run = (shelf.runs.start as u32 + before + through.count_ones()).wrapping_sub(1);
-                        tidemark_segment::prefetch(self.bounds.as_ptr().wrapping_add(run as usize));
-                        // Whether a small segment has a cell is a toss-up, so this takes no branch.
-                        found.push(run..run);
-                        found.truncate(found.len() - usize::from(through >> 63 == 0));
-                    }
-                }
-            },
-        )
+        for shelf in self.shelves.iter().filter(|shelf| shelf.place.generation() == generation) {
+            let (first, mut count) = (found.len(), 0);
+            found.resize(first + cells.len(), 0..0);
+            let (words, own) = (&shelf.cells.words[..], &mut found[first..]);
+            for &cell in cells {
+                let (bits, before) = words.get(usize::from(cell / 64)).copied().unwrap_or_default();
+                let through = bits << (63 - cell % 64);
+                own[count].start = (shelf.runs.start as u32 + before + through.count_ones()).wrapping_sub(1);
+                // Whether a small segment has a cell is a toss-up, so this takes no branch.
+                count += (through >> 63) as usize;
+            }
+            own[..count]
+                .iter()
+                .for_each(|run| prefetch_far(self.bounds.as_ptr().wrapping_add(run.start as usize)));
+            found.truncate(first + count);
+        }
     }
 
     /// The second half.

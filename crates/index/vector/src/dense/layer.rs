@@ -2,16 +2,20 @@
 
 use std::ops::Range;
 
-use super::{DenseSearch, leaders::Leaders, loose::ByLevel};
+use super::{DenseSearch, by_level::ByLevel, directory::CellSet, leaders::Leaders, loose::Levelled};
 use crate::{
     Codebook, Generation, Probes, Reach,
-    cells::{InUse, LEVELS, count_levels, stopping},
+    cells::{InUse, LEVELS, Ruler, stopping},
 };
 
 /// Under a reach, a round goes down this many levels at most, so the k-th score is looked at again before it goes far.
 const ROUND_LEVELS: u16 = 8;
 /// Under the yield rule, cells share a bar if they are within this many levels.
 const TIER_LEVELS: u16 = 2;
+/// Past a hint, cells are sorted by level this many levels further at a time. That about doubles them.
+const SORTED_LEVELS: u16 = 8;
+/// A round that has no bar takes its rows best first, if fewer cells than this came before it.
+const RANKED_CELLS: usize = 8;
 
 #[derive(Clone, Copy)]
 enum Rule {
@@ -27,14 +31,16 @@ pub(super) struct Layer<'a> {
     rule: Rule,
     codebook: Option<&'a Codebook>,
     search: &'a DenseSearch<'a>,
-    probes: Probes,
-    /// Every cell's level, worked out only if the search goes past `probes`.
-    levels: Option<Vec<u8>>,
-    /// How many cells have each level, from the given one up.
-    counts: Option<(u16, [u32; LEVELS])>,
+    ruler: Ruler,
+    /// The cells from `lowest` up, at least those that have yet to be scanned.
+    cells: ByLevel<u16>,
+    lowest: u16,
+    /// Each cell's level. Unless the search has gone past its hint, it is 0 for those below `lowest`.
+    levels: Vec<u8>,
+    is_hinted: bool,
     level_error: Option<f64>,
-    /// The segments that have loose rows, each with its place. They are dealt out when they are first needed.
-    pub loose: Option<Vec<(usize, ByLevel<u32>)>>,
+    /// The segments that have loose rows, each with its place. It is made when it is first needed.
+    pub loose: Option<Vec<(usize, Levelled)>>,
     /// The cells at this level and above have been scanned.
     scanned: u16,
     /// How many those are, and were before the last round. Only the yield rule counts them.
@@ -45,12 +51,20 @@ impl<'a> Layer<'a> {
     pub fn new(search: &'a DenseSearch<'a>, InUse { generation, reach, part }: InUse) -> Self {
         let codebook = (generation != Generation(0)).then(|| &*search.codebooks[&generation]);
         let hint = search.probes.iter().find(|probes| probes.generation == generation);
+        let own;
         let (probes, levels) = match (codebook, hint) {
-            (None, _) => (Probes::default(), Some(vec![0])),
-            (Some(_), Some(hint)) => (hint.clone(), None),
+            (None, _) => (&Probes { cells: vec![(0, 0)], ..Probes::default() }, vec![0]),
+            (Some(codebook), Some(hint)) => {
+                let mut levels = vec![0; codebook.cells()];
+                hint.cells
+                    .iter()
+                    .for_each(|&(cell, level)| _ = levels.get_mut(usize::from(cell)).map(|own| *own = level));
+                (hint, levels)
+            }
             (Some(codebook), None) => {
                 let (ruler, levels) = codebook.levels(search.query);
-                (Probes::none(generation, ruler, &levels), Some(levels))
+                own = Probes::none(generation, ruler, &levels);
+                (&own, levels)
             }
         };
         let rules = codebook.and_then(Codebook::rules);
@@ -61,9 +75,11 @@ impl<'a> Layer<'a> {
             search,
             scanned: u16::from(probes.top) + 1,
             scanned_cells: 0..0,
-            probes,
+            ruler: probes.ruler,
+            cells: ByLevel::new(&probes.cells),
+            lowest: probes.lowest,
             levels,
-            counts: None,
+            is_hinted: hint.is_some(),
             level_error: None,
             loose: None,
         }
@@ -73,7 +89,7 @@ impl<'a> Layer<'a> {
     pub fn next_round(&mut self, leaders: &Leaders, must: bool) -> Option<Range<u16>> {
         let start = match self.rule {
             Rule::Reach(reach) => {
-                let level = |(middle, last)| self.probes.ruler.list_level(middle, last);
+                let level = |(middle, last)| self.ruler.list_level(middle, last);
                 let scores = leaders.middle_and_last().filter(|_| !must);
                 let floor = scores.map_or(0, |scores| reach.floor(level(scores)));
                 self.scanned.saturating_sub(ROUND_LEVELS).max(floor.into())
@@ -87,6 +103,7 @@ impl<'a> Layer<'a> {
                 self.descend(lacks_rows)
             }
         };
+        self.sort_down_to(start);
         (start < self.scanned).then(|| start..std::mem::replace(&mut self.scanned, start))
     }
 
@@ -101,14 +118,20 @@ impl<'a> Layer<'a> {
     }
 
     fn count_at(&mut self, level: u16) -> usize {
-        if self.counts.as_ref().is_none_or(|&(lowest, _)| level < lowest) {
-            self.counts = Some(if self.levels.is_none() && level >= self.probes.lowest {
-                (self.probes.lowest, count_levels(self.probes.cells.iter().map(|&(_, level)| level)))
-            } else {
-                (0, count_levels(self.levels().iter().copied()))
-            });
+        self.sort_down_to(level);
+        self.cells.at(&(level..level + 1)).len()
+    }
+
+    fn sort_down_to(&mut self, level: u16) {
+        let Some(codebook) = self.codebook.filter(|_| level < self.lowest.min(self.scanned)) else { return };
+        if std::mem::take(&mut self.is_hinted) {
+            (self.levels, self.loose) = (codebook.levels(self.search.query).1, None);
         }
-        self.counts.as_ref().map_or(0, |(_, counts)| counts[usize::from(level)] as usize)
+        self.lowest = level.saturating_sub(SORTED_LEVELS);
+        let set = tidemark_fields::bytes_within(&self.levels, self.lowest as u8, (self.scanned - 1) as u8);
+        let mut cells = Vec::with_capacity(set.count_ones(..));
+        cells.extend(set.ones().map(|cell| (cell as u16, self.levels[cell])));
+        self.cells = ByLevel::new(&cells);
     }
 
     /// About how many cells come before those of the last round.
@@ -127,24 +150,22 @@ impl<'a> Layer<'a> {
     pub fn sketched_centres_at_most(&mut self, levels: &Range<u16>) -> Option<f64> {
         let codebook = self.codebook.filter(|codebook| codebook.has_sketches())?;
         let error = *self.level_error.get_or_insert_with(|| codebook.level_error(self.search.query));
-        Some(self.probes.ruler.score_above((levels.end - 1) as u8)? + error)
+        Some(self.ruler.score_above((levels.end - 1) as u8)? + error)
     }
 
-    /// The cells at these levels, of which there is at least one.
-    pub fn cells(&mut self, levels: &Range<u16>) -> ByLevel<u16> {
-        let cells: Vec<_> = if self.levels.is_none() && levels.start >= self.probes.lowest {
-            self.probes.cells.iter().copied().filter(|&(_, level)| levels.contains(&level.into())).collect()
-        } else {
-            let all = self.levels();
-            let set = tidemark_fields::bytes_within(all, levels.start as u8, (levels.end - 1) as u8);
-            set.ones().map(|cell| (cell as u16, all[cell])).collect()
-        };
-        ByLevel::new(&cells)
+    /// If the last round would take its rows best first, should it have no bar: the score that a level is worth.
+    pub fn ranking_step(&self) -> Option<f64> {
+        let is_ranked = matches!(self.rule, Rule::Yield { .. }) && self.scanned_cells.start < RANKED_CELLS;
+        Some(self.ruler.score_above(1)? - self.ruler.score_above(0)?).filter(|_| is_ranked)
     }
 
-    pub fn levels(&mut self) -> &[u8] {
-        self.levels.get_or_insert_with(|| {
-            self.codebook.expect("generation 0 has its level").levels(self.search.query).1
-        })
+    /// Takes levels of the last round.
+    pub fn cells(&self, levels: &Range<u16>) -> &CellSet {
+        self.cells.at(levels)
+    }
+
+    /// It is right for the cells of the last round, and gives no other cell one of that round's levels.
+    pub fn levels(&self) -> &[u8] {
+        &self.levels
     }
 }

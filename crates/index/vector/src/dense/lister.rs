@@ -1,15 +1,15 @@
 //! From some cells, and the rows of each segment that may pass a filter, to blocks of rows.
 //!
-//! Each step misses the cache, so it is taken for all segments before the next is taken for any.
+//! Each step misses the cache, so it is taken for all segments before the next is taken for any. The runs of a list, or
+//! of entries that must be tested, are cut into **pieces** of one size. No later step then branches on a run's length.
 
 use std::ops::Range;
 
-use fixedbitset::Block as Bits;
-use tidemark_fields::Matcher;
-use tidemark_segment::{RowFilter, prefetch_far};
+use tidemark_fields::{Marker, PIECE_ROWS};
+use tidemark_segment::prefetch_far;
 
 use super::{
-    DenseSegment, Matching, Place,
+    DenseSegment, Matching,
     directory::{CellSet, Directory},
 };
 use crate::{
@@ -20,266 +20,215 @@ use crate::{
 /// Blocks are passed on once they have about this many rows.
 const BATCH_ROWS: usize = 16_384;
 /// A long run is taken this many rows at a time.
-const PIECE_ROWS: usize = 4096;
-/// Blocks are also passed on after this many rows have been looked at, which keeps the checks for a stop coming.
-const MOST_LOOKED_AT: usize = 32 * PIECE_ROWS;
+const STRETCH_ROWS: u32 = 4096;
+/// The lines of this many pieces are asked for before the first is read. They take a fifth of a second-level cache.
+const MOST_PIECES: usize = 1024;
+const PIECE: u32 = PIECE_ROWS as u32;
 
 /// Which entries to list.
 #[derive(Clone, Copy)]
 pub(super) enum Cells<'a> {
     /// Groups of cells, each with the bar for its entries.
     These(Generation, &'a [(&'a CellSet, f32)]),
-    All,
     /// Each row once.
     Firsts,
 }
 
-/// Some rows of one segment, with their directory of cells.
+/// Some entries of one segment, with their directory of cells.
 #[derive(Clone, Copy)]
 struct Source<'m> {
     segment: u32,
     directory: &'m Directory,
-    /// If the directory gives places in a list, and not rows.
+    /// If the directory gives places in a list, and not entries.
     list: Option<&'m [u32]>,
-    passing: Option<&'m Matcher<'m>>,
+    markers: &'m [Marker<'m>],
+    /// If the list's entries from here on are unwanted.
+    end: Option<u32>,
 }
 
-impl<'m> Source<'m> {
-    fn all_of(
-        segment: usize,
-        own: &'m DenseSegment,
-        matching: &'m Matching<'m>,
-    ) -> impl Iterator<Item = Self> {
-        let (segment, passing) = (segment as u32, matching.passing.as_ref());
-        let whole = matching.among.is_none().then_some(Self {
-            segment,
-            directory: &own.directory,
-            list: None,
-            passing,
-        });
-        let among = matching.among.iter().flatten().map(move |subset| (subset, passing));
-        let subsets = among.chain(matching.besides.iter().map(|subset| (subset, None)));
-        whole.into_iter().chain(subsets.map(move |(subset, passing)| Self {
-            segment,
-            directory: &subset.directory,
-            list: Some(subset.entries()),
-            passing,
-        }))
-    }
-
-    /// How many ranges early [`Self::prefetch`] is called.
-    #[inline(always)]
-    fn ranges_ahead(&self) -> usize {
-        if self.list.is_some() { 48 } else { 10 }
-    }
-
-    #[inline(always)]
-    fn prefetch(&self, range: &Range<u32>) {
-        match (self.list, self.passing) {
-            (Some(list), _) => {
-                let start = list.as_ptr().wrapping_add(range.start as usize);
-                let last = start.wrapping_add(range.len() - 1);
-                prefetch_far(start);
-                prefetch_far(start.wrapping_add(16).min(last));
-                prefetch_far(last);
-            }
-            (None, Some(matcher)) => matcher.prefetch(range.clone()),
-            (None, None) => {}
-        }
-    }
-}
+/// Some consecutive ranges or pieces, which are of one source and have one bar.
+type Group<'m> = (Source<'m>, f32, Range<usize>);
 
 /// Its buffers last for a search.
+#[derive(Default)]
 pub(super) struct Lister {
     ranges: Vec<Range<u32>>,
-    blocks: Blocks,
-    looked_at: usize,
-    marks: Marks,
-    passed: Vec<bool>,
-}
-
-impl Default for Lister {
-    fn default() -> Self {
-        let (ranges, blocks) =
-            (Vec::with_capacity(PIECE_ROWS), Blocks::with_room_for(BATCH_ROWS + 2 * PIECE_ROWS));
-        Self { ranges, blocks, looked_at: 0, marks: Marks::default(), passed: Vec::new() }
-    }
+    /// Each piece's first place, and a bit for each of its places that is wanted.
+    firsts: Vec<u32>,
+    masks: Vec<u32>,
+    pub blocks: Blocks,
 }
 
 impl Lister {
-    /// Passes on the matching entries in these cells. Each segment comes with its place.
+    /// Lists the matching entries in these cells, and passes on whole batches. Each segment comes with its place.
     pub fn list<'m, E>(
         &mut self,
         segments: impl Iterator<Item = (usize, &'m DenseSegment, &'m Matching<'m>)>,
         cells: Cells<'_>,
-        mut take: impl FnMut(&Blocks) -> Result<(), E>,
+        take: &mut impl FnMut(&Blocks) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.ranges.clear();
-        let mut found = Vec::with_capacity(128);
-        for source in segments.flat_map(|(place, segment, matching)| Source::all_of(place, segment, matching))
-        {
-            let mut note = |bar: f32, find: &dyn Fn(&mut Vec<Range<u32>>)| {
-                let first = self.ranges.len();
-                find(&mut self.ranges);
-                found.extend((first < self.ranges.len()).then_some((source, bar, first..self.ranges.len())));
-            };
-            let end = match cells {
-                Cells::These(generation, groups) => {
-                    for &(cells, bar) in groups {
-                        note(bar, &|ranges| source.directory.find_runs(generation, cells, ranges));
+        Kernel::best().run(
+            #[inline(always)]
+            || {
+                let (groups, mut waiting) = (self.find_ranges(segments, cells), Vec::new());
+                for (source, bar, mut own) in groups {
+                    if source.list.is_none() && source.markers.is_empty() {
+                        while let Some(stretch) = self.next_stretch(&mut own) {
+                            self.blocks.add_run(source.segment, bar, stretch);
+                            self.flush_if_full(take)?;
+                        }
                     }
-                    continue;
+                    while !own.is_empty() {
+                        waiting.push((source, bar, self.cut(source, &mut own)));
+                        if self.firsts.len() >= MOST_PIECES {
+                            self.read_pieces(&mut waiting);
+                            // However few passed, this keeps the checks for a stop coming.
+                            self.flush(take)?;
+                        }
+                    }
                 }
-                Cells::All => source.directory.rows(),
-                Cells::Firsts => source.directory.entries_before(Place::second(Generation(0), 0)),
-            };
-            note(f32::NEG_INFINITY, &|ranges| ranges.extend((end > 0).then_some(0..end)));
-        }
-        for (source, _, own) in &found {
-            let ranges = &mut self.ranges[own.clone()];
-            if let Cells::These(..) = cells {
-                source.directory.runs_to_rows(ranges);
-            }
-            if source.list.is_some() || source.passing.is_some() {
-                for range in ranges.iter().take(source.ranges_ahead()) {
-                    source.prefetch(range);
-                }
-            }
-        }
-        for (source, bar, mut own) in found {
-            self.blocks.bar = bar;
-            while !own.is_empty() {
-                let first_listed = self.blocks.rows.len();
-                Kernel::best().run(
-                    #[inline(always)]
-                    || self.expand(source, &mut own),
-                );
-                self.marks.move_to(&mut self.blocks.rows);
-                if let (Some(_), Some(matcher)) = (source.list, source.passing) {
-                    self.keep_passing(matcher, first_listed);
-                }
-                self.blocks.end_list(source.segment, first_listed);
-                if !own.is_empty() {
-                    self.flush(&mut take)?;
-                }
-            }
-        }
-        self.flush(&mut take)
+                self.read_pieces(&mut waiting);
+                Ok(())
+            },
+        )
     }
 
-    /// Passes on these rows, each list with its segment and bar.
-    pub fn list_loose<'r, E>(
+    /// Lists these entries of a segment, each with its bar.
+    pub fn list_loose<E>(
         &mut self,
-        lists: impl Iterator<Item = (usize, f32, &'r [u32])>,
-        mut take: impl FnMut(&Blocks) -> Result<(), E>,
+        segment: usize,
+        entries: impl Iterator<Item = (u32, f32)>,
+        take: &mut impl FnMut(&Blocks) -> Result<(), E>,
     ) -> Result<(), E> {
-        for (segment, bar, rows) in lists {
-            self.blocks.bar = bar;
-            for piece in rows.chunks(PIECE_ROWS) {
-                self.blocks.add_list(segment as u32, piece);
-                if self.blocks.size() >= BATCH_ROWS {
-                    self.flush(&mut take)?;
-                }
+        for (entry, bar) in entries {
+            self.blocks.rows.push(entry);
+            self.blocks.bars.push(bar);
+            if self.blocks.rows.len() >= BATCH_ROWS {
+                self.blocks.end_list(segment as u32);
+                self.flush(take)?;
             }
         }
-        self.flush(&mut take)
+        self.blocks.end_list(segment as u32);
+        Ok(())
     }
 
-    /// Takes ranges off the front of `own`, until the batch is full.
-    #[inline(always)]
-    fn expand(&mut self, source: Source<'_>, own: &mut Range<usize>) {
-        let ranges = &mut self.ranges[..own.end];
-        while own.start < own.end && self.blocks.size() < BATCH_ROWS && self.looked_at < MOST_LOOKED_AT {
-            if let Some(ahead) = ranges.get(own.start + source.ranges_ahead()) {
-                source.prefetch(ahead);
-            }
-            let range = &mut ranges[own.start];
-            let end = range.end.min(range.start.saturating_add(PIECE_ROWS as u32));
-            let piece = std::mem::replace(&mut range.start, end)..end;
-            own.start += usize::from(end == range.end);
-            self.looked_at += piece.len();
-            match (source.list, source.passing) {
-                (None, None) => self.blocks.add_run(source.segment, piece),
-                (None, Some(matcher)) => self.marks.add(matcher, piece),
-                (Some(list), _) => copy(&list[piece.start as usize..], piece.len(), &mut self.blocks.rows),
-            }
-        }
-    }
-
-    /// Drops the listed rows from `first` on that fail a filter.
-    fn keep_passing(&mut self, matcher: &Matcher<'_>, first: usize) {
-        let rows = &mut self.blocks.rows[first..];
-        self.passed.clear();
-        self.passed.resize(rows.len(), true);
-        matcher.test(rows, &mut self.passed);
-        let mut kept = 0;
-        for (place, &passed) in self.passed.iter().enumerate() {
-            rows[kept] = rows[place];
-            kept += usize::from(passed);
-        }
-        self.blocks.rows.truncate(first + kept);
-    }
-
-    fn flush<E>(&mut self, take: &mut impl FnMut(&Blocks) -> Result<(), E>) -> Result<(), E> {
-        let result = if self.blocks.size() > 0 { take(&self.blocks) } else { Ok(()) };
+    /// Passes on the rest.
+    pub fn flush<E>(&mut self, take: &mut impl FnMut(&Blocks) -> Result<(), E>) -> Result<(), E> {
+        let result = take(&self.blocks);
         self.blocks.clear();
-        self.looked_at = 0;
         result
     }
-}
 
-/// Adds the first `count` of these rows.
-#[inline(always)]
-fn copy(rows: &[u32], count: usize, list: &mut Vec<u32>) {
-    const STEP: usize = 32;
-    match rows.first_chunk::<STEP>() {
-        // Most runs are short, and one copy of fixed length takes no wrong branch.
-        Some(first) if count <= 8 => {
-            list.extend_from_slice(&first[..8]);
-            list.truncate(list.len() - 8 + count);
-        }
-        Some(first) if count <= STEP => {
-            list.extend_from_slice(first);
-            list.truncate(list.len() - STEP + count);
-        }
-        _ => list.extend_from_slice(&rows[..count]),
-    }
-}
-
-/// The rows of some ranges that pass a filter, as words of bits, each with its first row.
-#[derive(Default)]
-struct Marks {
-    firsts: Vec<u32>,
-    words: Vec<Bits>,
-    count: usize,
-}
-
-impl Marks {
-    /// Takes a range of at most [`PIECE_ROWS`].
     #[inline(always)]
-    fn add(&mut self, matcher: &Matcher<'_>, range: Range<u32>) {
-        const WORD: usize = Bits::BITS as usize;
-        const PIECE_WORDS: usize = PIECE_ROWS / WORD;
-        if self.words.len() < self.count + PIECE_WORDS {
-            self.words.resize(2 * self.count + PIECE_WORDS, 0);
-            self.firsts.resize(self.words.len(), 0);
-        }
-        let words = &mut self.words[self.count..][..range.len().div_ceil(WORD)];
-        matcher.mark(range.start, words);
-        words[words.len() - 1] &= Bits::MAX >> (words.len() * WORD - range.len());
-        // Steps of a fixed length, whose excess is overwritten, spare most wrong branches.
-        let steps = self.firsts[self.count..].as_chunks_mut::<8>().0.iter_mut().take(words.len().div_ceil(8));
-        for (step, firsts) in (0..).zip(steps) {
-            *firsts =
-                std::array::from_fn(|word| range.start.wrapping_add((8 * step + word as u32) * Bits::BITS));
-        }
-        self.count += words.len();
+    fn flush_if_full<E>(&mut self, take: &mut impl FnMut(&Blocks) -> Result<(), E>) -> Result<(), E> {
+        if self.blocks.size() >= BATCH_ROWS { self.flush(take) } else { Ok(()) }
     }
 
-    fn move_to(&mut self, rows: &mut Vec<u32>) {
-        let count = std::mem::take(&mut self.count);
-        if count > 0 {
-            Kernel::best().list_bits(&self.firsts[..count], &self.words[..count], rows);
+    #[inline(always)]
+    fn find_ranges<'m>(
+        &mut self,
+        segments: impl Iterator<Item = (usize, &'m DenseSegment, &'m Matching<'m>)>,
+        cells: Cells<'_>,
+    ) -> Vec<Group<'m>> {
+        let (ranges, mut groups) = (&mut self.ranges, Vec::with_capacity(64));
+        ranges.clear();
+        for (place, segment, matching) in segments {
+            let whole = Source {
+                segment: place as u32,
+                directory: &segment.directory,
+                list: None,
+                markers: &[],
+                end: None,
+            };
+            let parts = matching.parts.iter().flatten().map(|part| Source {
+                directory: part.among.as_ref().map_or(whole.directory, |subset| &subset.directory),
+                list: part.among.as_ref().map(|subset| subset.entries()),
+                markers: &part.markers,
+                ..whole
+            });
+            for source in parts.chain(matching.is_every_row().then_some(whole)) {
+                let Cells::These(generation, tiers) = cells else {
+                    ranges.push(0..source.list.map_or(segment.rows(), |list| list.len() as u32));
+                    let source = Source { end: source.list.map(|_| segment.rows()), ..source };
+                    groups.push((source, f32::NEG_INFINITY, ranges.len() - 1..ranges.len()));
+                    continue;
+                };
+                for &(cells, bar) in tiers {
+                    let first = ranges.len();
+                    source.directory.find_runs(generation, cells, ranges);
+                    groups.extend((first < ranges.len()).then_some((source, bar, first..ranges.len())));
+                }
+            }
         }
+        if let Cells::These(..) = cells {
+            groups
+                .iter()
+                .for_each(|(source, _, own)| source.directory.runs_to_rows(&mut ranges[own.clone()]));
+        }
+        groups
+    }
+
+    /// Takes a range, or the start of a long one, off the front of `own`.
+    #[inline(always)]
+    fn next_stretch(&mut self, own: &mut Range<usize>) -> Option<Range<u32>> {
+        let range = self.ranges[..own.end].get_mut(own.start)?;
+        let end = range.end.min(range.start.saturating_add(STRETCH_ROWS));
+        own.start += usize::from(end == range.end);
+        Some(std::mem::replace(&mut range.start, end)..end)
+    }
+
+    /// Cuts ranges off the front of `own` into pieces until there are enough, and asks for their lines.
+    #[inline(always)]
+    fn cut(&mut self, source: Source<'_>, own: &mut Range<usize>) -> Range<usize> {
+        /// Writing this many whatever the length, and then over the excess, spares most wrong branches.
+        const AT_ONCE: usize = 4;
+        let (start, mut count) = (self.firsts.len(), self.firsts.len());
+        while count < MOST_PIECES
+            && let Some(stretch) = self.next_stretch(own)
+        {
+            self.firsts.truncate(count);
+            self.masks.truncate(count);
+            for first in stretch.clone().step_by(AT_ONCE * PIECE_ROWS) {
+                let firsts: [u32; AT_ONCE] =
+                    std::array::from_fn(|piece| first.wrapping_add(piece as u32 * PIECE));
+                self.firsts.extend_from_slice(&firsts);
+                self.masks.extend_from_slice(
+                    &firsts.map(|first| ((1_u64 << stretch.end.wrapping_sub(first).min(PIECE)) - 1) as u32),
+                );
+            }
+            count += stretch.len().div_ceil(PIECE_ROWS);
+        }
+        self.firsts.truncate(count);
+        self.masks.truncate(count);
+        let (firsts, masks) = (&self.firsts[start..], &self.masks[start..]);
+        source.markers.iter().for_each(|marker| marker.prefetch_pieces(firsts));
+        if let Some(list) = source.list {
+            for (&first, mask) in firsts.iter().zip(masks) {
+                let last = mask.ilog2();
+                for offset in [0, last / 2, last] {
+                    prefetch_far(list.as_ptr().wrapping_add((first + offset) as usize));
+                }
+            }
+        }
+        start..count
+    }
+
+    /// Adds the entries of the pieces that wait to the blocks.
+    fn read_pieces(&mut self, waiting: &mut Vec<Group<'_>>) {
+        let kernel = Kernel::best();
+        for groups in waiting.chunk_by(|(a, ..), (b, ..)| a.segment == b.segment) {
+            for (source, bar, own) in groups {
+                let (firsts, masks) = (&self.firsts[own.clone()], &mut self.masks[own.clone()]);
+                source.markers.iter().for_each(|marker| marker.sift(firsts, masks));
+                let (start, rows) = (self.blocks.rows.len(), &mut self.blocks.rows);
+                kernel.list_bits((firsts, masks), source.list, rows);
+                source.end.inspect(|&end| rows.extract_if(start.., |entry| *entry >= end).for_each(drop));
+                self.blocks.set_bar(*bar);
+            }
+            self.blocks.end_list(groups[0].0.segment);
+        }
+        waiting.clear();
+        self.firsts.clear();
+        self.masks.clear();
     }
 }

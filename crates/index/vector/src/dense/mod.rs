@@ -1,5 +1,6 @@
 //! The dense index: one vector a document, filed by cell, and its search.
 
+mod by_level;
 mod directory;
 mod layer;
 mod leaders;
@@ -14,7 +15,8 @@ mod segment;
 mod sketch;
 
 pub(crate) use leaders::Leaders;
-pub use matching::{Matching, Subset};
+pub use loose::LooseRow;
+pub use matching::{Matching, Part, Subset};
 pub use row::encode_dense;
 pub(crate) use row::{Place, Row, row_width};
 pub use scan::Hopeful;

@@ -10,10 +10,10 @@ use super::{
     layer::Layer,
     leaders::{Found, Leaders},
     lister::{Cells, Lister},
-    loose,
+    loose::{Levelled, Picked},
     scan::Scan,
 };
-use crate::Generation;
+use crate::{Generation, cells::LEVELS};
 
 /// Testing a row against a filter takes about as long as scanning this many.
 const TEST_COST: usize = 150;
@@ -26,6 +26,7 @@ pub(super) struct Rounds<'a, C> {
     /// By segment: every row, until those that may pass the filter have been listed.
     matching: Vec<Matching<'a>>,
     lister: Lister,
+    picked: Vec<Picked>,
     strays_are_due: bool,
 }
 
@@ -37,6 +38,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
             rows_before_listing: listing_cost,
             matching: segments.iter().map(|_| Matching::default()).collect(),
             lister: Lister::default(),
+            picked: Vec::new(),
             strays_are_due: false,
         }
     }
@@ -95,68 +97,88 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         if !std::mem::take(&mut self.strays_are_due) {
             return Ok(());
         }
-        let leaders = &mut self.scan.leaders;
-        leaders.found = Found::AmongStrays;
-        self.scan.is_screening = leaders.lacking() == 0;
+        self.scan.leaders.found = Found::AmongStrays;
+        self.scan.begin_round(Some(0.0), None);
         let (generation, bar) = (Place::STRAY.generation(), self.scan.bar(Some(0.0)));
         self.list_if_cheaper((generation, STRAYS));
 
         // Strays that have settled stay behind as dead rows until a merge, and may be most of them.
-        let (mut whole, mut live) = (Vec::new(), Vec::new());
+        let mut whole = Vec::with_capacity(self.segments.len());
         for (place, (segment, matching)) in self.segments.iter().zip(&self.matching).enumerate() {
             let strays = segment.strays();
             if strays.is_empty() {
                 continue;
-            } else if !matching.loose.is_empty() {
-                live.push((place, loose::strays(segment, &matching.loose).into()));
             }
-            match self.scan.collector.live_strays(place, strays) {
-                Some(rows) if rows.is_empty() || matching.is_every_row() => live.push((place, rows)),
-                _ => whole.push(place),
-            }
+            let live =
+                (!matching.is_only_loose()).then(|| self.scan.collector.live_strays(place, strays.clone()));
+            let live = live.flatten().filter(|rows| rows.is_empty() || matching.is_every_row());
+            whole.extend(live.is_none().then_some(place));
+            let loose = matching.loose.iter().map(|loose| loose.row).filter(|row| strays.contains(row));
+            let rows = loose.chain(live.iter().flat_map(|rows| rows.iter().copied()));
+            self.lister
+                .list_loose(place, rows.map(|row| (row, bar)), &mut |blocks| self.scan.take(blocks))?;
         }
-        self.lister.list_loose(live.iter().map(|(place, rows)| (*place, bar, &rows[..])), |blocks| {
-            self.scan.take(blocks)
-        })?;
         self.scan_cells(whole.into_iter(), Cells::These(generation, &[(STRAYS, bar)]))?;
-        self.scan.finish()
+        self.finish_round()
     }
 
     fn scan_levels(&mut self, layer: &mut Layer<'_>, levels: &Range<u16>) -> Result<(), Stopped> {
-        let leaders = &mut self.scan.leaders;
-        leaders.found = Found::InCells(layer.generation, layer.found_after());
-        // No row is skipped until there are enough.
-        self.scan.is_screening = leaders.lacking() == 0;
-        let tiers: Vec<_> = layer
-            .tiers(levels)
-            .map(|tier| (self.scan.bar(layer.sketched_centres_at_most(&tier)), tier))
-            .collect();
-        self.scan.is_screening &= tiers.iter().any(|&(bar, _)| bar > f32::NEG_INFINITY);
+        self.scan.leaders.found = Found::InCells(layer.generation, layer.found_after());
+        let [lowest, highest] = [layer.tiers(levels).next(), Some(levels.clone())]
+            .map(|tier| layer.sketched_centres_at_most(&tier?));
+        self.scan.begin_round(lowest, highest.zip(layer.ranking_step()));
+        self.lister.blocks.passes_all = self.scan.is_ranking();
+        let mut bars = [f32::NEG_INFINITY; LEVELS];
+        for tier in layer.tiers(levels) {
+            let bar = self.scan.bar(layer.sketched_centres_at_most(&tier));
+            bars[tier.start.into()..tier.end.into()].fill(bar);
+        }
 
         if !self.is_only_loose() {
-            let cells = layer.cells(levels);
-            self.list_if_cheaper((layer.generation, &cells.all));
-            let groups: Vec<_> = tiers
-                .iter()
-                .map(|(bar, tier)| (cells.at(tier), *bar))
-                .filter(|(cells, _)| !cells.is_empty())
-                .collect();
-            self.scan_cells(0..self.segments.len(), Cells::These(layer.generation, &groups))?;
+            self.list_if_cheaper((layer.generation, layer.cells(levels)));
+            let tiers = layer.tiers(levels).map(|tier| (layer.cells(&tier), bars[usize::from(tier.start)]));
+            let tiers = Vec::from_iter(tiers.filter(|(cells, _)| !cells.is_empty()));
+            self.scan_cells(0..self.segments.len(), Cells::These(layer.generation, &tiers))?;
         }
+        self.scan_loose(layer, levels, &bars)?;
+        self.finish_round()
+    }
+
+    /// Takes the loose rows' entries at these levels. `bars` has that of each level.
+    fn scan_loose(
+        &mut self,
+        layer: &mut Layer<'_>,
+        levels: &Range<u16>,
+        bars: &[f32; LEVELS],
+    ) -> Result<(), Stopped> {
         if layer.loose.is_none() && self.matching.iter().any(|matching| !matching.loose.is_empty()) {
-            let (generation, levels) = (layer.generation, layer.levels());
-            let segments = self.segments.iter().zip(&self.matching).enumerate();
-            let dealt = (segments.filter(|(_, (_, matching))| !matching.loose.is_empty())).map(
-                |(place, (segment, own))| (place, loose::by_level(segment, &own.loose, generation, levels)),
-            );
-            layer.loose = Some(dealt.collect());
+            let own = self.segments.iter().zip(&self.matching).enumerate();
+            let levelled =
+                own.filter(|(_, (_, own))| !own.loose.is_empty()).map(|(place, (segment, own))| {
+                    (place, Levelled::new(segment, &own.loose, layer.generation, layer.levels()))
+                });
+            layer.loose = Some(levelled.collect());
         }
-        let loose = layer
-            .loose
-            .iter()
-            .flatten()
-            .flat_map(|(place, rows)| tiers.iter().map(|(bar, tier)| (*place, *bar, rows.at(tier))));
-        self.lister.list_loose(loose, |blocks| self.scan.take(blocks))?;
+        let Some(levelled) = &layer.loose else { return Ok(()) };
+        self.picked.clear();
+        let picks = Vec::from_iter(levelled.iter().map(|&(place, ref own)| {
+            let first = self.picked.len();
+            own.pick(self.segments[place], &self.matching[place].loose, levels, &mut self.picked);
+            (place, first..self.picked.len())
+        }));
+        for (place, own) in picks.into_iter().filter(|(_, own)| !own.is_empty()) {
+            let entries = self.picked[own].iter().filter_map(|&Picked { row, is_second, level }| {
+                let entry = if is_second { self.segments[place].second_entry(row)? } else { row };
+                Some((entry, bars[usize::from(level)]))
+            });
+            self.lister.list_loose(place, entries, &mut |blocks| self.scan.take(blocks))?;
+        }
+        Ok(())
+    }
+
+    fn finish_round(&mut self) -> Result<(), Stopped> {
+        self.lister.flush(&mut |blocks| self.scan.take(blocks))?;
+        self.lister.blocks.passes_all = false;
         self.scan.finish()
     }
 
@@ -168,10 +190,11 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
 
     fn scan_everything(&mut self) -> Result<(), Stopped> {
         self.scan_cells(0..self.segments.len(), Cells::Firsts)?;
-        let loose =
-            self.matching.iter().enumerate().map(|(place, own)| (place, f32::NEG_INFINITY, &own.loose[..]));
-        self.lister.list_loose(loose, |blocks| self.scan.take(blocks))?;
-        self.scan.finish()
+        for (place, own) in self.matching.iter().enumerate() {
+            let rows = own.loose.iter().map(|loose| (loose.row, f32::NEG_INFINITY));
+            self.lister.list_loose(place, rows, &mut |blocks| self.scan.take(blocks))?;
+        }
+        self.finish_round()
     }
 
     /// Lists the matches, if scanning whole cells up to these would have cost more.
@@ -190,6 +213,6 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
     /// Takes the matching rows of these segments in these cells, but for the loose ones.
     fn scan_cells(&mut self, places: impl Iterator<Item = usize>, cells: Cells<'_>) -> Result<(), Stopped> {
         let segments = places.map(|place| (place, self.segments[place], &self.matching[place]));
-        self.lister.list(segments, cells, |blocks| self.scan.take(blocks))
+        self.lister.list(segments, cells, &mut |blocks| self.scan.take(blocks))
     }
 }

@@ -10,12 +10,13 @@ use fixedbitset::FixedBitSet;
 use tidemark_segment::{Scored, Stopped};
 
 use super::{
-    DenseCollector, DenseSegment, leaders::Leaders, segment::MOST_COPIED_SKETCH_BYTES, sketch::Screen,
-    sketch_bytes,
+    DenseCollector, DenseSegment, by_level::ByLevel, leaders::Leaders, segment::MOST_COPIED_SKETCH_BYTES,
+    sketch::Screen, sketch_bytes,
 };
 use crate::{
     Vectors,
-    kernel::{Blocks, Kernel, rows_ahead},
+    cells::LEVELS,
+    kernel::{Blocks, Kernel, Passed},
 };
 
 /// Coarse planes are scored this many rows at a time.
@@ -31,8 +32,15 @@ const SETTLE_ROWS: usize = 48;
 const MANY_INELIGIBLE: usize = 128;
 /// The bytes of rows scored between two checks for a stop: about 100 µs.
 const CHECK_BYTES: usize = 1 << 20;
+/// Finding a batch of rows, however few, may have taken as long as scoring this many bytes.
+const BATCH_BYTES: usize = 64 << 10;
+/// Coarse planes of about this many bytes are asked for in each segment before any is scored.
+const ASKED_BYTES: usize = 32 << 10;
 /// Testing a hopeful row takes about as long as scoring this many bytes.
 const HOPEFUL_BYTES: usize = 1024;
+
+/// In a ranked round, the grade of a sketch that promises as much as the best centre scores.
+const GRADE_OF_CENTRE: f32 = 64.0;
 
 pub(super) const ALL_SCORES: Range<f32> = f32::NEG_INFINITY..f32::INFINITY;
 
@@ -44,6 +52,20 @@ pub struct Hopeful {
     coarse_dot: i32,
     pub segment: u32,
     pub row: u32,
+}
+
+/// Which of a round's rows are scored.
+#[derive(Clone, Copy)]
+enum Taking {
+    All,
+    /// Those whose sketches reach their bars.
+    Screened,
+    /// There is no bar yet. Rows are graded by what their sketches promise, in steps of one level from the round's
+    /// best centre. Whole grades are taken from the top until no rows are lacking, and that sets a bar for the rest.
+    Ranked {
+        centre: f64,
+        step: f64,
+    },
 }
 
 pub(super) struct Scan<'a, C> {
@@ -69,11 +91,11 @@ pub(super) struct Scan<'a, C> {
     slack: i32,
     /// Made when it is first needed.
     screen: Option<Screen>,
-    /// Whether rows are skipped if their sketches do not reach the bars of their blocks.
-    pub is_screening: bool,
+    taking: Taking,
     unchecked_bytes: usize,
-    /// The segments and rows that one call of the kernel passed.
-    screened: Vec<(u32, u32)>,
+    rows_asked_for: usize,
+    /// What one call of the kernel passed, or all the calls of a ranked round.
+    screened: Vec<Passed>,
     /// Entries, by segment.
     passed: Vec<Vec<u32>>,
     hopeful: Vec<Hopeful>,
@@ -102,8 +124,9 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             query,
             query_scale,
             screen: None,
-            is_screening: false,
+            taking: Taking::All,
             unchecked_bytes: 0,
+            rows_asked_for: ASKED_BYTES / width,
             screened: Vec::with_capacity(MOST_PASSED),
             passed: vec![Vec::new(); segments.len()],
             hopeful: Vec::with_capacity(MOST_HOPEFUL + BLOCK_ROWS),
@@ -112,41 +135,66 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 
     /// Begins a pass over the rows.
     pub fn begin(&mut self, leaders: Leaders, band: Range<f32>) {
-        (self.leaders, self.band, self.is_screening) = (leaders, band, false);
+        (self.leaders, self.band, self.taking) = (leaders, band, Taking::All);
         self.seen.clear();
+    }
+
+    /// If the round's rows have sketches, `lowest` is the most that the centres of some of them score. If it may be
+    /// ranked, `ranking` is the most that any does, and the score that a level is worth.
+    pub fn begin_round(&mut self, lowest: Option<f64>, ranking: Option<(f64, f64)>) {
+        // No row is skipped until there are enough.
+        self.taking = match (self.leaders.lacking(), lowest, ranking) {
+            (0, Some(_), _) => Taking::Screened,
+            (1.., _, Some((centre, step))) => Taking::Ranked { centre, step },
+            _ => Taking::All,
+        };
+    }
+
+    pub fn is_ranking(&self) -> bool {
+        matches!(self.taking, Taking::Ranked { .. })
+    }
+
+    fn screen(&mut self) -> &Screen {
+        self.screen.get_or_insert_with(|| Screen::new(&self.query, self.query_scale))
     }
 
     /// The bar for rows whose cells' centres score this much at most. Rows pass it if they may be among the leaders.
     pub fn bar(&mut self, centres: Option<f64>) -> f32 {
-        centres.filter(|_| self.is_screening).map_or(f32::NEG_INFINITY, |centres| {
-            let screen = self.screen.get_or_insert_with(|| Screen::new(&self.query, self.query_scale));
-            screen.bar(f64::from(self.leaders.least()) - centres)
-        })
+        let score = match self.taking {
+            Taking::All => None,
+            Taking::Screened => Some(self.leaders.least().into()),
+            Taking::Ranked { centre, .. } => Some(centre),
+        };
+        score.zip(centres).map_or(f32::NEG_INFINITY, |(score, centres)| self.screen().bar(score - centres))
     }
 
     /// Takes some rows. They may wait until [`Self::finish`].
     pub fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
-        if let Some(screen) = self.screen.as_ref().filter(|_| self.is_screening) {
-            let screened = &mut self.screened;
-            self.kernel
-                .screen(&screen.query, (&self.sketches, blocks), |place, row| screened.push((place, row)));
-            for (place, entry) in screened.drain(..).map(|(place, entry)| (place as usize, entry)) {
-                if self.query.len() <= 128 && self.passed[place].len() < MOST_PASSED {
-                    self.segments[place].prefetch_entry(entry);
-                }
-                self.passed[place].push(entry);
-            }
+        if let (Some(screen), Taking::Screened | Taking::Ranked { .. }) = (&self.screen, self.taking) {
+            self.kernel.screen(&screen.query, (&self.sketches, blocks), &mut self.screened);
             self.note_sketches(blocks);
-            self.unchecked_bytes += blocks.size() * sketch_bytes(self.query.len());
+            if !self.is_ranking() {
+                let mut screened = std::mem::take(&mut self.screened);
+                screened.drain(..).for_each(|passed| self.admit(passed));
+                self.screened = screened;
+            }
         } else {
             blocks.deal(&mut self.passed);
         }
-        for place in 0..self.segments.len() {
-            if self.passed[place].len() >= MOST_PASSED {
-                self.sift_passed(place)?;
-            }
+        self.unchecked_bytes += blocks.size() * sketch_bytes(self.query.len()) + BATCH_BYTES;
+        if self.passed.iter().any(|passed| passed.len() >= MOST_PASSED) {
+            self.sift_passed()?;
         }
         self.check()
+    }
+
+    #[inline]
+    fn admit(&mut self, Passed { segment, entry, .. }: Passed) {
+        let passed = &mut self.passed[segment as usize];
+        if passed.len() < self.rows_asked_for {
+            self.segments[segment as usize].prefetch_entry(entry);
+        }
+        passed.push(entry);
     }
 
     fn note_sketches(&self, blocks: &Blocks) {
@@ -166,8 +214,33 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
 
     /// Deals with all the rows that wait.
     pub fn finish(&mut self) -> Result<(), Stopped> {
-        (0..self.segments.len()).try_for_each(|place| self.sift_passed(place))?;
+        if let Taking::Ranked { centre, step } = self.taking {
+            self.take_best_first(centre, step)?;
+        }
+        self.sift_passed()?;
         self.settle()
+    }
+
+    /// A step takes only grades that would be taken even if all before them were eligible. So dead rows, and rows that
+    /// are named twice, change the number of steps and nothing else.
+    fn take_best_first(&mut self, centre: f64, step: f64) -> Result<(), Stopped> {
+        let grades_per_lead = 1.0 / self.screen().bar(step);
+        let grade = |lead: f32| (lead * grades_per_lead + GRADE_OF_CENTRE) as u8;
+        let graded = Vec::from_iter(self.screened.drain(..).map(|passed| (passed, grade(passed.lead))));
+        let (graded, mut grades) = (ByLevel::new(&graded), LEVELS as u16..LEVELS as u16);
+        while self.leaders.lacking() > 0 && grades.start > 0 {
+            grades.end = grades.start;
+            while grades.start > 0 && graded.at(&grades).len() < self.leaders.lacking() {
+                grades.start -= 1;
+            }
+            graded.at(&grades).iter().for_each(|&passed| self.admit(passed));
+            self.sift_passed()?;
+            self.settle()?;
+        }
+        let gap = f64::from(self.leaders.least()) - centre;
+        let least = u16::from(grade(self.screen().bar(gap))).min(grades.start);
+        graded.at(&(least..grades.start)).iter().for_each(|&passed| self.admit(passed));
+        Ok(())
     }
 
     fn check(&mut self) -> Result<(), Stopped> {
@@ -188,25 +261,26 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         if self.leaders.lacking() > 0 { f32::NEG_INFINITY } else { self.score_gate() }
     }
 
-    fn sift_passed(&mut self, place: usize) -> Result<(), Stopped> {
-        if self.passed[place].is_empty() {
-            return Ok(());
+    fn sift_passed(&mut self) -> Result<(), Stopped> {
+        let mut all = std::mem::take(&mut self.passed);
+        for ((passed, segment), gone) in all.iter_mut().zip(self.segments).zip(&self.gone) {
+            passed.iter_mut().for_each(|entry| *entry = segment.row_of(*entry));
+            if let Some(gone) = gone {
+                passed.retain(|&row| !gone.contains(row as usize));
+            }
+            passed.iter().take(self.rows_asked_for).for_each(|&row| segment.prefetch_coarse(row));
         }
-        let mut passed = std::mem::take(&mut self.passed[place]);
-        passed.iter_mut().for_each(|entry| *entry = self.segments[place].row_of(*entry));
-        if let Some(gone) = &self.gone[place] {
-            passed.retain(|&row| !gone.contains(row as usize));
+        for (place, passed) in all.iter_mut().enumerate() {
+            self.sift(place, passed)?;
+            passed.clear();
         }
-        self.sift(place, &passed)?;
-        passed.clear();
-        self.passed[place] = passed;
+        self.passed = all;
         Ok(())
     }
 
     /// Notes the rows that could reach the gate, whatever their fine planes hold.
     fn sift(&mut self, place: usize, rows: &[u32]) -> Result<(), Stopped> {
-        let (segment, width) = (self.segments[place], self.query.len());
-        rows.iter().take(rows_ahead(width)).for_each(|&row| segment.prefetch_row(&segment.coarse, row));
+        let width = self.query.len();
         for start in (0..rows.len()).step_by(BLOCK_ROWS) {
             let count = BLOCK_ROWS.min(rows.len() - start);
             self.sift_block(place, &rows[start..], count);
@@ -282,28 +356,33 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     /// Takes rows in ascending order.
     fn test(&mut self, batch: &[Hopeful]) -> Result<(), Stopped> {
         let (gate, score_gate) = (self.gate(), self.score_gate());
-        let batch = &batch[batch.partition_point(|row| row.at_most < gate)..];
-        for &Hopeful { segment, row, .. } in batch.iter().filter(|row| row.at_most >= score_gate) {
+        let (mut unseen, mut count) = ([batch[0]; SETTLE_ROWS], 0);
+        for &hopeful in batch.iter().rev().take_while(|row| row.at_most >= gate) {
+            unseen[count] = hopeful;
+            count += usize::from(self.seen.insert((hopeful.segment, hopeful.row)));
+        }
+        let batch = &unseen[..count];
+        for &Hopeful { segment, row, .. } in batch.iter().take_while(|row| row.at_most >= score_gate) {
             let segment = self.segments[segment as usize];
             segment.prefetch_row(&segment.fine, row);
         }
-        let failed =
-            self.collector.expect(batch.iter().map(|hopeful| (hopeful.segment as usize, hopeful.row)));
-        for (_, hopeful) in batch.iter().enumerate().rev().filter(|(at, _)| failed >> at & 1 == 0) {
+        let failed = if batch.is_empty() {
+            0
+        } else {
+            self.collector.expect(batch.iter().map(|row| (row.segment as usize, row.row)))
+        };
+        for (_, hopeful) in batch.iter().enumerate().filter(|(at, _)| failed >> at & 1 == 0) {
             let (place, row) = (hopeful.segment as usize, hopeful.row);
             if hopeful.at_most < self.gate() {
                 break;
-            } else if !self.seen.insert((hopeful.segment, row)) {
-                continue;
             }
             let score =
                 if hopeful.at_most < self.score_gate() { hopeful.at_most } else { self.score(hopeful) };
-            if score >= self.collector.threshold() && self.band.contains(&score) {
-                self.collector.offer(place, &[Scored { row, score }]);
-            }
+            let is_offered = score >= self.collector.threshold() && self.band.contains(&score);
+            let is_surely_eligible = is_offered && self.collector.offer_one(place, Scored { row, score });
             if !self.leaders.wants(score) {
                 continue;
-            } else if self.collector.eligible(place, row) {
+            } else if is_surely_eligible || self.collector.eligible(place, row) {
                 self.outcomes.0 += 1;
                 self.leaders.add(score);
             } else {

@@ -18,7 +18,7 @@ use std::{ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
 use tidemark_core::{SLOTS, SlotRange};
-use tidemark_segment::{Collector, Stopped};
+use tidemark_segment::{Collector, Scored, Stopped};
 
 use super::{
     DenseSegment, Hopeful, Matching,
@@ -41,6 +41,12 @@ const MOST_BANDED: usize = 10_000;
 pub trait DenseCollector: Collector {
     /// Whether the row is in every pinned view, passes the filter, and was not sealed by the pinned commits.
     fn eligible(&mut self, segment: usize, row: u32) -> bool;
+
+    /// Offers one row. It may return true if it has thereby found the row eligible, which spares a call.
+    fn offer_one(&mut self, segment: usize, row: Scored) -> bool {
+        self.offer(segment, &[row]);
+        false
+    }
 
     /// How many rows it keeps.
     fn depth(&self) -> usize;
@@ -66,7 +72,7 @@ pub trait DenseCollector: Collector {
     fn weed(&mut self, _rows: &mut Vec<Hopeful>) {}
 
     /// Says that these rows, each with its segment, are about to be offered or tested one by one. They are 64
-    /// at most. It may return a bit for each that it already knows to fail the filter.
+    /// at most. It may return a bit for each that fails the filter. No other rows are offered or tested.
     fn expect(&mut self, _rows: impl Iterator<Item = (usize, u32)> + Clone) -> u64 {
         0
     }

@@ -72,25 +72,25 @@ impl DenseSegment {
         entry.checked_sub(self.rows()).map_or(entry, |second| self.owners.entry::<U32>(second as usize).get())
     }
 
-    /// Those of these rows that have one.
-    pub(super) fn second_entries(&self, rows: &[u32]) -> Vec<u32> {
-        let (all, mut found) = (self.seconds.unnoted(), Vec::new());
-        if !all.is_empty() {
-            found.reserve(rows.len());
-            for step in 0..rows.len() + AHEAD {
-                if let Some(&row) = rows.get(step) {
-                    tidemark_segment::prefetch_far(
-                        all.as_ptr().wrapping_add(row as usize * size_of::<U32>()),
-                    );
-                }
-                found.extend(rows.get(step.wrapping_sub(AHEAD)).and_then(|&row| self.second_entry(row)));
-            }
-        }
-        found
+    /// That of each of these rows, if it has one.
+    pub(super) fn second_entries(&self, rows: &[u32]) -> impl Iterator<Item = Option<u32>> {
+        let mut ahead = rows.iter();
+        ahead.by_ref().take(AHEAD).for_each(|&row| self.prefetch_second(row));
+        rows.iter().map(move |&row| {
+            ahead.next().inspect(|&&row| self.prefetch_second(row));
+            self.second_entry(row)
+        })
     }
 
     #[inline(always)]
-    fn second_entry(&self, row: u32) -> Option<u32> {
+    pub(super) fn prefetch_second(&self, row: u32) {
+        tidemark_segment::prefetch_far(
+            self.seconds.unnoted().as_ptr().wrapping_add(row as usize * size_of::<U32>()),
+        );
+    }
+
+    #[inline(always)]
+    pub(super) fn second_entry(&self, row: u32) -> Option<u32> {
         (!self.seconds.is_empty())
             .then(|| self.seconds.entry::<U32>(row as usize).get())
             .filter(|&entry| entry != 0)
@@ -172,7 +172,7 @@ impl DenseSegment {
     }
 
     #[inline(always)]
-    fn prefetch_coarse(&self, row: u32) {
+    pub(super) fn prefetch_coarse(&self, row: u32) {
         self.prefetch_row(&self.coarse, row);
         tidemark_segment::prefetch_far(self.scales.as_ptr().wrapping_add(row as usize * size_of::<F32>()));
     }

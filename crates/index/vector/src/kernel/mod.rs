@@ -13,7 +13,7 @@ mod x86_screen;
 
 use std::ops::Range;
 
-pub(crate) use screen::{Blocks, SketchQuery};
+pub(crate) use screen::{Blocks, Passed, SketchQuery};
 
 /// Dense rows are padded with zeros to a multiple of this many dimensions.
 pub(crate) const ROW_STEP: usize = 16;
@@ -96,33 +96,33 @@ impl Kernel {
         }
     }
 
-    /// Passes on the segment and row of each sketch whose estimate reaches its block's bar. `planes` has each segment's sketches.
+    /// Adds each entry whose estimate reaches its bar. `planes` has each segment's sketches.
     pub fn screen(
         self,
         query: &SketchQuery,
         (planes, blocks): (&[&[u8]], &Blocks),
-        pass: impl FnMut(u32, u32),
+        passed: &mut Vec<Passed>,
     ) {
         match self.0 {
-            Level::Portable => portable::screen(query, planes, blocks, pass),
+            Level::Portable => portable::screen(query, planes, blocks, passed),
             // SAFETY: the processor has AVX2.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => unsafe { x86_screen::avx2(query, planes, blocks, pass) },
+            Level::Avx2 => unsafe { x86_screen::avx2(query, planes, blocks, passed) },
             // SAFETY: the processor has AVX-512 with VNNI.
             #[cfg(target_arch = "x86_64")]
-            Level::Vnni => unsafe { x86_screen::vnni(query, planes, blocks, pass) },
+            Level::Vnni => unsafe { x86_screen::vnni(query, planes, blocks, passed) },
         }
     }
 
-    /// Adds `first + n` to `rows` for each bit `n` of each word that is set.
-    pub fn list_bits(self, firsts: &[u32], words: &[usize], rows: &mut Vec<u32>) {
+    /// Takes first places and their masks. For each bit `n` that is set, adds `first + n`, or what `list` has there.
+    pub fn list_bits(self, pieces: (&[u32], &[u32]), list: Option<&[u32]>, rows: &mut Vec<u32>) {
         match self.0 {
             // SAFETY: the processor has AVX-512.
             #[cfg(target_arch = "x86_64")]
-            Level::Vnni => unsafe { x86::list_bits(firsts, words, rows) },
+            Level::Vnni => unsafe { x86::list_bits(pieces, list, rows) },
             _ => self.run(
                 #[inline(always)]
-                || portable::list_bits(firsts, words, rows),
+                || portable::list_bits(pieces, list, rows),
             ),
         }
     }

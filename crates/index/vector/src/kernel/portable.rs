@@ -1,6 +1,6 @@
 //! The kernels as plain loops: the fallback, and the reference for the others.
 
-use super::{BLOCK_CELLS, Blocks, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery, screen::Block};
+use super::{BLOCK_CELLS, Blocks, CellQuads, RowBatch, SKETCH_DIMS, SketchQuery, screen::Passed};
 
 pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     for (dot, &row) in dots.iter_mut().zip(rows) {
@@ -9,10 +9,10 @@ pub fn row_dots(query: &[i16], plane: &[u8], rows: &[u32], dots: &mut [i32]) {
     }
 }
 
-pub fn screen(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, mut pass: impl FnMut(u32, u32)) {
+pub fn screen(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
     const STEP_BYTES: usize = SKETCH_DIMS / 4;
     let width = query.sketch_bytes();
-    let mut test = |&Block { segment, bar, .. }: &Block, row: u32| {
+    let mut test = |segment: u32, row: u32, bar: f32| {
         let sketches = planes[segment as usize];
         let (steps, factor) = sketches[row as usize * width..][..width].as_chunks::<STEP_BYTES>();
         let mut dot = query.offset;
@@ -22,24 +22,26 @@ pub fn screen(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, mut pass: 
                 dot += i32::from(codes.iter().zip(values).map(product).sum::<i16>());
             }
         }
-        if dot as f32 * f32::from_le_bytes([0, 0, factor[0], factor[1]]) >= bar {
-            pass(segment, row);
+        let estimate = dot as f32 * f32::from_le_bytes([0, 0, factor[0], factor[1]]);
+        if estimate >= bar || blocks.passes_all {
+            passed.push(Passed { segment, entry: row, lead: estimate - bar });
         }
     };
     for block in &blocks.runs {
-        (block.first..block.first + block.count).for_each(|row| test(block, row));
+        (block.first..block.first + block.count).for_each(|row| test(block.segment, row, block.bar));
     }
-    for block in &blocks.lists {
-        blocks.listed(*block).iter().for_each(|&row| test(block, row));
+    for &block in &blocks.lists {
+        let bars = &blocks.bars[block.first as usize..];
+        blocks.listed(block).iter().zip(bars).for_each(|(&row, &bar)| test(block.segment, row, bar));
     }
 }
 
 #[inline(always)]
-pub fn list_bits(firsts: &[u32], words: &[usize], rows: &mut Vec<u32>) {
+pub fn list_bits((firsts, masks): (&[u32], &[u32]), list: Option<&[u32]>, rows: &mut Vec<u32>) {
     const STEP: usize = 8;
-    let mut length = rows.len();
-    rows.resize(length + words.iter().map(|bits| bits.count_ones() as usize).sum::<usize>() + STEP, 0);
-    for (first, &(mut bits)) in firsts.iter().zip(words) {
+    let (start, mut length) = (rows.len(), rows.len());
+    rows.resize(length + masks.iter().map(|bits| bits.count_ones() as usize).sum::<usize>() + STEP, 0);
+    for (first, &(mut bits)) in firsts.iter().zip(masks) {
         // Writing several rows at a time, and then over those that weren't there, spares most wrong branches.
         loop {
             for row in &mut rows[length..length + STEP] {
@@ -53,6 +55,9 @@ pub fn list_bits(firsts: &[u32], words: &[usize], rows: &mut Vec<u32>) {
         }
     }
     rows.truncate(length);
+    if let Some(list) = list {
+        rows[start..].iter_mut().for_each(|place| *place = list[*place as usize]);
+    }
 }
 
 pub fn cell_scores<const N: usize>(rows: &RowBatch<N>, cells: &[CellQuads], scales: &[f32], out: &mut [f32]) {

@@ -24,8 +24,16 @@ pub(crate) struct Block {
     pub segment: u32,
     pub first: u32,
     pub count: u32,
-    /// What a row's estimate must reach.
+    /// What the estimates of a run's rows must reach.
     pub bar: f32,
+}
+
+/// An entry whose estimate reached its bar, and by how much.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Passed {
+    pub segment: u32,
+    pub entry: u32,
+    pub lead: f32,
 }
 
 /// Rows of any segments.
@@ -36,30 +44,29 @@ pub(crate) struct Blocks {
     /// Each is of consecutive entries of `rows`.
     pub lists: Vec<Block>,
     pub rows: Vec<u32>,
-    /// That of the blocks now being added.
-    pub bar: f32,
+    /// The bar of each of `rows`.
+    pub bars: Vec<f32>,
+    /// Rows that fall short of their bars are passed on too.
+    pub passes_all: bool,
+    /// How many of `rows` are in `lists`.
+    ended: usize,
 }
 
 impl Blocks {
-    pub fn with_room_for(rows: usize) -> Self {
-        let blocks = || Vec::with_capacity(rows / BLOCK_ROWS);
-        Self { runs: blocks(), lists: blocks(), rows: Vec::with_capacity(rows), bar: 0.0 }
-    }
-
     #[inline(always)]
-    pub fn add_run(&mut self, segment: u32, rows: std::ops::Range<u32>) {
-        split((segment, self.bar), rows, &mut self.runs);
+    pub fn add_run(&mut self, segment: u32, bar: f32, rows: std::ops::Range<u32>) {
+        split((segment, bar), rows, &mut self.runs);
     }
 
-    pub fn add_list(&mut self, segment: u32, rows: &[u32]) {
-        let first = self.rows.len();
-        self.rows.extend_from_slice(rows);
-        self.end_list(segment, first);
+    /// Says that the `rows` that have no bar yet have this one.
+    pub fn set_bar(&mut self, bar: f32) {
+        self.bars.resize(self.rows.len(), bar);
     }
 
-    /// Says that the entries of `rows` from `first` on are of this segment.
-    pub fn end_list(&mut self, segment: u32, first: usize) {
-        split((segment, self.bar), first as u32..self.rows.len() as u32, &mut self.lists);
+    /// Says that the `rows` added since the last call are of this segment.
+    pub fn end_list(&mut self, segment: u32) {
+        let first = std::mem::replace(&mut self.ended, self.rows.len());
+        split((segment, 0.0), first as u32..self.ended as u32, &mut self.lists);
     }
 
     #[inline(always)]
@@ -77,6 +84,8 @@ impl Blocks {
         self.runs.clear();
         self.lists.clear();
         self.rows.clear();
+        self.bars.clear();
+        self.ended = 0;
     }
 
     /// Adds each row to its segment's list.
@@ -117,16 +126,20 @@ pub(super) fn starts_of(sketches: &[u8], width: usize) -> [*const u8; BLOCK_ROWS
     std::array::from_fn(|row| sketches.as_ptr().wrapping_add((row * width).min(last)))
 }
 
-/// Goes through the blocks for a SIMD kernel, whose two halves return a bit for each row that reaches the bar. One gets
-/// a run's sketches. The other gets where each listed row's sketch starts, which is within its plane.
+/// A number for each row of a block.
+#[cfg(target_arch = "x86_64")]
+pub(super) type Lanes = [f32; BLOCK_ROWS];
+
+/// Goes through the blocks for a SIMD kernel, whose two halves return each row's estimate. One gets a run's sketches.
+/// The other gets where each listed row's sketch starts, which is within its plane. `reached` returns a bit for each
+/// estimate that reaches its bar.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 pub(super) fn drive(
-    width: usize,
-    planes: &[&[u8]],
-    blocks: &Blocks,
-    (run_reached, reached): (impl Fn(&[u8], f32) -> u32, impl Fn([*const u8; BLOCK_ROWS], f32) -> u32),
-    mut pass: impl FnMut(u32, u32),
+    (width, planes, blocks): (usize, &[&[u8]], &Blocks),
+    (of_run, of_list): (impl Fn(&[u8]) -> Lanes, impl Fn([*const u8; BLOCK_ROWS]) -> Lanes),
+    reached: impl Fn(Lanes, Lanes) -> u32,
+    passed: &mut Vec<Passed>,
 ) {
     use tidemark_segment::prefetch_far;
 
@@ -140,9 +153,10 @@ pub(super) fn drive(
             prefetch_far(start.wrapping_add((line * CACHE_LINE).min(bytes - 1)));
         }
     };
+    let all = if blocks.passes_all { u32::MAX } else { 0 };
     let each_bit = |bits: u32, count: u32| {
-        let bits =
-            std::iter::successors(Some(bits & ((1 << count) - 1)), |bits| Some(bits & bits.wrapping_sub(1)));
+        let bits = (bits | all) & ((1 << count) - 1);
+        let bits = std::iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)));
         bits.take_while(|&bits| bits != 0).map(u32::trailing_zeros)
     };
 
@@ -155,7 +169,10 @@ pub(super) fn drive(
             continue;
         };
         let sketches = &planes[segment as usize][first as usize * width..][..count as usize * width];
-        each_bit(run_reached(sketches, bar), count).for_each(|row| pass(segment, first + row));
+        let estimates = of_run(sketches);
+        for row in each_bit(reached(estimates, [bar; BLOCK_ROWS]), count) {
+            passed.push(Passed { segment, entry: first + row, lead: estimates[row as usize] - bar });
+        }
     }
 
     let ahead = LINES_AHEAD.div_ceil(BLOCK_ROWS * width.div_ceil(CACHE_LINE));
@@ -165,14 +182,23 @@ pub(super) fn drive(
         }
         let Some(&block) = blocks.lists.get(step.wrapping_sub(ahead)) else { continue };
         let listed = blocks.listed(block);
-        let rows: [u32; BLOCK_ROWS] = match listed.try_into() {
-            Ok(whole) => whole,
-            Err(_) => std::array::from_fn(|place| listed[place.min(listed.len() - 1)]),
-        };
+        let (rows, bars) = (filled(listed), filled(&blocks.bars[block.first as usize..][..listed.len()]));
         let last = rows.iter().fold(0, |last, &row| row.max(last));
         assert!((last as usize + 1) * width <= planes[block.segment as usize].len());
-        let starts = rows.map(|row| start(block.segment, row));
-        each_bit(reached(starts, block.bar), block.count)
-            .for_each(|place| pass(block.segment, listed[place as usize]));
+        let estimates = of_list(rows.map(|row| start(block.segment, row)));
+        for place in each_bit(reached(estimates, bars), block.count).map(|place| place as usize) {
+            passed.push(Passed {
+                segment: block.segment,
+                entry: listed[place],
+                lead: estimates[place] - bars[place],
+            });
+        }
     }
+}
+
+/// Repeats the last of these, to fill a block.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn filled<T: Copy>(some: &[T]) -> [T; BLOCK_ROWS] {
+    some.try_into().unwrap_or_else(|_| std::array::from_fn(|place| some[place.min(some.len() - 1)]))
 }

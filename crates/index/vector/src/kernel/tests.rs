@@ -62,30 +62,38 @@ proptest! {
             sketches.extend(&factor.to_le_bytes()[2..]);
         }
         let rows: Vec<u32> = (0..count as u32).map(|row| (row + random.random_range(0..20) / 19) % 40).collect();
-        let mut blocks = Blocks { rows, ..Blocks::default() };
-        blocks.end_list(1, 0);
+        let mut blocks = Blocks::default();
+        for row in rows {
+            blocks.rows.push(row);
+            blocks.set_bar(random.random_range(-2000.0..2000.0));
+        }
+        blocks.end_list(1);
+        blocks.passes_all = random.random();
         for _ in 0..count / 4 {
             let first = random.random_range(0..40);
-            blocks.add_run(1, first..random.random_range(first..=40));
+            blocks.add_run(1, random.random_range(-2000.0..2000.0), first..random.random_range(first..=40));
         }
-        blocks.runs.iter_mut().chain(&mut blocks.lists).for_each(|block| block.bar = random.random_range(-2000.0..2000.0));
         let passed = |kernel: Kernel| {
             let mut passed = Vec::new();
-            kernel.screen(&query, (&[&[], &sketches], &blocks), |segment, row| passed.push((segment, row)));
+            kernel.screen(&query, (&[&[], &sketches], &blocks), &mut passed);
             passed
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(passed(kernel), passed(PLAIN), "{kernel:?}"));
     }
 
     #[test]
-    fn lists_of_bits_agree(words in prop::collection::vec(prop_oneof![Just(0), Just(usize::MAX), any::<usize>()], 0..9)) {
-        let firsts: Vec<u32> = (5..).step_by(70).take(words.len()).collect();
-        let bits = (0..64 * words.len()).filter(|bit| words[bit / 64] >> (bit % 64) & 1 == 1);
-        let expected: Vec<u32> = [1].into_iter().chain(bits.map(|bit| firsts[bit / 64] + bit as u32 % 64)).collect();
+    fn lists_of_bits_agree(masks in prop::collection::vec(prop_oneof![0..9_u32, Just(u32::MAX), any::<u32>()], 0..9)) {
+        let firsts: Vec<u32> = (5..).step_by(37).take(masks.len()).collect();
+        let bits = (0..32 * masks.len()).filter(|bit| masks[bit / 32] >> (bit % 32) & 1 == 1);
+        let places: Vec<u32> = bits.map(|bit| firsts[bit / 32] + bit as u32 % 32).collect();
+        let tripled: Vec<u32> = (0..400).map(|place| 3 * place).collect();
         for kernel in kernels().into_iter().chain([PLAIN]) {
-            let mut rows = vec![1];
-            kernel.list_bits(&firsts, &words, &mut rows);
-            assert_eq!(rows, expected, "{kernel:?}");
+            for (list, times) in [(None, 1), (Some(&tripled[..]), 3)] {
+                let mut rows = vec![1];
+                kernel.list_bits((&firsts, &masks), list, &mut rows);
+                let expected = [1].into_iter().chain(places.iter().map(|place| times * place));
+                assert_eq!(rows, Vec::from_iter(expected), "{kernel:?}");
+            }
         }
     }
 

@@ -58,19 +58,31 @@ fn row_dots_of<const WIDTH: usize>(query: &[i16], plane: &[u8], rows: &[u32], do
 }
 
 #[target_feature(enable = "avx512f,popcnt")]
-pub fn list_bits(firsts: &[u32], words: &[usize], rows: &mut Vec<u32>) {
-    const LANES: usize = 16;
+pub fn list_bits((firsts, masks): (&[u32], &[u32]), list: Option<&[u32]>, rows: &mut Vec<u32>) {
+    const LANES: u32 = 16;
     let mut length = rows.len();
-    rows.resize(length + words.iter().map(|bits| bits.count_ones() as usize).sum::<usize>() + LANES, 0);
-    let lanes: __m512i = transmute!(std::array::from_fn::<u32, LANES, _>(|lane| lane as u32));
-    for (&first, &word) in firsts.iter().zip(words) {
-        let mut numbers = _mm512_add_epi32(lanes, _mm512_set1_epi32(first as i32));
-        for shift in (0..usize::BITS).step_by(LANES) {
-            let bits = (word >> shift) as u16;
-            let listed: [u32; LANES] = transmute!(_mm512_maskz_compress_epi32(bits, numbers));
-            rows[length..][..LANES].copy_from_slice(&listed);
+    rows.resize(
+        length + masks.iter().map(|bits| bits.count_ones() as usize).sum::<usize>() + LANES as usize,
+        0,
+    );
+    let lanes: __m512i = transmute!(std::array::from_fn::<u32, { LANES as usize }, _>(|lane| lane as u32));
+    for (&first, &mask) in firsts.iter().zip(masks) {
+        let end = first as usize + (u32::BITS - mask.leading_zeros()) as usize;
+        assert!(list.is_none_or(|list| end <= list.len()));
+        for shift in [0, LANES] {
+            let bits = (mask >> shift) as u16;
+            // A half with no rows is read from the other's place, or it would wait for a line that nobody asked for.
+            let first = first + if bits == 0 { 0 } else { shift };
+            let all = match list {
+                // SAFETY: the assertion put every place that has a bit in the list.
+                Some(list) => unsafe {
+                    _mm512_maskz_loadu_epi32(bits, list.as_ptr().add(first as usize).cast())
+                },
+                None => _mm512_add_epi32(lanes, _mm512_set1_epi32(first as i32)),
+            };
+            let listed: [u32; LANES as usize] = transmute!(_mm512_mask_compress_epi32(all, bits, all));
+            rows[length..][..listed.len()].copy_from_slice(&listed);
             length += bits.count_ones() as usize;
-            numbers = _mm512_add_epi32(numbers, _mm512_set1_epi32(LANES as i32));
         }
     }
     rows.truncate(length);

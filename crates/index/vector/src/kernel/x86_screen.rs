@@ -6,7 +6,7 @@ use zerocopy::transmute;
 
 use super::{
     Blocks, SKETCH_DIMS, SketchQuery,
-    screen::{BLOCK_ROWS, drive, starts_of},
+    screen::{BLOCK_ROWS, Lanes, Passed, drive, starts_of},
 };
 
 type Starts = [*const u8; BLOCK_ROWS];
@@ -15,49 +15,52 @@ type Starts = [*const u8; BLOCK_ROWS];
 const NARROW_BYTES: usize = SKETCH_DIMS / 4 + 2;
 
 #[target_feature(enable = "avx2,popcnt,bmi1")]
-pub fn avx2(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, pass: impl FnMut(u32, u32)) {
+pub fn avx2(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
+    let reached = |estimates: Lanes, bars: Lanes| {
+        let (estimates, bars): ([__m256; 2], [__m256; 2]) = (transmute!(estimates), transmute!(bars));
+        let half = |half: usize| _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(estimates[half], bars[half]));
+        (half(1) << 8 | half(0)) as u32
+    };
     if let &[step] = &query.values[..] {
         // SAFETY: this function has AVX2, and the starts are those of sketches of this width.
-        let reached = |starts, bar| unsafe { reached_avx2(&[step], query.offset, starts, bar) };
-        drive(
-            NARROW_BYTES,
-            planes,
-            blocks,
-            (|run: &_, bar| reached(starts_of(run, NARROW_BYTES), bar), reached),
-            pass,
-        )
+        let of_list = |starts| unsafe { estimates_avx2(&[step], query.offset, starts) };
+        let of_run = |run: &_| of_list(starts_of(run, NARROW_BYTES));
+        drive((NARROW_BYTES, planes, blocks), (of_run, of_list), reached, passed)
     } else {
         // SAFETY: as above.
-        let reached = |starts, bar| unsafe { reached_avx2(&query.values, query.offset, starts, bar) };
+        let of_list = |starts| unsafe { estimates_avx2(&query.values, query.offset, starts) };
         let width = query.sketch_bytes();
-        drive(width, planes, blocks, (|run: &_, bar| reached(starts_of(run, width), bar), reached), pass)
+        drive((width, planes, blocks), (|run: &_| of_list(starts_of(run, width)), of_list), reached, passed)
     }
 }
 
 #[target_feature(enable = "avx512bw,avx512vnni,popcnt,bmi1")]
-pub fn vnni(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, pass: impl FnMut(u32, u32)) {
+pub fn vnni(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut Vec<Passed>) {
+    let reached = |estimates: Lanes, bars: Lanes| {
+        u32::from(_mm512_cmp_ps_mask::<_CMP_GE_OQ>(transmute!(estimates), transmute!(bars)))
+    };
     if let &[step] = &query.values[..] {
         // SAFETY: this function has the instructions.
-        let run_reached = |run: &_, bar| unsafe { narrow_run_reached(&step, query.offset, run, bar) };
+        let of_run = |run: &_| unsafe { narrow_run_estimates(&step, query.offset, run) };
         // SAFETY: the same, and the starts are those of sketches of this width.
-        let reached = |starts, bar| unsafe { reached_vnni(&[step], query.offset, starts, bar) };
-        drive(NARROW_BYTES, planes, blocks, (run_reached, reached), pass)
+        let of_list = |starts| unsafe { estimates_vnni(&[step], query.offset, starts) };
+        drive((NARROW_BYTES, planes, blocks), (of_run, of_list), reached, passed)
     } else {
         // SAFETY: as above.
-        let reached = |starts, bar| unsafe { reached_vnni(&query.values, query.offset, starts, bar) };
+        let of_list = |starts| unsafe { estimates_vnni(&query.values, query.offset, starts) };
         let width = query.sketch_bytes();
-        drive(width, planes, blocks, (|run: &_, bar| reached(starts_of(run, width), bar), reached), pass)
+        drive((width, planes, blocks), (|run: &_| of_list(starts_of(run, width)), of_list), reached, passed)
     }
 }
 
 /// # Safety
 /// The processor must have AVX2, and each start must be that of a sketch with as many steps as the query.
 #[inline(always)]
-unsafe fn reached_avx2(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts, bar: f32) -> u32 {
-    let mut bits = 0;
-    for (half, starts) in starts.as_chunks::<8>().0.iter().enumerate() {
+unsafe fn estimates_avx2(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts) -> Lanes {
+    let mut halves = [[0.0_f32; 8]; 2];
+    for (half, starts) in halves.iter_mut().zip(starts.as_chunks::<8>().0) {
         // SAFETY: the caller vouches for the instructions, and every load is within a sketch.
-        bits |= unsafe {
+        *half = unsafe {
             let (threes, ones) = (_mm256_set1_epi8(3), _mm256_set1_epi16(1));
             let mut sums = [_mm256_setzero_si256(); 4];
             for (step, values) in steps.iter().enumerate() {
@@ -81,10 +84,10 @@ unsafe fn reached_avx2(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts,
             let factors =
                 _mm256_castsi256_ps(_mm256_and_si256(transmute!(ends), _mm256_set1_epi32(-1 << 16)));
             let dots = _mm256_cvtepi32_ps(_mm256_add_epi32(dots, _mm256_set1_epi32(offset)));
-            _mm256_movemask_ps(_mm256_cmp_ps::<_CMP_GE_OQ>(_mm256_mul_ps(dots, factors), _mm256_set1_ps(bar)))
-        } << (8 * half);
+            transmute!(_mm256_mul_ps(dots, factors))
+        };
     }
-    bits as u32
+    transmute!(halves)
 }
 
 /// Sixteen bytes from `offset` on, of rows `first`, `first + 4`, `first + 8` and `first + 12`.
@@ -105,7 +108,7 @@ unsafe fn four_rows(starts: &Starts, first: usize, offset: usize) -> __m512i {
 /// # Safety
 /// The processor must have AVX-512 with VNNI, and each start must be that of a sketch with as many steps as the query.
 #[inline(always)]
-unsafe fn reached_vnni(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts, bar: f32) -> u32 {
+unsafe fn estimates_vnni(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts) -> Lanes {
     // SAFETY: the caller vouches for the instructions, and every load is within a sketch.
     unsafe {
         let mut sums = [_mm512_setzero_si512(); 4];
@@ -119,7 +122,7 @@ unsafe fn reached_vnni(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts,
         let ab = _mm512_unpackhi_epi32(four_rows(&starts, 0, end), four_rows(&starts, 1, end));
         let cd = _mm512_unpackhi_epi32(four_rows(&starts, 2, end), four_rows(&starts, 3, end));
         let factors = _mm512_and_si512(_mm512_unpackhi_epi64(ab, cd), _mm512_set1_epi32(-1 << 16));
-        compare(row_sums(sums), offset, factors, bar)
+        scaled(row_sums(sums), offset, factors)
     }
 }
 
@@ -129,7 +132,7 @@ unsafe fn reached_vnni(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts,
 /// # Safety
 /// The processor must have AVX-512 with VNNI.
 #[inline(always)]
-unsafe fn narrow_run_reached(values: &[i8; SKETCH_DIMS], offset: i32, sketches: &[u8], bar: f32) -> u32 {
+unsafe fn narrow_run_estimates(values: &[i8; SKETCH_DIMS], offset: i32, sketches: &[u8]) -> Lanes {
     const WORDS: usize = NARROW_BYTES / 2;
     /// By the number of rows: the words of each load that are theirs.
     const LOADED: [[u32; 5]; BLOCK_ROWS + 1] = {
@@ -166,7 +169,7 @@ unsafe fn narrow_run_reached(values: &[i8; SKETCH_DIMS], offset: i32, sketches: 
         let second = _mm512_maskz_permutex2var_epi16(0x0aaa_8000, loads[2], ends, loads[3]);
         let factors =
             _mm512_mask_permutexvar_epi16(_mm512_or_si512(first, second), 0xa000_0000, ends, loads[4]);
-        compare(dots, offset, factors, bar)
+        scaled(dots, offset, factors)
     }
 }
 
@@ -200,14 +203,10 @@ unsafe fn row_sums([a, b, c, d]: [__m512i; 4]) -> __m512i {
 }
 
 #[inline(always)]
-unsafe fn compare(dots: __m512i, offset: i32, factors: __m512i, bar: f32) -> u32 {
+unsafe fn scaled(dots: __m512i, offset: i32, factors: __m512i) -> Lanes {
     // SAFETY: the caller vouches for the instructions.
     unsafe {
         let dots = _mm512_cvtepi32_ps(_mm512_add_epi32(dots, _mm512_set1_epi32(offset)));
-        _mm512_cmp_ps_mask::<_CMP_GE_OQ>(
-            _mm512_mul_ps(dots, _mm512_castsi512_ps(factors)),
-            _mm512_set1_ps(bar),
-        )
-        .into()
+        transmute!(_mm512_mul_ps(dots, _mm512_castsi512_ps(factors)))
     }
 }

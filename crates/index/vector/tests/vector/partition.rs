@@ -8,7 +8,7 @@ use tidemark_core::{DocKey, SlotRange};
 use tidemark_segment::{Collector, Format, Scored, SectionWriter, Sections, Stopped};
 use tidemark_vector::{
     Assignment, Codebooks, Corpus, DenseCollector, DenseSearch, DenseSegment, Directive, Effect, Matching,
-    Moved, Probes, Sample, Settler, Subset, Trainer, Vectors, encode_dense,
+    Moved, Part, Probes, Sample, Settler, Subset, Trainer, Vectors, encode_dense,
 };
 
 pub fn written<F: Format, T>(write: impl FnOnce(&mut SectionWriter<'_>) -> io::Result<T>) -> (F, T) {
@@ -334,12 +334,11 @@ impl DenseCollector for Top<'_> {
         let matching = |((segment, _), rows): (&(DenseSegment, _), Vec<u32>)| {
             let again: Vec<u32> = rows.iter().copied().step_by(5).collect();
             match is_loose {
-                true => Matching::only([rows, again].concat()),
-                false => Matching {
-                    among: Some(vec![Subset::new(segment, rows)]),
-                    besides: vec![Subset::new(segment, again)],
-                    ..Matching::default()
-                },
+                true => Matching::only(segment.loose_rows(&[rows, again].concat())),
+                false => {
+                    Matching::of(vec![Part { among: Some(Subset::new(segment, rows)), markers: Vec::new() }])
+                        .with_loose(segment.loose_rows(&again))
+                }
             }
         };
         self.partition.segments.iter().zip(lists).map(matching).collect()
