@@ -216,6 +216,10 @@ impl Store {
             self.guard.fit_to_memory(self.bytes());
         }
         self.checked(|| match (index, tier) {
+            (Index::Keyword, Tier::Memory) => {
+                self.catch_up_projections();
+                Ok(self.keyword.merge_in_memory())
+            }
             (_, Tier::Memory) => Ok(with_index!(self, index, |store| store.merge_in_memory())),
             (Index::Dense, Tier::Disk) => {
                 self.refresh_projections(None);

@@ -22,7 +22,7 @@ use std::sync::{
 
 use arc_swap::ArcSwap;
 use copy::FieldsCopy;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 pub use projected::Projected;
 use tidemark_core::{Commit, Index, Revision};
 use tidemark_fields::Sought;
@@ -34,7 +34,7 @@ use crate::{
     formats::KeywordFormat,
     index::Snapshot,
     segment::{self, Segment},
-    table::Table,
+    table::{Ordinal, Table},
 };
 
 /// A copy is made afresh once one live row in this many is unknown to it, but not within this many keyword
@@ -43,6 +43,10 @@ const STALE_SHARE: usize = 32;
 const LEAST_AGE_COMMITS: u64 = 200;
 /// The newest projections serve searches that trail the dense index by up to this many commits.
 const TRAILING_COMMITS: u64 = 3;
+/// The copies catch up once they are this many keyword commits behind. Each search looks up what they lack.
+const LAGGING_COMMITS: u64 = 3;
+/// Catching up goes over all the unknown rows, so it waits a commit longer for each so many of their entries.
+const UNKNOWN_A_COMMIT: usize = 8192;
 /// Earlier ones are kept about this many dense commits apart.
 const KEPT_EVERY_COMMITS: u64 = 12;
 /// A segment gets a copy before any search asks, if it has this many rows and one in this many of all. Making them all
@@ -76,7 +80,9 @@ pub struct Projector {
     history: ArcSwap<Vec<Arc<Projections>>>,
     /// Until a filtered search has come, only the largest segments get copies, so that a first load pays for few.
     is_wanted: AtomicBool,
-    refreshing: Mutex<()>,
+    /// Making a copy takes seconds, and the others must catch up meanwhile.
+    making: Mutex<()>,
+    publishing: Mutex<()>,
 }
 
 impl Projector {
@@ -92,6 +98,10 @@ impl Projector {
         }
         let history = self.history.load();
         history.iter().rfind(|projections| projections.dense_from <= dense).cloned().unwrap_or_default()
+    }
+
+    fn newest(&self) -> Arc<Projections> {
+        self.history.load().last().cloned().unwrap_or_default()
     }
 
     fn publish(&self, newest: Projections, dense_floor: Commit) {
@@ -133,58 +143,90 @@ impl Projections {
 }
 
 impl Store {
-    /// Catches the copies up with the keyword index, and makes those that are missing or stale.
-    /// `coming` is a merged segment that is about to be published.
+    /// Makes the copies that are missing or stale. `coming` is a merged segment that is about to be published.
     pub(crate) fn refresh_projections(&self, coming: Option<&Dense>) {
-        let _refreshing = self.projector.refreshing.lock();
-        let (old, table) =
-            (self.projector.history.load().last().cloned().unwrap_or_default(), &self.documents.table);
-        let (keyword, dense) = (Arc::clone(&self.keyword.snapshot()), Arc::clone(&self.dense.snapshot()));
-        let (keyword_through, dense_from) =
-            (keyword.applied.commit, Commit(dense.applied.commit.0.saturating_sub(TRAILING_COMMITS)));
-
-        let mut rewritten_rows = vec![Vec::new(); dense.segments.len() + 1];
-        if !old.list.is_empty() {
-            for location in rewritten(table, &keyword, old.keyword_through, &dense.segments, dense_from) {
-                rewritten_rows[location.segment].push(location.row);
-            }
-        }
-        let segments = dense.segments.iter().chain(coming).zip(rewritten_rows);
+        let _making = self.projector.making.lock();
+        self.catch_up_with(self.projector.publishing.lock(), None);
+        let (known, dense) = (self.projector.newest(), Arc::clone(&self.dense.snapshot()));
         let least_rows = match self.projector.is_wanted.load(Relaxed) {
             true => self.config.min_projected_rows.into(),
             false => UNASKED_ROWS.0.max(dense.documents / UNASKED_ROWS.1),
         };
-        let is_large =
-            |segment: &Dense| u64::from(segment.rows()) >= least_rows || old.find(segment).is_some();
-        let large = segments.filter(|(segment, _)| is_large(segment));
-        let list = large.filter_map(|(segment, rewritten)| {
-            let kept = old.find(segment).and_then(|projection| {
-                let unknown = projection.unknown_rows(segment).chain(rewritten);
-                let projection = Projection::new(segment, projection.copy.clone(), unknown, dense_from);
-                (!projection.is_stale(segment, keyword_through)).then_some(projection)
+        let is_due = |segment: &&Dense| match known.find(segment) {
+            Some(projection) => projection.is_stale(segment, known.keyword_through),
+            None => u64::from(segment.rows()) >= least_rows,
+        };
+        for segment in coming.into_iter().chain(dense.segments.iter()).filter(is_due) {
+            let (keyword, dense_from) = (Arc::clone(&self.keyword.snapshot()), self.trailing_dense());
+            // Only live rows are copied, as a document has one at most.
+            let (live, dead): (Vec<u32>, Vec<u32>) =
+                (0..segment.rows()).partition(|&row| segment.died(row) == Commit::NEVER);
+            let Some(copy) = FieldsCopy::new(&self.documents.table, &keyword, segment, &live) else {
+                continue;
+            };
+            let made = Projection::new(segment, Arc::new(copy), dead.into_iter(), dense_from);
+            self.catch_up_with(self.projector.publishing.lock(), Some(made));
+        }
+    }
+
+    /// Catches the copies up with the keyword index, if that is due and nobody else is at it.
+    pub(crate) fn catch_up_projections(&self) {
+        let known = self.projector.newest();
+        let unknown: usize = known.list.iter().map(|projection| projection.unknown.entries().len()).sum();
+        let due = known.keyword_through.0 + LAGGING_COMMITS + (unknown / UNKNOWN_A_COMMIT) as u64;
+        if !known.list.is_empty()
+            && self.projector.is_wanted.load(Relaxed)
+            && self.keyword.snapshot().applied.commit.0 >= due
+            && let Some(publishing) = self.projector.publishing.try_lock()
+        {
+            self.catch_up_with(publishing, None);
+        }
+    }
+
+    fn trailing_dense(&self) -> Commit {
+        Commit(self.dense.snapshot().applied.commit.0.saturating_sub(TRAILING_COMMITS))
+    }
+
+    /// `made` has a new copy, which takes the place of any other of its segment.
+    fn catch_up_with(&self, _publishing: MutexGuard<'_, ()>, made: Option<Projection>) {
+        let (old, keyword) = (self.projector.newest(), Arc::clone(&self.keyword.snapshot()));
+        let (keyword_through, dense_from) = (keyword.applied.commit, self.trailing_dense());
+        let caught_up = |projections: Vec<&Projection>, since: Commit| -> Vec<Projection> {
+            let versions = (!projections.is_empty())
+                .then(|| rewritten(&self.documents.table, &keyword, since, dense_from));
+            let each = projections.into_iter().filter_map(|Projection { segment, copy, unknown }| {
+                let segment = segment.upgrade()?;
+                let own = versions
+                    .iter()
+                    .flatten()
+                    .filter(|(_, born)| (segment.span().first..=segment.span().last).contains(born));
+                let rewritten =
+                    segment::locate_all(std::slice::from_ref(&segment), &Vec::from_iter(own.copied()));
+                let earlier = unknown.entries().iter().copied().filter(|&entry| entry < segment.rows());
+                let unknown = earlier.chain(rewritten.into_iter().flatten().map(|location| location.row));
+                Some(Projection::new(&segment, copy.clone(), unknown, dense_from))
             });
-            kept.or_else(|| {
-                // Only live rows are copied, as a document has one at most.
-                let (live, dead): (Vec<u32>, Vec<u32>) =
-                    (0..segment.rows()).partition(|&row| segment.died(row) == Commit::NEVER);
-                let copy = FieldsCopy::new(table, &keyword, segment, &live)?;
-                Some(Projection::new(segment, Arc::new(copy), dead.into_iter(), dense_from))
-            })
-        });
-        let list = list.collect();
+            each.collect()
+        };
+        let kept =
+            old.list.iter().filter(|own| made.as_ref().is_none_or(|made| !made.segment.ptr_eq(&own.segment)));
+        let mut list = caught_up(kept.collect(), old.keyword_through);
+        list.extend(made.iter().flat_map(|made| caught_up(vec![made], made.copy.at)));
         verify_reads();
-        self.projector.publish(Projections { keyword_through, dense_from, list }, dense.retention.floor);
+        self.projector.publish(
+            Projections { keyword_through, dense_from, list },
+            self.dense.snapshot().retention.floor,
+        );
     }
 }
 
-/// The dense rows that outlived `dense_from`, of the documents that got a keyword row after `since`.
+/// The dense versions that outlived `dense_from`, of the documents that got a keyword row after `since`.
 fn rewritten(
     table: &Table,
     keyword: &Snapshot<KeywordFormat>,
     since: Commit,
-    dense: &[Dense],
     dense_from: Commit,
-) -> Vec<segment::Location> {
+) -> Vec<(Ordinal, Commit)> {
     let mut ordinals = Vec::new();
     for segment in keyword.segments.iter().filter(|segment| segment.span().last > since) {
         ordinals.extend(
@@ -205,7 +247,7 @@ fn rewritten(
             versions.extend(first.into_iter().chain(later).map(|version| (ordinal, version.born())));
         }
     }
-    segment::locate_all(dense, &versions).into_iter().flatten().collect()
+    versions
 }
 
 impl Projection {
@@ -217,10 +259,6 @@ impl Projection {
     ) -> Self {
         let unknown = unknown.filter(|&row| segment.died(row) > dense_from).collect();
         Self { segment: Arc::downgrade(segment), copy, unknown: Subset::new(&segment.format, unknown) }
-    }
-
-    fn unknown_rows(&self, segment: &Dense) -> impl Iterator<Item = u32> {
-        self.unknown.entries().iter().copied().filter(|&entry| entry < segment.rows())
     }
 
     fn is_stale(&self, segment: &Dense, keyword: Commit) -> bool {
