@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use fixedbitset::{Block, FixedBitSet};
-use tidemark_segment::{prefetch, prefetch_far};
+use tidemark_segment::prefetch;
 
 /// The rows that are tested together. Their outcomes are the bits of a `u32`.
 pub const PIECE_ROWS: usize = 32;
@@ -66,8 +66,8 @@ impl Column<'_> {
     #[inline]
     pub fn prefetch(self, row: usize) {
         match self {
-            Self::Narrow(column) => prefetch_far(column.as_ptr().wrapping_add(row)),
-            Self::Wide(column) => prefetch_far(column.as_ptr().wrapping_add(row)),
+            Self::Narrow(column) => prefetch(column.as_ptr().wrapping_add(row)),
+            Self::Wide(column) => prefetch(column.as_ptr().wrapping_add(row)),
         }
     }
 }

@@ -12,9 +12,9 @@ use tidemark_vector::{DenseSegment, Matching, Part, Subset};
 use super::copy::FieldsCopy;
 
 /// Costs are counted in the time that scanning one row takes. This is that of asking a directory for a cell,
-const CELL_COST: f32 = 0.5;
+const CELL_COST: f32 = 3.0;
 /// of starting on a run of entries,
-const RUN_COST: f32 = 8.0;
+const RUN_COST: f32 = 12.0;
 /// and of reading a byte of the run.
 const BYTE_COST: f32 = 0.06;
 /// A field that is not a column is tested by a set of its rows. It is made whole, however few cells are scanned.

@@ -12,7 +12,7 @@ use std::sync::{
 
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Index};
-use tidemark_segment::{Stopped, prefetch_far, verify_reads};
+use tidemark_segment::{Stopped, prefetch, verify_reads};
 use tidemark_vector::{DenseSegment, LooseRow};
 use zerocopy::transmute;
 
@@ -150,11 +150,11 @@ impl Follower<'_> {
             (&*self.reader.keyword.snapshot.segments[place], &self.reader.dense.snapshot.segments[..]);
         let (at, mut read) = (self.reader.view.at, [None::<(u16, LooseRow)>; AHEAD]);
         for &row in rows.iter().take(AHEAD) {
-            prefetch_far(table.as_ptr().wrapping_add(row as usize));
+            prefetch(table.as_ptr().wrapping_add(row as usize));
         }
         for step in 0..rows.len() + AHEAD {
             if let Some(&row) = rows.get(step + AHEAD) {
-                prefetch_far(table.as_ptr().wrapping_add(row as usize));
+                prefetch(table.as_ptr().wrapping_add(row as usize));
             }
             if let Some(&row) = rows.get(step.wrapping_sub(AHEAD)) {
                 match read[step % AHEAD].map(|(owner, loose)| (usize::from(owner), loose)) {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fixedbitset::{Block, FixedBitSet};
-use tidemark_segment::prefetch_far;
+use tidemark_segment::prefetch;
 
 const WORD: u32 = Block::BITS;
 
@@ -31,7 +31,7 @@ impl Alive {
 
     #[inline]
     pub fn prefetch(&self, row: u32) {
-        prefetch_far(self.words.as_ptr().wrapping_add((row / WORD) as usize));
+        prefetch(self.words.as_ptr().wrapping_add((row / WORD) as usize));
     }
 
     /// A copy of the bits of the rows before `end`.

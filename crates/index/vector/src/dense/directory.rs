@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidemark_segment::prefetch_far;
+use tidemark_segment::prefetch;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U32};
 
 use super::Place;
@@ -122,7 +122,7 @@ impl Directory {
     /// Asks for what [`Self::cell_of`] reads first.
     #[inline(always)]
     pub fn prefetch_cell_of(&self, row: u32) {
-        prefetch_far(self.first_rows.words.as_ptr().wrapping_add(row as usize / 64));
+        prefetch(self.first_rows.words.as_ptr().wrapping_add(row as usize / 64));
     }
 
     #[inline(always)]
@@ -183,7 +183,7 @@ impl Directory {
             }
             own[..count]
                 .iter()
-                .for_each(|run| prefetch_far(self.bounds.as_ptr().wrapping_add(run.start as usize)));
+                .for_each(|run| prefetch(self.bounds.as_ptr().wrapping_add(run.start as usize)));
             found.truncate(first + count);
         }
     }

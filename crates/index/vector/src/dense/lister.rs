@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use tidemark_fields::{Marker, PIECE_ROWS};
-use tidemark_segment::prefetch_far;
+use tidemark_segment::prefetch;
 
 use super::{
     DenseSegment, Matching,
@@ -200,17 +200,22 @@ impl Lister {
         }
         self.firsts.truncate(count);
         self.masks.truncate(count);
-        let (firsts, masks) = (&self.firsts[start..], &self.masks[start..]);
+        self.prefetch(source, start..count);
+        start..count
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, source: Source<'_>, pieces: Range<usize>) {
+        let (firsts, masks) = (&self.firsts[pieces.clone()], &self.masks[pieces]);
         source.markers.iter().for_each(|marker| marker.prefetch_pieces(firsts));
         if let Some(list) = source.list {
             for (&first, mask) in firsts.iter().zip(masks) {
                 let last = mask.ilog2();
                 for offset in [0, last / 2, last] {
-                    prefetch_far(list.as_ptr().wrapping_add((first + offset) as usize));
+                    prefetch(list.as_ptr().wrapping_add((first + offset) as usize));
                 }
             }
         }
-        start..count
     }
 
     /// Adds the entries of the pieces that wait to the blocks.

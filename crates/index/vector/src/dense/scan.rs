@@ -300,7 +300,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         // Scales lie sixteen to a cache line, so rows that follow one another need few prefetches.
         let step = if count > 8 && rows[8].wrapping_sub(rows[0]) == 8 { 8 } else { 1 };
         for &row in rows[..count].iter().step_by(step) {
-            tidemark_segment::prefetch_far(scales.as_ptr().wrapping_add(row as usize));
+            tidemark_segment::prefetch(scales.as_ptr().wrapping_add(row as usize));
         }
         let coarse = segment.coarse.with_rows(&rows[..count], segment.width());
         self.kernel.row_dots(&self.query, coarse, rows, dots);

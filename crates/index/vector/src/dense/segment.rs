@@ -84,7 +84,7 @@ impl DenseSegment {
 
     #[inline(always)]
     pub(super) fn prefetch_second(&self, row: u32) {
-        tidemark_segment::prefetch_far(
+        tidemark_segment::prefetch(
             self.seconds.unnoted().as_ptr().wrapping_add(row as usize * size_of::<U32>()),
         );
     }
@@ -165,7 +165,7 @@ impl DenseSegment {
     pub(super) fn prefetch_entry(&self, entry: u32) {
         match entry.checked_sub(self.rows()) {
             None => self.prefetch_coarse(entry),
-            Some(second) => tidemark_segment::prefetch_far(
+            Some(second) => tidemark_segment::prefetch(
                 self.owners.unnoted().as_ptr().wrapping_add(second as usize * size_of::<U32>()),
             ),
         }
@@ -174,7 +174,7 @@ impl DenseSegment {
     #[inline(always)]
     pub(super) fn prefetch_coarse(&self, row: u32) {
         self.prefetch_row(&self.coarse, row);
-        tidemark_segment::prefetch_far(self.scales.as_ptr().wrapping_add(row as usize * size_of::<F32>()));
+        tidemark_segment::prefetch(self.scales.as_ptr().wrapping_add(row as usize * size_of::<F32>()));
     }
 
     #[inline]

@@ -171,6 +171,6 @@ pub(crate) fn rows_ahead(width: usize) -> usize {
 pub(crate) fn prefetch(bytes: &[u8]) {
     let Range { start, end } = bytes.as_ptr_range();
     for line in (start.addr() / CACHE_LINE..end.addr().div_ceil(CACHE_LINE)).map(|line| line * CACHE_LINE) {
-        tidemark_segment::prefetch_far(start.with_addr(line));
+        tidemark_segment::prefetch(start.with_addr(line));
     }
 }

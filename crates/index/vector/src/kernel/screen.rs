@@ -141,16 +141,16 @@ pub(super) fn drive(
     reached: impl Fn(Lanes, Lanes) -> u32,
     passed: &mut Vec<Passed>,
 ) {
-    use tidemark_segment::prefetch_far;
+    use tidemark_segment::prefetch;
 
     use super::CACHE_LINE;
 
     /// A core waits for about this many lines at once.
     const LINES_AHEAD: usize = 160;
     let start = |segment: u32, row: u32| planes[segment as usize].as_ptr().wrapping_add(row as usize * width);
-    let prefetch = |start: *const u8, most_bytes: usize, bytes: usize| {
+    let ask_for = |start: *const u8, most_bytes: usize, bytes: usize| {
         for line in 0..=(most_bytes - 1).div_ceil(CACHE_LINE) {
-            prefetch_far(start.wrapping_add((line * CACHE_LINE).min(bytes - 1)));
+            prefetch(start.wrapping_add((line * CACHE_LINE).min(bytes - 1)));
         }
     };
     let all = if blocks.passes_all { u32::MAX } else { 0 };
@@ -163,7 +163,7 @@ pub(super) fn drive(
     let ahead = (LINES_AHEAD * CACHE_LINE).div_ceil(BLOCK_ROWS * width);
     for step in 0..blocks.runs.len() + ahead {
         if let Some(next) = blocks.runs.get(step) {
-            prefetch(start(next.segment, next.first), BLOCK_ROWS * width, next.count as usize * width);
+            ask_for(start(next.segment, next.first), BLOCK_ROWS * width, next.count as usize * width);
         }
         let Some(&Block { segment, first, count, bar }) = blocks.runs.get(step.wrapping_sub(ahead)) else {
             continue;
@@ -178,7 +178,7 @@ pub(super) fn drive(
     let ahead = LINES_AHEAD.div_ceil(BLOCK_ROWS * width.div_ceil(CACHE_LINE));
     for step in 0..blocks.lists.len() + ahead {
         if let Some(&next) = blocks.lists.get(step) {
-            blocks.listed(next).iter().for_each(|&row| prefetch(start(next.segment, row), width, width));
+            blocks.listed(next).iter().for_each(|&row| ask_for(start(next.segment, row), width, width));
         }
         let Some(&block) = blocks.lists.get(step.wrapping_sub(ahead)) else { continue };
         let listed = blocks.listed(block);

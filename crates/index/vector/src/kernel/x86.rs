@@ -36,7 +36,7 @@ fn row_dots_of<const WIDTH: usize>(query: &[i16], plane: &[u8], rows: &[u32], do
         if let Some(next) = ahead.next() {
             for &row in next {
                 for line in 0..width.div_ceil(CACHE_LINE) {
-                    tidemark_segment::prefetch_far(start(row).wrapping_add(line * CACHE_LINE));
+                    tidemark_segment::prefetch(start(row).wrapping_add(line * CACHE_LINE));
                 }
             }
         }

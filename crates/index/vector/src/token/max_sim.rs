@@ -45,7 +45,7 @@ impl MaxSim {
         let contents =
             Paged::read_scattered(rows.iter().map(|&(segment, row)| segment.place_of(row)), &mut copies);
         // Each document is on a page of its own. Asking for one line of each lets the page walks overlap.
-        contents.iter().for_each(|content| tidemark_segment::prefetch_far(content.as_ptr()));
+        contents.iter().for_each(|content| tidemark_segment::prefetch(content.as_ptr()));
         let mut ahead = contents.iter().map(|content| &content[..content.len().min(PREFETCH_BYTES)]);
         ahead.by_ref().take(DOCUMENTS_AHEAD).for_each(prefetch);
         let (mut values, mut scales) = (Vec::new(), Vec::new());
