@@ -67,7 +67,7 @@ impl Reader<'_> {
     /// Each step is taken for all the keys before the next, so that their cache misses overlap.
     fn find_eligible(&self, keys: &[DocKey]) -> Result<Vec<Option<Found<'_>>>, Halt> {
         let (table, segments) = (&self.documents.table, &self.keyword.snapshot.segments);
-        let ordinals = Vec::from_iter(keys.iter().map(|&key| table.find(key)));
+        let ordinals = table.find_all(keys.iter().copied());
         let eligible = |ordinal: Option<Ordinal>| {
             let versions = table.lock(ordinal?).unsealed(&self.view).map(|version| version.copied());
             Some((ordinal?, PerIndex::try_from_fn(|index| versions[index].ok_or(())).ok()?))

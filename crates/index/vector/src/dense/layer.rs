@@ -5,15 +5,13 @@ use std::ops::Range;
 use super::{DenseSearch, by_level::ByLevel, directory::CellSet, leaders::Leaders, loose::Levelled};
 use crate::{
     Codebook, Generation, Probes, Reach,
-    cells::{InUse, LEVELS, Ruler, stopping},
+    cells::{InUse, LEVELS, Ruler, count_levels, stopping},
 };
 
 /// Under a reach, a round goes down this many levels at most, so the k-th score is looked at again before it goes far.
 const ROUND_LEVELS: u16 = 8;
 /// Under the yield rule, cells share a bar if they are within this many levels.
 const TIER_LEVELS: u16 = 2;
-/// Past a hint, cells are sorted by level this many levels further at a time. That about doubles them.
-const SORTED_LEVELS: u16 = 8;
 /// A round that has no bar takes its rows best first, if fewer cells than this came before it.
 const RANKED_CELLS: usize = 8;
 
@@ -32,12 +30,14 @@ pub(super) struct Layer<'a> {
     codebook: Option<&'a Codebook>,
     search: &'a DenseSearch<'a>,
     ruler: Ruler,
-    /// The cells from `lowest` up, at least those that have yet to be scanned.
+    /// Every cell from this level up is in the hint, while the search keeps within that.
+    hinted_from: Option<u16>,
+    /// Those of the hint, or else of the last round that asked for them.
     cells: ByLevel<u16>,
-    lowest: u16,
-    /// Each cell's level. Unless the search has gone past its hint, it is 0 for those below `lowest`.
+    /// Each cell's level. It is 0 for those that are not in the hint, while the search keeps within that.
     levels: Vec<u8>,
-    is_hinted: bool,
+    /// How many cells have each level. They are counted only past the hint.
+    counts: Option<[u32; LEVELS]>,
     level_error: Option<f64>,
     /// The segments that have loose rows, each with its place. It is made when it is first needed.
     pub loose: Option<Vec<(usize, Levelled)>>,
@@ -53,7 +53,7 @@ impl<'a> Layer<'a> {
         let hint = search.probes.iter().find(|probes| probes.generation == generation);
         let own;
         let (probes, levels) = match (codebook, hint) {
-            (None, _) => (&Probes { cells: vec![(0, 0)], ..Probes::default() }, vec![0]),
+            (None, _) => (&Probes::default(), vec![0]),
             (Some(codebook), Some(hint)) => {
                 let mut levels = vec![0; codebook.cells()];
                 hint.cells
@@ -77,9 +77,9 @@ impl<'a> Layer<'a> {
             scanned_cells: 0..0,
             ruler: probes.ruler,
             cells: ByLevel::new(&probes.cells),
-            lowest: probes.lowest,
+            counts: None,
             levels,
-            is_hinted: hint.is_some(),
+            hinted_from: hint.filter(|_| codebook.is_some()).map(|hint| hint.lowest),
             level_error: None,
             loose: None,
         }
@@ -103,7 +103,9 @@ impl<'a> Layer<'a> {
                 self.descend(lacks_rows)
             }
         };
-        self.sort_down_to(start);
+        if start < self.scanned {
+            self.reach_down_to(start);
+        }
         (start < self.scanned).then(|| start..std::mem::replace(&mut self.scanned, start))
     }
 
@@ -118,20 +120,21 @@ impl<'a> Layer<'a> {
     }
 
     fn count_at(&mut self, level: u16) -> usize {
-        self.sort_down_to(level);
-        self.cells.at(&(level..level + 1)).len()
+        self.reach_down_to(level);
+        match self.hinted_from {
+            Some(_) => self.cells.at(&(level..level + 1)).len(),
+            None => self.counts.get_or_insert_with(|| count_levels(self.levels.iter().copied()))
+                [usize::from(level)] as usize,
+        }
     }
 
-    fn sort_down_to(&mut self, level: u16) {
-        let Some(codebook) = self.codebook.filter(|_| level < self.lowest.min(self.scanned)) else { return };
-        if std::mem::take(&mut self.is_hinted) {
+    /// Ranks all the cells, if the hint ends above this level.
+    fn reach_down_to(&mut self, level: u16) {
+        if let Some(codebook) = self.codebook
+            && self.hinted_from.take_if(|&mut lowest| level < lowest).is_some()
+        {
             (self.levels, self.loose) = (codebook.levels(self.search.query).1, None);
         }
-        self.lowest = level.saturating_sub(SORTED_LEVELS);
-        let set = tidemark_fields::bytes_within(&self.levels, self.lowest as u8, (self.scanned - 1) as u8);
-        let mut cells = Vec::with_capacity(set.count_ones(..));
-        cells.extend(set.ones().map(|cell| (cell as u16, self.levels[cell])));
-        self.cells = ByLevel::new(&cells);
     }
 
     /// About how many cells come before those of the last round.
@@ -159,7 +162,17 @@ impl<'a> Layer<'a> {
         Some(self.ruler.score_above(1)? - self.ruler.score_above(0)?).filter(|_| is_ranked)
     }
 
-    /// Takes levels of the last round.
+    /// Finds the cells of the last round, which has these levels.
+    pub fn find_cells(&mut self, levels: &Range<u16>) {
+        if self.hinted_from.is_none() {
+            let set = tidemark_fields::bytes_within(&self.levels, levels.start as u8, (levels.end - 1) as u8);
+            let mut cells = Vec::with_capacity(set.count_ones(..));
+            cells.extend(set.ones().map(|cell| (cell as u16, self.levels[cell])));
+            self.cells = ByLevel::new(&cells);
+        }
+    }
+
+    /// Takes levels whose cells have been found.
     pub fn cells(&self, levels: &Range<u16>) -> &CellSet {
         self.cells.at(levels)
     }

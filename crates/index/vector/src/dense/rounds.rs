@@ -135,6 +135,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         }
 
         if !self.is_only_loose() {
+            layer.find_cells(levels);
             self.list_if_cheaper((layer.generation, layer.cells(levels)));
             let tiers = layer.tiers(levels).map(|tier| (layer.cells(&tier), bars[usize::from(tier.start)]));
             let tiers = Vec::from_iter(tiers.filter(|(cells, _)| !cells.is_empty()));
