@@ -10,7 +10,7 @@ pub(super) const WORTHWHILE_SAVING: f32 = 0.08;
 /// The tolerances tried are multiples of this, up to so many. The greatest keeps some care for queries and rows unlike
 /// any in the trial.
 const STEP: f32 = 0.002;
-const MOST_STEPS: u32 = 40;
+const MOST_STEPS: u32 = 45;
 
 /// Where a search stops.
 fn end(course: &Course, tolerance: f32) -> Step {

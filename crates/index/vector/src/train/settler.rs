@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Every search scans the strays. There may be this many, or one row in this many if that is more.
-const CALM_STRAYS: (usize, usize) = (8192, 1000);
+const CALM_STRAYS: (usize, usize) = (4096, 2500);
 /// While new rows are unlike the centroids, there may be more. Scanning them costs far less than finding them in cells
 /// that fit them badly, and the more there are, the better the cells that they make.
 const DRIFTING_STRAYS: (usize, usize) = (65_536, 50);

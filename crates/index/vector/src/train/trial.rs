@@ -56,9 +56,8 @@ impl Kind {
     fn target_recall(self, dims: usize) -> f32 {
         match self {
             Self::Document => 0.97,
-            Self::Subject => 0.968,
-            Self::Noisy | Self::Blend => 0.967,
-            Self::Difference | Self::Random | Self::Fresh => 0.962,
+            Self::Subject | Self::Blend => 0.967,
+            Self::Noisy | Self::Difference | Self::Random | Self::Fresh => 0.96,
             // Real queries of a few words were far easier than these at 64 dimensions, and as hard at 384.
             Self::Detail => 0.935 + 0.037 * (dims.clamp(64, 384) - 64) as f32 / 320.0,
         }
