@@ -124,6 +124,13 @@ impl Sample {
         Some(())
     }
 
+    /// The rows of each cell that has any.
+    pub(super) fn members(&self) -> Vec<Vec<usize>> {
+        let mut rows: Vec<usize> = (0..self.len()).collect();
+        rows.sort_by_key(|&row| self.cells[row]);
+        rows.chunk_by(|&a, &b| self.cells[a] == self.cells[b]).map(<[_]>::to_vec).collect()
+    }
+
     /// The cosine between each row and its centroid.
     pub(super) fn fits(&self, centroids: &Centroids) -> Vec<f32> {
         self.cells.iter().enumerate().map(|(row, &cell)| centroids.cosine(self.row(row), cell)).collect()

@@ -7,8 +7,8 @@ use std::time::Duration;
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
-    Corpus, DOUBTED_SHARE, DRIFT, MOVE_BYTES, Sample, Stop, fit::WORTHWHILE_SAVING, k_means, mean, quantile,
-    trial::Trial,
+    Corpus, DOUBTED_SHARE, DRIFT, MOVE_BYTES, Sample, Stop, fit::WORTHWHILE_SAVING, k_means, mean,
+    new_cells::NewCells, quantile, trial::Trial,
 };
 use crate::{
     Assignment, Codebook, Directive, Generation, Reach,
@@ -203,7 +203,7 @@ impl Trainer {
         Some(directive)
     }
 
-    /// Looks at the newest rows for drift and, if it is due, measures recall on the rows as they are filed.
+    /// Looks at the newest rows for crowds and drift and, if it is due, measures recall on the rows as they are filed.
     fn audit(
         &mut self,
         corpus: &dyn Corpus,
@@ -217,7 +217,15 @@ impl Trainer {
         let mut fresh = Sample::new(self.dims);
         corpus.newest(rows / FRESH_SHARE, &mut fresh);
         let state = Some((documents, fresh.clone()));
-        self.unmeasured |= self.seen != state;
+        if self.seen != state {
+            let mut cells = NewCells::new(codebook);
+            cells.consider_crowds(&fresh, stop)?;
+            if let Some(directive) = cells.directive(&mut self.random) {
+                (self.seen, self.unmeasured) = (state, true);
+                return Some(directive);
+            }
+            self.unmeasured = true;
+        }
         (self.seen, self.next_look) = (state, now + LOOK_PAUSE);
 
         let pause = Duration::from_secs_f64((documents * width) as f64 / AUDITED_BYTES_A_SECOND);

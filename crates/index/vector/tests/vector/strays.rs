@@ -81,3 +81,31 @@ fn a_drift_that_goes_on_is_found_at_every_step_and_gets_cells_with_no_move() {
     partition.settle(&mut trainer, 600);
     assert_recall(&partition, &queries, "once the trainer has acted");
 }
+
+#[test]
+fn a_crowd_of_near_duplicates_gets_a_cell_and_is_never_missed_whole() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let old = Topics::new(random, DIMS, 100);
+    let (mut partition, mut trainer) = settled(&old, 70_000, 2, random);
+    let originals = old.vectors(random, 4, 1.0);
+    let crowds = Topics(originals.chunks(DIMS).map(<[_]>::to_vec).collect());
+    let cells = |partition: &Partition| {
+        let (assignment, codebooks) = partition.assignment();
+        codebooks[&assignment.newest()].cells()
+    };
+    let before = cells(&partition);
+    // They are too few for the settler to act.
+    partition.add(&crowds.vectors(random, 600, 0.1), true);
+    partition.settle(&mut trainer, 10);
+    assert_eq!(cells(&partition), before + 16);
+    partition.add(&crowds.vectors(random, 2000, 0.1), true);
+    partition.settle(&mut trainer, 20);
+    assert_eq!(cells(&partition), before + 16, "a crowd needs only one cell");
+
+    // These are like a crowd in some details only.
+    for query in crowds.vectors(random, 200, 2.5).chunks(DIMS) {
+        let query = Vectors::quantize(query, DIMS).unwrap();
+        let recall = recall(&partition, &[Search { partitions: 2, ..Search::new(&query) }]);
+        assert!(recall > 0.6, "{recall}");
+    }
+}
