@@ -27,8 +27,9 @@ const SUBMIT_PATIENCE: Duration = Duration::from_secs(10);
 /// Strays are settled beside the trainer, as they would pile up during a long training.
 pub(crate) async fn train(shard: &Shard, replica: &Replica) -> Ended {
     let dims = usize::from(shard.map().settings.dense_dims);
-    let (mut trainer, mut settler) =
-        (Trainer::new(dims, shard.env.random()), Settler::new(dims, shard.env.random()));
+    let threads = shard.env.load(Lane::CatchUp).threads;
+    let mut trainer = Trainer::new(dims, shard.env.random()).with_threads(threads);
+    let mut settler = Settler::new(dims, shard.env.random());
     tokio::select! {
         biased;
         ended = direct(shard, replica, move |store, now, stop| trainer.step(store, now, stop)) => ended,

@@ -32,7 +32,7 @@ pub struct StoreConfig {
     /// An index of up to this many documents is scarce, and searches look each of them up: a few milliseconds.
     /// Every replica must have the same value, as it can change how many are reported left out.
     pub scarce_documents: usize,
-    /// How many threads opening may use. With 1, it starts none.
+    /// How many threads opening may use. A long step of a dense move uses half as many. With 1, it starts none.
     pub opening_threads: usize,
 }
 

@@ -2,7 +2,7 @@
 
 mod keyword;
 
-use std::sync::Arc;
+use std::{sync::Arc, thread};
 
 pub use keyword::{Built, Decided};
 use tidemark_core::{
@@ -18,6 +18,9 @@ use crate::{
     store::with_index,
     table::Table,
 };
+
+/// A long step of a move is filed on several threads, each of which gets at least this many bytes of coarse planes.
+const SHARED_MOVE_BYTES: usize = 2 << 20;
 
 impl Store {
     /// Notes the deletes of the index's next commit, which then bind every view whose seals reach it.
@@ -55,7 +58,17 @@ impl Store {
                 Arc::make_mut(&mut assignments).follow(first, directives, self.config.shape.dense_dims);
             for step in &moves {
                 let mut puts = rows_to_move(&snapshot, &self.documents.table, step);
-                file(&assignments, first, Some(step), &mut puts);
+                let part = puts
+                    .len()
+                    .div_ceil(self.config.opening_threads.div_ceil(2).max(1))
+                    .max(SHARED_MOVE_BYTES / self.config.shape.dense_dims);
+                thread::scope(|scope| {
+                    let (mut parts, file) =
+                        (puts.chunks_mut(part), |puts| file(&assignments, first, Some(step), puts));
+                    let own = parts.next();
+                    parts.for_each(|part| _ = scope.spawn(move || file(part)));
+                    own.into_iter().for_each(file);
+                });
                 moved.extend(puts.into_iter().filter(|put| step.changes(&put.content)));
             }
         }

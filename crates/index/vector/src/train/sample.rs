@@ -1,5 +1,7 @@
 //! The trainer's copy of some of a partition's rows.
 
+use std::{iter, sync::Mutex, thread};
+
 use tidemark_core::SlotRange;
 
 use super::{Stop, mean};
@@ -117,11 +119,22 @@ impl Sample {
 
     /// Files the rows under other centroids.
     pub(super) fn assign(&mut self, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
+        self.assign_on(1, centroids, stop)
+    }
+
+    /// The same, on this thread and others to make so many.
+    pub(super) fn assign_on(&mut self, threads: usize, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
         let rows: Vec<&[u8]> = self.plane.chunks(self.width()).collect();
-        for (rows, cells) in rows.chunks(ASSIGN_ROWS).zip(self.cells.chunks_mut(ASSIGN_ROWS)) {
-            (!stop()).then(|| cells.copy_from_slice(&centroids.nearest(rows)))?;
-        }
-        Some(())
+        let pieces = Mutex::new(rows.chunks(ASSIGN_ROWS).zip(self.cells.chunks_mut(ASSIGN_ROWS)));
+        let next = || pieces.lock().expect("a panic ends the process").next();
+        let fill = |(rows, cells): (_, &mut [u16])| cells.copy_from_slice(&centroids.nearest(rows));
+        thread::scope(|scope| {
+            (1..threads).for_each(|_| _ = scope.spawn(|| iter::from_fn(next).for_each(fill)));
+            let outcome = iter::from_fn(next).try_for_each(|piece| (!stop()).then(|| fill(piece)));
+            // After a stop, this leaves the other threads nothing to do.
+            iter::from_fn(next).for_each(drop);
+            outcome
+        })
     }
 
     /// The rows of each cell that has any.

@@ -2,7 +2,7 @@
 //!
 //! It reads all that matters from the partition at each step, so any replica can take over at any moment.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -11,7 +11,7 @@ use super::{
     new_cells::NewCells, quantile, trial::Trial,
 };
 use crate::{
-    Assignment, Codebook, Directive, Generation, Reach,
+    Assignment, Codebook, Codebooks, Directive, Generation, Reach,
     cells::{Centroids, Rules},
     dense::row_width,
     kernel::BLOCK_CELLS,
@@ -36,10 +36,12 @@ const SEEN_MATTERS: usize = 4;
 const FRESH_SHARE: usize = 12;
 /// The largest step of a move, in multiples of the usual one.
 const LONGEST_STEP: usize = 16;
-/// A first move that would take more than so many usual steps takes steps of this size.
-const URGENT_STEPS: usize = 16;
-const URGENT_STEP: usize = 4;
-/// If a first load will bring enough rows for the largest codebook within this time, a smaller one would only
+/// A codebook is outgrown when the index calls for this many times its cells.
+const OUTGROWN: usize = 4;
+/// In an index with more bytes of coarse planes than this, it is then replaced in haste, by steps of so many usual ones.
+const URGENT_BYTES: usize = 16 << 20;
+const URGENT_STEP: usize = 8;
+/// If a load will bring enough rows for the largest codebook within this time, a smaller one would only
 /// hold that up.
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 /// A first codebook's tolerance, until its first audit.
@@ -68,6 +70,7 @@ const RETRAINING_PAUSE: (Duration, Duration) = (Duration::from_secs(20), Duratio
 
 pub struct Trainer {
     dims: usize,
+    threads: usize,
     random: StdRng,
     /// The documents at the last step, and its time.
     last_step: Option<(usize, Duration)>,
@@ -89,6 +92,7 @@ impl Trainer {
     pub fn new(dims: usize, seed: u64) -> Self {
         Self {
             dims,
+            threads: 1,
             random: StdRng::seed_from_u64(seed),
             last_step: None,
             moving: None,
@@ -102,6 +106,11 @@ impl Trainer {
         }
     }
 
+    /// Lets it train on this many threads while searches have no codebook, or one that the index has far outgrown.
+    pub fn with_threads(self, threads: usize) -> Self {
+        Self { threads, ..self }
+    }
+
     /// Does the work that is due at `now`, by any monotonic clock; training can take 15 seconds. Commit
     /// the directive, if there is one, and step again once it is applied. Otherwise wait a second or so.
     pub fn step(&mut self, corpus: &dyn Corpus, now: Duration, stop: &dyn Fn() -> bool) -> Option<Directive> {
@@ -110,7 +119,7 @@ impl Trainer {
         let (before, then) = self.last_step.replace((documents, now)).unwrap_or((documents, now));
         let added = documents.saturating_sub(before);
         if let Some(moved) = assignment.moved() {
-            return Some(self.move_on(&assignment, moved, (documents, added)));
+            return Some(self.move_on((&assignment, &codebooks), moved, (documents, added)));
         }
         let codebook = codebooks.get(&generation);
         let rules = codebook.and_then(|codebook| codebook.rules());
@@ -123,7 +132,8 @@ impl Trainer {
         let coming = (added as f64 * LOAD_PATIENCE.div_duration_f64(since)) as usize;
         // A load that began since the last step is faster than it seems.
         let expected = if 2 * added > documents { usize::MAX } else { documents + coming };
-        if generation == Generation(0) && (documents..expected).contains(&self.sampled_rows(most_cells)) {
+        let is_premature = (documents + 1..expected).contains(&self.sampled_rows(most_cells));
+        if generation == Generation(0) && is_premature {
             return None;
         }
         let Some((codebook, rules)) = codebook.zip(rules) else {
@@ -136,7 +146,11 @@ impl Trainer {
             self.retraining_pause = (2 * self.retraining_pause).min(RETRAINING_PAUSE.1);
             return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
-        if cells >= 4 * rules.trained_cells || cells * 8 <= rules.trained_cells {
+        let is_last_due = cells == most_cells && cells > rules.trained_cells;
+        if is_last_due
+            || cells >= OUTGROWN * rules.trained_cells && !is_premature
+            || cells * 8 <= rules.trained_cells
+        {
             return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
         if now < self.next_look {
@@ -144,7 +158,7 @@ impl Trainer {
         }
         // During a load, a codebook for the present size would be outgrown as soon as it was in place.
         let growing = self.seen.as_ref().is_none_or(|(before, _)| documents > before + before / 50);
-        if 2 * cells >= 3 * rules.trained_cells && (!growing || cells == most_cells) {
+        if 2 * cells >= 3 * rules.trained_cells && !growing {
             return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
         self.audit(corpus, codebook, rules, now, stop)
@@ -153,7 +167,7 @@ impl Trainer {
     /// The next step of a move, of which so many shares are done.
     fn move_on(
         &mut self,
-        assignment: &Assignment,
+        (assignment, codebooks): (&Assignment, &Codebooks),
         moved: u16,
         (documents, added): (usize, usize),
     ) -> Directive {
@@ -162,8 +176,7 @@ impl Trainer {
         let moving = self.moving.filter(|&(own, _)| own == generation).map_or(documents, |(_, rows)| rows);
         self.moving = Some((generation, moving));
         let usual = MOVE_BYTES / row_width(self.dims);
-        // Every search reads all the rows that have no cells yet, which is worse than any wait for writes.
-        let is_urgent = assignment.generations()[0] == Generation(0) && moving > URGENT_STEPS * usual;
+        let is_urgent = self.is_outgrown(codebooks.get(&assignment.generations()[0]), documents);
         let least = if is_urgent { URGENT_STEP * usual } else { usual };
         // During a bulk load each step waits behind the backlog, so steps grow to outpace the load.
         let rows = (4 * added).clamp(least, LONGEST_STEP * usual);
@@ -172,12 +185,21 @@ impl Trainer {
         Directive::Move { generation, below: (usize::from(moved) + shares.max(1)).min(all) as u16 }
     }
 
+    /// Whether a codebook, or the lack of one, makes searches so dear that they matter more than a short wait for writes.
+    fn is_outgrown(&self, codebook: Option<&Arc<Codebook>>, documents: usize) -> bool {
+        documents * row_width(self.dims) > URGENT_BYTES
+            && codebook.is_none_or(|codebook| OUTGROWN * codebook.cells() <= self.cells_for(documents))
+    }
+
     /// Training time grows with dimensions times cells squared, so wider vectors get fewer cells. But only
     /// a few fewer: with more clusters than cells, a search of wide vectors has to scan nearly every row.
     fn cells_for(&self, documents: usize) -> usize {
         let width = row_width(self.dims).max(64);
         let most = (MOST_CELLS.pow(4) * 64 / width).isqrt().isqrt().min(TRAINING_BYTES / width / ROWS_A_CELL);
-        (documents / ROWS_A_CELL).min(most).next_multiple_of(BLOCK_CELLS)
+        let most = most.next_multiple_of(BLOCK_CELLS);
+        // Only a full sample makes the largest codebook, since that one is kept however the index grows.
+        let limit = if documents < self.sampled_rows(most) { most - BLOCK_CELLS } else { most };
+        (documents / ROWS_A_CELL).next_multiple_of(BLOCK_CELLS).min(limit)
     }
 
     fn sampled_rows(&self, cells: usize) -> usize {
@@ -197,8 +219,10 @@ impl Trainer {
         let (mut sample, rows) = (Sample::new(self.dims), self.sampled_rows(cells));
         corpus.sample(rows, &mut sample);
         corpus.newest(rows / FRESH_SHARE, &mut sample);
+        let is_urgent = self.is_outgrown(corpus.assignment().1.get(&last), documents);
+        let plan = k_means::QUICK.on(if is_urgent { self.threads } else { 1 });
         let directive =
-            install(last.retrained(), sample, cells, (documents, tolerance), &mut self.random, stop)?;
+            install(last.retrained(), sample, (cells, plan), (documents, tolerance), &mut self.random, stop)?;
         (self.drifted, self.trained_at, self.next_look) = (false, Some(now), now);
         Some(directive)
     }
@@ -296,14 +320,14 @@ pub fn train(
 ) -> Option<Directive> {
     let cells = cells.clamp(1, MOST_CELLS).next_multiple_of(BLOCK_CELLS);
     let random = &mut StdRng::seed_from_u64(seed);
-    install(generation, sample.clone(), cells, (usize::MAX, FIRST_TOLERANCE), random, stop)
+    install(generation, sample.clone(), (cells, k_means::QUICK), (usize::MAX, FIRST_TOLERANCE), random, stop)
 }
 
 /// Trains on most of a sample of so many documents, and measures on the rest.
 fn install(
     generation: Generation,
     sample: Sample,
-    cells: usize,
+    (cells, plan): (usize, k_means::Plan),
     (documents, tolerance): (usize, f32),
     random: &mut StdRng,
     stop: Stop<'_>,
@@ -314,7 +338,7 @@ fn install(
     if training.is_empty() {
         return None;
     }
-    let rows = k_means::centroids(&mut training, cells, k_means::QUICK, random, stop)?;
+    let rows = k_means::centroids(&mut training, cells, plan, random, stop)?;
     let (centroids, mut measured) = (Centroids::new(&rows, training.width()), Sample::new(training.dims));
     measured.extend(&unseen, (0..unseen.len()).step_by(unseen.len().div_ceil(MEASURED_ROWS)));
     measured.assign(&centroids, stop)?;

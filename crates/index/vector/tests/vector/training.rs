@@ -4,7 +4,9 @@ use std::{cell::Cell, time::Duration};
 
 use fixedbitset::FixedBitSet;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tidemark_vector::{CodebookVersion, Corpus, Directive, Generation, Sample, Trainer, Vectors, train};
+use tidemark_vector::{
+    CodebookVersion, Corpus, Directive, Effect, Generation, Sample, Trainer, Vectors, train,
+};
 
 use crate::{
     Topics, noise,
@@ -168,6 +170,45 @@ fn a_move_takes_longer_steps_while_a_load_goes_on() {
     let [installed, calm, loading] = [80_000, 0, 40_000].map(&mut step_after);
     assert_eq!((installed, calm), (Some(0), Some(104)));
     assert_eq!(loading, None, "a usual step would not have ended the move");
+}
+
+#[test]
+fn rows_that_are_put_during_a_move_do_not_move() {
+    let random = &mut StdRng::seed_from_u64(14);
+    let mut partition = Partition::new(DIMS);
+    partition.add(&noise(random, 17_000 * DIMS, 1.0), true);
+    let mut sample = Sample::new(DIMS);
+    partition.sample(4000, &mut sample);
+    partition.apply(&train(Generation(1), &sample, 64, 1, &|| false).unwrap());
+    partition.add(&noise(random, 10_000 * DIMS, 1.0), true);
+    let strays = partition.strays(0, &mut Sample::new(DIMS));
+    let Effect::Moved(step) = partition.apply(&Directive::Move { generation: Generation(1), below: 1 })
+    else {
+        panic!("the move was ignored")
+    };
+    let mut movable = 0;
+    partition.visit(&mut |segment, rows| {
+        movable += rows.iter().filter(|row| step.rows(segment).contains(row)).count();
+        true
+    });
+    assert!(
+        strays < 1000 && (16_800..=17_000 + strays).contains(&movable),
+        "{movable} rows, {strays} strays"
+    );
+}
+
+#[test]
+fn a_large_index_with_no_cells_gets_the_same_ones_on_any_threads_and_moves_in_long_steps() {
+    const WIDE: usize = 1024;
+    let mut partition = Partition::new(WIDE);
+    partition.add(&noise(&mut StdRng::seed_from_u64(15), 17_000 * WIDE, 1.0), true);
+    let mut trainers = [1, 3].map(|threads| Trainer::new(WIDE, 1).with_threads(threads));
+    let [alone, shared] =
+        trainers.each_mut().map(|trainer| trainer.step(&partition, Duration::ZERO, &|| false).unwrap());
+    assert!(alone == shared);
+    partition.apply(&shared);
+    let step = trainers[1].step(&partition, Duration::ZERO, &|| false);
+    assert!(matches!(step, Some(Directive::Move { below: 120.., .. })), "a usual step is 15 shares");
 }
 
 #[test]
