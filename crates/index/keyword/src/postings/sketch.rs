@@ -184,6 +184,12 @@ impl<'a> Sketch<'a> {
         self.peaks[first..].first_chunk().expect("the peaks are padded")
     }
 
+    /// Roughly, over all its strips.
+    #[inline(always)]
+    pub fn bytes_per_strip(&self) -> usize {
+        self.quads.len() / (QUAD * (self.peaks.len() - STRETCH))
+    }
+
     /// The cells of each strip, if none is left out.
     #[inline(always)]
     pub fn full(&self) -> Option<&'a [[u8; 64]]> {

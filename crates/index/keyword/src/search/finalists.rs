@@ -14,6 +14,9 @@ const BATCH: usize = 64;
 /// Rows are gathered over windows up to this many. Fewer would raise the threshold sooner, but cost more each.
 const WORTH_SCORING: usize = 24;
 
+/// With more sketches than this, the start of a window has left the cache by its end.
+const CACHED_SKETCHES: usize = 16;
+
 /// A tf that a sketch could only bound, and that has to be read from the stored list.
 #[derive(Clone, Copy)]
 struct Doubt {
@@ -36,6 +39,15 @@ pub(super) struct Finalists {
 }
 
 impl Finalists {
+    /// A search that was stopped may have left some.
+    pub fn begin_search(&mut self) {
+        self.rows.clear();
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.cells) + size_of_val(&*self.tfs) + self.doubts.capacity() * size_of::<Doubt>()
+    }
+
     /// Adds rows of the current window, and reads what their scores need while that is in the cache.
     #[inline(always)]
     fn add(
@@ -63,12 +75,20 @@ impl Finalists {
             if first == 0 {
                 *tfs = [0; BATCH];
             }
-            stream.find(kernels, rows, window, |place, posting| tfs[first + place] = postings.tf(posting));
+            stream.find(kernels, rows, window, |place, posting, _| tfs[first + place] = postings.tf(posting));
         }
         let mut places = [0; BATCH];
         places[first..].iter_mut().zip(rows).for_each(|(place, &row)| *place = (row % 64) as u8);
+        let mut later = if plan.sketches.len() > CACHED_SKETCHES { &plan.sketches[..] } else { &[] };
         for (list, cells) in plan.lists.iter().zip(&mut self.cells) {
             let Some(sketch) = &list.sketch else { continue };
+            if let [_, _, second, _, fourth, ..] = later {
+                for &(strip, _) in strips {
+                    second.0.prefetch_strip(strip);
+                    fourth.0.prefetch_start(strip);
+                }
+                later = &later[1..];
+            }
             let (mut picked, mut next) = (*cells, first);
             for &(strip, own) in strips {
                 let finalists = u64::MAX >> (BATCH - own.len()) << next;
@@ -188,7 +208,7 @@ impl Run<'_> {
             if !batch.is_empty() {
                 apart!(
                     kernels,
-                    self.finalists.add(kernels, plan, &self.sweep.scatter.streams, &self.window, batch)
+                    self.finalists.add(kernels, plan, self.sweep.scatter.streams(), self.window, batch)
                 );
             }
             if self.finalists.rows.len() >= WORTH_SCORING || self.window.is_growing() {

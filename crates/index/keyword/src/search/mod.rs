@@ -55,7 +55,7 @@ const MAX_SPARE_BYTES: usize = 2 << 20;
 
 thread_local! {
     /// The last search's, so that the next need not grow and clear buffers of its own.
-    static SPARE: Cell<Option<(Window, Sweep)>> = const { Cell::new(None) };
+    static SPARE: Cell<Option<Box<Buffers>>> = const { Cell::new(None) };
 }
 
 /// A segment to search.
@@ -101,9 +101,11 @@ pub fn search_with(
     let stop = &mut || ranking.check();
     let roots = plan::open_roots(sources, query, &weights, stop)?;
     let mut plans = plan::plan(sources, query, &weights, &roots, stop)?;
-    let (mut window, mut sweep) = SPARE.take().unwrap_or_default();
+    let mut buffers = SPARE.take().unwrap_or_default();
+    let Buffers { window, sweep, reaching, finalists } = &mut *buffers;
     window.begin_search();
     sweep.begin_search();
+    finalists.begin_search();
     let mut run = Run {
         damping,
         // Each addition, in a score or in a sum of bounds, may be off by half an epsilon.
@@ -113,16 +115,31 @@ pub fn search_with(
         ranking,
         window,
         sweep,
-        reaching: Vec::with_capacity(256),
-        finalists: Finalists::default(),
+        reaching,
+        finalists,
         work: 0,
     };
     let result = instructions.run(&mut run, &mut plans);
-    SPARE.set(
-        Some((run.window, run.sweep))
-            .filter(|(window, sweep)| window.bytes() + sweep.bytes() <= MAX_SPARE_BYTES),
-    );
+    SPARE.set(Some(buffers).filter(|buffers| buffers.bytes() <= MAX_SPARE_BYTES));
     result
+}
+
+#[derive(Default)]
+struct Buffers {
+    window: Window,
+    sweep: Sweep,
+    /// The rows of the current window that reached the threshold.
+    reaching: Vec<u32>,
+    finalists: Finalists,
+}
+
+impl Buffers {
+    fn bytes(&self) -> usize {
+        self.window.bytes()
+            + self.sweep.bytes()
+            + self.reaching.capacity() * size_of::<u32>()
+            + self.finalists.bytes()
+    }
 }
 
 /// The state of one search.
@@ -131,11 +148,10 @@ struct Run<'a> {
     safety: f32,
     ranking: &'a mut dyn Ranking,
     guess: Guess,
-    window: Window,
-    sweep: Sweep,
-    /// The rows of the current window that reached the threshold.
-    reaching: Vec<u32>,
-    finalists: Finalists,
+    window: &'a mut Window,
+    sweep: &'a mut Sweep,
+    reaching: &'a mut Vec<u32>,
+    finalists: &'a mut Finalists,
     /// Roughly the nanoseconds spent since the ranking was last asked whether to stop.
     work: usize,
 }
@@ -175,7 +191,7 @@ impl Run<'_> {
     ) -> Result<bool, Stopped> {
         self.sweep.begin_segment(plan);
         plan.offered_before = plan.offered.len();
-        let (mut next_row, mut reaching) = (0, std::mem::take(&mut self.reaching));
+        let (mut next_row, mut reaching) = (0, std::mem::take(self.reaching));
         while next_row < plan.lengths.rows() {
             let threshold = self.threshold();
             // Whatever has a computed bound below this has a score below the threshold, rounding included.
@@ -185,7 +201,7 @@ impl Run<'_> {
             );
             next_row = self.window.rows.end;
             reaching.clear();
-            let work = apart!(kernels, self.sweep.run(kernels, plan, &self.window, swept, &mut reaching));
+            let work = apart!(kernels, self.sweep.run(kernels, plan, self.window, swept, &mut reaching));
             self.spend(work)?;
             self.take_finalists(kernels, plan, &reaching)?;
             self.window.adapt(reaching.len(), self.threshold() > threshold);
@@ -194,7 +210,7 @@ impl Run<'_> {
                 return Ok(false);
             }
         }
-        self.reaching = reaching;
+        *self.reaching = reaching;
         apart!(kernels, self.score_finalists(kernels, plan))?;
         Ok(true)
     }

@@ -73,7 +73,7 @@ impl<'a> Plan<'a> {
             filter: source.filter,
             groups,
             guess: f32::NEG_INFINITY,
-            offered: Vec::new(),
+            offered: Vec::with_capacity(32),
             offered_before: 0,
         }
     }

@@ -30,7 +30,7 @@ const MANY: usize = 192;
 #[derive(Default)]
 pub(super) struct Scatter {
     /// One for each rare list, and any that other segments needed.
-    pub streams: Vec<Stream>,
+    streams: Vec<Stream>,
     lists: usize,
     /// All lists' entries in the zone, and how many there are, with some that add nothing to make whole steps.
     entries: Vec<Entry>,
@@ -51,6 +51,12 @@ impl Scatter {
 
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.entries) + self.streams.iter().map(Stream::bytes).sum::<usize>()
+    }
+
+    /// One for each rare list.
+    #[inline(always)]
+    pub fn streams(&self) -> &[Stream] {
+        &self.streams[..self.lists]
     }
 
     /// Decodes a window's postings, and returns how many there are.

@@ -23,7 +23,7 @@ pub(super) struct Stream {
     own: Range<usize>,
     /// The first that has not been taken.
     next: usize,
-    /// For each zone that has been taken, the place of its first.
+    /// For each zone, a place at or before its first.
     zone_starts: [u32; ZONES],
 }
 
@@ -54,7 +54,7 @@ impl Stream {
         }
         let end = (last - first) * BLOCK + rank_in_block(&decoded[last - first], window.rows.end);
         self.next = rank_in_block(&decoded[0], window.rows.start);
-        self.own = self.next..end.max(self.next);
+        (self.own, self.zone_starts) = (self.next..end.max(self.next), [self.next as u32; ZONES]);
 
         let tfs = list.postings.small_tfs[first * BLOCK + self.next..].as_chunks().0;
         let rows = self.entries[self.next..][..self.own.len().next_multiple_of(LANES)].as_chunks_mut().0;
@@ -78,14 +78,15 @@ impl Stream {
         self.own.len()
     }
 
-    /// Visits those of some ascending rows of the window that the list has, by their places, with their postings.
+    /// Visits those of some ascending rows of the window that the list has, by their places, with their postings
+    /// and bounds.
     #[inline(always)]
     pub fn find(
         &self,
         kernels: impl Kernels,
         rows: &[u32],
         window: &Window,
-        mut visit: impl FnMut(usize, usize),
+        mut visit: impl FnMut(usize, usize, u8),
     ) {
         let mut at = 0;
         for (place, &row) in rows.iter().enumerate() {
@@ -99,7 +100,7 @@ impl Stream {
                 }
             }
             if self.entries[at as usize] >> ROW_SHIFT == row {
-                visit(place, self.blocks.start * BLOCK + at as usize);
+                visit(place, self.blocks.start * BLOCK + at as usize, self.entries[at as usize] as u8);
             }
         }
     }

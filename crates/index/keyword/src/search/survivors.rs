@@ -5,7 +5,7 @@ use fixedbitset::Block;
 use super::{
     kernels::{Kernels, Sums},
     scatter::STRIPS,
-    stream::grow,
+    stream::{Stream, grow},
     window::Window,
 };
 use crate::{
@@ -80,6 +80,42 @@ impl Survivors {
             });
         }
         self.count += room.count;
+    }
+
+    /// Starts over with the strips that some ascending rows of the window keep alive, before any sketch is added.
+    /// It sets `passing` for those.
+    #[inline(always)]
+    pub fn start_from(
+        &mut self,
+        kernels: impl Kernels,
+        rows: &[u32],
+        streams: &[Stream],
+        window: &Window,
+        passing: &mut [Bits],
+    ) {
+        let strips = rows.chunk_by(|a, b| a / STRIP_ROWS == b / STRIP_ROWS);
+        let (mut rare, mut first) = (vec![0_u8; rows.len()], 0);
+        for stream in streams {
+            stream.find(kernels, rows, window, |place, _, bound| {
+                rare[place] = rare[place].saturating_add(bound)
+            });
+        }
+        grow(&mut self.strips, rows.len().min(window.strips().len()), Alive::default());
+        grow(&mut self.sums, rows.len().min(window.strips().len()), Sums::ZERO);
+        self.count = 0;
+        for own in strips {
+            let (strip, sums) = (((own[0] - window.base) / STRIP_ROWS) as usize, &mut self.sums[self.count]);
+            (*sums, passing[strip]) = (Sums::ZERO, [0; 4]);
+            let mut most = 0;
+            for (row, &sum) in own.iter().zip(&rare[first..]) {
+                let (quarter, cell) = ((row / 64 % 4) as usize, (row % 64) as usize);
+                passing[strip][quarter] |= 1 << cell;
+                (sums.0[quarter][cell], most) = (sum, most.max(sum));
+            }
+            self.strips[self.count] = Alive { strip: strip as u16, slot: self.count as u16 };
+            self.count += usize::from(most >= window.needs(0)[strip / QUAD]);
+            first += own.len();
+        }
     }
 
     /// Their numbers in the segment, but for the first `known`.

@@ -21,17 +21,24 @@ use super::{
 };
 use crate::{
     encoding::ones,
-    postings::{QUAD, STRETCH},
+    postings::{QUAD, STRETCH, STRIP_ROWS},
 };
 
-/// Probing a strip costs about as much as sweeping this many.
-const PROBE_COST: usize = 6;
-/// One sketch fewer is swept once fewer than one strip in this many stays alive.
-const FEW_ALIVE: usize = 24;
-/// A filter that passes less than this share of the rows is applied as masks. So is any other, once it has turned
-/// away a finalist for every so many strips of a window. Until then, testing the finalists is cheaper.
-const MASKED_SHARE: f32 = 0.04;
-const FAILING_ONE_IN: usize = 8;
+/// What sweeping a strip costs besides its bytes, and what probing one costs, as the bytes that are swept in that time.
+const SWEEP_COST: usize = 16;
+const PROBE_COST: usize = 200;
+/// With one sketch fewer swept, about this many times more strips stay alive.
+const ALIVE_GROWTH: usize = 4;
+/// A filter is applied as masks if it passes under this share of the rows, or if without them more than one strip in
+/// so many stays alive. Otherwise it is cheaper to test the finalists.
+const MASKED_SHARE: f32 = 0.004;
+const MASKED_ONE_IN: usize = 12;
+/// Masks stay on once the filter has turned away a finalist for every so many strips of a window.
+const FAILING_ONE_IN: usize = 4;
+/// A search starts from a filter's rows if at most one row in this many passes, and listing them takes no more than
+/// these nanoseconds for each row of the segment.
+const LISTED_ONE_IN: u32 = 1024;
+const MOST_LISTING_COST: f32 = 0.02;
 /// Up to this many probes are prefetched early, though most will turn out needless, to wait for memory less often.
 const FEW_PROBES: usize = 48;
 
@@ -41,8 +48,11 @@ pub(super) struct Sweep {
     /// For each strip of the window, the rows that may pass the filter, if it is masked.
     passing: Vec<Bits>,
     is_masked: bool,
-    /// The filter has turned away so many rows that masks are worth their cost.
+    /// So many strips of the last window were alive, or would have been without masks, that masks are worth their cost.
     needs_masks: bool,
+    keeps_masks: bool,
+    /// The segment's rows that pass the filter, if they are few.
+    listed: Option<Vec<u32>>,
     alive: Survivors,
     /// The terms before this rank are swept.
     swept_ranks: usize,
@@ -52,12 +62,19 @@ pub(super) struct Sweep {
 
 impl Sweep {
     pub fn begin_search(&mut self) {
-        (self.swept_ranks, self.needs_masks) = (1, false);
+        (self.swept_ranks, self.needs_masks, self.keeps_masks) = (1, true, false);
     }
 
     pub fn begin_segment(&mut self, plan: &Plan<'_>) {
         self.streaming = 0;
         self.scatter.begin_segment(plan);
+        let is_scarce = plan.share * LISTED_ONE_IN as f32 <= 1.0;
+        let scarce = plan.filter.filter(|filter| is_scarce && filter.listing_cost() <= MOST_LISTING_COST);
+        self.listed = scarce.map(|filter| {
+            let mut rows = Vec::new();
+            filter.list(0..plan.lengths.rows(), &mut rows);
+            rows
+        });
     }
 
     pub fn bytes(&self) -> usize {
@@ -75,6 +92,22 @@ impl Sweep {
         sketches: &mut Swept<'a, K>,
         finalists: &mut Vec<u32>,
     ) -> usize {
+        let mut work = 100 * plan.lists.len();
+        if let Some(listed) = &self.listed {
+            let own = &listed[listed.partition_point(|&row| row < window.rows.start)..];
+            let own = &own[..own.partition_point(|&row| row < window.rows.end)];
+            if let Some((first, _)) = plan.sketches.first() {
+                own.iter().for_each(|row| first.prefetch_start((row / STRIP_ROWS) as usize));
+            }
+            work += apart!(kernels, self.scatter.load(kernels, plan, window));
+            grow(&mut self.passing, window.strips().end, [0; 4]);
+            self.alive.start_from(kernels, own, self.scatter.streams(), window, &mut self.passing);
+            self.is_masked = true;
+            plan.prefetch_after(window);
+            work += self.probe(kernels, plan, window, 0, None);
+            self.alive.list_rows(kernels, window, Some(&self.passing), finalists);
+            return work;
+        }
         let swept = plan.sketch_ranks.partition_point(|&rank| rank < self.swept_ranks);
         let first_quad = window.base_quad() + window.strips().start / QUAD;
         for (sketch, _) in plan.sketches[..swept].iter().skip(std::mem::replace(&mut self.streaming, swept)) {
@@ -83,20 +116,22 @@ impl Sweep {
         if let Some((next, _)) = plan.sketches.get(swept) {
             next.prefetch_starts(first_quad..window.base_quad() + window.strips().end.div_ceil(QUAD));
         }
-        self.is_masked = plan.filter.is_some() && (self.needs_masks || plan.share < MASKED_SHARE);
+        self.is_masked =
+            plan.filter.is_some() && (self.needs_masks || self.keeps_masks || plan.share < MASKED_SHARE);
         let is_sifted = if self.is_masked { self.sift(plan, window) } else { plan.filter.is_none() };
-        let mut work = 100 * plan.lists.len() + apart!(kernels, self.scatter.load(kernels, plan, window));
+        work += apart!(kernels, self.scatter.load(kernels, plan, window));
         sketches.begin_window(kernels, &plan.sketches[..swept]);
         let looked_at = apart!(kernels, self.sweep(kernels, plan, window, sketches, swept));
         plan.prefetch_after(window);
-        work +=
-            swept * looked_at + window.strips().len() + self.probe(kernels, plan, window, swept, looked_at);
+        work += swept * looked_at
+            + window.strips().len()
+            + self.probe(kernels, plan, window, swept, Some(looked_at));
 
         self.alive.list_rows(kernels, window, self.is_masked.then_some(&self.passing), finalists);
         if let Some(filter) = plan.filter.filter(|_| !is_sifted && !finalists.is_empty()) {
             let before = finalists.len();
             filter.retain(finalists);
-            self.needs_masks |= (before - finalists.len()) * FAILING_ONE_IN > window.strips().len().max(1024);
+            self.keeps_masks |= (before - finalists.len()) * FAILING_ONE_IN > window.strips().len().max(256);
         }
         work
     }
@@ -124,13 +159,15 @@ impl Sweep {
         swept: usize,
     ) -> usize {
         self.alive.clear();
-        let (needs_at_first, needs_after, mut looked_at) = (window.needs(0), window.needs(swept), 0);
+        let (needs_at_first, needs_after) = (window.needs(0), window.needs(swept));
+        let (mut looked_at, mut reaching) = (0, 0);
         for zone in window.zones() {
             let own = |needs| <[u8]>::first_chunk::<STRETCH>(needs).expect("the needs are padded");
             let (first_strip, needs) = (QUAD * zone.quads.start, own(&needs_at_first[zone.quads.start..]));
             let mut wanted = kernels.strips_of_zeros(needs) & zone.strips;
             wanted |=
                 self.scatter.add(kernels, &zone, (wanted != zone.strips).then_some(needs)) & zone.strips;
+            reaching += if swept == 0 { wanted.count_ones() as usize } else { 0 };
             let passing =
                 self.is_masked.then(|| self.passing[first_strip..].first_chunk().expect("it is padded"));
             if let Some(passing) = passing.filter(|_| wanted != 0) {
@@ -147,7 +184,8 @@ impl Sweep {
                     |alive| {
                         if swept > 0 {
                             let task = Task { wanted, scattered, needs, passing };
-                            return apart!(kernels, sketches.run(kernels, &zone, &task, alive));
+                            reaching += apart!(kernels, sketches.run(kernels, &zone, &task, alive));
+                            return;
                         }
                         for strip in ones(wanted).map(|strip| strip as usize % STRIPS) {
                             let (sums, rows) =
@@ -167,11 +205,12 @@ impl Sweep {
             }
             self.scatter.clear(&zone);
         }
+        self.needs_masks = reaching * MASKED_ONE_IN > window.strips().len();
         looked_at
     }
 
-    /// Adds the sketches that were not swept, and chooses how many to sweep in the next window. Returns roughly the
-    /// nanoseconds that it took.
+    /// Adds the sketches that were not swept, and if a sweep has `looked_at` some strips, chooses how many to sweep in
+    /// the next window. Returns roughly the nanoseconds that it took.
     #[inline(always)]
     fn probe(
         &mut self,
@@ -179,17 +218,23 @@ impl Sweep {
         plan: &Plan<'_>,
         window: &Window,
         swept: usize,
-        looked_at: usize,
+        looked_at: Option<usize>,
     ) -> usize {
         let (alive, passing) = (&mut self.alive, self.is_masked.then_some(&self.passing[..]));
-        let mut enough = swept - usize::from(swept > 0 && alive.count() * FEW_ALIVE < looked_at);
+        let is_worth_sweeping = |place: usize, alive: usize| {
+            let cost = |strips| strips * (SWEEP_COST + plan.sketches[place].0.bytes_per_strip());
+            looked_at.is_some_and(|strips| alive * PROBE_COST > cost(strips))
+        };
+        let mut enough =
+            swept - usize::from(swept > 0 && !is_worth_sweeping(swept - 1, ALIVE_GROWTH * alive.count()));
         // The sketches before these places have had their starts asked for, and their strips.
-        let (mut with_starts, mut with_strips, mut probes) = (swept + 1, swept + 1, 0);
+        let (mut with_starts, mut with_strips, mut probes) =
+            (swept + 1, swept + usize::from(looked_at.is_some()), 0);
         for (place, &(sketch, _)) in plan.sketches.iter().enumerate().skip(swept) {
             if alive.count() == 0 {
                 break;
             }
-            if alive.count() * PROBE_COST > looked_at {
+            if is_worth_sweeping(place, alive.count()) {
                 enough = place + 1;
             }
             let few = FEW_PROBES / alive.count();

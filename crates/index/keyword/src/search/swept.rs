@@ -65,9 +65,9 @@ impl<'a, K: Kernels> Swept<'a, K> {
         }
     }
 
-    /// Pushes the strips that are alive with these sketches added.
+    /// Pushes the strips that are alive with these sketches added. Returns how many quads would have one with no filter.
     #[inline(always)]
-    pub fn run(&self, kernels: K, zone: &Zone, task: &Task<'_>, alive: &mut Room<'_>) {
+    pub fn run(&self, kernels: K, zone: &Zone, task: &Task<'_>, alive: &mut Room<'_>) -> usize {
         let (Task { wanted, scattered, needs, passing }, packed, full) =
             (*task, &self.packed[..], &self.full[..]);
         // The quads that are passed over must still start loading later ones.
@@ -75,6 +75,7 @@ impl<'a, K: Kernels> Swept<'a, K> {
             packed.iter().for_each(|(_, stretch)| stretch.quad(quad).prefetch_ahead());
             full.iter().for_each(|(_, quads)| prefetch_ahead(&quads[quad]));
         }
+        let mut reaching = 0;
         for quad in ones(quads_of(wanted)).map(|first| first as usize / QUAD % STRETCH) {
             let mut sums = scattered[quad];
             for (table, stretch) in packed {
@@ -87,6 +88,7 @@ impl<'a, K: Kernels> Swept<'a, K> {
                 }
             }
             if kernels.quad_reaches(&sums, needs[quad]) {
+                reaching += 1;
                 for (at, sums) in sums.iter().enumerate() {
                     let strip = QUAD * quad + at;
                     alive.push_if(
@@ -98,6 +100,7 @@ impl<'a, K: Kernels> Swept<'a, K> {
                 }
             }
         }
+        reaching
     }
 }
 

@@ -273,7 +273,9 @@ fn a_large_segment_ranks_as_an_unpruned_search_does() {
     let parts = [0..3000, 3000..texts.len()].map(|documents| Part::build(&texts, &Vec::from_iter(documents)));
     let visible = vec![true; texts.len()];
     let searcher = Searcher::new(&parts, &visible);
-    for (words, share) in [(2, 1.0), (3, 1.0), (6, 1.0), (12, 1.0), (40, 1.0), (5, 0.1), (5, 0.002)] {
+    // The filters are tested on finalists, applied as masks, and listed.
+    let filtered = [(2, 0.7), (5, 0.1), (5, 0.002), (3, 0.0004), (30, 0.0004)];
+    for (words, share) in [2, 3, 6, 12, 40].map(|words| (words, 1.0)).into_iter().chain(filtered) {
         let (query, passes) =
             (plain(&random_text(random, 3000, words)), random_flags(random, texts.len(), share));
         let (statistics, all) = (searcher.statistics(&query), searcher.best(&query, usize::MAX));
