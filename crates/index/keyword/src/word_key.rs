@@ -60,19 +60,20 @@ impl WordKey {
         Self::from_bits(head)
     }
 
+    #[inline(always)]
+    pub fn bits(self) -> u128 {
+        u128::from(self.high) << 64 | u128::from(self.low)
+    }
+
     #[inline]
-    fn from_bits(bits: u128) -> Self {
+    pub fn from_bits(bits: u128) -> Self {
         Self { low: bits as u64, high: (bits >> 64) as u32 }
     }
 
     /// The word's bytes as [`Word::head`] has them, or else the number that the key [stands for](Self::standing_for).
     #[inline(always)]
     pub fn head(self) -> Result<u128, u32> {
-        if self.low as u8 == NOT_A_WORD {
-            Err(self.high)
-        } else {
-            Ok(u128::from(self.high) << 64 | u128::from(self.low))
-        }
+        if self.low as u8 == NOT_A_WORD { Err(self.high) } else { Ok(self.bits()) }
     }
 
     /// Zero just if the keys are equal.

@@ -7,7 +7,10 @@ use tidemark_segment::SectionWriter;
 use tidemark_text::{Mark, Marks, Rules, Words};
 
 use super::{
-    Column, FIELDS, Lengths, TEXTS, dictionary::DictionaryWriter, mark_word, vocabulary::Vocabulary,
+    Column, FIELDS, Lengths, TEXTS,
+    dictionary::{DictionaryWriter, Spelling},
+    mark_word,
+    vocabulary::Vocabulary,
 };
 use crate::{
     content,
@@ -131,18 +134,20 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     Column::write(TEXTS, filings.iter().map(|filing| filing.frame), out)?;
 
     let order = texts.vocabulary.sorted();
+    // While sorting has the words in the cache.
+    let keys = texts.vocabulary.keys(&order);
     let (occurrences, ends) = texts.invert(&filings, &order);
     let mut writer = DictionaryWriter::new(&lengths, out)?;
-    write_words(&texts.vocabulary, &order, &occurrences, &ends, &lengths, &mut writer)?;
+    let words = keys.iter().map(|key| texts.vocabulary.spelling(key));
+    write_words(words, &occurrences, &ends, &lengths, &mut writer)?;
     writer.finish()?;
     Ok(filings.iter().map(|filing| filing.place).collect())
 }
 
-/// `ends` has where each word's occurrences end, in the `order` of the words.
+/// `ends` has where each word's occurrences end, among them all.
 #[inline(never)]
-fn write_words(
-    vocabulary: &Vocabulary,
-    order: &[u32],
+fn write_words<'a>(
+    words: impl Iterator<Item = Spelling<'a>>,
     occurrences: &[Occurrence],
     ends: &[u32],
     lengths: &Lengths,
@@ -153,9 +158,8 @@ fn write_words(
         || {
             let (mut rows, mut tfs) = (vec![0; lengths.rows() as usize], vec![0; lengths.rows() as usize]);
             let (mut short, mut start) = (NewShort::EMPTY, 0);
-            for (found, &end) in vocabulary.spellings(order).iter().zip(ends) {
+            for (word, &end) in words.zip(ends) {
                 let own = &occurrences[std::mem::replace(&mut start, end as usize)..end as usize];
-                let word = vocabulary.spelling(found);
                 if (1..=SHORT_POSTINGS).contains(&own.len()) {
                     let (mut end, mut sizes) = (0, 0);
                     short.count = each_posting(own, |posting, tf, Occurrence { row, position }| {

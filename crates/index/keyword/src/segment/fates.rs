@@ -1,14 +1,14 @@
 //! Where a merge takes each of its inputs' rows.
 //!
 //! Every posting looks its row up, and a table of a large merge's rows is many times the processor's cache. But rows of
-//! one length stay together, so nearly always 64 neighbours need only a bit each and the new row of the first.
+//! one length stay together, so nearly always 32 neighbours need only a bit each and the new row of the first.
 
 use tidemark_segment::Origin;
 
 use super::KeywordSegment;
 
 /// With more than one broken run in this many, as when the inputs are small, the table alone is quicker.
-const BROKEN_ONE_IN: usize = 12;
+const BROKEN_ONE_IN: usize = 8;
 
 /// What becomes of an old row: its new row, above two bits for the logarithm of its positions' width.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,11 +38,10 @@ impl Fate {
     }
 }
 
-/// The fates of 64 neighbours.
+/// The fates of 32 neighbours.
 #[derive(Clone, Copy)]
-#[repr(C, packed(4))]
 struct Run {
-    kept: u64,
+    kept: u32,
     /// That of the first that is kept, or [`Run::BROKEN`] if the others do not follow from it.
     first: Fate,
 }
@@ -52,7 +51,7 @@ impl Run {
 
     fn new(fates: &[Fate]) -> Self {
         let is_kept = |fate: &Fate| fate.row() != Fate::DROPPED;
-        let kept = fates.iter().rfold(0, |bits, fate| bits << 1 | u64::from(is_kept(fate)));
+        let kept = fates.iter().rfold(0, |bits, fate| bits << 1 | u32::from(is_kept(fate)));
         let run = Self { kept, first: fates.iter().copied().find(is_kept).unwrap_or(fates[0]) };
         let is_right = (0..).zip(fates).all(|(row, &fate)| run.fate(row) == fate);
         if is_right { run } else { Self { kept, first: Self::BROKEN } }
@@ -61,8 +60,8 @@ impl Run {
     #[inline(always)]
     fn fate(self, row: u32) -> Fate {
         // The rows up to this one, with its own bit on top.
-        let through = self.kept << (63 - row % 64);
-        let dropped = if through >> 63 == 0 { Fate::DROPPED << 2 } else { 0 };
+        let through = self.kept << (31 - row % 32);
+        let dropped = if through >> 31 == 0 { Fate::DROPPED << 2 } else { 0 };
         Fate(self.first.0.wrapping_add(through.count_ones().wrapping_sub(1) << 2) | dropped)
     }
 }
@@ -91,8 +90,8 @@ impl Fates {
     }
 
     fn of(first_rows: Vec<u32>, each: Vec<Fate>) -> Self {
-        let mut runs = Vec::from_iter(each.chunks(64).map(Run::new));
-        if runs.iter().filter(|run| { run.first } == Run::BROKEN).count() * BROKEN_ONE_IN > runs.len() {
+        let mut runs = Vec::from_iter(each.chunks(32).map(Run::new));
+        if runs.iter().filter(|run| run.first == Run::BROKEN).count() * BROKEN_ONE_IN > runs.len() {
             runs = Vec::new();
         }
         Self { first_rows, each, runs }
@@ -106,8 +105,8 @@ impl Fates {
             return rows.iter_mut().for_each(|row| *row = each[*row as usize].0);
         }
         for row in rows {
-            let run = runs[*row as usize / 64];
-            *row = if { run.first } == Run::BROKEN { self.of_broken(*row).0 } else { run.fate(*row).0 };
+            let run = runs[*row as usize / 32];
+            *row = if run.first == Run::BROKEN { self.of_broken(*row).0 } else { run.fate(*row).0 };
         }
     }
 
@@ -137,6 +136,6 @@ mod tests {
         let (fates, mut rows) = (Fates::of(vec![0], each.clone()), Vec::from_iter(0..each.len() as u32));
         fates.look_up(&mut rows);
         assert!(rows.into_iter().eq(each.iter().map(|fate| fate.0)));
-        assert!(fates.runs.iter().any(|run| { run.first } == Run::BROKEN), "both ways were taken");
+        assert!(fates.runs.iter().any(|run| run.first == Run::BROKEN), "both ways were taken");
     }
 }

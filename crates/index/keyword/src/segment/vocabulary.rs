@@ -97,20 +97,18 @@ impl Vocabulary {
         }
     }
 
-    /// The spellings of these words, if they are their own keys. In a loop of their own, the cache misses overlap.
-    pub fn spellings(&self, numbers: &[u32]) -> Vec<Result<[u8; Spelling::PADDED_BYTES], u32>> {
-        numbers.iter().map(|&number| self.keys[number as usize].head().map(u128::to_le_bytes)).collect()
+    /// The keys of these words, as bytes. In a loop of their own, the cache misses overlap.
+    pub fn keys(&self, numbers: &[u32]) -> Vec<[u8; Spelling::PADDED_BYTES]> {
+        numbers.iter().map(|&number| self.keys[number as usize].bits().to_le_bytes()).collect()
     }
 
-    /// The word of one of [those](Self::spellings).
+    /// The word that has one of [those](Self::keys).
     #[inline(always)]
-    pub fn spelling<'a>(&'a self, found: &'a Result<[u8; Spelling::PADDED_BYTES], u32>) -> Spelling<'a> {
-        match found {
-            Ok(padded) => {
-                Spelling { padded, length: 16 - u128::from_le_bytes(*padded).leading_zeros() as usize / 8 }
-            }
+    pub fn spelling<'a>(&'a self, key: &'a [u8; Spelling::PADDED_BYTES]) -> Spelling<'a> {
+        match WordKey::from_bits(u128::from_le_bytes(*key)).head() {
+            Ok(head) => Spelling { padded: key, length: 16 - head.leading_zeros() as usize / 8 },
             Err(place) => {
-                let word = self.long_words[*place as usize].as_bytes();
+                let word = self.long_words[place as usize].as_bytes();
                 Spelling { padded: word, length: word.len() }
             }
         }
