@@ -70,7 +70,7 @@ impl IndexFormat for KeywordFormat {
     const INDEX: Index = Index::Keyword;
     const COLD_SECTIONS: &[&str] = &["k.texts", "k.fields", "s.keys", "s.vers", "s.ids"];
     const GROWTH: u64 = 7;
-    const VISIT_BYTES: u64 = 3000;
+    const VISIT_BYTES: u64 = 2000;
 
     fn is_outdated(&self) -> bool {
         self.text.is_outdated()

@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::segment::Span;
 
 /// The best growth at some 1,200 searches for every 12,000 short filings put.
-const BUSY_GROWTH: f64 = 6.0;
+const BUSY_GROWTH: f64 = 8.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Weight {
