@@ -7,11 +7,12 @@ use tidemark_text::{Mark, Places, TermId};
 
 use super::{
     join::STRAYS,
-    lists::HitsOf,
+    lists::{HitsOf, Stray},
     part::Part,
     seek::{Found, Seeks},
 };
 use crate::{
+    KeywordSegment,
     encoding::prefetch,
     postings::{Postings, append_positions},
     wide::wide,
@@ -34,6 +35,9 @@ pub(super) fn slots(mut rows: Mask) -> impl Iterator<Item = usize> {
 /// Reads are noted up to a multiple of this, so that rows whose positions lie close together share a note.
 const NOTED_BYTES: usize = 1024;
 
+/// How many reads ahead their counts are asked for.
+const AHEAD: usize = 8;
+
 /// A part's place, and one of its rows.
 pub(super) type Row = (u32, u32);
 
@@ -48,6 +52,7 @@ struct Column {
 struct Read<'p> {
     column: u32,
     slot: u32,
+    segment: &'p KeywordSegment,
     /// Without one, `start` and `tf` are known from the beginning.
     list: Option<&'p Postings<'p>>,
     /// The posting at first, and then where its positions start in their section.
@@ -98,22 +103,31 @@ impl Batch {
             #[inline(always)]
             || {
                 let mut reads = self.find_postings(parts, columns, rows);
-                for read in &mut reads {
+                // A burst of prefetches loses some, so each line is asked for again shortly before it is read.
+                for place in 0..reads.len() {
+                    if let Some(&Read { list: Some(list), start, .. }) = reads.get(place + AHEAD) {
+                        list.prefetch_counts(start);
+                    }
+                    let read = &mut reads[place];
                     if let Some(list) = read.list {
                         read.tf = list.tf(read.start);
                         read.start = list.position_offset(list.positions_before(read.start));
                     }
-                    let segment = parts[self.rows[read.slot as usize].0 as usize].segment;
-                    prefetch(segment.dictionary.section().unnoted(), read.start);
+                    prefetch(read.segment.dictionary.section().unnoted(), read.start);
                 }
                 let mut noted = (0, 0..0);
-                for Read { column, slot, start, tf, .. } in reads {
+                for &Read { column, slot, segment, start, tf, .. } in &reads {
                     let (part, row) = self.rows[slot as usize];
-                    let segment = parts[part as usize].segment;
                     let bytes = tf as usize * segment.lengths.position_width(row);
                     let (first, end) = &mut self.columns[column as usize].ranges[slot as usize % ROWS];
-                    let is_first_word = first == end;
-                    *first = if is_first_word { self.positions.len() as u32 } else { *first };
+                    // Another of a root's words may have come before.
+                    let earlier = *first as usize..*end as usize;
+                    if earlier.is_empty() || earlier.end < self.positions.len() {
+                        *first = self.positions.len() as u32;
+                        if !earlier.is_empty() {
+                            self.positions.extend_from_within(earlier.clone());
+                        }
+                    }
                     let section = segment.dictionary.section();
                     if noted.0 != part || start < noted.1.start || start + bytes > noted.1.end {
                         let end = (start + bytes).next_multiple_of(NOTED_BYTES).min(section.len());
@@ -121,21 +135,19 @@ impl Batch {
                         section.read(start..end);
                     }
                     append_positions(&section.unnoted()[start..], bytes, tf as usize, &mut self.positions);
-                    *end = self.positions.len() as u32;
-                    if !is_first_word {
+                    if !earlier.is_empty() {
                         self.positions[*first as usize..].sort();
                     }
+                    *end = self.positions.len() as u32;
                 }
             },
         );
     }
 
-    /// The postings of one row and root come one after another.
     #[inline(always)]
     fn find_postings<'p>(&mut self, parts: &'p [Part<'p>], columns: &[usize], rows: Mask) -> Vec<Read<'p>> {
         // What is sought in sparse lists: the rows, and for each its column, slot and part.
         let (mut seeks, mut sought, mut seekers) = (Seeks::default(), Vec::new(), Vec::new());
-        let mut has_sought_root = false;
         let mut wanted = Vec::with_capacity(columns.len() * 4);
         for &column in columns {
             let mut left = rows & !self.columns[column].loaded;
@@ -143,7 +155,7 @@ impl Batch {
             while let Some(first) = slots(left).next() {
                 let part = self.rows[first].0;
                 let later = Mask::MAX.unbounded_shl(self.rows.partition_point(|row| row.0 <= part) as u32);
-                let (own, Part { lists, hits, .. }) = (left & !later, &parts[part as usize]);
+                let (own, Part { segment, lists, hits, .. }) = (left & !later, &parts[part as usize]);
                 let (term, first_sought) = (&lists.terms[column], sought.len());
                 left &= later;
                 slots(own).for_each(|slot| self.columns[column].ranges[slot % ROWS] = (0, 0));
@@ -152,11 +164,10 @@ impl Batch {
                 }
                 if term.hits != HitsOf::AllSparse && !term.sparse.is_empty() {
                     sought.extend(slots(own).map(|slot| self.rows[slot].1));
-                    seekers.extend(slots(own).map(|slot| (column as u32, slot as u32, &lists.all)));
+                    seekers.extend(slots(own).map(|slot| (column as u32, slot as u32, *segment, &lists.all)));
                     for (list, blocks) in lists.blocks(column) {
                         seeks.add(list as u32, blocks, &sought, first_sought);
                     }
-                    has_sought_root |= term.hits == HitsOf::Strays;
                 }
                 for (_, bitmap) in lists.bitmaps(column) {
                     for row in slots(own).map(|slot| self.rows[slot].1 as usize) {
@@ -170,42 +181,48 @@ impl Batch {
             }
         }
         let mut reads = Vec::with_capacity(rows.count_ones() as usize * columns.len().min(4));
-        let read = |column, slot, list: &'p Postings<'p>, posting| {
+        let read = |column, slot, segment, list: &'p Postings<'p>, posting| {
             list.prefetch_counts(posting);
-            Read { column, slot, list: Some(list), start: posting, tf: 0 }
+            Read { column, slot, segment, list: Some(list), start: posting, tf: 0 }
         };
         self.found.clear();
         seeks.run(&sought, &mut self.found);
         for (list, places, postings) in self.found.lists() {
             for (&place, &posting) in places.iter().zip(postings) {
-                let (column, slot, lists) = seekers[place as usize];
-                reads.push(read(column, slot, &lists[list as usize], posting as usize));
+                let (column, slot, segment, lists) = seekers[place as usize];
+                reads.push(read(column, slot, segment, &lists[list as usize], posting as usize));
             }
         }
         for (term, part, own) in wanted {
-            let Part { lists, hits, .. } = &parts[part as usize];
-            for slot in slots(own) {
-                let (row, column, slot) = (self.rows[slot].1, term as u32, slot as u32);
-                for (list, bitmap) in lists.bitmaps(term) {
-                    if bitmap.contains(row) {
-                        reads.push(read(column, slot, &lists.all[list], bitmap.rank(row)));
-                    }
+            let (Part { segment, lists, hits, .. }, column) = (&parts[part as usize], term as u32);
+            for (list, bitmap) in lists.bitmaps(term) {
+                let is_there = |slot: usize| Mask::from(bitmap.contains(self.rows[slot].1)) << slot;
+                for slot in slots(slots(own).fold(0, |mask, slot| mask | is_there(slot))) {
+                    reads.push(read(
+                        column,
+                        slot as u32,
+                        segment,
+                        &lists.all[list],
+                        bitmap.rank(self.rows[slot].1),
+                    ));
                 }
-                if lists.terms[term].hits == HitsOf::Nothing {
-                    continue;
-                }
-                for hit in hits.of(row, term) {
+            }
+            for slot in slots(own).filter(|_| lists.terms[term].hits != HitsOf::Nothing) {
+                for hit in hits.of(self.rows[slot].1, term) {
                     reads.push(if hit.list == STRAYS {
-                        let stray = lists.strays[hit.posting as usize];
-                        Read { column, slot, list: None, start: stray.positions_at, tf: stray.tf }
+                        let Stray { positions_at: start, tf, .. } = lists.strays[hit.posting as usize];
+                        Read { column, slot: slot as u32, segment, list: None, start, tf }
                     } else {
-                        read(column, slot, &lists.all[hit.list as usize], hit.posting as usize)
+                        read(
+                            column,
+                            slot as u32,
+                            segment,
+                            &lists.all[hit.list as usize],
+                            hit.posting as usize,
+                        )
                     });
                 }
             }
-        }
-        if has_sought_root {
-            reads.sort_unstable_by_key(|read| (read.column, read.slot));
         }
         reads
     }

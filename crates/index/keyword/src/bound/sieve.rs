@@ -87,7 +87,16 @@ impl Sieve {
                 let ends = |slot: &Slot, end: fn(&[TermId]) -> Option<&TermId>| {
                     distinct(slot.spellings.iter().filter_map(|terms| end(terms)).copied().collect())
                 };
-                Self::all(pairs(slots.len()).filter_map(|(left, right)| {
+                // Where a citation's numbers are close, the reporter nearly always stands between them, in whichever spelling.
+                let is_fixed =
+                    |&place: &usize| slots[place].spellings.len() == 1 && !slots[place].may_be_empty();
+                let fixed = Vec::from_iter((0..slots.len()).filter(is_fixed));
+                let pairs = if fixed.len() > 1 && slots.iter().any(|slot| slot.is_page) {
+                    Vec::from_iter(fixed.windows(2).map(|pair| (pair[0], pair[1])))
+                } else {
+                    Vec::from_iter(pairs(slots.len()))
+                };
+                Self::all(pairs.into_iter().filter_map(|(left, right)| {
                     let (between, left, right) = (&slots[left + 1..right], &slots[left], &slots[right]);
                     let longest = |slot: &Slot| slot.spellings.iter().map(Vec::len).max().unwrap_or(0);
                     // A list between them may hold any number of words.

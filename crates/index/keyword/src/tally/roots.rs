@@ -94,7 +94,7 @@ impl Roots {
         }
     }
 
-    /// The commonest stems that could be counted at this commit, and have not been.
+    /// Some stems that could be counted at this commit, and have not been.
     pub fn uncounted(&self, at: Commit, most: usize) -> Vec<Vec<u8>> {
         let Some(stems) = self.stems.as_ref().filter(|_| at >= self.oldest) else { return Vec::new() };
         let ids = (1..self.documents.len()).filter(|&id| self.documents[id].is_none());

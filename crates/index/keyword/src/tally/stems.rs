@@ -3,19 +3,19 @@
 //! A root's frequency is not the sum of its words', because a document may have several of them. Counting it from the
 //! postings takes a third of a search with connectors, and nearly all of that is for roots that are stems.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, hint::select_unpredictable, sync::Arc};
 
 use foldhash::HashMap;
 
 use crate::KeywordSegment;
 
-/// A stem's place among all, commonest first. 0 is none.
+/// A stem's place among all, in the order of their spellings. 0 is none.
 pub(super) type StemId = u16;
 
 /// A root has two bytes at least. A longer one than this has few words, and leaves no room for its id in a slot.
 const LENGTHS: std::ops::RangeInclusive<usize> = 2..=14;
 /// A rarer root is counted from its postings in some tens of microseconds.
-const STEM_ONE_IN: u64 = 4096;
+const STEM_ONE_IN: u64 = 1024;
 const MOST_STEMS: usize = 1 << 15;
 const ID_SHIFT: usize = 8 * *LENGTHS.end();
 
@@ -55,7 +55,7 @@ impl Stems {
             let least = u64::from(segment.rows()) / (2 * STEM_ONE_IN);
             // For each beginning of the last word, by length: the postings so far.
             let (mut last, mut sums) = (0, [0; *LENGTHS.end() + 1]);
-            let words = segment.spelled_words().map(|(word, list)| (head_of(word), list.count() as u64));
+            let words = segment.heads().map(|(head, list)| (head, list.count() as u64));
             for (head, count) in words.chain([(0, 0)]) {
                 let shared = (head ^ last).trailing_zeros() as usize / 8;
                 for length in LENGTHS.filter(|&length| length > shared && length <= length_of(last)) {
@@ -75,19 +75,26 @@ impl Stems {
         let left_out = chosen.get(MOST_STEMS - 1).map_or(least, |&(_, sum)| sum);
         chosen.truncate(MOST_STEMS - 1);
 
+        let mut spellings = Vec::from_iter([0].into_iter().chain(chosen.iter().map(|it| it.0)));
+        spellings.sort_unstable_by_key(|spelling| spelling.swap_bytes());
+        let id =
+            |spelling: u128| spellings.partition_point(|other| other.swap_bytes() < spelling.swap_bytes());
+        let parent = |&own: &u128| match length_of(own) {
+            length if length > *LENGTHS.start() => id(first_bytes(own, length - 1)) as StemId,
+            _ => 0,
+        };
         let mut stems = Self {
             slots: vec![0; (2 * chosen.len() + 2).next_power_of_two()].into(),
-            spellings: vec![0],
-            parents: vec![0],
+            parents: spellings.iter().map(parent).collect(),
+            spellings: Vec::new(),
             certain_documents: 2 * left_out + 1,
         };
-        for (id, (spelling, _)) in (1_u128..).zip(chosen) {
-            stems.parents.push(stems.longest_in(spelling));
-            stems.spellings.push(spelling);
+        // The commonest get the first slots that they try.
+        for (spelling, _) in chosen {
             let slot = stems.slot(spelling);
-            stems.slots[slot] = id << ID_SHIFT | spelling;
+            stems.slots[slot] = (id(spelling) as u128) << ID_SHIFT | spelling;
         }
-        stems
+        Self { spellings, ..stems }
     }
 
     /// One more than the last id.
@@ -105,7 +112,8 @@ impl Stems {
     }
 
     pub fn find(&self, root: &[u8]) -> Option<StemId> {
-        Self::could_have(root).then(|| self.id(head_of(root))).filter(|&id| id != 0)
+        let id = Self::could_have(root).then(|| (self.slots[self.slot(head_of(root))] >> ID_SHIFT) as StemId);
+        id.filter(|&id| id != 0)
     }
 
     #[inline(always)]
@@ -125,16 +133,48 @@ impl Stems {
         slot
     }
 
+    /// The longest stem that a word begins with, for words that come in order. `passed` starts at 0.
     #[inline(always)]
-    fn id(&self, spelling: u128) -> StemId {
-        (self.slots[self.slot(spelling)] >> ID_SHIFT) as StemId
+    fn longest_in_next(&self, head: u128, passed: &mut usize) -> StemId {
+        let later = self.spellings[*passed + 1..].iter();
+        *passed += later.take_while(|own| own.swap_bytes() <= head.swap_bytes()).count();
+        let shared = (self.spellings[*passed] ^ head).trailing_zeros() as usize / 8;
+        let mut id = *passed;
+        while length_of(self.spellings[id]) > shared {
+            id = self.parents[id].into();
+        }
+        id as StemId
     }
 
-    /// The longest stem that a word begins with. For most of a text's words that is the word itself.
-    #[inline(always)]
-    fn longest_in(&self, head: u128) -> StemId {
-        let lengths = (*LENGTHS.start()..length_of(head).min(*LENGTHS.end()) + 1).rev();
-        lengths.map(|length| self.id(first_bytes(head, length))).find(|&id| id != 0).unwrap_or(0)
+    /// Adds the longest stem that each of some words begins with, if any. Each word comes with its first slot.
+    ///
+    /// For most of a text's words that is the word itself. The others wait for the next pass, with the next slot or
+    /// without their last byte, so that no branch depends on a single word.
+    fn add_longest(&self, mut words: &mut [(u128, usize)], ids: &mut Vec<StemId>) {
+        let mut end = ids.len();
+        ids.resize(end + words.len() + 1, 0);
+        while !words.is_empty() {
+            let mut kept = 0;
+            for place in 0..words.len() {
+                let (word, slot) = words[place];
+                let is_found = first_bytes(self.slots[slot], *LENGTHS.end()) == word;
+                ids[end] = (self.slots[slot] >> ID_SHIFT) as StemId;
+                words[kept] = (word, slot);
+                (end, kept) = (end + usize::from(is_found), kept + usize::from(!is_found));
+            }
+            (words, kept) = (&mut words[..kept], 0);
+            for place in 0..words.len() {
+                let (word, slot) = words[place];
+                let shorter = first_bytes(word, length_of(word).saturating_sub(1));
+                let next = (word, (slot + 1) & (self.slots.len() - 1));
+                let next = select_unpredictable(self.slots[slot] == 0, (shorter, self.home(shorter)), next);
+                tidemark_segment::prefetch(&self.slots[next.1]);
+                words[kept] = next;
+                kept += usize::from(length_of(next.0) >= *LENGTHS.start());
+            }
+            words = &mut words[..kept];
+        }
+        ids.truncate(end);
     }
 }
 
@@ -164,8 +204,9 @@ impl StemChange {
         let mut starts = vec![0];
         (0..segment.rows()).for_each(|row| starts.push(starts[row as usize] + segment.length(row) as usize));
         let (mut ids, mut ends) = (vec![0; segment.lengths.total() as usize], starts.clone());
-        for (word, list) in segment.spelled_words() {
-            let id = stems.longest_in(head_of(word));
+        let mut passed = 0;
+        for (head, list) in segment.heads() {
+            let id = stems.longest_in_next(head, &mut passed);
             list.for_each(|_, row| {
                 ids[ends[row as usize]] = id;
                 ends[row as usize] += 1;
@@ -202,22 +243,23 @@ pub(super) struct StemCounter {
     counts: Vec<Count>,
     row: u16,
     /// The present row's words, and the stems that are yet to be counted for it.
-    heads: Vec<u128>,
+    words: Vec<(u128, usize)>,
     waiting: Vec<StemId>,
 }
 
 impl StemCounter {
     pub fn new(stems: &Arc<Stems>) -> Self {
         let counts = stems.parents.iter().map(|&parent| Count { parent, row: 0, documents: 0 }).collect();
-        Self { stems: stems.clone(), counts, row: 0, heads: Vec::new(), waiting: Vec::new() }
+        Self { stems: stems.clone(), counts, row: 0, words: Vec::new(), waiting: Vec::new() }
     }
 
     /// Takes a word's [head](tidemark_text::Word::head).
     #[inline(always)]
     pub fn add_word(&mut self, head: u128) {
         let head = first_bytes(head, *LENGTHS.end());
-        tidemark_segment::prefetch(&self.stems.slots[self.stems.home(head)]);
-        self.heads.push(head);
+        let slot = self.stems.home(head);
+        tidemark_segment::prefetch(&self.stems.slots[slot]);
+        self.words.push((head, slot));
     }
 
     /// Counts a row of the words added since the last, as so many documents.
@@ -227,7 +269,8 @@ impl StemCounter {
             self.row = 0;
         }
         self.row += 1;
-        self.waiting.extend(self.heads.drain(..).map(|head| self.stems.longest_in(head)));
+        self.stems.add_longest(&mut self.words, &mut self.waiting);
+        self.words.clear();
         // Each pass leaves the parents of the stems that were new to the row, and takes no branch on that.
         let (mut waiting, counts, row) = (&mut self.waiting[..], &mut self.counts[..], self.row);
         counts[0].row = row;

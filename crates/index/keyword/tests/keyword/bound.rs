@@ -107,3 +107,30 @@ fn a_short_root_scores_exactly_however_often_a_text_has_it() {
         }
     }
 }
+
+#[test]
+fn citations_and_long_phrases_match_as_their_texts_do() {
+    let random = &mut StdRng::seed_from_u64(3);
+    let parts: [&[&str]; 5] = [
+        &["42 ", "42 ", "5 ", "of the 42 ", "*42 ", "the the of "],
+        &["U.S. ", "U. S. C. ", "U.S.C. ", "United States ", "U.S.C.A. ", "U. S. (1 Cranch) ", "of ", ""],
+        &["", "", "§ ", "§§ ", "section ", "*692 ", "*1983 ", "at ", "sec-\ntion ", "th-\n*7 e "],
+        &["", "", "", "1981, ", "1981, 1982, 1985, 1986 and ", "the "],
+        &["1983. ", "1983 ", "5 ", "*1983 ", "of the "],
+    ];
+    let citation = |random: &mut StdRng| parts.map(|part| *part.choose(random).unwrap()).concat();
+    let texts = Vec::from_iter((0..4000).map(|_| citation(random) + &citation(random)));
+    let visible = vec![true; texts.len()];
+    let layout = random_layout(random, &texts, &visible);
+    let searcher = Searcher::new(&layout, &visible);
+    let cited = ["42 U.S. 1983", "42 U.S.C. § 1983", "5 U.S. 5", "§ 1983", "the 42 U.S.C. 1983 of"];
+    for phrase in cited.into_iter().chain(["of the of", "the of the of the", "the the", "42 of the of"]) {
+        for source in [format!("\"{phrase}\""), format!("\"{phrase}\" /3 of"), format!("of NOT \"{phrase}\"")]
+        {
+            let query = Query::parse(&source, Syntax::Legal).unwrap();
+            let expected = Vec::from_iter((0..texts.len()).filter(|&n| query.matches(&texts[n])));
+            assert!(!expected.is_empty(), "{source}");
+            assert_eq!(searcher.every_match(&query), expected, "{source}");
+        }
+    }
+}
