@@ -220,7 +220,14 @@ impl Store {
                 self.catch_up_projections();
                 Ok(self.keyword.merge_in_memory())
             }
-            (_, Tier::Memory) => Ok(with_index!(self, index, |store| store.merge_in_memory())),
+            (Index::Dense, Tier::Memory) => {
+                let has_merged = self.dense.merge_in_memory();
+                if !has_merged {
+                    self.make_small_copies();
+                }
+                Ok(has_merged)
+            }
+            (Index::Token, Tier::Memory) => Ok(self.token.merge_in_memory()),
             (Index::Dense, Tier::Disk) => {
                 self.refresh_projections(None);
                 // Without its copy of the fields, a large segment makes filtered searches several times dearer.

@@ -52,6 +52,7 @@ const KEPT_EVERY_COMMITS: u64 = 12;
 /// A segment gets a copy before any search asks, if it has this many rows and one in this many of all. Making them all
 /// at the first filtered search would take seconds, in which such searches cost fifty times as much.
 const UNASKED_ROWS: (u64, u64) = (1 << 18, 16);
+const SMALL_ROWS: u32 = 1 << 16;
 /// Documents are looked up this many at a time, with their cache misses overlapped.
 const BATCH: usize = 64;
 
@@ -80,8 +81,7 @@ pub struct Projector {
     history: ArcSwap<Vec<Arc<Projections>>>,
     /// Until a filtered search has come, only the largest segments get copies, so that a first load pays for few.
     is_wanted: AtomicBool,
-    /// Making a copy takes seconds, and the others must catch up meanwhile.
-    making: Mutex<()>,
+    /// Making a large copy takes seconds, so this is not held for it.
     publishing: Mutex<()>,
 }
 
@@ -145,8 +145,16 @@ impl Projections {
 impl Store {
     /// Makes the copies that are missing or stale. `coming` is a merged segment that is about to be published.
     pub(crate) fn refresh_projections(&self, coming: Option<&Dense>) {
-        let _making = self.projector.making.lock();
         self.catch_up_with(self.projector.publishing.lock(), None);
+        self.make_copies(coming, u32::MAX);
+    }
+
+    /// The same for those that take no longer than a merge in memory. They need not wait for a merge on disk to end.
+    pub(crate) fn make_small_copies(&self) {
+        self.make_copies(None, SMALL_ROWS);
+    }
+
+    fn make_copies(&self, coming: Option<&Dense>, most_rows: u32) {
         let (known, dense) = (self.projector.newest(), Arc::clone(&self.dense.snapshot()));
         let least_rows = match self.projector.is_wanted.load(Relaxed) {
             true => self.config.min_projected_rows.into(),
@@ -156,7 +164,12 @@ impl Store {
             Some(projection) => projection.is_stale(segment, known.keyword_through),
             None => u64::from(segment.rows()) >= least_rows,
         };
-        for segment in coming.into_iter().chain(dense.segments.iter()).filter(is_due) {
+        for segment in coming
+            .into_iter()
+            .chain(dense.segments.iter())
+            .filter(|own| own.rows() <= most_rows)
+            .filter(is_due)
+        {
             let (keyword, dense_from) = (Arc::clone(&self.keyword.snapshot()), self.trailing_dense());
             // Only live rows are copied, as a document has one at most.
             let (live, dead): (Vec<u32>, Vec<u32>) =

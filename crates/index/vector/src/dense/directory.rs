@@ -167,6 +167,24 @@ impl Directory {
         found
     }
 
+    /// Reads what [`Self::find_runs`] will, with no step that waits for it. A burst of prefetches into one page would
+    /// mostly be dropped while the processor looks the page up.
+    #[inline(always)]
+    pub fn touch<'c>(&self, generation: Generation, cells: impl Iterator<Item = &'c CellSet> + Clone) {
+        /// The words of a cache line.
+        const LINE: usize = 4;
+        for shelf in self.shelves.iter().filter(|shelf| shelf.place.generation() == generation) {
+            let words = &shelf.cells.words[..];
+            let touched = if cells.clone().map(<[_]>::len).sum::<usize>() * LINE > words.len() {
+                words.iter().step_by(LINE).fold(0, |all, word| all ^ word.1)
+            } else {
+                let word = |&cell: &u16| words.get(usize::from(cell / 64));
+                cells.clone().flatten().filter_map(word).fold(0, |all, word| all ^ word.1)
+            };
+            std::hint::black_box(touched);
+        }
+    }
+
     /// The first half of [`Self::find`]: adds the number of each run, as the start of a range, and asks for its bounds.
     #[inline(always)]
     pub fn find_runs(&self, generation: Generation, cells: &CellSet, found: &mut Vec<Range<u32>>) {

@@ -1,7 +1,7 @@
 //! From some cells, and the rows of each segment that may pass a filter, to blocks of rows.
 //!
-//! Each step misses the cache, so it is taken for all segments before the next is taken for any. The runs of a list, or
-//! of entries that must be tested, are cut into **pieces** of one size. No later step then branches on a run's length.
+//! Each step misses the cache, so it is taken for all segments before the next is taken for any. Short runs, and those of
+//! a list or of entries that must be tested, are cut into **pieces** of one size. No later step then branches on a run's length.
 
 use std::ops::Range;
 
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Generation,
-    kernel::{Blocks, Kernel},
+    kernel::{BLOCK_ROWS, Blocks, Kernel},
 };
 
 /// Blocks are passed on once they have about this many rows.
@@ -50,13 +50,20 @@ struct Source<'m> {
 type Group<'m> = (Source<'m>, f32, Range<usize>);
 
 /// Its buffers last for a search.
-#[derive(Default)]
 pub(super) struct Lister {
     ranges: Vec<Range<u32>>,
     /// Each piece's first place, and a bit for each of its places that is wanted.
     firsts: Vec<u32>,
     masks: Vec<u32>,
     pub blocks: Blocks,
+}
+
+impl Default for Lister {
+    fn default() -> Self {
+        let pieces = || Vec::with_capacity(2 * MOST_PIECES);
+        let blocks = Blocks::with_room_for(BATCH_ROWS);
+        Self { ranges: Vec::with_capacity(2 * MOST_PIECES), firsts: pieces(), masks: pieces(), blocks }
+    }
 }
 
 impl Lister {
@@ -70,17 +77,12 @@ impl Lister {
         Kernel::best().run(
             #[inline(always)]
             || {
-                let (groups, mut waiting) = (self.find_ranges(segments, cells), Vec::new());
+                let (groups, mut waiting) = (self.find_ranges(segments, cells), Vec::with_capacity(32));
                 for (source, bar, mut own) in groups {
-                    if source.list.is_none() && source.markers.is_empty() {
-                        while let Some(stretch) = self.next_stretch(&mut own) {
-                            self.blocks.add_run(source.segment, bar, stretch);
-                            self.flush_if_full(take)?;
-                        }
-                    }
                     while !own.is_empty() {
-                        waiting.push((source, bar, self.cut(source, &mut own)));
-                        if self.firsts.len() >= MOST_PIECES {
+                        let pieces = self.cut(source, bar, &mut own);
+                        waiting.extend((!pieces.is_empty()).then_some((source, bar, pieces)));
+                        if self.firsts.len() >= MOST_PIECES || self.blocks.size() >= BATCH_ROWS {
                             self.read_pieces(&mut waiting);
                             // However few passed, this keeps the checks for a stop coming.
                             self.flush(take)?;
@@ -120,18 +122,14 @@ impl Lister {
     }
 
     #[inline(always)]
-    fn flush_if_full<E>(&mut self, take: &mut impl FnMut(&Blocks) -> Result<(), E>) -> Result<(), E> {
-        if self.blocks.size() >= BATCH_ROWS { self.flush(take) } else { Ok(()) }
-    }
-
-    #[inline(always)]
     fn find_ranges<'m>(
         &mut self,
         segments: impl Iterator<Item = (usize, &'m DenseSegment, &'m Matching<'m>)>,
         cells: Cells<'_>,
     ) -> Vec<Group<'m>> {
-        let (ranges, mut groups) = (&mut self.ranges, Vec::with_capacity(64));
+        let ranges = &mut self.ranges;
         ranges.clear();
+        let mut sources = Vec::with_capacity(64);
         for (place, segment, matching) in segments {
             let whole = Source {
                 segment: place as u32,
@@ -146,25 +144,31 @@ impl Lister {
                 markers: &part.markers,
                 ..whole
             });
-            for source in parts.chain(matching.is_every_row().then_some(whole)) {
-                let Cells::These(generation, tiers) = cells else {
-                    ranges.push(0..source.list.map_or(segment.rows(), |list| list.len() as u32));
-                    let source = Source { end: source.list.map(|_| segment.rows()), ..source };
-                    groups.push((source, f32::NEG_INFINITY, ranges.len() - 1..ranges.len()));
-                    continue;
-                };
-                for &(cells, bar) in tiers {
-                    let first = ranges.len();
-                    source.directory.find_runs(generation, cells, ranges);
-                    groups.extend((first < ranges.len()).then_some((source, bar, first..ranges.len())));
-                }
+            sources.extend(
+                parts.chain(matching.is_every_row().then_some(whole)).map(|source| (source, segment.rows())),
+            );
+        }
+        let Cells::These(generation, tiers) = cells else {
+            ranges.extend(
+                sources.iter().map(|&(source, rows)| 0..source.list.map_or(rows, |list| list.len() as u32)),
+            );
+            let each = sources.into_iter().enumerate().map(|(place, (source, rows))| {
+                (Source { end: source.list.map(|_| rows), ..source }, f32::NEG_INFINITY, place..place + 1)
+            });
+            return each.collect();
+        };
+        for (source, _) in &sources {
+            source.directory.touch(generation, tiers.iter().map(|&(cells, _)| cells));
+        }
+        let mut groups = Vec::with_capacity(sources.len() * tiers.len());
+        for (source, _) in sources {
+            for &(cells, bar) in tiers {
+                let first = ranges.len();
+                source.directory.find_runs(generation, cells, ranges);
+                groups.extend((first < ranges.len()).then_some((source, bar, first..ranges.len())));
             }
         }
-        if let Cells::These(..) = cells {
-            groups
-                .iter()
-                .for_each(|(source, _, own)| source.directory.runs_to_rows(&mut ranges[own.clone()]));
-        }
+        groups.iter().for_each(|(source, _, own)| source.directory.runs_to_rows(&mut ranges[own.clone()]));
         groups
     }
 
@@ -177,15 +181,21 @@ impl Lister {
         Some(std::mem::replace(&mut range.start, end)..end)
     }
 
-    /// Cuts ranges off the front of `own` into pieces until there are enough, and asks for their lines.
+    /// Cuts ranges off the front of `own` into blocks or pieces until there are enough, and asks for the pieces' lines.
     #[inline(always)]
-    fn cut(&mut self, source: Source<'_>, own: &mut Range<usize>) -> Range<usize> {
+    fn cut(&mut self, source: Source<'_>, bar: f32, own: &mut Range<usize>) -> Range<usize> {
         /// Writing this many whatever the length, and then over the excess, spares most wrong branches.
         const AT_ONCE: usize = 4;
         let (start, mut count) = (self.firsts.len(), self.firsts.len());
+        let is_plain = source.list.is_none() && source.markers.is_empty();
         while count < MOST_PIECES
+            && self.blocks.size() < BATCH_ROWS
             && let Some(stretch) = self.next_stretch(own)
         {
+            if is_plain && stretch.len() >= BLOCK_ROWS {
+                self.blocks.add_run(source.segment, bar, stretch);
+                continue;
+            }
             self.firsts.truncate(count);
             self.masks.truncate(count);
             for first in stretch.clone().step_by(AT_ONCE * PIECE_ROWS) {
@@ -210,8 +220,8 @@ impl Lister {
         source.markers.iter().for_each(|marker| marker.prefetch_pieces(firsts));
         if let Some(list) = source.list {
             for (&first, mask) in firsts.iter().zip(masks) {
-                let last = mask.ilog2();
-                for offset in [0, last / 2, last] {
+                // Half a piece is loaded at a time, and its lines are waited for even where it has no rows.
+                for offset in [0, PIECE / 2 - 1, mask.ilog2() | (PIECE / 2 - 1)] {
                     prefetch(list.as_ptr().wrapping_add((first + offset) as usize));
                 }
             }

@@ -127,8 +127,11 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             taking: Taking::All,
             unchecked_bytes: 0,
             rows_asked_for: ASKED_BYTES / width,
-            screened: Vec::with_capacity(MOST_PASSED),
-            passed: vec![Vec::new(); segments.len()],
+            screened: Vec::with_capacity(4 * MOST_PASSED),
+            passed: segments
+                .iter()
+                .map(|segment| Vec::with_capacity(MOST_PASSED.min(segment.rows() as usize / 64)))
+                .collect(),
             hopeful: Vec::with_capacity(MOST_HOPEFUL + BLOCK_ROWS),
         }
     }

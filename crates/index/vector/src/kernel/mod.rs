@@ -13,7 +13,7 @@ mod x86_screen;
 
 use std::ops::Range;
 
-pub(crate) use screen::{Blocks, Passed, SketchQuery};
+pub(crate) use screen::{BLOCK_ROWS, Blocks, Passed, SketchQuery};
 
 /// Dense rows are padded with zeros to a multiple of this many dimensions.
 pub(crate) const ROW_STEP: usize = 16;

@@ -39,7 +39,7 @@ pub(crate) struct Passed {
 /// Rows of any segments.
 #[derive(Default)]
 pub(crate) struct Blocks {
-    /// Each is of consecutive rows.
+    /// Each is of consecutive rows, and ends a whole block of rows that are wanted. So a kernel may always read that many.
     pub runs: Vec<Block>,
     /// Each is of consecutive entries of `rows`.
     pub lists: Vec<Block>,
@@ -53,6 +53,19 @@ pub(crate) struct Blocks {
 }
 
 impl Blocks {
+    pub fn with_room_for(rows: usize) -> Self {
+        let blocks = || Vec::with_capacity(2 * rows / BLOCK_ROWS);
+        let (runs, lists) = (blocks(), blocks());
+        Self {
+            runs,
+            lists,
+            rows: Vec::with_capacity(rows),
+            bars: Vec::with_capacity(rows),
+            ..Self::default()
+        }
+    }
+
+    /// Takes at least [`BLOCK_ROWS`].
     #[inline(always)]
     pub fn add_run(&mut self, segment: u32, bar: f32, rows: std::ops::Range<u32>) {
         split((segment, bar), rows, &mut self.runs);
@@ -118,19 +131,19 @@ fn split((segment, bar): (u32, f32), rows: std::ops::Range<u32>, blocks: &mut Ve
     }
 }
 
-/// Where each of these sketches starts, with the last repeated to fill a block.
+/// Where each of a block of consecutive sketches starts.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
 pub(super) fn starts_of(sketches: &[u8], width: usize) -> [*const u8; BLOCK_ROWS] {
-    let last = sketches.len().checked_sub(width).expect("a block has rows");
-    std::array::from_fn(|row| sketches.as_ptr().wrapping_add((row * width).min(last)))
+    assert_eq!(sketches.len(), BLOCK_ROWS * width);
+    std::array::from_fn(|row| sketches.as_ptr().wrapping_add(row * width))
 }
 
 /// A number for each row of a block.
 #[cfg(target_arch = "x86_64")]
 pub(super) type Lanes = [f32; BLOCK_ROWS];
 
-/// Goes through the blocks for a SIMD kernel, whose two halves return each row's estimate. One gets a run's sketches.
+/// Goes through the blocks for a SIMD kernel, whose two halves return each row's estimate. One gets a whole block's sketches.
 /// The other gets where each listed row's sketch starts, which is within its plane. `reached` returns a bit for each
 /// estimate that reaches its bar.
 #[cfg(target_arch = "x86_64")]
@@ -148,37 +161,38 @@ pub(super) fn drive(
     /// A core waits for about this many lines at once.
     const LINES_AHEAD: usize = 160;
     let start = |segment: u32, row: u32| planes[segment as usize].as_ptr().wrapping_add(row as usize * width);
-    let ask_for = |start: *const u8, most_bytes: usize, bytes: usize| {
-        for line in 0..=(most_bytes - 1).div_ceil(CACHE_LINE) {
-            prefetch(start.wrapping_add((line * CACHE_LINE).min(bytes - 1)));
-        }
+    let ask_for = |start: *const u8, bytes: usize| {
+        (0..(bytes - 1).div_ceil(CACHE_LINE))
+            .for_each(|line| prefetch(start.wrapping_add(line * CACHE_LINE)));
+        prefetch(start.wrapping_add(bytes - 1));
     };
-    let all = if blocks.passes_all { u32::MAX } else { 0 };
-    let each_bit = |bits: u32, count: u32| {
-        let bits = (bits | all) & ((1 << count) - 1);
+    let all = if blocks.passes_all { (1 << BLOCK_ROWS) - 1 } else { 0 };
+    let each_bit = |bits: u32| {
         let bits = std::iter::successors(Some(bits), |bits| Some(bits & bits.wrapping_sub(1)));
         bits.take_while(|&bits| bits != 0).map(u32::trailing_zeros)
     };
 
     let ahead = (LINES_AHEAD * CACHE_LINE).div_ceil(BLOCK_ROWS * width);
-    for step in 0..blocks.runs.len() + ahead {
-        if let Some(next) = blocks.runs.get(step) {
-            ask_for(start(next.segment, next.first), BLOCK_ROWS * width, next.count as usize * width);
-        }
-        let Some(&Block { segment, first, count, bar }) = blocks.runs.get(step.wrapping_sub(ahead)) else {
-            continue;
-        };
-        let sketches = &planes[segment as usize][first as usize * width..][..count as usize * width];
-        let estimates = of_run(sketches);
-        for row in each_bit(reached(estimates, [bar; BLOCK_ROWS]), count) {
-            passed.push(Passed { segment, entry: first + row, lead: estimates[row as usize] - bar });
+    let whole_from = |block: &Block| block.first + block.count - BLOCK_ROWS as u32;
+    let ask_for_run = |block: &Block| ask_for(start(block.segment, whole_from(block)), BLOCK_ROWS * width);
+    let mut later = blocks.runs.iter();
+    later.by_ref().take(ahead).for_each(ask_for_run);
+    for block in &blocks.runs {
+        later.next().inspect(|next| ask_for_run(next));
+        let (&Block { segment, bar, .. }, from) = (block, whole_from(block));
+        let estimates = of_run(&planes[segment as usize][from as usize * width..][..BLOCK_ROWS * width]);
+        let bits = reached(estimates, [bar; BLOCK_ROWS]) | all;
+        if bits != 0 {
+            for row in each_bit(bits & u32::MAX << (block.first - from)) {
+                passed.push(Passed { segment, entry: from + row, lead: estimates[row as usize] - bar });
+            }
         }
     }
 
     let ahead = LINES_AHEAD.div_ceil(BLOCK_ROWS * width.div_ceil(CACHE_LINE));
     for step in 0..blocks.lists.len() + ahead {
         if let Some(&next) = blocks.lists.get(step) {
-            blocks.listed(next).iter().for_each(|&row| ask_for(start(next.segment, row), width, width));
+            blocks.listed(next).iter().for_each(|&row| ask_for(start(next.segment, row), width));
         }
         let Some(&block) = blocks.lists.get(step.wrapping_sub(ahead)) else { continue };
         let listed = blocks.listed(block);
@@ -186,7 +200,9 @@ pub(super) fn drive(
         let last = rows.iter().fold(0, |last, &row| row.max(last));
         assert!((last as usize + 1) * width <= planes[block.segment as usize].len());
         let estimates = of_list(rows.map(|row| start(block.segment, row)));
-        for place in each_bit(reached(estimates, bars), block.count).map(|place| place as usize) {
+        for place in
+            each_bit((reached(estimates, bars) | all) & ((1 << block.count) - 1)).map(|place| place as usize)
+        {
             passed.push(Passed {
                 segment: block.segment,
                 entry: listed[place],

@@ -70,8 +70,8 @@ proptest! {
         blocks.end_list(1);
         blocks.passes_all = random.random();
         for _ in 0..count / 4 {
-            let first = random.random_range(0..40);
-            blocks.add_run(1, random.random_range(-2000.0..2000.0), first..random.random_range(first..=40));
+            let first = random.random_range(0..=24);
+            blocks.add_run(1, random.random_range(-2000.0..2000.0), first..random.random_range(first + 16..=40));
         }
         let passed = |kernel: Kernel| {
             let mut passed = Vec::new();

@@ -126,7 +126,7 @@ unsafe fn estimates_vnni(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Start
     }
 }
 
-/// For up to a block of consecutive sketches of 64 dimensions. They are nine 16-bit words each, so five loads take
+/// For a block of consecutive sketches of 64 dimensions. They are nine 16-bit words each, so five loads take
 /// them all, and shuffles part the codes from the factors.
 ///
 /// # Safety
@@ -134,26 +134,13 @@ unsafe fn estimates_vnni(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Start
 #[inline(always)]
 unsafe fn narrow_run_estimates(values: &[i8; SKETCH_DIMS], offset: i32, sketches: &[u8]) -> Lanes {
     const WORDS: usize = NARROW_BYTES / 2;
-    /// By the number of rows: the words of each load that are theirs.
-    const LOADED: [[u32; 5]; BLOCK_ROWS + 1] = {
-        let (mut masks, mut word) = ([[0; 5]; BLOCK_ROWS + 1], 0);
-        while word < BLOCK_ROWS * WORDS {
-            let mut rows = word / WORDS + 1;
-            while rows <= BLOCK_ROWS {
-                masks[rows][word / 32] |= 1 << (word % 32);
-                rows += 1;
-            }
-            word += 1;
-        }
-        masks
-    };
-    let masks = &LOADED[sketches.len() / NARROW_BYTES];
-    // SAFETY: the caller vouches for the instructions, and the masks keep the loads within `sketches`.
+    let (whole, rest) = sketches[..BLOCK_ROWS * NARROW_BYTES].as_chunks::<64>();
+    // SAFETY: the caller vouches for the instructions, and the last load is of the last 32 bytes.
     unsafe {
-        let (mut loads, mut sums) = ([_mm512_setzero_si512(); 5], [_mm512_setzero_si512(); 4]);
-        for (place, load) in loads.iter_mut().enumerate() {
-            *load = _mm512_maskz_loadu_epi16(masks[place], sketches.as_ptr().wrapping_add(64 * place).cast());
-        }
+        let last = _mm512_zextsi256_si512(_mm256_loadu_si256(rest.as_ptr().cast()));
+        let loads: [__m512i; 5] =
+            [transmute!(whole[0]), transmute!(whole[1]), transmute!(whole[2]), transmute!(whole[3]), last];
+        let mut sums = [_mm512_setzero_si512(); 4];
         for (quad, sum) in sums.iter_mut().enumerate() {
             let words: [u16; 32] =
                 std::array::from_fn(|word| (4 * quad + word / 8 * WORDS + word % 8) as u16);
