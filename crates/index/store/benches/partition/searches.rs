@@ -61,6 +61,7 @@ impl Bench {
             depth: self.options.depth(),
         };
         let gathered = store.gather(&request, &|| false, &mut |stage: Index| lap(stage.name())).unwrap();
+        lap("verify");
         let hits = gathered.keyword.candidates.iter().take(PAGE.div_ceil(self.options.partitions.into()));
         let keys = hits.map(|candidate| candidate.key).collect();
         store.fetch(&Fetch { view, keys, snippets: query.snippets.then_some(text) }, &|| false).unwrap();

@@ -230,6 +230,8 @@ impl Lister {
 
     /// Adds the entries of the pieces that wait to the blocks.
     fn read_pieces(&mut self, waiting: &mut Vec<Group<'_>>) {
+        // The first time that they were asked for, those in pages that had to be looked up were mostly dropped.
+        waiting.iter().for_each(|(source, _, own)| self.prefetch(*source, own.clone()));
         let kernel = Kernel::best();
         for groups in waiting.chunk_by(|(a, ..), (b, ..)| a.segment == b.segment) {
             for (source, bar, own) in groups {
