@@ -27,6 +27,8 @@ const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
 /// A longer text pays for tables of its own, which suit any language.
 const SHORT_TEXT_BYTES: usize = 4 << 10;
+/// So does one with more rare bytes than one in this many. Opinions have about one in a hundred.
+const RARE_ONE_IN: usize = 12;
 
 thread_local! {
     /// Without the dictionary, and with it.
@@ -81,11 +83,19 @@ pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
         Rules::Second => (2, &[SECOND_RULES]),
         Rules::Third => (VERSION, &[THIRD_RULES]),
     };
-    let is_short = usize::from(text.len() <= SHORT_TEXT_BYTES);
-    let frame = COMPRESSORS.with_borrow_mut(|zstd| zstd[is_short].compress(text.as_bytes()));
+    let frame = COMPRESSORS
+        .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
     let frame = frame.expect("any text compresses");
     let fields_length = (fields_json.len() as u32).to_le_bytes();
     [&[version][..], &fields_length, fields_json.as_bytes(), label, &frame].concat().into()
+}
+
+/// zstd takes the dictionary's tables for a short text however badly they fit, and they give long codes to the bytes that
+/// English seldom has. A text in another script would hardly shrink.
+fn suits_dictionary(text: &str) -> bool {
+    let is_rare = |byte: u8| !byte.is_ascii() | matches!(byte, b'j' | b'k' | b'q' | b'x' | b'z');
+    let rare = || text.bytes().map(|byte| u32::from(is_rare(byte))).sum::<u32>() as usize;
+    text.len() <= SHORT_TEXT_BYTES && rare() * RARE_ONE_IN <= text.len()
 }
 
 /// The fields that [`encode`] was given.

@@ -28,6 +28,14 @@ fn text_and_fields_come_back_as_they_were_put() {
 }
 
 #[test]
+fn a_short_text_in_another_script_is_compressed_too() {
+    let random = &mut StdRng::seed_from_u64(6);
+    let text = String::from_iter((0..400).map(|_| random.random_range('а'..='я')));
+    let bytes = encode(&text, "").len();
+    assert!(bytes < text.len() * 2 / 3, "{bytes} for {}", text.len());
+}
+
+#[test]
 fn the_largest_filing_is_searched_to_its_end() {
     let mut text = random_text(&mut StdRng::seed_from_u64(2), 1_000_000, 2_000_000);
     text.truncate(MAX_TEXT_BYTES - 11);
