@@ -24,8 +24,8 @@ pub struct StoreConfig {
     pub file_cap_permille: u64,
     /// A merge of more takes a core for over a second. The three indexes take turns at those, to leave searches the rest.
     pub large_merge_bytes: u64,
-    /// An index is compacted once this much of its files is garbage, or two thirds as much while it is
-    /// searched hard. Halving it about doubles the rewriting.
+    /// An index is compacted once this much of its files is garbage. Halving it about doubles the rewriting,
+    /// but searches go through garbage too: see `journal/merging-by-demand.md`.
     pub max_garbage_percent: u64,
     /// A dense segment gets a copy of the common fields at this size. Smaller ones are soon merged away.
     pub min_projected_rows: u32,
@@ -47,7 +47,7 @@ impl StoreConfig {
             min_file_cap_bytes: 16 << 20,
             file_cap_permille: 120,
             large_merge_bytes: 256 << 20,
-            max_garbage_percent: 15,
+            max_garbage_percent: 10,
             min_projected_rows: 4096,
             scarce_documents: 16_384,
             opening_threads: 1,
@@ -59,7 +59,7 @@ impl StoreConfig {
     pub fn staggered(self, random: u64) -> Self {
         Self {
             file_cap_permille: self.file_cap_permille * (85 + random % 16) / 100,
-            max_garbage_percent: (self.max_garbage_percent + (random >> 32) % 5).saturating_sub(2),
+            max_garbage_percent: (self.max_garbage_percent + (random >> 32) % 3).saturating_sub(1),
             ..self
         }
     }

@@ -8,9 +8,6 @@ use std::ops::Range;
 
 use crate::segment::Span;
 
-/// The best growth at some 1,200 searches for every 12,000 short filings put.
-const BUSY_GROWTH: f64 = 8.0;
-
 #[derive(Clone, Copy, Debug)]
 pub struct Weight {
     pub span: Span,
@@ -85,8 +82,6 @@ pub fn on_disk(
     // Room is left for checkpoints and the other indexes; but little of it by a merge that frees space.
     let (limit, free_bytes) = (cap_bytes.min(free_bytes / 2), free_bytes / 8 * 7);
     let by_size = longest_run(weights, most_growth, limit, grows);
-    let max_garbage_percent =
-        if is_busy(weights) { max_garbage_percent * 2 / 3 } else { max_garbage_percent };
     let by_garbage =
         most_wasteful(weights, free_bytes, max_garbage_percent).map(|place| widen(weights, place, limit));
     // The cheaper goes first, so that small files don't pile up while garbage is collected, nor the reverse.
@@ -94,14 +89,6 @@ pub fn on_disk(
     runs.min_by_key(|run| output_bytes(&weights[run.clone()], u64::MAX)).or_else(|| {
         let is_due = |weight: &Weight| weight.is_outdated && weight.kept_bytes <= free_bytes / 2;
         weights.iter().rposition(is_due).map(|place| widen(weights, place, limit))
-    })
-}
-
-/// Whether searches have lately outweighed writes. They go through garbage too, so it then pays to keep less.
-fn is_busy(weights: &[Weight]) -> bool {
-    let newest = weights.last_chunk::<3>();
-    newest.is_some_and(|run| {
-        output_bytes(run, u64::MAX).is_some_and(|bytes| best_growth(run, bytes) <= BUSY_GROWTH)
     })
 }
 
@@ -228,14 +215,6 @@ mod tests {
             on_disk(&[weight(90, 10), weight(70, 40), weight(90, 20)], 3, 100, u64::MAX, 15),
             Some(1..2)
         );
-    }
-
-    #[test]
-    fn a_busy_index_keeps_less_garbage() {
-        let files =
-            |searched_bytes| [10, 13, 12].map(|garbage| Weight { searched_bytes, ..weight(90, garbage) });
-        assert_eq!(on_disk(&files(10), 3, 100, u64::MAX, 15), None);
-        assert_eq!(on_disk(&files(1000), 3, 100, u64::MAX, 15), Some(1..2));
     }
 
     #[test]
