@@ -10,6 +10,7 @@ pub mod disk;
 mod lanes;
 pub mod network;
 mod pools;
+mod reload;
 mod scheduler;
 mod slow;
 mod speed;
@@ -29,6 +30,7 @@ pub use disk::{Disk, File, MemoryDisk, RealDisk, Space, state_file};
 pub use lanes::{Lane, LaneLoad, lower_priority};
 pub use network::{Listener, MemoryNetwork, Network, Stream, TcpNetwork};
 use pools::Lanes;
+pub use reload::reload_forever;
 pub use scheduler::{
     batch::{Batch, Unserved},
     queue::Kind,

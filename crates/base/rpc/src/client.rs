@@ -185,8 +185,8 @@ struct Driver {
 impl Driver {
     async fn run(self) {
         let (peer, link) = &self.key;
-        let stream = match handshake::connect(&self.node, peer).await {
-            Ok(stream) => stream,
+        let (stream, certificate) = match handshake::connect(&self.node, peer).await {
+            Ok(greeted) => greeted,
             Err(error) => {
                 tracing::debug!(%peer, ?link, %error, "cannot connect");
                 self.connection.end(&error);
@@ -197,6 +197,7 @@ impl Driver {
         let (reader, writer) = tokio::io::split(stream);
         let Err(error) = tokio::select! {
             biased;
+            outcome = handshake::distrust(&self.node, certificate) => outcome,
             outcome = self.watch() => outcome,
             outcome = self.connection.outbox.write_to(writer, &self.node.counters) => outcome,
             outcome = self.read(FrameReader::new(reader, &self.connection.arrivals)) => outcome,

@@ -4,7 +4,7 @@
 //! changes, so any two versions can tell that they differ. TLS follows if the nodes have a key. The flags
 //! only make for a clear message: a node with a key never goes on without TLS, whatever the peer claims.
 
-use std::{io, time::Duration};
+use std::{convert::Infallible, io, time::Duration};
 
 use tidemark_env::{Network, Stream};
 use tidemark_wire::PROTOCOL_VERSION;
@@ -13,7 +13,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{LinkError, Node};
+use crate::{
+    LinkError, Node,
+    tls::{Certificate, Greeted},
+};
 
 const MAGIC: [u8; 4] = *b"TDMK";
 const HAS_KEY: u8 = 1;
@@ -27,13 +30,13 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Two round trips and a signature, at a peer that a thousand others may be greeting too.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(crate) async fn connect(node: &Node, address: &str) -> Result<Box<dyn Stream>, LinkError> {
+pub(crate) async fn connect(node: &Node, address: &str) -> Result<Greeted, LinkError> {
     let mut stream = open(&*node.env.network(), address).await?;
     within(HANDSHAKE_TIMEOUT, async {
         greet(node, &mut stream).await?;
-        match &node.key {
+        match node.key() {
             Some(key) => Ok(key.connect(stream).await?),
-            None => Ok(stream),
+            None => Ok((stream, None)),
         }
     })
     .await
@@ -51,15 +54,22 @@ async fn open(network: &dyn Network, address: &str) -> Result<Box<dyn Stream>, L
     Err(failure)
 }
 
-pub(crate) async fn accept(node: &Node, mut stream: Box<dyn Stream>) -> Result<Box<dyn Stream>, LinkError> {
+pub(crate) async fn accept(node: &Node, mut stream: Box<dyn Stream>) -> Result<Greeted, LinkError> {
     within(HANDSHAKE_TIMEOUT, async {
         greet(node, &mut stream).await?;
-        match &node.key {
+        match node.key() {
             Some(key) => Ok(key.accept(stream).await?),
-            None => Ok(stream),
+            None => Ok((stream, None)),
         }
     })
     .await
+}
+
+/// Completes once this node's key file has dropped the key that the peer presented.
+pub(crate) async fn distrust(node: &Node, peer: Option<Certificate>) -> Result<Infallible, LinkError> {
+    let (Some(key), Some(peer)) = (&node.key, peer) else { return std::future::pending().await };
+    let _ = key.subscribe().wait_for(|key| !key.trusts(&peer)).await;
+    Err(LinkError::Io("the peer's cluster key has been retired".into()))
 }
 
 async fn within<T>(

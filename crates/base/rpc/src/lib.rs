@@ -25,7 +25,10 @@ use std::{
 use parking_lot::RwLock;
 use tidemark_env::{Env, Listener};
 use tidemark_wire::{Address, Call, Link, Refusal};
-use tokio::time::{Instant, Interval, MissedTickBehavior};
+use tokio::{
+    sync::watch,
+    time::{Instant, Interval, MissedTickBehavior},
+};
 
 use client::{Connection, Pending};
 pub use error::{CallError, LinkError, ListenError};
@@ -47,7 +50,7 @@ pub struct Rpc(Arc<Node>);
 
 struct Node {
     env: Env,
-    key: Option<ClusterKey>,
+    key: Option<watch::Sender<ClusterKey>>,
     cluster: OnceLock<u128>,
     connections: RwLock<HashMap<(Address, Link), Arc<Connection>>>,
     counters: Counters,
@@ -62,7 +65,14 @@ impl Rpc {
     /// With a key, every link is encrypted, and only peers that hold the same key are accepted.
     pub fn with_key(env: Env, key: Option<ClusterKey>) -> Self {
         let (cluster, connections, counters) = Default::default();
-        Self(Arc::new(Node { env, key, cluster, connections, counters }))
+        Self(Arc::new(Node { env, key: key.map(watch::Sender::new), cluster, connections, counters }))
+    }
+
+    /// Uses this key for new connections, and ends those of peers that it does not trust. Returns false if that
+    /// changes nothing: the node has this key already, or was started without one.
+    pub fn replace_key(&self, new: ClusterKey) -> bool {
+        let replace = |key: &mut ClusterKey| std::mem::replace(key, new) != *key;
+        self.0.key.as_ref().is_some_and(|key| key.send_if_modified(replace))
     }
 
     /// From now on, calls to and from the nodes of any other cluster fail. Returns false, and changes
@@ -191,6 +201,10 @@ fn decode<C: Call>(node: &Node, message: &[u8]) -> Result<C::Reply, CallError> {
 }
 
 impl Node {
+    fn key(&self) -> Option<ClusterKey> {
+        self.key.as_ref().map(|key| key.borrow().clone())
+    }
+
     fn cluster_tag(&self) -> ClusterTag {
         ClusterTag::of(self.cluster.get().copied())
     }

@@ -68,13 +68,14 @@ struct Session {
 
 impl Session {
     async fn run(self: Arc<Self>, stream: Box<dyn Stream>) -> Result<Infallible, LinkError> {
-        let stream = handshake::accept(&self.node, stream).await?;
+        let (stream, certificate) = handshake::accept(&self.node, stream).await?;
         let _open = self.node.counters.count_connection(|traffic| &mut traffic.incoming_connections);
         let _cancel = CancelAll(&self);
         let (reader, writer) = tokio::io::split(stream);
         let arrivals = Arrivals::default();
         tokio::select! {
             biased;
+            outcome = handshake::distrust(&self.node, certificate) => outcome,
             outcome = self.reassure(&arrivals) => outcome,
             outcome = self.outbox.write_to(writer, &self.node.counters) => outcome,
             outcome = self.read(FrameReader::new(reader, &arrivals)) => outcome,

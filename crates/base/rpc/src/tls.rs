@@ -3,11 +3,13 @@
 //! A cluster key is one PEM file with a private key and its self-signed certificate. Every node presents that
 //! certificate and trusts no other, so holding the file is what makes a node a member. The certificate names
 //! no host and is valid for two thousand years, so neither a new address nor a wrong clock can lock a node out.
+//!
+//! While a key is being replaced, the file has several in a row. The node presents the first and trusts them all.
 
 use std::{io, sync::Arc};
 
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, CommonState, RootCertStore, ServerConfig,
     crypto::{CryptoProvider, aws_lc_rs},
     pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem, pem::PemObject},
     server::{VerifierBuilderError, WebPkiClientVerifier},
@@ -41,6 +43,18 @@ pub enum TlsError {
 pub struct ClusterKey {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    trusted: Vec<Certificate>,
+}
+
+pub(crate) type Certificate = CertificateDer<'static>;
+
+/// A connection, with the certificate that the peer presented if it is encrypted.
+pub(crate) type Greeted = (Box<dyn Stream>, Option<Certificate>);
+
+impl PartialEq for ClusterKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.trusted == other.trusted
+    }
 }
 
 impl ClusterKey {
@@ -51,10 +65,10 @@ impl ClusterKey {
     }
 
     pub fn from_pem(pem: &[u8]) -> Result<Self, TlsError> {
-        let (chain, private_key) = read_identity(pem, pem)?;
+        let (trusted, private_key) = read_identity(pem, pem)?;
         let mut roots = RootCertStore::empty();
-        roots.add(chain[0].clone())?;
-        let roots = Arc::new(roots);
+        trusted.iter().try_for_each(|certificate| roots.add(certificate.clone()))?;
+        let (roots, chain) = (Arc::new(roots), trusted[..1].to_vec());
 
         let client = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
@@ -68,17 +82,35 @@ impl ClusterKey {
             .with_single_cert(chain, private_key)?;
         // All peers go by one name, so a ticket would mostly be offered to the wrong one.
         server.send_tls13_tickets = 0;
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), trusted })
     }
 
-    pub(crate) async fn connect(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
+    /// The start of each key's BLAKE3 hash, which is no secret. The node presents the first.
+    pub fn fingerprints(&self) -> Vec<String> {
+        self.trusted.iter().map(|certificate| blake3::hash(certificate).to_hex()[..8].into()).collect()
+    }
+
+    pub(crate) fn trusts(&self, peer: &Certificate) -> bool {
+        self.trusted.contains(peer)
+    }
+
+    pub(crate) async fn connect(&self, stream: Box<dyn Stream>) -> io::Result<Greeted> {
         let name = ServerName::try_from(CLUSTER_NAME).expect("the name is a valid host name");
-        Ok(Box::new(self.connector.connect(name, BufReader::with_capacity(SOCKET_READ_BYTES, stream)).await?))
+        let stream =
+            self.connector.connect(name, BufReader::with_capacity(SOCKET_READ_BYTES, stream)).await?;
+        let peer = presented(stream.get_ref().1);
+        Ok((Box::new(stream), peer))
     }
 
-    pub(crate) async fn accept(&self, stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
-        Ok(Box::new(self.acceptor.accept(BufReader::with_capacity(SOCKET_READ_BYTES, stream)).await?))
+    pub(crate) async fn accept(&self, stream: Box<dyn Stream>) -> io::Result<Greeted> {
+        let stream = self.acceptor.accept(BufReader::with_capacity(SOCKET_READ_BYTES, stream)).await?;
+        let peer = presented(stream.get_ref().1);
+        Ok((Box::new(stream), peer))
     }
+}
+
+fn presented(connection: &CommonState) -> Option<Certificate> {
+    connection.peer_certificates()?.first().cloned()
 }
 
 /// The server's side of HTTPS, from a certificate chain and its private key. They may be the same file.
@@ -99,7 +131,7 @@ pub fn self_signed(hosts: &[&str]) -> Result<(String, String), TlsError> {
 fn read_identity(
     chain_pem: &[u8],
     private_key_pem: &[u8],
-) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), TlsError> {
+) -> Result<(Vec<Certificate>, PrivateKeyDer<'static>), TlsError> {
     let chain: Vec<_> =
         CertificateDer::pem_slice_iter(chain_pem).collect::<Result<_, _>>().map_err(TlsError::Certificate)?;
     if chain.is_empty() {

@@ -293,6 +293,24 @@ async fn only_holders_of_the_same_key_are_served() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_retired_key_loses_its_open_connections_and_gets_no_new_ones() {
+    let [old, new] = [(); 2].map(|()| ClusterKey::generate_pem().unwrap());
+    let key = |pems: &[&str]| ClusterKey::from_pem(pems.concat().as_bytes()).unwrap();
+    let pair = Pair::with_keys(Some(key(&[&old, &new])), Some(key(&[&new, &old]))).await;
+    assert_eq!(pair.call(slow(0), 100).await, Ok(Bytes::new()));
+
+    assert!(pair.server.replace_key(key(&[&new])) && !pair.server.replace_key(key(&[&new])));
+    for _ in 0..3 {
+        assert!(matches!(pair.call(slow(0), 100).await, Err(CallError::Unreachable(_))));
+        sleep(ms(1000)).await;
+    }
+    assert_eq!(pair.finished.load(Relaxed), 1);
+
+    pair.client.replace_key(key(&[&new]));
+    assert_eq!(pair.call(slow(0), 100).await, Ok(Bytes::new()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_trusts_the_server_but_has_no_key_is_turned_away() {
     use rustls::pki_types::{CertificateDer, pem::PemObject};
 

@@ -10,6 +10,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use futures::future::OptionFuture;
+use tidemark_env::reload_forever;
 use tidemark_rpc::tls::{TlsError, https_acceptor};
 use tokio::{
     net::{TcpListener, TcpSocket},
@@ -33,7 +34,6 @@ const MAX_CONNECTIONS: u32 = 16_384;
 const BACKLOG: u32 = 4096;
 /// Accepting fails while the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-const KEY_RELOAD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -153,17 +153,8 @@ impl Server {
         let (Some(path), Access::Keys(keys)) = (&self.key_file, &self.access) else {
             return std::future::pending().await;
         };
-        let mut failing = false;
-        loop {
-            sleep(KEY_RELOAD).await;
-            let (path, keys) = (path.clone(), keys.clone());
-            let outcome =
-                gateway.env().run(tidemark_env::Lane::Background, move || reload(&path, &keys)).await;
-            if let (Err(error), false) = (&outcome, failing) {
-                tracing::error!(%error, "the API keys stay as they were");
-            }
-            failing = outcome.is_err();
-        }
+        let (path, keys) = (path.clone(), keys.clone());
+        reload_forever(gateway.env(), "the API keys", move || reload(&path, &keys)).await
     }
 }
 

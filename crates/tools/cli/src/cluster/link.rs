@@ -1,9 +1,14 @@
 //! How a node or a command reaches the other nodes.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
-use tidemark_env::{Env, MemoryDisk};
+use tidemark_env::{Env, MemoryDisk, reload_forever};
 use tidemark_rpc::{ClusterKey, Rpc};
 use tidemark_wire::Address;
 use tokio::time::Instant;
@@ -20,12 +25,25 @@ pub struct LinkArgs {
 
 impl LinkArgs {
     pub fn rpc(&self, env: &Env) -> Result<Rpc> {
-        let load = |path: &PathBuf| {
-            let key = || Ok::<_, anyhow::Error>(ClusterKey::from_pem(&fs::read(path)?)?);
-            key().with_context(|| format!("cannot use the cluster key {}", path.display()))
+        let Some(path) = self.cluster_key.clone() else { return Ok(Rpc::new(env.clone())) };
+        let rpc = Rpc::with_key(env.clone(), Some(load_key(&path)?));
+        let (follower, own_env) = (rpc.clone(), env.clone());
+        let reload = move || {
+            let key = load_key(&path)?;
+            let keys = key.fingerprints().join(",");
+            if follower.replace_key(key) {
+                tracing::info!(target: "audit", keys, "the cluster keys changed");
+            }
+            anyhow::Ok(())
         };
-        Ok(Rpc::with_key(env.clone(), self.cluster_key.as_ref().map(load).transpose()?))
+        env.spawn(async move { reload_forever(&own_env, "the cluster keys", reload).await });
+        Ok(rpc)
     }
+}
+
+fn load_key(path: &Path) -> Result<ClusterKey> {
+    let key = || anyhow::Ok(ClusterKey::from_pem(&fs::read(path)?)?);
+    key().with_context(|| format!("cannot use the cluster key {}", path.display()))
 }
 
 /// For the commands that call nodes and then end.

@@ -1,8 +1,9 @@
-//! What each kind of API key gets to see.
+//! What each kind of API key gets to see, and replacing the cluster key.
 
 use serde_json::{Value, json};
 use tidemark_client::{Client, ClientOptions};
 use tidemark_gateway::keys::{self, Role};
+use tidemark_rpc::ClusterKey;
 
 use crate::harness::*;
 
@@ -45,4 +46,34 @@ async fn to_a_key_that_may_only_search_a_sealed_id_reads_like_an_unknown_one() {
     );
     assert_eq!(seen(&analyst, "token", &[0, 3]).await, json!([unknown, [1, null]]));
     assert_eq!(seen(&admin, "keyword", &[0, 1, 2]).await, json!([[null, 1], [1, null], [2, 1]]));
+}
+
+#[tokio::test]
+async fn the_cluster_key_is_replaced_while_searches_and_writes_go_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("cluster.pem");
+    let [old, new] = [(); 2].map(|()| ClusterKey::generate_pem().unwrap());
+    std::fs::write(&path, &old).unwrap();
+    let mut cluster = Cluster::start().await;
+    cluster.load(&ranked(0..2)).await;
+    cluster.kill_all().await;
+    for node in &mut cluster.local.nodes {
+        node.arguments.push(format!("--cluster-key={}", path.display()));
+    }
+    cluster.start_stopped().await;
+    let pids = |cluster: &Cluster| Vec::from_iter(cluster.local.nodes.iter().map(|node| node.pid()));
+    let started = pids(&cluster);
+
+    for (step, file) in [format!("{old}{new}"), format!("{new}{old}"), new.clone()].into_iter().enumerate() {
+        std::fs::write(&path, file).unwrap();
+        eventually("every node has read the file", async || {
+            assert_eq!(ids(&cluster.search(json!({})).await)[..2], names(0..2));
+            let changes = |log| std::fs::read_to_string(log).unwrap().matches("cluster keys changed").count();
+            cluster.local.nodes.iter().all(|node| changes(&node.log_file) > step).then_some(())
+        })
+        .await;
+        let session = cluster.load(&ranked([2 + step])).await;
+        assert_eq!(ids(&cluster.search(json!({"session": session})).await), names(0..3 + step));
+    }
+    assert_eq!(pids(&cluster), started);
 }
