@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{prefetch_far, sections};
+use crate::{prefetch, sections};
 
 /// A search reads many scattered rows of 64 bytes, so verifying costs about in proportion to this.
 pub(crate) const BLOCK_BYTES: usize = 512;
@@ -65,7 +65,7 @@ impl Checksums {
     }
 
     pub fn prefetch(&self, block: usize) {
-        prefetch_far(self.stored.as_ptr().wrapping_add(4 * block));
+        prefetch(self.stored.as_ptr().wrapping_add(4 * block));
     }
 
     /// Whether `bytes` are what these blocks should hold.

@@ -19,7 +19,7 @@ use super::{
     paging::{LastUses, PAGE_BYTES, WINDOW_BYTES},
     pins::Window,
 };
-use crate::prefetch_far;
+use crate::prefetch;
 
 /// Scattered blocks are asked for this many turns before they are verified.
 const AHEAD: usize = 4;
@@ -184,14 +184,14 @@ impl GuardedFile {
             let long = runs.iter().map(|run| self.bytes_of(run)).filter(|range| range.len() > 2 * PAGE_BYTES);
             long.for_each(|range| self.guard.disk.read_ahead(&self.bytes[range]));
         }
-        let prefetch = |run: &Range<usize>| {
+        let ask_for = |run: &Range<usize>| {
             self.checksums.prefetch(run.start);
-            self.bytes[self.bytes_of(run)].iter().step_by(64).take(32).for_each(|line| prefetch_far(line));
+            self.bytes[self.bytes_of(run)].iter().step_by(64).take(32).for_each(|line| prefetch(line));
         };
         let mut ahead = runs.iter();
-        ahead.by_ref().take(AHEAD).for_each(prefetch);
+        ahead.by_ref().take(AHEAD).for_each(ask_for);
         for run in runs {
-            ahead.next().map(prefetch);
+            ahead.next().map(ask_for);
             // A mark follows the verdict, so a job that relies on it finds any damage recorded.
             if self.verify_in_place(run.clone()) {
                 epoch.inspect(|&epoch| self.marks.add(run, epoch));

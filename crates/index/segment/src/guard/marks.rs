@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{BLOCK_BYTES, paging::PAGE_BYTES};
-use crate::prefetch_far;
+use crate::prefetch;
 
 const BLOCKS: usize = PAGE_BYTES / BLOCK_BYTES;
 /// Looking up one mark takes about as long as verifying this much of a file in one pass.
@@ -54,7 +54,7 @@ impl Marks {
         *looks = (epoch, runs.len() + if looks.0 == epoch { looks.1 } else { 0 });
         drop(looks);
         let (stamps, mut lacking) = (self.stamps(), Vec::<Range<usize>>::new());
-        runs.iter().for_each(|run| prefetch_far(stamps.as_ptr().wrapping_add(run.start / BLOCKS)));
+        runs.iter().for_each(|run| prefetch(stamps.as_ptr().wrapping_add(run.start / BLOCKS)));
         for (page, blocks, bits) in runs.iter().flat_map(by_page) {
             if bits_in(&stamps[page], epoch) & bits != bits {
                 match lacking.last_mut() {
