@@ -85,8 +85,11 @@ fn command_first(mut arguments: Vec<OsString>) -> Vec<OsString> {
 #[tokio::main]
 async fn main() -> ExitCode {
     // Each client's connection is an open file, and the usual soft limit is only 1,024.
-    let files = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    // A shard also gains by locking parts of its files in memory.
+    for resource in [Resource::Nofile, Resource::Memlock] {
+        let limit = getrlimit(resource);
+        let _ = setrlimit(resource, Rlimit { current: limit.maximum, ..limit });
+    }
     let outcome = match Cli::parse_from(command_first(env::args_os().collect())).command {
         Command::Demo => demo::run().await,
         Command::Up(args) => cluster::up::run(args).await,

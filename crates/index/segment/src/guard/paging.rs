@@ -17,8 +17,9 @@ use tidemark_env::disk::{Uncached, cached_parts};
 use super::{GuardedFile, file::blocks_of, reads};
 
 pub(super) const PAGE_BYTES: usize = 4096;
-/// Passes over a file read this much at a time. A search that waits behind it loses under a millisecond.
-pub(super) const WINDOW_BYTES: usize = 1 << 20;
+/// Passes over a file read this much at a time, and a search that waits behind it loses under a millisecond. It is also
+/// what is locked together, and locking less would split the huge pages.
+pub(super) const WINDOW_BYTES: usize = 2 << 20;
 /// A tick of the clock, in page-ins, which are mostly counted in blocks of 512 bytes: 32 MiB.
 pub(super) const TICK_PAGE_INS: u64 = 1 << 16;
 /// A page that was used within this many ticks is not asked for: a system call for each read took a quarter of the CPU.

@@ -26,16 +26,15 @@ use super::{BLOCK_BYTES, Guard, GuardedFile, NEVER, paging::WINDOW_BYTES};
 const LOCKED_PERCENT: u64 = 60;
 /// The share of the files that may be locked. The rest is read too seldom for its verifying to matter.
 const LOCKED_FILES_PERCENT: u64 = 50;
-/// The most windows that one round locks: a fraction of a second's work if they must be read in, or if they are cached.
-const NEW_IN_A_ROUND: [usize; 2] = [256, 2048];
+/// The most windows that one round locks: a fraction of a second's work if they are cached, or where memory is short.
+const NEW_IN_A_ROUND: [usize; 2] = [1024, 128];
 /// The uses of one check in this many are counted, since threads would contend for the counts.
 pub(super) const CHECKS_A_SAMPLE: u32 = 7;
 /// The checks from one round to the next, at least.
 const ROUND_CHECKS: u32 = 128;
-/// What a use of a window counts for, since it might have been a read of the disk.
-const USE: u64 = 32;
-/// Verifying this many blocks counts for one. A read of the disk takes as much CPU as verifying 128 KiB.
-const BLOCKS_A_POINT: usize = (128 << 10) / BLOCK_BYTES / USE as usize;
+/// What a use of a window costs beside its blocks, in blocks verified: a few cache misses, or where memory is short,
+/// perhaps a read of the disk.
+const USE_BLOCKS: [u64; 2] = [2, 256];
 /// Each round forgets one part in this many of the counts.
 const MEMORY_ROUNDS: u64 = 32;
 
@@ -95,13 +94,14 @@ impl GuardedFile {
 
     /// Counts some uses of a run of blocks, and of its checksums if it needs them.
     pub(super) fn count_use(&self, run: &Range<usize>, times: u64) {
+        let each = USE_BLOCKS[usize::from(self.guard.is_memory_short())];
         for (number, part) in by_window(run) {
             let window = &self.windows[number];
-            window.uses.fetch_add(times * (USE + (part.len() / BLOCKS_A_POINT) as u64), Relaxed);
+            window.uses.fetch_add(times * (each + part.len() as u64), Relaxed);
             if let Some(offset) =
                 self.offset_of_checksum(part.start).filter(|_| !window.is_locked.load(Relaxed))
             {
-                self.windows[offset / WINDOW_BYTES].uses.fetch_add(times * USE, Relaxed);
+                self.windows[offset / WINDOW_BYTES].uses.fetch_add(times * each, Relaxed);
             }
         }
     }
@@ -167,7 +167,7 @@ impl Guard {
         let used = ranked.partition_point(|&(count, _)| count > 0);
         let (wanted, others) = ranked.split_at(used.min(budget as usize / WINDOW_BYTES));
         others.iter().for_each(|&(_, (file, number))| file.unlock(number));
-        let (mut new, most_new) = (0, NEW_IN_A_ROUND[usize::from(!self.is_memory_short())]);
+        let (mut new, most_new) = (0, NEW_IN_A_ROUND[usize::from(self.is_memory_short())]);
         for (_, window) in wanted {
             new += usize::from(!is_locked(window));
             if (new <= most_new || is_locked(window))

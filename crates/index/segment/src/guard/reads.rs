@@ -19,7 +19,7 @@ use super::{
 /// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in
 /// memory: read again, it might come back right.
 const NOTES_BETWEEN_CHECKS: usize = 1 << 14;
-const WINDOWS_BETWEEN_CHECKS: usize = 16;
+const WINDOWS_BETWEEN_CHECKS: usize = 8;
 const BLOCKS_A_PAGE: usize = PAGE_BYTES / BLOCK_BYTES;
 
 struct Reads {
