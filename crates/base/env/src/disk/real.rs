@@ -41,10 +41,10 @@ impl RealDisk {
         let lock = fs::File::create(root.join(LOCK_FILE)).map_err(naming(&root))?;
         match lock.try_lock() {
             Ok(()) => Ok(Self {
+                spares: Arc::new(SparePages::new(&root)),
                 root,
                 making_folders: Mutex::default(),
                 watcher: Watcher::default(),
-                spares: Arc::new(SparePages::new()),
                 counts_read_ahead: OnceLock::new(),
                 _lock: lock,
             }),
@@ -77,7 +77,6 @@ impl RealDisk {
 
 impl Disk for RealDisk {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        excused(|| self.spares.expire());
         self.make_folder_for(path)?;
         // Truncating the old file instead would pull its pages from under anyone who has mapped it.
         self.at(path, |path| unless_missing(fs::remove_file(path)))?;
@@ -169,7 +168,7 @@ impl Disk for RealDisk {
         let system = self.at("", |root| Ok(rustix::fs::statvfs(root)?))?;
         Ok(Space {
             total_bytes: system.f_blocks * system.f_frsize,
-            free_bytes: system.f_bavail * system.f_frsize + self.spares.disk_bytes(),
+            free_bytes: system.f_bavail * system.f_frsize,
         })
     }
 }

@@ -1,121 +1,104 @@
-//! Hands the cached pages of removed files to the files that are being written.
+//! Hands the memory that cached a removed file to the files that are written next.
 //!
 //! Some virtual machines give memory back to their host two seconds after it is freed. Taking it again costs ten
-//! times as much as writing it, and a shard removes and writes files all the time. So on such a machine a removed
-//! file stays open for a while, and its cache is dropped piece by piece, just before as much is written elsewhere.
-//! The file itself is never changed. See journal/cost-of-a-write.md.
+//! times as much as writing it, and a shard removes and writes files all the time. So on such a machine, the pages
+//! that a removal frees are at once taken again, to cache a nameless file that is all one hole. That takes no room on
+//! the disk, holds only zeros, and is evicted like any cache. It is dropped piece by piece, just before as much is
+//! written elsewhere. See journal/cost-of-a-write.md.
 
 use std::{
     collections::VecDeque,
     fs::{self, File},
-    num::NonZero,
+    io,
+    ops::Range,
     os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 
+use super::cached_parts;
+
 /// Only free memory in pieces of this size goes back to the host.
 const PAGE_BYTES: u64 = 2 << 20;
-/// Longer than the largest merge takes. It also bounds how long a removed file's blocks stay on the disk.
-const LONGEST_KEPT: Duration = Duration::from_secs(30);
+/// Enough for two of the largest merges.
+const MOST_BYTES: u64 = 4 << 30;
 /// Linux shows a small number here once a device takes reports of free pages, and -1 otherwise.
 const REPORTING_ORDER: &str = "/sys/module/page_reporting/parameters/page_reporting_order";
 
 pub struct SparePages {
-    is_useful: bool,
-    /// Oldest first.
-    files: Mutex<VecDeque<Spare>>,
-}
-
-struct Spare {
-    file: Arc<File>,
-    bytes: u64,
-    /// The pages before this offset have been given up.
-    given: u64,
-    removed: Instant,
+    /// Where holes are made. Nothing, on a machine that has no need of them.
+    folder: Option<PathBuf>,
+    /// Each with its part that is still cached.
+    holes: Mutex<VecDeque<(Arc<File>, Range<u64>)>>,
 }
 
 impl SparePages {
-    pub fn new() -> Self {
-        let order = fs::read_to_string(REPORTING_ORDER).unwrap_or_default();
-        Self { is_useful: order.trim().parse::<u8>().is_ok(), files: Mutex::default() }
+    pub fn new(folder: &Path) -> Self {
+        let is_useful =
+            fs::read_to_string(REPORTING_ORDER).is_ok_and(|order| order.trim().parse::<u8>().is_ok());
+        Self { folder: is_useful.then(|| folder.into()), holes: Mutex::default() }
     }
 
-    /// Ends a mapping, and keeps its file if that has been removed.
+    fn bytes(&self) -> u64 {
+        self.holes.lock().iter().map(|(_, cached)| cached.end - cached.start).sum()
+    }
+
+    /// Ends a mapping, and keeps its pages if its file has been removed.
     pub fn keep(&self, file: File, mapping: memmap2::Mmap) {
-        let bytes = mapping.len() as u64;
-        if self.is_useful && bytes >= PAGE_BYTES && file.metadata().is_ok_and(|file| file.nlink() == 0) {
-            // If memory runs short, these pages should be the first to go.
-            // SAFETY: the advice changes no contents.
-            #[cfg(target_os = "linux")]
-            let _ = unsafe {
-                rustix::mm::madvise(
-                    mapping.as_ptr().cast_mut().cast(),
-                    mapping.len(),
-                    rustix::mm::Advice::LinuxCold,
-                )
-            };
-            drop(mapping);
-            self.files.lock().push_back(Spare {
-                file: Arc::new(file),
-                bytes,
-                given: 0,
-                removed: Instant::now(),
-            });
-            self.expire();
-        }
-    }
-
-    /// The room on the disk that they take. It counts as free, since [`Self::expire`] gives it up in time.
-    pub fn disk_bytes(&self) -> u64 {
-        self.files.lock().iter().map(|spare| spare.bytes).sum()
-    }
-
-    /// Closes the files that are too old, and leaves the disk twice as much room as the rest take.
-    pub fn expire(&self) {
-        loop {
-            let needed = 2 * self.disk_bytes();
-            let is_short = |file: &File| {
-                !rustix::fs::fstatvfs(file).is_ok_and(|disk| disk.f_bavail * disk.f_frsize >= needed)
-            };
-            // Closing may take a while, so it follows the unlocking.
-            let oldest = self
-                .files
-                .lock()
-                .pop_front_if(|spare| spare.removed.elapsed() > LONGEST_KEPT || is_short(&spare.file));
-            if oldest.is_none() {
-                return;
-            }
+        let is_removed = || file.metadata().is_ok_and(|file| file.nlink() == 0);
+        let Some(folder) = self.folder.as_ref().filter(|_| is_removed()) else { return };
+        let freed = cached_parts(&mapping).iter().map(Range::len).sum::<usize>() as u64;
+        drop((mapping, file));
+        let bytes = freed.min(MOST_BYTES.saturating_sub(self.bytes())) / PAGE_BYTES * PAGE_BYTES;
+        if bytes > 0
+            && let Ok(hole) = cached_hole(folder, bytes)
+        {
+            self.holes.lock().push_back((Arc::new(hole), 0..bytes));
         }
     }
 
     /// Frees the pages that a write of this size is about to take.
     pub fn make_room(&self, bytes: usize) {
         for _ in 0..bytes as u64 / PAGE_BYTES {
-            self.expire();
-            let mut files = self.files.lock();
-            let Some(spare) = files.front_mut() else { return };
-            let (file, offset) = (spare.file.clone(), spare.given);
-            spare.given += PAGE_BYTES;
-            files.pop_front_if(|spare| spare.given + PAGE_BYTES > spare.bytes);
-            drop(files);
+            let mut holes = self.holes.lock();
+            let Some((hole, cached)) = holes.front_mut() else { return };
+            let (hole, offset) = (hole.clone(), cached.start);
+            cached.start += PAGE_BYTES;
+            holes.pop_front_if(|(_, cached)| cached.is_empty());
+            drop(holes);
             #[cfg(target_os = "linux")]
             let _ =
-                rustix::fs::fadvise(&*file, offset, NonZero::new(PAGE_BYTES), rustix::fs::Advice::DontNeed);
+                rustix::fs::fadvise(&*hole, offset, PAGE_BYTES.try_into().ok(), rustix::fs::Advice::DontNeed);
         }
     }
 }
 
-#[cfg(test)]
+#[cfg(target_os = "linux")]
+fn cached_hole(folder: &Path, bytes: u64) -> io::Result<File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    let hole = File::options().read(true).write(true).custom_flags(libc::O_TMPFILE).open(folder)?;
+    hole.set_len(bytes)?;
+    // Reading in order takes huge pages, and this way of reading copies nothing.
+    let nowhere = File::options().write(true).open("/dev/null")?;
+    while rustix::fs::sendfile(&nowhere, &hole, None, bytes as usize)? > 0 {}
+    Ok(hole)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn cached_hole(_: &Path, _: u64) -> io::Result<File> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
 
     #[test]
-    fn only_removed_files_are_kept_and_only_until_their_pages_are_used_or_old() {
-        let (folder, spares) =
-            (tempfile::tempdir().unwrap(), SparePages { is_useful: true, ..SparePages::new() });
+    fn only_a_removed_files_pages_are_kept_with_none_of_its_contents_and_only_until_they_are_used() {
+        let folder = tempfile::tempdir().unwrap();
+        let spares = SparePages { folder: Some(folder.path().into()), holes: Mutex::default() };
         let (path, contents) = (folder.path().join("segment"), vec![7; 2 * PAGE_BYTES as usize]);
         let retire = |is_removed: bool| {
             fs::write(&path, &contents).unwrap();
@@ -127,18 +110,17 @@ mod tests {
             reader
         };
         drop(retire(false));
-        assert_eq!(spares.disk_bytes(), 0);
+        assert_eq!(spares.bytes(), 0);
+        if cached_hole(folder.path(), PAGE_BYTES).is_err() {
+            return eprintln!("skipped: this file system has no nameless files");
+        }
 
         let reader = retire(true);
+        assert_eq!(spares.holes.lock()[0].0.metadata().unwrap().blocks(), 0);
         spares.make_room(PAGE_BYTES as usize);
-        assert_eq!(spares.disk_bytes(), 2 * PAGE_BYTES);
+        assert_eq!(spares.bytes(), PAGE_BYTES);
         spares.make_room(PAGE_BYTES as usize);
-        assert_eq!(spares.disk_bytes(), 0);
+        assert!(spares.holes.lock().is_empty());
         assert!(reader[..] == contents);
-
-        drop(retire(true));
-        spares.files.lock()[0].removed -= LONGEST_KEPT;
-        spares.expire();
-        assert_eq!(spares.disk_bytes(), 0);
     }
 }

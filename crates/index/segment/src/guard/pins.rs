@@ -24,8 +24,10 @@ use super::{BLOCK_BYTES, Guard, GuardedFile, NEVER, paging::WINDOW_BYTES};
 
 /// The share of the room for caching that may be locked. The kernel keeps single popular pages in the rest.
 const LOCKED_PERCENT: u64 = 60;
-/// The share of the files that may be locked. The rest is read too seldom for its verifying to matter.
+/// The share of the files that may be locked.
 const LOCKED_FILES_PERCENT: u64 = 50;
+/// No more is locked than spares this share of the cost.
+const SPARED_PERCENT: u64 = 97;
 /// The most windows that one round locks: a fraction of a second's work if they are cached, or where memory is short.
 const NEW_IN_A_ROUND: [usize; 2] = [1024, 128];
 /// The uses of one check in this many are counted, since threads would contend for the counts.
@@ -164,7 +166,13 @@ impl Guard {
             (count << u32::from(is_locked(&window)), window)
         }));
         ranked.sort_unstable_by_key(|&(count, _)| Reverse(count));
-        let used = ranked.partition_point(|&(count, _)| count > 0);
+        let mut left = ranked.iter().map(|&(count, _)| count).sum::<u64>() / 100 * SPARED_PERCENT;
+        let used = ranked.iter().take_while(|&&(count, _)| {
+            let is_needed = left > 0;
+            left = left.saturating_sub(count);
+            is_needed
+        });
+        let used = used.count();
         let (wanted, others) = ranked.split_at(used.min(budget as usize / WINDOW_BYTES));
         others.iter().for_each(|&(_, (file, number))| file.unlock(number));
         let (mut new, most_new) = (0, NEW_IN_A_ROUND[usize::from(self.is_memory_short())]);
