@@ -9,7 +9,7 @@ pub struct ProcessUsage {
     pub cpu: Duration,
     /// Zero where the system has no `/proc`.
     pub resident_bytes: u64,
-    /// The part of `resident_bytes` that no file backs, and so can't be paged out.
+    /// The part of `resident_bytes` that can't be paged out: what no file backs, and what is locked.
     pub anonymous_bytes: u64,
 }
 
@@ -17,26 +17,16 @@ pub(crate) fn thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
 
-/// Gives the sizes that the kernel lists for this process, by name.
-fn sizes() -> impl Fn(&str) -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    move |name| {
-        let kibibytes =
-            status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB")?.trim().parse().ok());
-        kibibytes.map_or(0, |count: u64| count << 10)
-    }
-}
-
-pub(crate) fn unpageable_bytes() -> u64 {
-    ["RssAnon:", "VmLck:"].map(sizes()).iter().sum()
-}
-
 pub(crate) fn process_usage() -> ProcessUsage {
-    let bytes = sizes();
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kibibytes = |name| {
+        status.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB")?.trim().parse().ok())
+    };
+    let bytes = |name| kibibytes(name).map_or(0, |count: u64| count << 10);
     ProcessUsage {
         cpu: read_clock(ClockId::ProcessCPUTime),
         resident_bytes: bytes("VmRSS:"),
-        anonymous_bytes: bytes("RssAnon:"),
+        anonymous_bytes: bytes("RssAnon:") + bytes("VmLck:"),
     }
 }
 

@@ -27,8 +27,8 @@ fn a_much_used_window_is_verified_again_only_after_another_program_has_used_its_
         fs::read(&path).unwrap();
         disk.page_ins() > before
     };
-    let may_lock = lock_in_memory(&bytes[..2 * MIB]).is_ok();
-    unlock_in_memory(&bytes[..2 * MIB]);
+    let may_lock = lock_in_memory(&bytes[..4 * MIB]).is_ok();
+    unlock_in_memory(&bytes[..4 * MIB]);
     if !may_lock || disk.open_uncached("file").is_none() || !page_in() {
         return eprintln!("skipped: this system evicts nothing, or lets no memory be locked");
     }
@@ -42,9 +42,18 @@ fn a_much_used_window_is_verified_again_only_after_another_program_has_used_its_
         checked(|| rows.read(start..start + 8192).len());
         guard.verified_bytes() - before
     };
+    guard.fit_to_memory(u64::MAX);
     (0..150).for_each(|_| assert_eq!(verified_by_reading(MIB), 8192));
-    guard.fit_to_memory(bytes.len() as u64);
+    guard.fit_to_memory(u64::MAX);
     assert_eq!([verified_by_reading(MIB), verified_by_reading(3 * MIB)], [0, 8192]);
+
+    guard.fit_to_memory(0);
+    assert_eq!(verified_by_reading(MIB), 8192, "nothing stays locked once the files fit");
+    (0..150).for_each(|_| _ = verified_by_reading(MIB));
+    guard.fit_to_memory(u64::MAX);
+    (0..150).for_each(|_| _ = verified_by_reading(MIB));
+    guard.fit_to_memory(u64::MAX);
+    assert_eq!(verified_by_reading(MIB), 0);
 
     let other = fs::File::options().write(true).open(folder.path().join("file")).unwrap();
     other.write_all_at(&[0], MIB as u64).unwrap();

@@ -59,5 +59,12 @@ fn rows_that_are_not_in_memory_are_verified_and_stay_out_of_it() {
         // Rows that are wanted again at once are worth keeping.
         assert_eq!(read() == expected, !is_damaged);
         assert_eq!(cached(), ranges.len());
+
+        // Where all fits, what is missing is read back and verified, with no page-in for jobs to answer for.
+        let page_ins = disk.page_ins();
+        let (third_guard, _file) = open();
+        third_guard.fit_to_memory(0);
+        assert_eq!((third_guard.damaged().is_some(), cached()), (is_damaged, 1));
+        assert!(disk.page_ins().unwrap() < page_ins.unwrap() + PAGES as u64);
     }
 }

@@ -85,7 +85,7 @@ fn command_first(mut arguments: Vec<OsString>) -> Vec<OsString> {
 #[tokio::main]
 async fn main() -> ExitCode {
     // Each client's connection is an open file, and the usual soft limit is only 1,024.
-    // A shard also gains by locking parts of its files in memory.
+    // A shard whose files do not fit in memory gains by locking parts of them.
     for resource in [Resource::Nofile, Resource::Memlock] {
         let limit = getrlimit(resource);
         let _ = setrlimit(resource, Rlimit { current: limit.maximum, ..limit });

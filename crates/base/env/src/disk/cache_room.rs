@@ -11,6 +11,6 @@ pub(super) fn bytes() -> Option<u64> {
     let available = machine.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.strip_suffix("kB"));
     let available = available?.trim().parse::<u64>().ok()? << 10;
     let limit = LIMITS.iter().find_map(|path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok());
-    let left = |limit: u64| limit.saturating_sub(crate::usage::unpageable_bytes());
+    let left = |limit: u64| limit.saturating_sub(crate::usage::process_usage().anonymous_bytes);
     Some(limit.map_or(available, |limit| left(limit).min(available)))
 }

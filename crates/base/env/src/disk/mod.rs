@@ -41,6 +41,10 @@ pub trait Disk: Send + Sync {
     /// It does nothing where [`Self::page_ins`] would miss those pages.
     fn read_ahead(&self, _mapped: &[u8]) {}
 
+    /// Reads in a part of a mapped file without raising [`Self::page_ins`]. In return, `verify` must check all of that
+    /// part. It may not call the disk. Like [`Self::read_ahead`], this may do nothing.
+    fn read_in(&self, _mapped: &[u8], _verify: &dyn Fn()) {}
+
     /// About how many bytes of files can be cached. It may only decide how to read them.
     fn cache_room(&self) -> u64 {
         u64::MAX

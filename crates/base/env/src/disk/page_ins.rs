@@ -37,7 +37,7 @@ fn blocks_of_this_thread() -> u64 {
     0
 }
 
-/// Runs a call that touches no mapping. Calls must not nest.
+/// Runs a call that touches no mapping, or verifies all that it reads into one. Calls must not nest.
 pub(super) fn excused<T>(call: impl FnOnce() -> T) -> T {
     CALLS_UNDER_WAY.fetch_add(1, SeqCst);
     let before = blocks_of_this_thread();

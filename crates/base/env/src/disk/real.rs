@@ -113,6 +113,15 @@ impl Disk for RealDisk {
         let _ = unsafe { rustix::mm::madvise(start, offset + mapped.len(), rustix::mm::Advice::WillNeed) };
     }
 
+    fn read_in(&self, mapped: &[u8], verify: &dyn Fn()) {
+        if self.counts_read_ahead.get() == Some(&true) {
+            excused(|| {
+                self.read_ahead(mapped);
+                verify();
+            });
+        }
+    }
+
     fn cache_room(&self) -> u64 {
         super::cache_room::bytes().unwrap_or(u64::MAX)
     }

@@ -18,6 +18,7 @@ mod paging;
 mod pass;
 mod pins;
 mod reads;
+mod restoring;
 
 use std::sync::{
     Arc, OnceLock, Weak,

@@ -1,9 +1,8 @@
-//! Locking the most used parts of the files in memory, while any pages are being read in.
+//! Locking the most used parts of the files in memory, where they are far from fitting it.
 //!
-//! The kernel does not say which pages it has read again, so after any page-in a job must verify all that it reads.
-//! That is so where memory is short, and also on machines that evict idle pages although there is room. But a
-//! locked page is never read again. So the windows that jobs use most are locked, verified once, and then trusted
-//! until another program opens their file. That also keeps them from being evicted by a stream of colder pages.
+//! The kernel does not say which pages it has read again, so while pages keep coming in, a job must verify all that it
+//! reads. But a locked page is never read again. So the windows that jobs use most are locked, verified once, and then
+//! trusted until another program opens their file. That also keeps them from being evicted by a stream of colder pages.
 //! Without the right to lock memory, jobs verify all that they read. See journal/larger-than-memory.md.
 
 use std::{
@@ -20,23 +19,20 @@ use std::{
 
 use tidemark_env::disk::{lock_in_memory, unlock_in_memory};
 
-use super::{BLOCK_BYTES, Guard, GuardedFile, NEVER, paging::WINDOW_BYTES};
+use super::{BLOCK_BYTES, Guard, GuardedFile, NEVER, paging::WINDOW_BYTES, restoring::restore_some};
 
 /// The share of the room for caching that may be locked. The kernel keeps single popular pages in the rest.
 const LOCKED_PERCENT: u64 = 60;
-/// The share of the files that may be locked.
-const LOCKED_FILES_PERCENT: u64 = 50;
 /// No more is locked than spares this share of the cost.
 const SPARED_PERCENT: u64 = 97;
-/// The most windows that one round locks: a fraction of a second's work if they are cached, or where memory is short.
-const NEW_IN_A_ROUND: [usize; 2] = [1024, 128];
+/// The most windows that one round reads in, so that it keeps the disk for a fraction of a second.
+const NEW_IN_A_ROUND: usize = 128;
 /// The uses of one check in this many are counted, since threads would contend for the counts.
 pub(super) const CHECKS_A_SAMPLE: u32 = 7;
 /// The checks from one round to the next, at least.
 const ROUND_CHECKS: u32 = 128;
-/// What a use of a window costs beside its blocks, in blocks verified: a few cache misses, or where memory is short,
-/// perhaps a read of the disk.
-const USE_BLOCKS: [u64; 2] = [2, 256];
+/// A use of a window may be a read of the disk, which takes as much CPU as verifying this many blocks.
+const USE_BLOCKS: u64 = 256;
 /// Each round forgets one part in this many of the counts.
 const MEMORY_ROUNDS: u64 = 32;
 
@@ -57,6 +53,7 @@ impl Default for Window {
 pub(super) struct Pins {
     last_round: u32,
     has_warned: bool,
+    next_restored: usize,
 }
 
 /// The windows of a run of blocks, each with its part of the run.
@@ -96,19 +93,18 @@ impl GuardedFile {
 
     /// Counts some uses of a run of blocks, and of its checksums if it needs them.
     pub(super) fn count_use(&self, run: &Range<usize>, times: u64) {
-        let each = USE_BLOCKS[usize::from(self.guard.is_memory_short())];
         for (number, part) in by_window(run) {
             let window = &self.windows[number];
-            window.uses.fetch_add(times * (each + part.len() as u64), Relaxed);
+            window.uses.fetch_add(times * (USE_BLOCKS + part.len() as u64), Relaxed);
             if let Some(offset) =
                 self.offset_of_checksum(part.start).filter(|_| !window.is_locked.load(Relaxed))
             {
-                self.windows[offset / WINDOW_BYTES].uses.fetch_add(times * each, Relaxed);
+                self.windows[offset / WINDOW_BYTES].uses.fetch_add(times * USE_BLOCKS, Relaxed);
             }
         }
     }
 
-    fn window_bytes(&self, number: usize) -> &[u8] {
+    pub(super) fn window_bytes(&self, number: usize) -> &[u8] {
         self.bytes().chunks(WINDOW_BYTES).nth(number).unwrap_or_default()
     }
 
@@ -139,7 +135,7 @@ impl GuardedFile {
 }
 
 impl Guard {
-    /// Tells it how large all the files are, and locks what is used most. Call it about twice a
+    /// Tells it how large all the files are, and keeps all or the most used of them in memory. Call it about twice a
     /// second. A quarter of the files is texts and positions that few searches read, and the kernel can be left to evict those.
     pub fn fit_to_memory(&self, bytes: u64) {
         let Some(mut pins) = self.pins.try_lock() else { return };
@@ -152,7 +148,15 @@ impl Guard {
         let locked_bytes = (windows().filter(is_locked).count() * WINDOW_BYTES) as u64;
         let room = self.disk.cache_room().saturating_add(locked_bytes);
         self.is_memory_short.store(bytes / 4 * 3 > room, Relaxed);
-        let budget = (room / 100 * LOCKED_PERCENT).min(bytes / 100 * LOCKED_FILES_PERCENT);
+        if !self.is_memory_short() {
+            windows().filter(is_locked).for_each(|(file, number)| file.unlock(number));
+            // Merges need room too, and near the limit the kernel's evictions are wanted.
+            if bytes / 4 * 5 < room {
+                restore_some(&files, &mut pins.next_restored);
+            }
+            return;
+        }
+        let budget = room / 100 * LOCKED_PERCENT;
         let checks = self.busy.checks.load(Relaxed);
         if checks.wrapping_sub(pins.last_round) < ROUND_CHECKS && locked_bytes <= budget {
             return;
@@ -175,16 +179,16 @@ impl Guard {
         let used = used.count();
         let (wanted, others) = ranked.split_at(used.min(budget as usize / WINDOW_BYTES));
         others.iter().for_each(|&(_, (file, number))| file.unlock(number));
-        let (mut new, most_new) = (0, NEW_IN_A_ROUND[usize::from(self.is_memory_short())]);
+        let mut new = 0;
         for (_, window) in wanted {
             new += usize::from(!is_locked(window));
-            if (new <= most_new || is_locked(window))
+            if (new <= NEW_IN_A_ROUND || is_locked(window))
                 && let Err(error) = window.0.lock(window.1)
             {
                 if !std::mem::replace(&mut pins.has_warned, true) {
-                    tracing::warn!(%error, "pages are being evicted, so searches would be quicker with no limit on locked memory (ulimit -l)");
+                    tracing::warn!(%error, "the files do not fit in memory, so searches would be quicker with no limit on locked memory (ulimit -l)");
                 }
-                new = most_new;
+                new = NEW_IN_A_ROUND;
             }
         }
     }

@@ -157,8 +157,9 @@ impl Reads {
             }
         }
         let Some((guard, _)) = known.filter(|_| !doubted.is_empty()) else { return };
-        let is_sample =
-            guard.busy.checks.fetch_add(1, Relaxed).is_multiple_of(CHECKS_A_SAMPLE) && !self.is_in_order;
+        let is_sample = guard.busy.checks.fetch_add(1, Relaxed).is_multiple_of(CHECKS_A_SAMPLE)
+            && !self.is_in_order
+            && guard.is_memory_short();
         for &Note { place, start, end } in &self.notes {
             if let Some((_, foreign_uses, runs)) = &mut doubted[place as usize] {
                 let (file, run) = (&self.files[place as usize].file, start as usize..end as usize);
