@@ -148,7 +148,9 @@ impl Batch {
     fn find_postings<'p>(&mut self, parts: &'p [Part<'p>], columns: &[usize], rows: Mask) -> Vec<Read<'p>> {
         // What is sought in sparse lists: the rows, and for each its column, slot and part.
         let (mut seeks, mut sought, mut seekers) = (Seeks::default(), Vec::new(), Vec::new());
-        let mut wanted = Vec::with_capacity(columns.len() * 4);
+        // The rows whose hits are wanted, for each column and for any.
+        let (mut from_hits, mut with_hits): (_, Mask) = (vec![0; self.columns.len()], 0);
+        let mut dense = Vec::with_capacity(columns.len() * 4);
         for &column in columns {
             let mut left = rows & !self.columns[column].loaded;
             self.columns[column].loaded |= rows;
@@ -160,7 +162,11 @@ impl Batch {
                 left &= later;
                 slots(own).for_each(|slot| self.columns[column].ranges[slot % ROWS] = (0, 0));
                 if term.hits != HitsOf::Nothing {
-                    slots(own).for_each(|slot| hits.prefetch(self.rows[slot].1));
+                    slots(own & !with_hits).for_each(|slot| hits.prefetch(self.rows[slot].1));
+                    (from_hits[column], with_hits) = (from_hits[column] | own, with_hits | own);
+                }
+                if term.hits == HitsOf::All {
+                    continue;
                 }
                 if term.hits != HitsOf::AllSparse && !term.sparse.is_empty() {
                     sought.extend(slots(own).map(|slot| self.rows[slot].1));
@@ -175,9 +181,7 @@ impl Batch {
                         prefetch(bitmap.ranks, row / 128);
                     }
                 }
-                wanted.extend(
-                    (term.hits != HitsOf::Nothing || !term.dense.is_empty()).then_some((column, part, own)),
-                );
+                dense.extend((!term.dense.is_empty()).then_some((column, part, own)));
             }
         }
         let mut reads = Vec::with_capacity(rows.count_ones() as usize * columns.len().min(4));
@@ -193,8 +197,8 @@ impl Batch {
                 reads.push(read(column, slot, segment, &lists[list as usize], posting as usize));
             }
         }
-        for (term, part, own) in wanted {
-            let (Part { segment, lists, hits, .. }, column) = (&parts[part as usize], term as u32);
+        for (term, part, own) in dense {
+            let (Part { segment, lists, .. }, column) = (&parts[part as usize], term as u32);
             for (list, bitmap) in lists.bitmaps(term) {
                 let is_there = |slot: usize| Mask::from(bitmap.contains(self.rows[slot].1)) << slot;
                 for slot in slots(slots(own).fold(0, |mask, slot| mask | is_there(slot))) {
@@ -207,21 +211,18 @@ impl Batch {
                     ));
                 }
             }
-            for slot in slots(own).filter(|_| lists.terms[term].hits != HitsOf::Nothing) {
-                for hit in hits.of(self.rows[slot].1, term) {
-                    reads.push(if hit.list == STRAYS {
-                        let Stray { positions_at: start, tf, .. } = lists.strays[hit.posting as usize];
-                        Read { column, slot: slot as u32, segment, list: None, start, tf }
-                    } else {
-                        read(
-                            column,
-                            slot as u32,
-                            segment,
-                            &lists.all[hit.list as usize],
-                            hit.posting as usize,
-                        )
-                    });
-                }
+        }
+        for slot in slots(with_hits) {
+            let (part, row) = self.rows[slot];
+            let Part { segment, lists, hits, .. } = &parts[part as usize];
+            for hit in hits.of(row).filter(|hit| from_hits[hit.term as usize] >> slot & 1 == 1) {
+                let (column, slot) = (hit.term, slot as u32);
+                reads.push(if hit.list == STRAYS {
+                    let Stray { positions_at: start, tf, .. } = lists.strays[hit.posting as usize];
+                    Read { column, slot, segment, list: None, start, tf }
+                } else {
+                    read(column, slot, segment, &lists.all[hit.list as usize], hit.posting as usize)
+                });
             }
         }
         reads

@@ -1,6 +1,7 @@
-//! What scoring finds in the sparse lists of the roots that are tested, kept by row.
+//! What scoring finds in the lists of the terms that are tested, kept by row.
 //!
 //! Looking a row up in a sparse list means decoding a block, and a root has too many lists to do that in each.
+//! A row also lacks most of a side's alternatives, and hits spare finding that out again.
 
 use tidemark_text::TermId;
 
@@ -9,14 +10,16 @@ use crate::{KeywordSegment, encoding::prefetch};
 /// A segment keeps a hit for every so many words of its texts, and [`SPARE_HITS`] more: some 7 bytes a short row.
 const WORDS_A_HIT: u64 = 256;
 const SPARE_HITS: usize = 4096;
+/// Candidates crowd among the longest texts, and so in the last buckets.
+const BUCKETS_A_ROW: usize = 2;
 
-/// A candidate's posting in a sparse list.
+/// A candidate's posting in some list.
 #[derive(Clone, Copy)]
 pub(super) struct Hit {
     row: u32,
     /// The hit before it in its bucket, counted from 1.
     previous: u32,
-    term: u32,
+    pub term: u32,
     /// A place in [`Lists::all`], or [`super::join::STRAYS`].
     pub list: u32,
     /// For a stray, its place in [`Lists::strays`].
@@ -37,7 +40,7 @@ pub(super) struct Hits {
 impl Hits {
     /// For about so many rows.
     pub fn new(segment: &KeywordSegment, candidates: usize) -> Self {
-        let shift = (segment.rows() as usize / candidates.max(1)).max(1).ilog2();
+        let shift = (segment.rows() as usize / (BUCKETS_A_ROW * candidates).max(1)).max(1).ilog2();
         Self {
             buckets: vec![0; (segment.rows() >> shift) as usize + 1],
             shift,
@@ -45,6 +48,10 @@ impl Hits {
             room: (segment.lengths.total() / WORDS_A_HIT) as usize + SPARE_HITS,
             have_overflowed: false,
         }
+    }
+
+    pub fn room(&self) -> usize {
+        self.room
     }
 
     /// Returns whether so many more may be added.
@@ -72,13 +79,13 @@ impl Hits {
     }
 
     #[inline(always)]
-    pub fn of(&self, row: u32, term: TermId) -> impl Iterator<Item = &Hit> {
+    pub fn of(&self, row: u32) -> impl Iterator<Item = &Hit> {
         let hit = |number: u32| self.all.get((number as usize).wrapping_sub(1));
         let bucket =
             std::iter::successors(
                 hit(self.buckets[(row >> self.shift) as usize]),
                 move |it| hit(it.previous),
             );
-        bucket.filter(move |hit| hit.row == row && hit.term == term as u32)
+        bucket.filter(move |hit| hit.row == row)
     }
 }

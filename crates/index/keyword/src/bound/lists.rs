@@ -33,6 +33,7 @@ pub(super) enum HitsOf {
     Strays,
     /// Its sparse lists and its strays.
     AllSparse,
+    All,
 }
 
 #[derive(Clone)]
