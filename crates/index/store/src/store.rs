@@ -213,7 +213,7 @@ impl Store {
     /// Makes one merge if one is due. Returns whether to call again at once, rather than after a pause.
     pub fn maintain(&self, index: Index, tier: Tier) -> Result<bool, StoreError> {
         if tier == Tier::Disk {
-            self.guard.fit_to_memory(self.bytes());
+            self.checked(|| self.guard.fit_to_memory(self.bytes()))?;
         }
         self.checked(|| match (index, tier) {
             (Index::Keyword, Tier::Memory) => {
