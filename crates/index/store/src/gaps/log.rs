@@ -14,6 +14,9 @@ const MARK_SPACING: usize = 32;
 /// The seconds of this many runs of closed gaps are remembered: several seconds' worth at the highest rate.
 const RECENT_RUNS: usize = 4096;
 const RUN_GAPS: usize = 64;
+/// A pruning looks at this many seconds, and two more for each new one. Searches wait meanwhile, and with deletes all
+/// over an old corpus there are a hundred thousand seconds.
+const PRUNED_SECONDS: usize = 8;
 /// Passing over a second in order is about this many times quicker than looking one up.
 const SCAN_SPEEDUP: usize = 4;
 
@@ -164,6 +167,9 @@ struct State {
     recent: Recent,
     /// No readable view is older.
     oldest: Commits,
+    /// Where pruning goes on from, and how many seconds have been added since it last ran.
+    next_pruned: i64,
+    new_seconds: usize,
 }
 
 impl State {
@@ -172,7 +178,9 @@ impl State {
             return;
         }
         let gap = Closed { ordinal, millisecond: (since.0 % 1000) as u16, by };
-        self.closed.entry(since.0 / 1000).or_default().add(gap);
+        let second = self.closed.entry(since.0 / 1000).or_default();
+        self.new_seconds += usize::from(second.gaps.is_empty());
+        second.add(gap);
         self.recent.add(since.0 / 1000, by);
     }
 }
@@ -201,7 +209,14 @@ impl GapLog {
         if !state.oldest.reaches(&oldest) {
             state.oldest = state.oldest.merge(oldest);
             let view = View { at: state.oldest, seals: state.oldest };
-            state.closed.retain(|_, second| second.prune(&view));
+            let (from, count) =
+                (state.next_pruned, PRUNED_SECONDS + 2 * std::mem::take(&mut state.new_seconds));
+            let end = state.closed.range(from..).nth(count).map(|(&start, _)| start);
+            state
+                .closed
+                .extract_if(from..end.unwrap_or(i64::MAX), |_, second| !second.prune(&view))
+                .for_each(drop);
+            state.next_pruned = end.unwrap_or(0);
             state.recent.prune(&view);
         }
     }
@@ -297,6 +312,21 @@ mod tests {
         assert_eq!(leads(299_998), [7, 299_998, 299_999]);
         assert!(log.0.read().recent.unsettled(&view(299_998), 2 * RUN_GAPS).is_some());
         assert_eq!(leads(10).len(), 299_991);
+    }
+
+    #[test]
+    fn pruning_a_little_at_a_time_keeps_pace_and_ends_with_nothing() {
+        let (log, seconds) = (GapLog::default(), |log: &GapLog| log.0.read().closed.len());
+        for commit in 1..=2000u64 {
+            for gap in 0..50 {
+                let since = Timestamp((commit * 50 + gap).pow(2) as i64 % 1_000_003 * 1000);
+                log.add_closed(since, Ordinal(0), Event::put(Index::Dense, Commit(commit)));
+            }
+            log.prune(view(commit.saturating_sub(100)).at);
+            assert!(seconds(&log) <= 3 * 100 * 50, "{}", seconds(&log));
+        }
+        (2000..4000).for_each(|commit| log.prune(view(commit).at));
+        assert_eq!(seconds(&log), 0);
     }
 
     #[test]
