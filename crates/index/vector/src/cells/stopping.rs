@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 /// A search follows at least this many of its best rows. Fewer would often stop it by chance.
-pub(crate) const LEAST_FOLLOWED: usize = 32;
+pub(crate) const LEAST_FOLLOWED: usize = 24;
 /// A few cells cannot show what the rest hold. No search stops within this many, and soon after only if none yield.
 const DOUBT_CELLS: f32 = 12.0;
 /// So many are added if all the best rows are strays,

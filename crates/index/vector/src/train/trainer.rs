@@ -30,7 +30,7 @@ const MOST_CELLS: usize = 16_384;
 const TRAINING_BYTES: usize = 320 << 20;
 /// An audit's queries are made from about this many bytes of rows.
 const SOURCE_BYTES: usize = 8 << 20;
-/// An audit leaves out the rows that may have trained the codebook, unless there are this many times as many rows.
+/// An audit does not count the rows that may have trained the codebook, unless there are this many times as many rows.
 const SEEN_MATTERS: usize = 4;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;

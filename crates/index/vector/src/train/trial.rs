@@ -84,8 +84,8 @@ pub(super) struct Step {
     pub scanned: f32,
 }
 
-/// A row's score and places.
-type Filed = (f32, [Place; 2]);
+/// A row's score and places, and whether it counts towards recall.
+type Filed = (f32, [Place; 2], bool);
 
 pub(super) type Course = Vec<Step>;
 
@@ -96,7 +96,8 @@ pub(super) struct Trial {
 
 impl Trial {
     /// Makes queries from `sources`, whose last `fresh` rows are the newest, and searches a corpus that is filed
-    /// under `codebook`. With `unseen_only` it leaves out the rows that may have trained the codebook.
+    /// under `codebook`. With `unseen_only`, rows that may have trained the codebook do not count towards recall. They
+    /// are still searched, as a search among fewer rows misses less.
     pub fn run(
         corpus: &dyn Corpus,
         codebook: &Codebook,
@@ -113,9 +114,7 @@ impl Trial {
         let mut lists = Lists::new(&queries, sources, LIST_DEPTH * followed);
         let mut is_stopped = false;
         corpus.visit(&mut |segment, rows| {
-            let mut rows = rows.to_vec();
-            rows.retain(|&row| !unseen_only || !may_train(segment.coarse_row(row)));
-            lists.add(segment, &rows);
+            lists.add(segment, rows, unseen_only);
             is_stopped = stop();
             !is_stopped
         });
@@ -147,7 +146,8 @@ impl Trial {
                     levels.get(usize::from(place.cell())).copied().filter(|_| is_own)
                 };
                 let highest = |[first, second]: [Place; 2]| level(first).max(level(second));
-                let filed: Vec<_> = best.iter().map(|&(_, places)| highest(places)).collect();
+                let filed: Vec<_> =
+                    best.iter().map(|&(_, places, counts)| (highest(places), counts)).collect();
                 if filed.len() >= followed {
                     let course = course(&filed, &counts, (measured, followed));
                     classes[number / QUERIES_OF_A_KIND * FILTERS.len() + filter].1.push(course);
@@ -159,9 +159,9 @@ impl Trial {
     }
 }
 
-/// Follows a search whose best rows are in cells at these levels or are strays. `counts` has
+/// Follows a search whose best rows are in cells at these levels or are strays, and count towards recall or not. `counts` has
 /// the cells at each level.
-fn course(filed: &[Option<u8>], counts: &[u32; LEVELS], (share, followed): (usize, usize)) -> Course {
+fn course(filed: &[(Option<u8>, bool)], counts: &[u32; LEVELS], (share, followed): (usize, usize)) -> Course {
     let (mut course, mut found_after) = (Vec::new(), [0.0; LEVELS]);
     let (mut lowest, mut cells, all_cells) = (LEVELS as u16, 0, counts.iter().sum::<u32>());
     while lowest > 0 {
@@ -169,11 +169,13 @@ fn course(filed: &[Option<u8>], counts: &[u32; LEVELS], (share, followed): (usiz
             stopping::next_round(lowest, cells, false, |level| counts[usize::from(level)] as usize);
         found_after[levels.start.into()..levels.end.into()].fill(stopping::found_after(cells, after));
         (lowest, cells) = (levels.start, after);
-        let is_found = |level: &&Option<u8>| level.is_none_or(|level| u16::from(level) >= lowest);
+        let is_found =
+            |(level, _): &&(Option<u8>, bool)| level.is_none_or(|level| u16::from(level) >= lowest);
         let found: Vec<_> = filed.iter().filter(is_found).take(followed).collect();
         if found.len() == followed {
-            let lateness = found.iter().filter_map(|&&level| Some(found_after[usize::from(level?)]));
-            let measured = &filed[..share.max(LEAST_MEASURED)];
+            let lateness = found.iter().filter_map(|&&(level, _)| Some(found_after[usize::from(level?)]));
+            let measured = filed[..share.max(LEAST_MEASURED)].iter().filter(|&&(_, counts)| counts);
+            let missed = measured.clone().filter(|row| !is_found(row)).count();
             course.push(Step {
                 late_yield: stopping::late_yield(
                     lateness.clone(),
@@ -181,7 +183,7 @@ fn course(filed: &[Option<u8>], counts: &[u32; LEVELS], (share, followed): (usiz
                     1.0,
                     cells,
                 ),
-                recall: measured.iter().filter(is_found).count() as f32 / measured.len() as f32,
+                recall: 1.0 - missed as f32 / measured.count().max(1) as f32,
                 scanned: cells as f32 / all_cells as f32,
             });
         }
@@ -268,7 +270,7 @@ impl Query {
         let file = |(row, places): (&&[u8], [Place; 2])| {
             let cosine: f32 = Centroids::direction(row).zip(&own).map(|(a, b)| a * b).sum();
             let is_stray = centroids.cosine(row, places[0].cell()) < least_fit;
-            (cosine * length / 256.0, if is_stray { [Place::STRAY; 2] } else { places })
+            (cosine * length / 256.0, if is_stray { [Place::STRAY; 2] } else { places }, true)
         };
         rows.iter().zip(codebook.places(&rows)).map(file).collect()
     }
@@ -305,7 +307,7 @@ impl<'a> Lists<'a> {
         }
     }
 
-    fn add(&mut self, segment: &DenseSegment, rows: &[u32]) {
+    fn add(&mut self, segment: &DenseSegment, rows: &[u32], unseen_only: bool) {
         let planes: Vec<&[u8]> = rows.iter().map(|&row| segment.coarse_row(row)).collect();
         self.scorer.for_each_scores(
             &planes,
@@ -328,7 +330,11 @@ impl<'a> Lists<'a> {
                                 continue;
                             }
                             let best = &mut lists[first + place];
-                            best.push((scores[place] * scale, segment.places(row)));
+                            best.push((
+                                scores[place] * scale,
+                                segment.places(row),
+                                !unseen_only || !may_train(planes[number]),
+                            ));
                             if best.len() >= 2 * self.depth {
                                 let descending = |a: &Filed, b: &Filed| b.0.total_cmp(&a.0);
                                 bars[place] = best.select_nth_unstable_by(self.depth - 1, descending).1.0;
