@@ -17,8 +17,6 @@ type Stop<'a> = &'a dyn Fn() -> bool;
 
 /// Rows have drifted when they lie this much further from their centroids than the trained ones did.
 const DRIFT: f32 = 1.15;
-/// In a large index, this share of ordinary rows are strays until they settle.
-const DOUBTED_SHARE: f64 = 0.04;
 /// A step of a move files about this many bytes of rows again, which takes about a seventh of a second.
 const MOVE_BYTES: usize = 1 << 20;
 

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use rand::{SeedableRng, rngs::StdRng};
 
-use super::{Corpus, DOUBTED_SHARE, DRIFT, MOVE_BYTES, Sample, Stop, k_means, new_cells::NewCells, quantile};
+use super::{Corpus, DRIFT, MOVE_BYTES, Sample, Stop, k_means, new_cells::NewCells, quantile};
 use crate::{
     Assignment, Directive,
     dense::{Leaders, row_width},
@@ -18,6 +18,10 @@ const CALM_STRAYS: (usize, usize) = (4096, 2500);
 /// While new rows are unlike the centroids, there may be more. Scanning them costs far less than finding them in cells
 /// that fit them badly, and the more there are, the better the cells that they make.
 const DRIFTING_STRAYS: (usize, usize) = (65_536, 50);
+/// During a move, one row in this many may be a stray besides.
+const MOVING_STRAYS: usize = 200;
+/// A backlog of strays is settled in about this many steps.
+const MOST_STEPS: usize = 16;
 const NEWEST_ROWS: usize = 1024;
 /// Bounds the rows that new cells are trained on, and so the time that it takes: a few seconds.
 const SAMPLE_BYTES: usize = 12 << 20;
@@ -53,8 +57,8 @@ impl Settler {
         let (generation, width) = (assignment.newest(), row_width(self.dims));
         let codebook = codebooks.get(&generation)?;
         let rules = codebook.rules()?;
-        // A move makes strays of a small subject's rows one by one. They can make a cell only once all have moved.
-        let moving = assignment.moved().map_or(0, |_| (1.25 * DOUBTED_SHARE * documents as f64) as usize);
+        // A move makes strays of a small subject's rows one by one, and they need room to gather.
+        let moving = assignment.moved().map_or(0, |_| documents / MOVING_STRAYS);
         let limit = |(least, one_in): (usize, usize)| least.max(documents / one_in) + moving;
         let count = corpus.strays(0, &mut Sample::new(self.dims));
         if count <= limit(CALM_STRAYS) {
@@ -86,8 +90,9 @@ impl Settler {
         // Those that fit worst stay. Rows on a subject that comes slowly can thus gather until they make a cell.
         let least_fit = quantile(&mut fits, most as f64 / 2.0 / count as f64).min(rules.least_fit);
         let all = usize::from(Assignment::SHARES);
-        // Settling goes on all the time, so its steps are shorter than those of a move.
-        let step = (MOVE_BYTES / 4 / width * all / count).max(1);
+        // Settling goes on all the time, so its steps are usually shorter than those of a move.
+        let rows = (count / MOST_STEPS).clamp(MOVE_BYTES / 4 / width, 2 * MOVE_BYTES / width);
+        let step = (rows * all / count).max(1);
         self.planned.extend((0..all).step_by(step).map(|first| Directive::Settle {
             generation,
             shares: first as u16..all.min(first + step) as u16,

@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
-    Corpus, DOUBTED_SHARE, DRIFT, MOVE_BYTES, Sample, Stop, fit::WORTHWHILE_SAVING, k_means, mean,
-    new_cells::NewCells, quantile, trial::Trial,
+    Corpus, DRIFT, MOVE_BYTES, Sample, Stop, fit::WORTHWHILE_SAVING, k_means, mean, new_cells::NewCells,
+    quantile, trial::Trial,
 };
 use crate::{
     Assignment, Codebook, Codebooks, Directive, Generation, Reach,
@@ -48,7 +48,7 @@ const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 const FIRST_TOLERANCE: f32 = 0.04;
 /// Rows that fit worse than this share of the trained ones are strays. In a small index the share is larger,
 /// up to this many rows' worth, since there few rows fit well and a new subject does not stand out.
-const DOUBTED: (f64, f64) = (DOUBTED_SHARE, 65_536.0);
+const DOUBTED: (f64, f64) = (0.04, 65_536.0);
 /// This share of the rows get a second cell. The rest fit their first best, and are seldom missed there.
 const SECOND_SHARE: f64 = 0.85;
 /// A codebook is trained again once this many times its own cells have been added, or after this many amendments.

@@ -90,6 +90,6 @@ fn sketches_give_their_recorded_answers() {
 fn yield_and_strays_give_their_recorded_answers() {
     assert_eq!(
         [answers([2, 3]), answers([3, 3])],
-        [(200, 16_657_584_873_657_503_895), (197, 18_221_052_226_555_880_029)]
+        [(202, 3_282_227_727_121_226_963), (202, 365_031_605_266_076_291)]
     );
 }
