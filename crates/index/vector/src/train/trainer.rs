@@ -31,7 +31,7 @@ const TRAINING_BYTES: usize = 320 << 20;
 /// An audit's queries are made from about this many bytes of rows.
 const SOURCE_BYTES: usize = 8 << 20;
 /// An audit does not count the rows that may have trained the codebook, unless there are this many times as many rows.
-const SEEN_MATTERS: usize = 4;
+const SEEN_MATTERS: f64 = 1.5;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
 /// The largest step of a move, in multiples of the usual one.
@@ -280,7 +280,7 @@ impl Trainer {
         if sources.is_empty() {
             return None;
         }
-        let unseen_only = documents < SEEN_MATTERS * self.sampled_rows(rules.trained_cells);
+        let unseen_only = (documents as f64) < SEEN_MATTERS * self.sampled_rows(rules.trained_cells) as f64;
         let trial =
             Trial::run(corpus, codebook, (&sources, fresh.len()), unseen_only, &mut self.random, stop)?;
         // Another trainer may have begun a move, and then the rows' cells were not all this codebook's.
