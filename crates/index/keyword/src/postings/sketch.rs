@@ -52,10 +52,11 @@ static CLASSES: [u8; 256] = {
     classes
 };
 
-/// Sketches take about 165 bytes for each document of 100 words. With 128 here they take 60 fewer, and searches are
-/// 9% slower: see `journal/keyword-sketches.md`.
+/// Sketches take about 130 bytes for each document of 100 words. With 128 here they take 50 fewer, and searches are
+/// 1-4% slower: see `journal/stored-sketches.md`.
 const SKETCHED_ONE_IN: usize = 256;
 const FEWEST_POSTINGS: usize = 64;
+const _: () = assert!(FEWEST_POSTINGS > super::SHORT_POSTINGS, "a short record is written without a sketch");
 /// For a word in one row in this many, heads would take about as much room as the empty cells.
 const FULL_ONE_IN: usize = 3;
 

@@ -170,7 +170,7 @@ impl<'a> Moving<'a> {
             if is_short && !self.positions.is_empty() {
                 self.write_short_word(start, &word, &mut short, writer)?;
             } else {
-                self.write_word(start, &word, writer)?;
+                self.write_long_word(start, &word, writer)?;
             }
         }
         (self.words, self.count) = (words, 0);
@@ -236,19 +236,6 @@ impl<'a> Moving<'a> {
         }
         short.sizes = sizes;
         writer.add_short(word.spelling, short)
-    }
-
-    #[inline(never)]
-    fn write_word(
-        &mut self,
-        start: usize,
-        word: &Word<'_>,
-        writer: &mut DictionaryWriter<'_, '_>,
-    ) -> io::Result<()> {
-        wide(
-            #[inline(always)]
-            || self.write_long_word(start, word, writer),
-        )
     }
 
     #[inline(always)]

@@ -65,6 +65,29 @@ fn long_texts_of_few_words_keep_their_positions_through_a_merge() {
 }
 
 #[test]
+fn a_merge_of_hundreds_of_segments_keeps_every_posting_and_position() {
+    let random = &mut StdRng::seed_from_u64(7);
+    // Words of every frequency, and texts on both sides of the length at which positions grow wider.
+    let texts = Vec::from_iter(
+        (0..24_000).map(|n| random_text(random, 20_000, if n % 200 == 0 { 300 } else { n % 12 })),
+    );
+    let (all, is_kept) = (Vec::from_iter(0..texts.len()), |document: usize| document % 7 != 3);
+    let inputs = Vec::from_iter(all.chunks(130).map(|documents| Part::build(&texts, documents)));
+    let merged = [Part::merge(&inputs, is_kept)];
+    let built = [Part::build(&texts, &Vec::from_iter(all.into_iter().filter(|&document| is_kept(document))))];
+    assert_eq!(merged[0].documents, built[0].documents);
+
+    let visible = vec![true; texts.len()];
+    let searchers = [&merged, &built].map(|parts| Searcher::new(parts, &visible));
+    for pair in texts.iter().step_by(100).filter_map(|text| words(text).last_chunk::<2>().cloned()) {
+        for text in [format!("\"{} {}\"", pair[0], pair[1]), pair[0].clone()] {
+            let query = Query::parse(&text, Syntax::Legal).unwrap();
+            assert_eq!(searchers[0].best(&query, 200), searchers[1].best(&query, 200), "{text}");
+        }
+    }
+}
+
+#[test]
 fn a_file_without_sketches_answers_alike_and_a_merge_brings_it_up_to_date() {
     let random = &mut StdRng::seed_from_u64(5);
     let texts = Vec::from_iter((0..3000).map(|document| random_text(random, 300, 5 + document % 40)));
