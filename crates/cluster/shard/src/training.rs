@@ -10,7 +10,7 @@ use tidemark_core::Index;
 use tidemark_env::Lane;
 use tidemark_log::Submission;
 use tidemark_store::Store;
-use tidemark_vector::{Directive, Settler, Trainer};
+use tidemark_vector::{Assignment, Directive, Settler, Trainer};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -62,7 +62,14 @@ async fn direct(
             sleep(PAUSE).await;
             continue;
         };
-        tracing::debug!(%directive, "sending a codebook directive");
+        match directive {
+            Directive::Install { .. }
+            | Directive::Move { below: Assignment::SHARES.., .. }
+            | Directive::Tolerate { .. } => {
+                tracing::info!(%directive, "sending a codebook directive")
+            }
+            _ => tracing::debug!(%directive, "sending a codebook directive"),
+        }
         let submission = Submission { directives: vec![directive.encode()], ..Submission::default() };
         match shard.log.submit(Index::Dense, submission, Instant::now() + SUBMIT_PATIENCE).await {
             // Resting as long as its own replica took leaves each shard time for writes.

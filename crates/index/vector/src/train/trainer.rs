@@ -35,7 +35,7 @@ const SEEN_MATTERS: f64 = 1.5;
 /// One sampled row in this many is taken from the newest, so that a small drift is seen and served early.
 const FRESH_SHARE: usize = 12;
 /// The largest step of a move, in multiples of the usual one.
-const LONGEST_STEP: usize = 16;
+const LONGEST_STEP: usize = 24;
 /// A codebook is outgrown when the index calls for this many times its cells.
 const OUTGROWN: usize = 4;
 /// In an index with more bytes of coarse planes than this, it is then replaced in haste, by steps of so many usual ones.
