@@ -5,7 +5,7 @@
 //! | Piece | Serves | Most bytes a row, for all of them |
 //! | --- | --- | --- |
 //! | The rows below one of 32 cuts, as bits | Wide ranges, from two cuts | 4 |
-//! | The rows of a frequent code, as bits | Common values | 32, and 5 if values follow Zipf's law |
+//! | The rows of a frequent code, as bits | Common values | 12, and 2 if values follow Zipf's law |
 //! | A run of all the rows, sorted by code | Rare values, narrow ranges, and the ends of wide ones | 4 |
 
 use std::{ops::Range, sync::OnceLock};
@@ -17,6 +17,8 @@ use crate::segment::{Field, Layout};
 const CUTS: usize = 32;
 /// Reading a bit for every row takes as long as setting the bits of one row in this many.
 const ROWS_PER_SET: usize = 256;
+/// The same for the rows of one code. They are in order, so their bits can be set a few at a time in the nearest cache.
+const ROWS_PER_SET_IN_ORDER: usize = 96;
 
 /// A code, and the rows that have it or that are below it.
 type Kept = (usize, OnceLock<FixedBitSet>);
@@ -46,7 +48,7 @@ impl ColumnIndex {
         let (mut cuts, mut frequent, mut since_cut) = (vec![0], Vec::new(), 0);
         for code in 0..field.term_count() {
             let rows = field.span(&(code..code + 1)).len();
-            frequent.extend((rows * ROWS_PER_SET >= field.rows()).then_some(code));
+            frequent.extend((rows * ROWS_PER_SET_IN_ORDER >= field.rows()).then_some(code));
             since_cut += rows;
             if since_cut * CUTS >= field.rows() || code + 1 == field.term_count() {
                 cuts.push(code + 1);
@@ -110,17 +112,28 @@ impl Recipe {
     /// The time that it takes, counted in passes over a bit for every row.
     pub fn cost(&self, field: &Field<'_>) -> f32 {
         let cost = |piece: &Piece| match piece {
-            Piece::Run(codes) => (field.span(codes).len() * ROWS_PER_SET) as f32 / field.rows() as f32,
+            Piece::Run(codes) => {
+                let rows_per_set = if codes.len() == 1 { ROWS_PER_SET_IN_ORDER } else { ROWS_PER_SET };
+                (field.span(codes).len() * rows_per_set) as f32 / field.rows() as f32
+            }
             _ => 1.0,
         };
         self.pieces.iter().map(cost).sum()
     }
 
-    /// The exclusive or of its runs, if it has any.
-    pub fn runs(&self, field: &Field<'_>) -> Option<FixedBitSet> {
+    fn run_codes(&self) -> impl Iterator<Item = &Range<usize>> {
+        self.pieces.iter().filter_map(|piece| if let Piece::Run(codes) = piece { Some(codes) } else { None })
+    }
+
+    /// Its runs of one code.
+    pub fn ascending_runs<'a>(&self, field: &Field<'a>) -> impl Iterator<Item = &'a [u32]> {
+        self.run_codes().filter(|codes| codes.len() == 1).map(|codes| run(field, codes))
+    }
+
+    /// The exclusive or of its runs of at least so many codes, if it has any.
+    pub fn runs(&self, field: &Field<'_>, least_codes: usize) -> Option<FixedBitSet> {
         let mut toggled = None;
-        for piece in &self.pieces {
-            let Piece::Run(codes) = piece else { continue };
+        for codes in self.run_codes().filter(|codes| codes.len() >= least_codes) {
             let toggled = toggled.get_or_insert_with(|| FixedBitSet::with_capacity(field.rows()));
             run(field, codes).iter().for_each(|&row| toggled.toggle(row as usize));
         }
@@ -140,7 +153,7 @@ impl Recipe {
 
     pub fn rows(&self, field: &Field<'_>) -> FixedBitSet {
         let mut sets = self.sets(field);
-        let first = self.runs(field).or_else(|| sets.next().cloned());
+        let first = self.runs(field, 1).or_else(|| sets.next().cloned());
         let mut rows = first.unwrap_or_else(|| FixedBitSet::with_capacity(field.rows()));
         sets.for_each(|set| rows ^= set);
         rows

@@ -1,6 +1,9 @@
 //! A filter compiled against one segment.
 
-use std::{cell::OnceCell, ops::Range};
+use std::{
+    cell::{Cell, OnceCell},
+    ops::Range,
+};
 
 use fixedbitset::{Block, FixedBitSet};
 use tidemark_core::Filter;
@@ -16,6 +19,8 @@ use crate::{
 const TESTED_AT_ONCE: usize = 256;
 /// About how long a pass over a bit for every row takes, for each row. A [`Recipe`] counts its cost in these.
 const PASS_NANOS: f32 = 0.005;
+/// The same for testing a listed row against a column.
+const TEST_NANOS: f32 = 4.0;
 const COLUMN_SWEEP_PASSES: f32 = 20.0;
 /// A column of up to this many rows is read whole as quickly as its index is consulted, so it gets none.
 const FEW_ROWS: usize = 16_384;
@@ -28,6 +33,8 @@ const MOST_EXACT_PASSES: f32 = 4.0;
 pub struct Matcher<'a> {
     rows: usize,
     at_most: usize,
+    /// The share of rows that would pass if the conditions had nothing to do with one another.
+    share: f32,
     /// The most selective first.
     tests: Vec<Test<'a>>,
 }
@@ -50,7 +57,10 @@ struct ColumnTest<'a> {
 /// Has every row that meets a condition.
 struct Sieve {
     recipe: Recipe,
+    /// The recipe's runs of several codes.
     runs: Option<FixedBitSet>,
+    /// For each of its runs of one code, the place where the last sifting ended. The next is likely to begin there.
+    cursors: Vec<Cell<usize>>,
     /// It has no others.
     is_exact: bool,
 }
@@ -67,7 +77,7 @@ impl FieldsSegment {
         for (name, condition) in &sought.0 {
             let wanted = self.field(name).map(|field| (field, condition.in_field(&field)));
             let Some((field, terms)) = wanted.filter(|(_, terms)| !terms.is_empty()) else {
-                return Matcher { rows, at_most: 0, tests: vec![Test::Rows(FixedBitSet::new())] };
+                return Matcher { rows, at_most: 0, share: 0.0, tests: vec![Test::Rows(FixedBitSet::new())] };
             };
             let at_most: usize = terms.iter().map(|terms| field.span(terms).len()).sum();
             let test = |column| {
@@ -88,7 +98,9 @@ impl FieldsSegment {
         tests.extend(listed.map(|(at_most, rows)| (at_most, Test::Rows(rows))));
         tests.sort_by_key(|&(at_most, _)| at_most);
         let at_most = tests.first().map_or(rows, |&(at_most, _)| at_most.min(rows));
-        Matcher { rows, at_most, tests: tests.into_iter().map(|(_, test)| test).collect() }
+        let shares = tests.iter().map(|&(at_most, _)| (at_most as f32 / rows.max(1) as f32).min(1.0));
+        let share = shares.product::<f32>().max(if at_most == 0 { 0.0 } else { f32::MIN_POSITIVE });
+        Matcher { rows, at_most, share, tests: tests.into_iter().map(|(_, test)| test).collect() }
     }
 }
 
@@ -113,6 +125,14 @@ impl Matcher<'_> {
         self.at_most
     }
 
+    /// That of listing the narrowest condition's rows and testing those, and that of finding every condition's as a set.
+    fn listing_costs(&self) -> (f32, f32) {
+        let Some((first, others)) = self.tests.split_first() else { return (0.0, 0.0) };
+        let tested = self.at_most as f32 / self.rows.max(1) as f32 * others.len() as f32;
+        let first = first.listing_cost();
+        (first + tested * TEST_NANOS, first + others.iter().map(Test::listing_cost).sum::<f32>())
+    }
+
     /// All matching rows, as a set with room for every row of the segment.
     pub fn rows(&self) -> FixedBitSet {
         if self.at_most == 0 {
@@ -133,23 +153,19 @@ impl Matcher<'_> {
 
 impl RowFilter for Matcher<'_> {
     fn share(&self) -> f32 {
-        self.at_most as f32 / self.rows.max(1) as f32
+        self.share
     }
 
     fn listing_cost(&self) -> f32 {
-        match self.tests.first() {
-            Some(Test::Rows(rows)) => rows.listing_cost(),
-            Some(Test::Column(test)) => {
-                test.recipe().map_or(COLUMN_SWEEP_PASSES, |recipe| recipe.cost(&test.field)) * PASS_NANOS
-            }
-            None => 0.0,
-        }
+        let (by_tests, by_sets) = self.listing_costs();
+        by_tests.min(by_sets)
     }
 
     fn list(&self, rows: Range<u32>, passing: &mut Vec<u32>) {
         let Some((first, others)) = self.tests.split_first() else { return passing.extend(rows) };
-        let start = passing.len();
+        let ((by_tests, by_sets), start) = (self.listing_costs(), passing.len());
         match first {
+            _ if by_sets < by_tests => return self.rows().list(rows, passing),
             Test::Rows(listed) => listed.list(rows, passing),
             Test::Column(test) => match test.recipe().and_then(|recipe| recipe.listed(&test.field)) {
                 Some(listed) => passing.extend(listed.into_iter().filter(|row| rows.contains(row))),
@@ -157,8 +173,14 @@ impl RowFilter for Matcher<'_> {
             },
         }
         if !others.is_empty() {
-            let fails = |row: &mut u32| !others.iter().all(|test| test.matches(*row as usize));
-            passing.extract_if(start.., fails).for_each(drop);
+            let mut passed = vec![true; passing.len() - start];
+            others.iter().for_each(|test| test.test(&passing[start..], &mut passed));
+            let mut end = start;
+            for (place, passed) in (start..).zip(passed) {
+                passing[end] = passing[place];
+                end += usize::from(passed);
+            }
+            passing.truncate(end);
         }
     }
 
@@ -176,16 +198,27 @@ impl RowFilter for Matcher<'_> {
     }
 
     fn test(&self, rows: &[u32], passed: &mut [bool]) {
-        for test in &self.tests {
-            match test {
-                Test::Rows(listed) => listed.test(rows, passed),
-                Test::Column(test) => test.test(rows, passed),
-            }
-        }
+        self.tests.iter().for_each(|test| test.test(rows, passed));
     }
 }
 
 impl Test<'_> {
+    fn listing_cost(&self) -> f32 {
+        match self {
+            Self::Rows(rows) => rows.listing_cost(),
+            Self::Column(test) => {
+                test.recipe().map_or(COLUMN_SWEEP_PASSES, |recipe| recipe.cost(&test.field)) * PASS_NANOS
+            }
+        }
+    }
+
+    fn test(&self, rows: &[u32], passed: &mut [bool]) {
+        match self {
+            Self::Rows(listed) => listed.test(rows, passed),
+            Self::Column(test) => test.test(rows, passed),
+        }
+    }
+
     #[inline]
     fn matches(&self, row: usize) -> bool {
         match self {
@@ -225,14 +258,16 @@ impl ColumnTest<'_> {
             let rows: usize = terms.iter().map(|terms| field.span(terms).len()).sum();
             let recipe = field.index().recipe(field, terms);
             (recipe.cost(field) * rows as f32 <= PASSES_SPARED * field.rows() as f32).then(|| Sieve {
-                runs: recipe.runs(field),
+                runs: recipe.runs(field, 2),
+                cursors: recipe.ascending_runs(field).map(|_| Cell::new(0)).collect(),
                 recipe,
                 is_exact,
             })
         };
         let choose = || {
             if field.rows() <= FEW_ROWS {
-                return Some(Sieve { recipe: Recipe::default(), runs: Some(self.rows()), is_exact: true });
+                let (recipe, cursors) = Default::default();
+                return Some(Sieve { recipe, runs: Some(self.rows()), cursors, is_exact: true });
             }
             let is_dear = self.recipe().is_none_or(|recipe| recipe.cost(field) > MOST_EXACT_PASSES);
             let wide = is_dear.then(|| sieve(&field.index().widen(&self.terms), false)).flatten();
@@ -244,24 +279,41 @@ impl ColumnTest<'_> {
 
 impl Sieve {
     fn sift(&self, field: &Field<'_>, first_row: u32, blocks: &mut [Block]) -> bool {
-        /// Two cache lines of each set at a time, which SIMD steps take whole.
-        const STEP: usize = 16;
-        const AHEAD: usize = 256;
-        let sets = Vec::from_iter(self.runs.iter().chain(self.recipe.sets(field)));
-        let first = (first_row / Block::BITS) as usize;
-        let (steps, rest) = blocks.as_chunks_mut::<STEP>();
-        for (first, blocks) in (first..).step_by(STEP).zip(steps.iter_mut()) {
-            let mut own = [0; STEP];
-            for set in &sets {
-                let more: &[Block; STEP] = set.as_slice()[first..].first_chunk().expect("it has every row");
-                prefetch(more.as_ptr().wrapping_add(AHEAD));
-                prefetch(more.as_ptr().wrapping_add(AHEAD + STEP / 2));
-                own = std::array::from_fn(|at| own[at] ^ more[at]);
+        /// The blocks that are put together at a time, in the nearest cache.
+        const PART: usize = 512;
+        const LINE: usize = 8;
+        const AHEAD: usize = 96 * LINE;
+        for (first, blocks) in
+            ((first_row / Block::BITS) as usize..).step_by(PART).zip(blocks.chunks_mut(PART))
+        {
+            let own = &mut [0; PART][..blocks.len()];
+            for set in self.runs.iter().chain(self.recipe.sets(field)) {
+                let ((lines, rest), more) = (
+                    own.as_chunks_mut::<LINE>(),
+                    set.as_slice()[first..][..blocks.len()].as_chunks::<LINE>(),
+                );
+                for (own, more) in lines.iter_mut().zip(more.0) {
+                    prefetch(more.as_ptr().wrapping_add(AHEAD));
+                    *own = std::array::from_fn(|at| own[at] ^ more[at]);
+                }
+                rest.iter_mut().zip(more.1).for_each(|(own, more)| *own ^= more);
             }
-            *blocks = std::array::from_fn(|at| blocks[at] & own[at]);
-        }
-        for (place, block) in (first + steps.len() * STEP..).zip(rest) {
-            *block &= sets.iter().fold(0, |own, set| own ^ set.as_slice()[place]);
+            let first_row = first as u32 * Block::BITS;
+            for (run, cursor) in self.recipe.ascending_runs(field).zip(&self.cursors) {
+                let (before, mut place) = (|&row: &u32| row < first_row, cursor.get());
+                if run.get(place).is_some_and(before) || !run[..place].last().is_none_or(before) {
+                    place = run.partition_point(before);
+                }
+                while let Some(row) = run.get(place)
+                    && let Some(block) = own.get_mut((row.wrapping_sub(first_row) / Block::BITS) as usize)
+                {
+                    *block ^= 1 << (row % Block::BITS);
+                    place += 1;
+                }
+                prefetch(run.as_ptr().wrapping_add(place + 32));
+                cursor.set(place);
+            }
+            blocks.iter_mut().zip(own).for_each(|(block, own)| *block &= *own);
         }
         self.is_exact
     }

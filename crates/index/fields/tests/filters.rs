@@ -35,7 +35,8 @@ fn assert_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) {
 
     filter.0.iter().for_each(|only| assert_test_agrees(segment, rows, &Filter(vec![only.clone()])));
 
-    for first in (0..rows.len()).step_by(64 * 21) {
+    let firsts = (0..rows.len()).step_by(64 * 21);
+    for first in firsts.clone().chain(firsts.rev().step_by(2)) {
         let mut blocks = vec![usize::MAX; (rows.len() - first).div_ceil(64).min(21)];
         let is_exact = matcher.sift(first as u32, &mut blocks);
         for (bit, row) in rows[first..].iter().take(64 * 21).enumerate() {
