@@ -20,6 +20,12 @@ pub struct Paged {
     pub(crate) file: Option<Arc<GuardedFile>>,
 }
 
+impl From<Bytes> for Paged {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, file: None }
+    }
+}
+
 impl Paged {
     pub fn empty() -> &'static Self {
         static EMPTY: Paged = Paged { bytes: Bytes::new(), file: None };

@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use rand::{SeedableRng, rngs::StdRng, seq::index};
 use tidemark_core::{Index, View};
 use tidemark_requests::{Candidate, DenseStage, Gather};
 use tidemark_store::Tier;
@@ -14,12 +15,21 @@ use tidemark_workload::Query;
 
 use crate::Bench;
 
+const COURTS: usize = 200;
+
 impl Bench {
     /// The searches run twice. The first time makes the lists of the filters' values, and measures recall.
     pub fn search_dense(&self) {
         while self.store.maintain(Index::Dense, Tier::Disk).unwrap() {}
-        let queries =
-            (0..self.options.searches).map(|number| self.corpus.query(&self.options.queries, number));
+        let queries = (0..self.options.searches).map(|number| {
+            let mut query = self.corpus.query(&self.options.queries, number);
+            if self.options.courts > 0 {
+                let courts = index::sample(&mut StdRng::seed_from_u64(number), COURTS, self.options.courts);
+                query.restriction.get_or_insert_default().courts =
+                    courts.iter().map(|court| court as u32).collect();
+            }
+            query
+        });
         let requests: Vec<_> =
             queries.map(|query| (filter_kind(&query), self.dense_request(&query))).collect();
         let mut recalls = BTreeMap::<_, Vec<f64>>::new();

@@ -61,6 +61,9 @@ pub struct Options {
     /// With --dense-only: how many of the searches to check against an exact one
     #[arg(long, default_value_t = 0)]
     pub recall: u64,
+    /// With --dense-only: every search also names this many courts, whatever their sizes
+    #[arg(long, default_value_t = 0)]
+    pub courts: usize,
     /// Use the real-text workload, from the folder that benchmarks/opinions.py makes
     #[arg(long, value_name = "FOLDER")]
     pub opinions: Option<PathBuf>,

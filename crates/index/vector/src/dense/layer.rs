@@ -85,6 +85,10 @@ impl<'a> Layer<'a> {
         }
     }
 
+    pub fn stops_by_yield(&self) -> bool {
+        matches!(self.rule, Rule::Yield { .. })
+    }
+
     /// The levels to scan next, if the best rows so far call for more, or if `must`.
     pub fn next_round(&mut self, leaders: &Leaders, must: bool) -> Option<Range<u16>> {
         let start = match self.rule {
@@ -144,7 +148,7 @@ impl<'a> Layer<'a> {
 
     /// The parts of a round whose rows are screened by one bar.
     pub fn tiers(&self, levels: &Range<u16>) -> impl Iterator<Item = Range<u16>> + use<> {
-        let step = if matches!(self.rule, Rule::Yield { .. }) { TIER_LEVELS } else { LEVELS as u16 };
+        let step = if self.stops_by_yield() { TIER_LEVELS } else { LEVELS as u16 };
         let end = levels.end;
         levels.clone().step_by(step.into()).map(move |start| start..end.min(start + step))
     }
@@ -158,7 +162,7 @@ impl<'a> Layer<'a> {
 
     /// If the last round would take its rows best first, should it have no bar: the score that a level is worth.
     pub fn ranking_step(&self) -> Option<f64> {
-        let is_ranked = matches!(self.rule, Rule::Yield { .. }) && self.scanned_cells.start < RANKED_CELLS;
+        let is_ranked = self.stops_by_yield() && self.scanned_cells.start < RANKED_CELLS;
         Some(self.ruler.score_above(1)? - self.ruler.score_above(0)?).filter(|_| is_ranked)
     }
 

@@ -98,6 +98,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
             return Ok(());
         }
         self.scan.leaders.found = Found::AmongStrays;
+        self.scan.allow_signs(true);
         self.scan.begin_round(Some(0.0), None);
         let (generation, bar) = (Place::STRAY.generation(), self.scan.bar(Some(0.0)));
         self.list_if_cheaper((generation, STRAYS));
@@ -126,6 +127,7 @@ impl<'a, C: DenseCollector> Rounds<'a, C> {
         self.scan.leaders.found = Found::InCells(layer.generation, layer.found_after());
         let [lowest, highest] = [layer.tiers(levels).next(), Some(levels.clone())]
             .map(|tier| layer.sketched_centres_at_most(&tier?));
+        self.scan.allow_signs(layer.stops_by_yield());
         self.scan.begin_round(lowest, highest.zip(layer.ranking_step()));
         self.lister.blocks.passes_all = self.scan.is_ranking();
         let mut bars = [f32::NEG_INFINITY; LEVELS];

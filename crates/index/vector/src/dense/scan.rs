@@ -7,11 +7,15 @@
 use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use fixedbitset::FixedBitSet;
-use tidemark_segment::{Scored, Stopped};
+use tidemark_segment::{Paged, Scored, Stopped};
 
 use super::{
-    DenseCollector, DenseSegment, by_level::ByLevel, leaders::Leaders, segment::MOST_COPIED_SKETCH_BYTES,
-    sketch::Screen, sketch_bytes,
+    DenseCollector, DenseSegment,
+    by_level::ByLevel,
+    leaders::Leaders,
+    segment::MOST_COPIED_SKETCH_BYTES,
+    sketch::{Screen, sign_bytes},
+    sketch_bytes,
 };
 use crate::{
     Vectors,
@@ -78,7 +82,7 @@ pub(super) struct Scan<'a, C> {
     /// The rows that have been tested. A row may have two entries, and a filter may list it twice.
     seen: HashSet<(u32, u32), foldhash::fast::FixedState>,
     segments: &'a [&'a DenseSegment],
-    /// Each segment's sketches, whose reads must be noted.
+    /// Each segment's sketches or signs, as the screen wants them. Their reads must be noted.
     sketches: Vec<&'a [u8]>,
     /// By segment: rows that need no test.
     gone: Vec<Option<Arc<FixedBitSet>>>,
@@ -89,6 +93,7 @@ pub(super) struct Scan<'a, C> {
     query_scale: f32,
     /// The most that a fine plane can add to a coarse dot product, in the coarse plane's units.
     slack: i32,
+    is_of_signs: bool,
     /// Made when it is first needed.
     screen: Option<Screen>,
     taking: Taking,
@@ -118,7 +123,8 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
             tested: 0,
             seen: HashSet::with_capacity_and_hasher(MOST_PASSED, Default::default()),
             segments,
-            sketches: segments.iter().map(|segment| segment.sketches.unnoted()).collect(),
+            sketches: Vec::new(),
+            is_of_signs: false,
             kernel: Kernel::best(),
             slack: query.iter().map(|&value| i32::from(value).abs()).sum::<i32>() / 2 + 1,
             query,
@@ -142,6 +148,12 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         self.seen.clear();
     }
 
+    /// Says whether the coming rounds are under version 3 of codebook.
+    pub fn allow_signs(&mut self, is_allowed: bool) {
+        self.is_of_signs = is_allowed && sign_bytes(self.query.len()) > 0;
+        self.screen.take_if(|screen| screen.query.is_of_signs != self.is_of_signs);
+    }
+
     /// If the round's rows have sketches, `lowest` is the most that the centres of some of them score. If it may be
     /// ranked, `ranking` is the most that any does, and the score that a level is worth.
     pub fn begin_round(&mut self, lowest: Option<f64>, ranking: Option<(f64, f64)>) {
@@ -158,7 +170,16 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     }
 
     fn screen(&mut self) -> &Screen {
-        self.screen.get_or_insert_with(|| Screen::new(&self.query, self.query_scale))
+        if self.screen.is_none() {
+            self.sketches =
+                (0..self.segments.len() as u32).map(|segment| self.sketches_of(segment).unnoted()).collect();
+        }
+        self.screen.get_or_insert_with(|| Screen::new(&self.query, self.query_scale, self.is_of_signs))
+    }
+
+    fn sketches_of(&self, segment: u32) -> &'a Paged {
+        let segment = self.segments[segment as usize];
+        if self.is_of_signs { &segment.signs } else { &segment.sketches }
     }
 
     /// The bar for rows whose cells' centres score this much at most. Rows pass it if they may be among the leaders.
@@ -175,7 +196,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
     pub fn take(&mut self, blocks: &Blocks) -> Result<(), Stopped> {
         if let (Some(screen), Taking::Screened | Taking::Ranked { .. }) = (&self.screen, self.taking) {
             self.kernel.screen(&screen.query, (&self.sketches, blocks), &mut self.screened);
-            self.note_sketches(blocks);
+            self.note_sketches(blocks, screen.query.sketch_bytes());
             if !self.is_ranking() {
                 let mut screened = std::mem::take(&mut self.screened);
                 screened.drain(..).for_each(|passed| self.admit(passed));
@@ -200,19 +221,18 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         passed.push(entry);
     }
 
-    fn note_sketches(&self, blocks: &Blocks) {
-        let width = sketch_bytes(self.query.len());
+    fn note_sketches(&self, blocks: &Blocks, width: usize) {
         if width <= MOST_COPIED_SKETCH_BYTES {
             return;
         }
-        let sketches = |segment: u32| &self.segments[segment as usize].sketches;
-        for run in &blocks.runs {
-            sketches(run.segment).read(run.first as usize * width..(run.first + run.count) as usize * width);
+        for run in blocks.runs.chunk_by(|a, b| a.segment == b.segment && a.first + a.count == b.first) {
+            let (first, last) = (run[0], run[run.len() - 1]);
+            self.sketches_of(first.segment)
+                .read(first.first as usize * width..(last.first + last.count) as usize * width);
         }
-        blocks
-            .lists
-            .iter()
-            .for_each(|&list| _ = sketches(list.segment).with_rows(blocks.listed(list), width));
+        for &list in &blocks.lists {
+            self.sketches_of(list.segment).with_rows(blocks.listed(list), width);
+        }
     }
 
     /// Deals with all the rows that wait.

@@ -19,7 +19,9 @@ use super::{
     Place, Row,
     directory::{Directory, Run, STRAYS},
     row::Header,
-    row_width, sketch_bytes,
+    row_width,
+    sketch::{add_signs, sign_bytes},
+    sketch_bytes,
 };
 use crate::{Generation, Vectors, entries};
 
@@ -30,6 +32,8 @@ const COARSE: &str = "d.coarse";
 const FINE: &str = "d.fine";
 /// Absent if no row has a sketch. Otherwise rows that have none have zeros.
 const SKETCHES: &str = "d.sketch";
+/// The same for the signs of wide sketches. They are made in memory for an older file.
+const SIGNS: &str = "d.signs";
 /// For each row, its second entry or zero. This and the next are absent if no row has one.
 const SECONDS: &str = "d.second";
 /// For each second entry, its row.
@@ -48,6 +52,7 @@ pub struct DenseSegment {
     pub(super) coarse: Paged,
     pub(super) fine: Paged,
     pub(super) sketches: Paged,
+    pub(super) signs: Paged,
     seconds: Paged,
     owners: Paged,
     pub(super) directory: Directory,
@@ -235,6 +240,17 @@ fn write<'a, T: Copy>(
             out.write_all(&buffer)?;
         }
     }
+    if has_sketches && sign_bytes(first.into()) > 0 {
+        out.begin(SIGNS)?;
+        for chunk in all.chunks(WRITE_BYTES / width) {
+            buffer.clear();
+            for (count, &(_, row)) in (1..).zip(chunk) {
+                add_signs(part(row, Part::Sketch), &mut buffer);
+                buffer.resize(count * sign_bytes(first.into()), 0);
+            }
+            out.write_all(&buffer)?;
+        }
+    }
     Ok(())
 }
 
@@ -341,14 +357,24 @@ impl Format for DenseSegment {
         if ![0, all * sketch_bytes(dims.into())].contains(&sketches.len()) {
             return Err(Damaged::Malformed(SKETCHES));
         }
+        let sign_bytes = if sketches.is_empty() { 0 } else { all * sign_bytes(dims.into()) };
+        let signs = sections.paged(SIGNS).unwrap_or_else(|_| {
+            let mut signs = Vec::with_capacity(sign_bytes);
+            let wide = if sign_bytes > 0 { sketches.read_all() } else { &[] };
+            wide.chunks(sketch_bytes(dims.into())).for_each(|sketch| add_signs(sketch, &mut signs));
+            Bytes::from(signs).into()
+        });
+        if signs.len() != sign_bytes {
+            return Err(Damaged::Malformed(SIGNS));
+        }
         let directory = Directory::new(entries(&sections.get(RUNS)?), all)
             .filter(|directory| directory.entries_before(Place::second(Generation(0), 0)) as usize == rows)
             .ok_or(Damaged::Malformed(RUNS))?;
-        Ok(Self { dims, scales, coarse, fine, sketches, seconds, owners, directory })
+        Ok(Self { dims, scales, coarse, fine, sketches, signs, seconds, owners, directory })
     }
 
     fn row_bytes(&self, _row: u32) -> u64 {
-        let entries = self.sketches.len() + self.seconds.len() + self.owners.len();
+        let entries = self.sketches.len() + self.signs.len() + self.seconds.len() + self.owners.len();
         (size_of::<F32>() + 2 * self.width() + entries / self.scales().len().max(1)) as u64
     }
 }

@@ -6,10 +6,13 @@
 //! The difference is turned by a fixed rotation before it is rounded, and the result scaled so that its dot
 //! product with the difference itself is right. The estimate's error then has mean zero and a known spread for
 //! any row and query, however spiky or sparse. Gao and Long (RaBitQ, 2024) give the argument.
+//!
+//! The error shrinks as dimensions are added, so a wide row's **signs**, the upper bit of each code, tell enough. They
+//! are stored once more by themselves, and a search under version 3 reads only those.
 
 use zerocopy::transmute;
 
-use super::Row;
+use super::{Row, row_width};
 use crate::{
     kernel::{Kernel, SKETCH_DIMS, SketchQuery},
     quantize::narrowed,
@@ -26,6 +29,29 @@ const MARGIN: f32 = 1.5;
 /// A sketch is its codes, then the top 16 bits of its `f32` factor.
 pub(crate) fn sketch_bytes(dims: usize) -> usize {
     dims.next_multiple_of(SKETCH_DIMS) / 4 + 2
+}
+
+/// From this many dimensions on, signs err no more than whole sketches do at 64.
+const LEAST_SIGNED_DIMS: usize = 256;
+/// Signs stand for -0.5 and 0.5. For normal values, their factor is this many times the sketch's.
+const SIGNS_FACTOR: f64 = 2.213;
+/// As [`ERROR_SPREAD`] and [`MARGIN`]. The best rows lie fewer of these wider spreads above the bar.
+const SIGNS_ERROR_SPREAD: f32 = 0.301;
+const SIGNS_MARGIN: f32 = 1.7;
+
+/// Zero, for rows that are too narrow to have any. They end with the sketch's factor.
+pub(super) fn sign_bytes(dims: usize) -> usize {
+    if row_width(dims) < LEAST_SIGNED_DIMS { 0 } else { dims.next_multiple_of(2 * SKETCH_DIMS) / 8 + 2 }
+}
+
+/// Appends a sketch's signs. Each of their steps has those of two of its own: the first's in the lower bit of each pair.
+pub(super) fn add_signs(sketch: &[u8], out: &mut Vec<u8>) {
+    let (steps, factor) = sketch.as_chunks::<{ SKETCH_DIMS / 4 }>();
+    for pair in steps.chunks(2) {
+        let (first, second) = (pair[0], pair.get(1).copied().unwrap_or_default());
+        out.extend(first.iter().zip(second).map(|(first, second)| first >> 1 & 0x55 | second & 0xaa));
+    }
+    out.extend_from_slice(factor);
 }
 
 type Block = [f32; SKETCH_DIMS];
@@ -126,21 +152,66 @@ pub(super) struct Screen {
 }
 
 impl Screen {
-    pub fn new(values: &[i16], scale: f32) -> Self {
+    pub fn new(values: &[i16], scale: f32, is_of_signs: bool) -> Self {
         let mut sketcher = Sketcher::default();
         sketcher.rotate(values.iter().map(|&value| value.into()), values.len());
         let (narrow, narrow_scale) = narrowed(sketcher.blocks.as_flattened());
-        let values: Vec<i8> = narrow.collect();
+        let mut values: Vec<i8> = narrow.collect();
         let sum = |term: fn(i32) -> i32| values.iter().map(|&value| term(value.into())).sum::<i32>() as f32;
-        let offset = MARGIN * ERROR_SPREAD * sum(|value| value * value).sqrt() - 1.5 * sum(|value| value);
+        let (margin, middle, factor) = match is_of_signs {
+            true => (SIGNS_MARGIN * SIGNS_ERROR_SPREAD, 0.5, SIGNS_FACTOR),
+            false => (MARGIN * ERROR_SPREAD, 1.5, 1.0),
+        };
+        let offset = (margin * sum(|value| value * value).sqrt() - middle * sum(|value| value)).ceil() as i32;
+        values.resize(values.len().next_multiple_of(SKETCH_DIMS << usize::from(is_of_signs)), 0);
         Self {
-            query: SketchQuery { values: values.as_chunks().0.to_vec(), offset: offset.ceil() as i32 },
-            unit: f64::from(scale) * f64::from(narrow_scale),
+            query: SketchQuery { values: values.as_chunks().0.to_vec(), offset, is_of_signs },
+            unit: f64::from(scale) * f64::from(narrow_scale) * factor,
         }
     }
 
     /// What the kernel must ask of a row that has to score this much more than the centre of its cell.
     pub fn bar(&self, gap: f64) -> f32 {
         (gap / self.unit) as f32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::{Vectors, encode_dense, kernel::Blocks};
+
+    /// Every row is given its own score as the bar, so the share that pass shows both the scale and the spread.
+    #[test]
+    fn a_row_at_the_bar_passes_as_often_as_the_margin_says() {
+        const ROWS: usize = 4000;
+        let random = &mut StdRng::seed_from_u64(1);
+        for (dims, is_of_signs, expected) in
+            [(64, false, 0.94), (320, false, 0.94), (320, true, 0.96), (768, true, 0.96)]
+        {
+            let query = Vec::from_iter((0..dims).map(|_| random.random_range(-1.0..1.0_f32)));
+            let (values, scale) = Vectors::quantize(&query, dims).unwrap().first(dims);
+            let (screen, mut sketcher) = (Screen::new(&values, scale, is_of_signs), Sketcher::default());
+            let (mut plane, mut blocks, mut passed) = (Vec::new(), Blocks::default(), Vec::new());
+            for row in 0..ROWS as u32 {
+                let vector =
+                    Vec::from_iter(query.iter().map(|value| 0.3 * value + random.random_range(-1.0..1.0)));
+                let (content, mut sketch) = (encode_dense(&vector, dims, &[]).unwrap(), Vec::new());
+                sketcher.sketch(&Row::read(&content[0]).unwrap(), &vec![0; dims], 0.0, &mut sketch);
+                if is_of_signs {
+                    add_signs(&sketch, &mut plane)
+                } else {
+                    plane.extend(sketch)
+                }
+                blocks.rows.push(row);
+                blocks.set_bar(screen.bar(query.iter().zip(&vector).map(|(a, b)| f64::from(a * b)).sum()));
+            }
+            blocks.end_list(0);
+            Kernel::best().screen(&screen.query, (&[&plane], &blocks), &mut passed);
+            let share = passed.len() as f32 / ROWS as f32;
+            assert!((share - expected).abs() < 0.025, "{share} at {dims} dimensions, signs {is_of_signs}");
+        }
     }
 }

@@ -16,9 +16,13 @@ pub fn screen(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &m
         let sketches = planes[segment as usize];
         let (steps, factor) = sketches[row as usize * width..][..width].as_chunks::<STEP_BYTES>();
         let mut dot = query.offset;
-        for (codes, values) in steps.iter().zip(&query.values) {
+        for (step, values) in query.values.iter().enumerate() {
+            let (codes, shift, mask) =
+                if query.is_of_signs { (steps[step / 2], step % 2, 1) } else { (steps[step], 0, 3_u8) };
             for (quarter, values) in values.as_chunks::<STEP_BYTES>().0.iter().enumerate() {
-                let product = |(&codes, &value)| i16::from(codes >> (2 * quarter) & 3_u8) * i16::from(value);
+                let product = |(&codes, &value): (&u8, &i8)| {
+                    i16::from(codes >> (2 * quarter + shift) & mask) * i16::from(value)
+                };
                 dot += i32::from(codes.iter().zip(values).map(product).sum::<i16>());
             }
         }

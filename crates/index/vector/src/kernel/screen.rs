@@ -10,11 +10,13 @@ pub(crate) const BLOCK_ROWS: usize = 16;
 pub(crate) struct SketchQuery {
     pub values: Vec<[i8; SKETCH_DIMS]>,
     pub offset: i32,
+    /// Each pair of bits is then two codes, of two steps of `values`. The lower bit is of the first.
+    pub is_of_signs: bool,
 }
 
 impl SketchQuery {
-    pub(super) fn sketch_bytes(&self) -> usize {
-        self.values.len() * SKETCH_DIMS / 4 + 2
+    pub fn sketch_bytes(&self) -> usize {
+        self.values.len() * SKETCH_DIMS / if self.is_of_signs { 8 } else { 4 } + 2
     }
 }
 

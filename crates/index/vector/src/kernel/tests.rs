@@ -51,10 +51,10 @@ proptest! {
     }
 
     #[test]
-    fn screens_agree(seed: u64, steps in prop_oneof![1_usize..=2, 1_usize..=64], count in 0_usize..300) {
+    fn screens_agree(seed: u64, steps in prop_oneof![1_usize..=2, 1_usize..=64], count in 0_usize..300, is_of_signs: bool) {
         let random = &mut StdRng::seed_from_u64(seed);
-        let values: Vec<i8> = bytes(random, steps * SKETCH_DIMS).into_iter().map(|value| value as i8).collect();
-        let query = SketchQuery { values: values.as_chunks().0.to_vec(), offset: random.random_range(-99..99) };
+        let values: Vec<i8> = bytes(random, (steps * SKETCH_DIMS) << usize::from(is_of_signs)).into_iter().map(|value| value as i8).collect();
+        let query = SketchQuery { values: values.as_chunks().0.to_vec(), offset: random.random_range(-99..99), is_of_signs };
         let mut sketches = Vec::new();
         for factor in scales(random, 40) {
             let extreme = random.random_bool(0.2);

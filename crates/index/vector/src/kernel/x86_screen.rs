@@ -23,12 +23,17 @@ pub fn avx2(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut
     };
     if let &[step] = &query.values[..] {
         // SAFETY: this function has AVX2, and the starts are those of sketches of this width.
-        let of_list = |starts| unsafe { estimates_avx2(&[step], query.offset, starts) };
+        let of_list = |starts| unsafe { estimates_avx2::<1>(&[step], query.offset, starts) };
         let of_run = |run: &_| of_list(starts_of(run, NARROW_BYTES));
         drive((NARROW_BYTES, planes, blocks), (of_run, of_list), reached, passed)
     } else {
         // SAFETY: as above.
-        let of_list = |starts| unsafe { estimates_avx2(&query.values, query.offset, starts) };
+        let of_list = |starts| unsafe {
+            match query.is_of_signs {
+                true => estimates_avx2::<2>(&query.values, query.offset, starts),
+                false => estimates_avx2::<1>(&query.values, query.offset, starts),
+            }
+        };
         let width = query.sketch_bytes();
         drive((width, planes, blocks), (|run: &_| of_list(starts_of(run, width)), of_list), reached, passed)
     }
@@ -43,36 +48,51 @@ pub fn vnni(query: &SketchQuery, planes: &[&[u8]], blocks: &Blocks, passed: &mut
         // SAFETY: this function has the instructions.
         let of_run = |run: &_| unsafe { narrow_run_estimates(&step, query.offset, run) };
         // SAFETY: the same, and the starts are those of sketches of this width.
-        let of_list = |starts| unsafe { estimates_vnni(&[step], query.offset, starts) };
+        let of_list = |starts| unsafe { estimates_vnni::<1>(&[step], query.offset, starts) };
         drive((NARROW_BYTES, planes, blocks), (of_run, of_list), reached, passed)
     } else {
         // SAFETY: as above.
-        let of_list = |starts| unsafe { estimates_vnni(&query.values, query.offset, starts) };
+        let of_list = |starts| unsafe {
+            match query.is_of_signs {
+                true => estimates_vnni::<2>(&query.values, query.offset, starts),
+                false => estimates_vnni::<1>(&query.values, query.offset, starts),
+            }
+        };
         let width = query.sketch_bytes();
         drive((width, planes, blocks), (|run: &_| of_list(starts_of(run, width)), of_list), reached, passed)
     }
 }
 
+/// `CODES` is how many codes each pair of bits holds.
+///
 /// # Safety
 /// The processor must have AVX2, and each start must be that of a sketch with as many steps as the query.
 #[inline(always)]
-unsafe fn estimates_avx2(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts) -> Lanes {
+unsafe fn estimates_avx2<const CODES: usize>(
+    values: &[[i8; SKETCH_DIMS]],
+    offset: i32,
+    starts: Starts,
+) -> Lanes {
+    let steps = values.as_chunks::<CODES>().0;
     let mut halves = [[0.0_f32; 8]; 2];
     for (half, starts) in halves.iter_mut().zip(starts.as_chunks::<8>().0) {
         // SAFETY: the caller vouches for the instructions, and every load is within a sketch.
         *half = unsafe {
-            let (threes, ones) = (_mm256_set1_epi8(3), _mm256_set1_epi16(1));
+            let (mask, ones) = (_mm256_set1_epi8(3 >> (CODES - 1)), _mm256_set1_epi16(1));
             let mut sums = [_mm256_setzero_si256(); 4];
             for (step, values) in steps.iter().enumerate() {
-                let quarters: [__m128i; 4] = transmute!(*values);
                 for (pair, sum) in sums.iter_mut().enumerate() {
                     let (low, high) = (starts[pair].add(16 * step), starts[pair + 4].add(16 * step));
-                    let mut codes = _mm256_loadu2_m128i(high.cast(), low.cast());
-                    let mut dots = _mm256_setzero_si256();
-                    for quarter in quarters {
-                        let values = _mm256_broadcastsi128_si256(quarter);
-                        let products = _mm256_maddubs_epi16(_mm256_and_si256(codes, threes), values);
-                        (dots, codes) = (_mm256_add_epi16(dots, products), _mm256_srli_epi16::<2>(codes));
+                    let (mut pairs, mut dots) =
+                        (_mm256_loadu2_m128i(high.cast(), low.cast()), _mm256_setzero_si256());
+                    for &values in values {
+                        let (mut codes, quarters): (_, [__m128i; 4]) = (pairs, transmute!(values));
+                        for quarter in quarters {
+                            let values = _mm256_broadcastsi128_si256(quarter);
+                            let products = _mm256_maddubs_epi16(_mm256_and_si256(codes, mask), values);
+                            (dots, codes) = (_mm256_add_epi16(dots, products), _mm256_srli_epi16::<2>(codes));
+                        }
+                        pairs = _mm256_srli_epi16::<1>(pairs);
                     }
                     *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(dots, ones));
                 }
@@ -108,7 +128,12 @@ unsafe fn four_rows(starts: &Starts, first: usize, offset: usize) -> __m512i {
 /// # Safety
 /// The processor must have AVX-512 with VNNI, and each start must be that of a sketch with as many steps as the query.
 #[inline(always)]
-unsafe fn estimates_vnni(steps: &[[i8; SKETCH_DIMS]], offset: i32, starts: Starts) -> Lanes {
+unsafe fn estimates_vnni<const CODES: usize>(
+    values: &[[i8; SKETCH_DIMS]],
+    offset: i32,
+    starts: Starts,
+) -> Lanes {
+    let steps = values.as_chunks::<CODES>().0;
     // SAFETY: the caller vouches for the instructions, and every load is within a sketch.
     unsafe {
         let mut sums = [_mm512_setzero_si512(); 4];
@@ -145,7 +170,7 @@ unsafe fn narrow_run_estimates(values: &[i8; SKETCH_DIMS], offset: i32, sketches
             let words: [u16; 32] =
                 std::array::from_fn(|word| (4 * quad + word / 8 * WORDS + word % 8) as u16);
             let codes = _mm512_permutex2var_epi16(loads[quad], transmute!(words), loads[quad + 1]);
-            *sum = add_products(*sum, codes, values);
+            *sum = add_products(*sum, codes, std::array::from_ref(values));
         }
         let order: [u32; BLOCK_ROWS] = std::array::from_fn(|row| (row % 4 * 4 + row / 4) as u32);
         let dots = _mm512_permutexvar_epi32(transmute!(order), row_sums(sums));
@@ -165,14 +190,21 @@ unsafe fn narrow_run_estimates(values: &[i8; SKETCH_DIMS], offset: i32, sketches
 /// # Safety
 /// The processor must have AVX-512 with VNNI, as for the next two.
 #[inline(always)]
-unsafe fn add_products(mut sum: __m512i, mut codes: __m512i, values: &[i8; SKETCH_DIMS]) -> __m512i {
-    let quarters: [__m128i; 4] = transmute!(*values);
-    for quarter in quarters {
-        // SAFETY: the caller vouches for the instructions.
-        unsafe {
-            let own = _mm512_and_si512(codes, _mm512_set1_epi8(3));
-            sum = _mm512_dpbusd_epi32(sum, own, _mm512_broadcast_i32x4(quarter));
-            codes = _mm512_srli_epi32::<2>(codes);
+unsafe fn add_products<const CODES: usize>(
+    mut sum: __m512i,
+    mut pairs: __m512i,
+    values: &[[i8; SKETCH_DIMS]; CODES],
+) -> __m512i {
+    // SAFETY: the caller vouches for the instructions.
+    unsafe {
+        for &values in values {
+            let (mut codes, quarters): (_, [__m128i; 4]) = (pairs, transmute!(values));
+            for quarter in quarters {
+                let own = _mm512_and_si512(codes, _mm512_set1_epi8(3 >> (CODES - 1)));
+                sum = _mm512_dpbusd_epi32(sum, own, _mm512_broadcast_i32x4(quarter));
+                codes = _mm512_srli_epi32::<2>(codes);
+            }
+            pairs = _mm512_srli_epi32::<1>(pairs);
         }
     }
     sum

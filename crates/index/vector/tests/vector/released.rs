@@ -7,6 +7,8 @@ use tidemark_vector::{Directive, Generation, Vectors};
 use crate::partition::{Partition, Search};
 
 const DIMS: usize = 32;
+/// Wide enough for signs, with an odd number of steps.
+const WIDE: usize = 320;
 const CELLS: usize = 512;
 const DOCUMENTS: usize = 30_000;
 
@@ -16,22 +18,30 @@ fn mix(number: u64) -> u64 {
     (mixed ^ mixed >> 29).wrapping_mul(0xd6e8_feb8_6659_fd93)
 }
 
-fn values(seed: usize) -> impl Iterator<Item = i8> {
-    (0..DIMS).map(move |dim| (mix((seed * DIMS + dim) as u64) as i64 >> 57) as i8)
+fn values(dims: usize, seed: usize) -> impl Iterator<Item = i8> {
+    (0..dims).map(move |dim| (mix((seed * dims + dim) as u64) as i64 >> 57) as i8)
 }
 
-fn near_a_centroid(number: usize) -> Vec<f32> {
-    values(number % CELLS).zip(values(CELLS + number)).map(|(a, b)| f32::from(a) + f32::from(b)).collect()
+fn length(dims: usize) -> f32 {
+    200.0 * (dims as f32 / DIMS as f32).sqrt()
 }
 
-pub fn install(version: u32, generation: u32) -> Directive {
+fn near_a_centroid(dims: usize, number: usize) -> Vec<f32> {
+    values(dims, number % CELLS)
+        .zip(values(dims, CELLS + number))
+        .map(|(a, b)| f32::from(a) + f32::from(b))
+        .collect()
+}
+
+pub fn install(dims: usize, version: u32, generation: u32) -> Directive {
     let mut codebook = Vec::new();
     let mut out = SectionWriter::new(&mut codebook);
-    let header = [version, generation, DIMS as u32, 0.7_f32.to_bits()];
+    let header = [version, generation, dims as u32, 0.7_f32.to_bits()];
     out.section("c.header", &header.map(u32::to_le_bytes).concat()).unwrap();
-    let centroids: Vec<u8> = (0..CELLS).flat_map(values).map(|value| value as u8).collect();
+    let centroids: Vec<u8> =
+        (0..CELLS).flat_map(|seed| values(dims, seed)).map(|value| value as u8).collect();
     out.section("c.cells", &centroids).unwrap();
-    out.section("c.length", &200_f32.to_le_bytes().repeat(CELLS)).unwrap();
+    out.section("c.length", &length(dims).to_le_bytes().repeat(CELLS)).unwrap();
     if version >= 3 {
         let rules = [0.15_f32.to_bits(), 0.62_f32.to_bits(), CELLS as u32];
         out.section("c.rules", &rules.map(u32::to_le_bytes).concat()).unwrap();
@@ -43,24 +53,31 @@ pub fn install(version: u32, generation: u32) -> Directive {
 }
 
 /// How many answers are not exact, and a digest of them all, as two generations of these versions come in.
-fn answers([first, second]: [u32; 2]) -> (usize, u64) {
-    let mut partition = Partition::new(DIMS);
-    partition.add(&(0..DOCUMENTS).flat_map(near_a_centroid).collect::<Vec<_>>(), true);
+fn answers(dims: usize, [first, second]: [u32; 2]) -> (usize, u64) {
+    let documents = if dims == DIMS { DOCUMENTS } else { DOCUMENTS / 8 };
+    let mut partition = Partition::new(dims);
+    partition.add(&(0..documents).flat_map(|number| near_a_centroid(dims, number)).collect::<Vec<_>>(), true);
     let move_to = |generation, below| Directive::Move { generation: Generation(generation), below };
     let (mut digest, mut approximate) = (0, 0);
-    let mut directives =
-        vec![install(first, 1), move_to(1, 100), move_to(1, 256), install(second, 2), move_to(2, 200)];
+    let mut directives = vec![
+        install(dims, first, 1),
+        move_to(1, 100),
+        move_to(1, 256),
+        install(dims, second, 2),
+        move_to(2, 200),
+    ];
     if second >= 3 {
         let generation = Generation(2);
-        let centroids = (CELLS..CELLS + 32).flat_map(values).map(|value| value as u8).collect();
-        directives.push(Directive::AddCells { generation, centroids, lengths: vec![200.0; 32] });
+        let centroids =
+            (CELLS..CELLS + 32).flat_map(|seed| values(dims, seed)).map(|value| value as u8).collect();
+        directives.push(Directive::AddCells { generation, centroids, lengths: vec![length(dims); 32] });
         directives.push(Directive::Settle { generation, shares: 0..150, least_fit: 0.55 });
     }
     for directive in directives {
         partition.apply(&directive);
         for number in 0..60 {
-            let query = Vectors::quantize(&near_a_centroid(DOCUMENTS + number), DIMS).unwrap();
-            let eligible: FixedBitSet = (0..DOCUMENTS).step_by([1, 7, 101][number % 3]).collect();
+            let query = Vectors::quantize(&near_a_centroid(dims, documents + number), dims).unwrap();
+            let eligible: FixedBitSet = (0..documents).step_by([1, 7, 101][number % 3]).collect();
             let partitions = [1, 2, 8, 128][number % 4];
             let search = Search { partitions, eligible: Some(&eligible), ..Search::new(&query) };
             let hits = partition.search(search);
@@ -75,13 +92,13 @@ fn answers([first, second]: [u32; 2]) -> (usize, u64) {
 
 #[test]
 fn whole_cells_give_their_recorded_answers() {
-    assert_eq!(answers([1, 1]), (174, 17_507_973_282_756_653_647));
+    assert_eq!(answers(DIMS, [1, 1]), (174, 17_507_973_282_756_653_647));
 }
 
 #[test]
 fn sketches_give_their_recorded_answers() {
     assert_eq!(
-        [answers([1, 2]), answers([2, 2])],
+        [answers(DIMS, [1, 2]), answers(DIMS, [2, 2])],
         [(148, 4_205_225_316_321_166_911), (126, 6_915_476_912_637_408_905)]
     );
 }
@@ -89,7 +106,17 @@ fn sketches_give_their_recorded_answers() {
 #[test]
 fn yield_and_strays_give_their_recorded_answers() {
     assert_eq!(
-        [answers([2, 3]), answers([3, 3])],
+        [answers(DIMS, [2, 3]), answers(DIMS, [3, 3])],
         [(202, 3_282_227_727_121_226_963), (202, 365_031_605_266_076_291)]
     );
+}
+
+#[test]
+fn wide_sketches_give_their_recorded_answers() {
+    assert_eq!(answers(WIDE, [2, 2]), (54, 3_360_085_794_345_231_911));
+}
+
+#[test]
+fn signs_give_their_recorded_answers() {
+    assert_eq!(answers(WIDE, [2, 3]), (72, 17_097_567_200_974_303_611));
 }

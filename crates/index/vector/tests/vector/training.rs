@@ -241,7 +241,7 @@ fn a_codebook_of_an_earlier_version_is_replaced() {
     for version in [1, 2] {
         let mut partition = Partition::new(DIMS);
         partition.add(&noise(&mut StdRng::seed_from_u64(8), 17_000 * DIMS, 1.0), true);
-        partition.apply(&crate::released::install(version, 1));
+        partition.apply(&crate::released::install(DIMS, version, 1));
         partition.settle(&mut trainer(), 0);
         let (assignment, codebooks) = partition.assignment();
         assert_eq!((trainings(&partition), assignment.moved()), (2, None));
