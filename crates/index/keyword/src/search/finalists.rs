@@ -39,11 +39,6 @@ pub(super) struct Finalists {
 }
 
 impl Finalists {
-    /// A search that was stopped may have left some.
-    pub fn begin_search(&mut self) {
-        self.rows.clear();
-    }
-
     pub fn bytes(&self) -> usize {
         size_of_val(&*self.cells) + size_of_val(&*self.tfs) + self.doubts.capacity() * size_of::<Doubt>()
     }

@@ -22,6 +22,7 @@ macro_rules! apart {
 mod finalists;
 mod guess;
 mod kernels;
+mod masks;
 mod plan;
 mod roots;
 mod scatter;
@@ -105,7 +106,6 @@ pub fn search_with(
     let Buffers { window, sweep, reaching, finalists } = &mut *buffers;
     window.begin_search();
     sweep.begin_search();
-    finalists.begin_search();
     let mut run = Run {
         damping,
         // Each addition, in a score or in a sum of bounds, may be off by half an epsilon.
@@ -120,7 +120,8 @@ pub fn search_with(
         work: 0,
     };
     let result = instructions.run(&mut run, &mut plans);
-    SPARE.set(Some(buffers).filter(|buffers| buffers.bytes() <= MAX_SPARE_BYTES));
+    // A search that was stopped may have left finalists in them.
+    SPARE.set(Some(buffers).filter(|buffers| result.is_ok() && buffers.bytes() <= MAX_SPARE_BYTES));
     result
 }
 

@@ -4,6 +4,7 @@ use fixedbitset::Block;
 
 use super::{
     kernels::{Kernels, Sums},
+    masks::Bits,
     scatter::STRIPS,
     stream::{Stream, grow},
     window::Window,
@@ -12,9 +13,6 @@ use crate::{
     encoding::ones,
     postings::{QUAD, STRIP_ROWS, Sketch},
 };
-
-/// A bit for each row of a strip.
-pub(super) type Bits = [Block; 4];
 
 #[derive(Clone, Copy, Default)]
 struct Alive {
@@ -36,7 +34,7 @@ pub(super) struct Room<'a> {
     sums: &'a mut [Sums; STRIPS],
     /// Counted from the zone's first quad.
     strips: [u8; STRIPS],
-    pub count: usize,
+    count: usize,
 }
 
 impl Room<'_> {

@@ -3,8 +3,9 @@
 
 use super::{
     kernels::{Kernels, Sums},
+    masks::Bits,
     scatter::STRIPS,
-    survivors::{Bits, Room},
+    survivors::Room,
     window::{Table, Window, Zone},
 };
 use crate::{
@@ -34,6 +35,18 @@ pub(super) struct Task<'a> {
     pub scattered: &'a [[Sums; QUAD]; STRETCH],
     pub needs: &'a [u8; STRETCH],
     pub passing: Option<&'a [Bits; STRIPS]>,
+}
+
+impl Task<'_> {
+    /// Pushes the strips that are alive with no sketch added.
+    #[inline(always)]
+    pub fn keep_as_scattered(&self, kernels: impl Kernels, alive: &mut Room<'_>) {
+        for strip in ones(self.wanted).map(|strip| strip as usize % STRIPS) {
+            let (sums, need) = (&self.scattered[strip / QUAD][strip % QUAD], self.needs[strip / QUAD]);
+            let rows = self.passing.map(|all| &all[strip]);
+            alive.push_if(rows.is_none() || kernels.any_reaches(sums, need, rows), strip, sums);
+        }
+    }
 }
 
 impl<'a, K: Kernels> Swept<'a, K> {
