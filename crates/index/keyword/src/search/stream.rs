@@ -88,8 +88,8 @@ impl Stream {
         window: &Window,
         mut visit: impl FnMut(usize, usize, u8),
     ) {
-        let mut at = 0;
-        for (place, &row) in rows.iter().enumerate() {
+        let (mut at, mut place) = (0, 0);
+        while let Some(&row) = rows.get(place) {
             let row = row - window.base;
             at = self.zone_starts[(row >> window.zone_shift) as usize % ZONES].max(at);
             for entries in self.entries[at as usize..].as_chunks().0 {
@@ -99,8 +99,15 @@ impl Stream {
                     break;
                 }
             }
-            if self.entries[at as usize] >> ROW_SHIFT == row {
-                visit(place, self.blocks.start * BLOCK + at as usize, self.entries[at as usize] as u8);
+            let entry = self.entries[at as usize];
+            if entry >> ROW_SHIFT == row {
+                visit(place, self.blocks.start * BLOCK + at as usize, entry as u8);
+            }
+            place += 1;
+            // A long query has far more finalists than most of its lists have postings.
+            let is_passed = |row: &u32| row - window.base < entry >> ROW_SHIFT;
+            if rows.get(place + 1).is_some_and(is_passed) {
+                place += rows[place..].partition_point(is_passed);
             }
         }
     }
