@@ -1,5 +1,7 @@
 # Keyword search for real text: sweeping sketches
 
+[A later entry](keyword-sweep-costs.md) corrects this one's roofline, and has the present figures.
+
 ## The problem
 
 The [second executor](keyword-search.md) was built for the stand-in, whose queries nearly always have a rare word. Real
