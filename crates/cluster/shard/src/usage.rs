@@ -1,31 +1,11 @@
 //! Where a shard's CPU time goes.
-//!
-//! Reading a thread's CPU time is a system call, and a search has five laps. So a short lap is timed by the wall
-//! clock, which is cheap. Only a long one, which may have been parked or waited for a core, reads the other.
 
-use std::{cell::Cell, collections::BTreeMap, fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_core::Index;
 use tidemark_env::{Env, Lane};
 use tidemark_wire::shard::Usage;
-use tokio::time::Instant;
-
-/// A thread that loses its core mostly does so for longer than this.
-const SHORT_LAP: Duration = Duration::from_micros(300);
-/// A job takes a new reading if the last is older, which bounds the work between jobs that a lap can be charged.
-const READING_LIFE: Duration = Duration::from_millis(2);
-
-/// A thread's CPU time when it was last read, plus its short laps since.
-#[derive(Clone, Copy)]
-struct Reading {
-    taken: Instant,
-    used: Duration,
-}
-
-thread_local! {
-    static READING: Cell<Option<Reading>> = const { Cell::new(None) };
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Work {
@@ -69,20 +49,10 @@ impl Meter {
 
     /// Each call of the result counts this thread's time since the last, or since now.
     pub fn laps(&self) -> impl FnMut(Work) {
-        let mut last = Instant::now();
-        if READING.get().is_none_or(|reading| last - reading.taken > READING_LIFE) {
-            READING.set(Some(Reading { taken: last, used: self.env.thread_cpu_time() }));
-        }
+        let mut last = self.env.thread_cpu_time();
         move |work| {
-            let (now, before) = (Instant::now(), READING.get().expect("the first lap took one"));
-            let elapsed = now - std::mem::replace(&mut last, now);
-            let after = match elapsed < SHORT_LAP {
-                true => Reading { used: before.used + elapsed, ..before },
-                false => Reading { taken: now, used: self.env.thread_cpu_time() },
-            };
-            READING.set(Some(after));
-            *self.totals.lock().entry(work).or_default() +=
-                after.used.saturating_sub(before.used).min(elapsed);
+            let now = self.env.thread_cpu_time();
+            *self.totals.lock().entry(work).or_default() += now - std::mem::replace(&mut last, now);
         }
     }
 

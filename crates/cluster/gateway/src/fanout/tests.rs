@@ -203,7 +203,7 @@ async fn waves_and_so_barriers_keep_their_pace_however_many_searches_come() {
         }))
         .await;
         let begun = partition.waves_begun.load(Relaxed) - before;
-        assert!((95..105).contains(&begun), "{begun} waves at {per_ms} a millisecond");
+        assert!((115..125).contains(&begun), "{begun} waves at {per_ms} a millisecond");
     }
 }
 

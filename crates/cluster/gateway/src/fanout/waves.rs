@@ -27,9 +27,10 @@ use super::{
     survey::Survey,
 };
 
-/// The time between two waves is this, and more for each partition, since each costs the wave six packets.
-const PACE: Duration = Duration::from_millis(4);
-const PACE_PER_PARTITION: Duration = Duration::from_millis(2);
+/// The time between two waves, for each partition, since each costs the wave four packets or more.
+const PACE_PER_PARTITION: Duration = Duration::from_micros(2500);
+/// About a round trip. Waves that came faster would cost more in barriers and messages than they saved in waiting.
+const SHORTEST_PACE: Duration = Duration::from_millis(5);
 /// Less than a search takes. It keeps a request that only watches the waves from spinning.
 const LONE_PACE: Duration = Duration::from_millis(1);
 /// With no requests, waves still start this often. It bounds by how much staleness is overstated.
@@ -44,7 +45,7 @@ const LONGEST_OWN_WAIT: Duration = Duration::from_millis(25);
 
 /// While searches queue anyway, waiting for more company costs them little, and frees the cores that calls take.
 fn pace(partitions: u16, queue_wait: Duration) -> Duration {
-    let unloaded = PACE + PACE_PER_PARTITION * partitions.into();
+    let unloaded = (PACE_PER_PARTITION * partitions.into()).max(SHORTEST_PACE);
     (unloaded + (queue_wait / 2).min(unloaded)).min(LONGEST_PACE)
 }
 

@@ -46,6 +46,8 @@ const MAX_STREAMS: u32 = 1024;
 /// Lets one upload run at 100 MB/s over a round trip of 10 ms.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
+/// Each frame of a body wakes its handler, and the default of 16 KiB would cut a usual batch into ten.
+const FRAME_BYTES: u32 = 256 << 10;
 const PING_EVERY: Duration = Duration::from_secs(60);
 /// After a write to an HTTP/2 connection, further answers gather for this long, or up to this size.
 const GATHER_TIME: Duration = Duration::from_millis(1);
@@ -137,6 +139,7 @@ async fn converse(
         .max_pending_accept_reset_streams(MAX_STREAMS as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES)
         .keep_alive_interval(PING_EVERY)
         .serve_connection(TokioIo::new(tokio::io::join(reader, written)), service);
     let conversation = async {

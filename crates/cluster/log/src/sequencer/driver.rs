@@ -38,8 +38,9 @@ const SHORTEST_GAP: Duration = Duration::from_millis(20);
 /// The gap while several writers send batches. A commit costs a dozen calls and three syncs whatever it holds, and
 /// shards apply a stream several commits at a time anyway. A lone writer, who waits for each commit, is not slowed.
 const STREAM_GAP: Duration = Duration::from_millis(40);
-/// A tick whose batches are smaller than this is part of a trickle, not of a stream.
-const STREAM_BYTES: u64 = 32 << 10;
+/// A tick whose batches are smaller than this is no part of a stream: a few thousand writes a second leave the log
+/// nodes time for more commits.
+const STREAM_BYTES: u64 = 96 << 10;
 
 /// Half of the 250 ms that an idle index may go without a commit.
 const IDLE_GAP: Duration = Duration::from_millis(125);

@@ -12,12 +12,16 @@ use tidemark_env::{Batch, Kind, Lane, Unserved};
 use tidemark_rpc::{PartSender, Router};
 use tidemark_store::Store;
 use tidemark_wire::{
-    Refusal,
+    Call, Refusal,
     shard::{self, Addressed, Guarded, Load, ReadError, SLICE_EVERY, ShardCall, Slice},
 };
 use tokio::time::{Instant, sleep_until};
 
-use crate::{replica::Replica, shard::Shard, usage::Meter};
+use crate::{
+    replica::Replica,
+    shard::Shard,
+    usage::{Meter, Work},
+};
 
 /// Gives up waiting this early, so that the caller learns why instead of timing out.
 const REPLY_MARGIN: Duration = Duration::from_millis(10);
@@ -26,24 +30,40 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(1);
 /// A slice takes no more answers once it is this large, which keeps it within the limit on a message.
 const FULL_SLICE_BYTES: usize = 1 << 20;
 
-/// A call that runs on the store.
-pub(super) trait StoreCall: ShardCall {
-    const KIND: Kind = Kind::Search;
-
-    /// The commits that must be applied, and those whose deletes must be known.
-    fn needs(&self) -> View;
-
-    fn run(&self, store: &Store, meter: &Meter, stop: &dyn Fn() -> bool) -> Result<Self::Reply, ReadError>;
+/// What a call runs with.
+#[derive(Clone, Copy)]
+pub(super) struct Job<'a> {
+    pub store: &'a Store,
+    pub meter: &'a Meter,
+    pub stop: &'a dyn Fn() -> bool,
 }
+
+impl Job<'_> {
+    /// For work that is no step of a ranked search.
+    pub fn read<T>(self, read: impl FnOnce(&Store) -> T) -> T {
+        self.meter.time(Work::Read, || read(self.store))
+    }
+}
+
+/// The commits that must be applied, and those whose deletes must be known.
+type Needs<C> = fn(&C) -> View;
+type Run<C> = fn(&C, Job<'_>) -> Result<<C as Call>::Reply, ReadError>;
 
 /// A call's place in its batch, and its encoded reply.
 type Answer = (u16, Result<Bytes, Refusal>);
 
-pub(super) fn route<C: StoreCall>(router: &Router, shard: &Arc<Shard>) {
-    let shard = shard.clone();
-    router.route_in_parts(move |batch, context, slices| {
-        answer::<C>(shard.clone(), batch, context.deadline, slices)
-    });
+pub(super) struct Routes<'a> {
+    pub router: &'a Router,
+    pub shard: &'a Arc<Shard>,
+}
+
+impl Routes<'_> {
+    pub fn add<C: ShardCall>(&self, kind: Kind, needs: Needs<C>, run: Run<C>) {
+        let shard = self.shard.clone();
+        self.router.route_in_parts(move |batch, context, slices| {
+            answer(shard.clone(), (kind, needs, run), batch, context.deadline, slices)
+        });
+    }
 }
 
 pub(super) fn load(shard: &Shard, replica: &Replica, arrived: Instant) -> Load {
@@ -56,8 +76,9 @@ pub(super) fn load(shard: &Shard, replica: &Replica, arrived: Instant) -> Load {
     }
 }
 
-async fn answer<C: StoreCall>(
+async fn answer<C: ShardCall>(
     shard: Arc<Shard>,
+    (kind, needs, run): (Kind, Needs<C>, Run<C>),
     batch: Addressed<C>,
     deadline: Instant,
     slices: PartSender<Addressed<C>>,
@@ -65,7 +86,7 @@ async fn answer<C: StoreCall>(
     let (replica, arrived) = (&shard.holding(batch.slots)?, Instant::now());
     let (mut behind, mut unanswered) = (batch.calls.len(), batch.calls.len());
     let checks = (0..=u16::MAX).zip(batch.calls).map(|(place, call)| async move {
-        (place, checked::<C>(replica, &call, deadline - REPLY_MARGIN).await)
+        (place, checked(replica, &call, needs, deadline - REPLY_MARGIN).await)
     });
     let mut checks = FuturesUnordered::from_iter(checks).ready_chunks(behind.max(1));
     let (jobs, mut answers) = (Batch::default(), Vec::new());
@@ -78,12 +99,12 @@ async fn answer<C: StoreCall>(
                 behind -= checked.len();
                 let accepted = checked.into_iter().filter_map(|(place, call)| {
                     let call = call.map_err(|refusal| answers.push((place, Err(refusal)))).ok()?;
-                    Some((place, job(&shard, replica, call)))
+                    Some((place, job(&shard, replica, call, run)))
                 });
-                shard.env.schedule_all(&jobs, C::KIND, deadline, Vec::from_iter(accepted));
+                shard.env.schedule_all(&jobs, kind, deadline, Vec::from_iter(accepted));
                 continue;
             }
-            () = jobs.ended(), if behind == 0 => {}
+            () = jobs.ended(), if unanswered > behind => {}
             () = &mut next_look => {}
         }
         answers.extend(jobs.take().into_iter().map(|(place, reply)| (place, reply.unwrap_or_else(refusal))));
@@ -115,10 +136,15 @@ fn full_slice(answers: &[Answer]) -> Option<usize> {
 }
 
 /// Decodes a call, and waits until the replica has its commits, under the caller's history.
-async fn checked<C: StoreCall>(replica: &Replica, call: &[u8], deadline: Instant) -> Result<C, Refusal> {
+async fn checked<C: ShardCall>(
+    replica: &Replica,
+    call: &[u8],
+    needs: Needs<C>,
+    deadline: Instant,
+) -> Result<C, Refusal> {
     let Guarded::<C> { history, fence, call } = shard::decode(call)
         .ok_or_else(|| Refusal::Invalid(format!("a request for method {} is malformed", C::METHOD)))?;
-    let mut needs = call.needs();
+    let mut needs = needs(&call);
     needs.at.keyword = needs.at.keyword.max(fence);
     replica.reach(needs.at, needs.seals.merge(history.map(|(commit, _)| *commit)), deadline).await?;
     match history.iter().find(|&(index, &(commit, hash))| replica.contradicts(index, commit, hash)) {
@@ -127,13 +153,14 @@ async fn checked<C: StoreCall>(replica: &Replica, call: &[u8], deadline: Instant
     }
 }
 
-fn job<C: StoreCall>(
+fn job<C: ShardCall>(
     shard: &Shard,
     replica: &Replica,
     call: C,
+    run: Run<C>,
 ) -> impl FnOnce(&dyn Fn() -> bool) -> Result<Bytes, Refusal> + use<C> {
     let (store, meter) = (replica.store.clone(), shard.meter.clone());
-    move |stop| Ok(shard::encode(&call.run(&store, &meter, stop)?))
+    move |stop| Ok(shard::encode(&run(&call, Job { store: &store, meter: &meter, stop })?))
 }
 
 fn refusal(unserved: Unserved) -> Result<Bytes, Refusal> {

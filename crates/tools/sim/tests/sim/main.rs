@@ -13,3 +13,4 @@ mod staleness;
 mod support;
 mod thin_links;
 mod training;
+mod waves;

@@ -16,7 +16,7 @@ use tidemark_wire::shard::{
 use crate::{
     fanout::Shards,
     metrics::Metrics,
-    ranking::{Merged, Place, Plan, Ranked, first_depth, likely_hits},
+    ranking::{Merged, Order, Place, Plan, Ranked, first_depth, likely_hits},
     staleness::Evidence,
     view::{Failure, Pin, stored_fields},
 };
@@ -119,11 +119,13 @@ impl Attempt<'_> {
     }
 
     /// Under load a further round costs a search more time than anything but the gather, so each partition sends its
-    /// likeliest hits at once. Not for a later page, whose gather has older seals, and not with snippets, which are
-    /// too dear to make on the off chance.
+    /// likeliest hits at once. Not for a later page, whose gather has older seals; not with snippets, which are too
+    /// dear to make on the off chance; and not under fusion, whose ranks no partition knows.
     async fn gather(&self, gather: Gather) -> Result<(Vec<Gathered>, AtHand), Failure> {
         let Self { plan, pin, .. } = self;
-        if plan.resume.is_some() || plan.snippets.is_some() || plan.limit > LIMIT_FOR_HITS || pin.is_alone() {
+        let is_foreseeable =
+            plan.resume.is_none() && plan.snippets.is_none() && plan.order() != Order::Fusion;
+        if !is_foreseeable || plan.limit > LIMIT_FOR_HITS || pin.is_alone() {
             return Ok((pin.ask_all(&gather).await?, AtHand::new()));
         }
         let hits = likely_hits(plan.limit, gather.depth, gather.candidates);

@@ -1,0 +1,66 @@
+//! Searches that share a wave get their hits with their candidates.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidemark_api::SearchRequest;
+use tidemark_check::Gateway;
+use tidemark_sim::{Shape, block_on, filings};
+use tidemark_wire::{Call, shard::Fetch};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+/// In the order of token scores or of one stage, with a cut that leaves some of every partition's candidates out.
+fn query(number: u64) -> SearchRequest {
+    let mut query = SearchRequest { candidates: Some(40), ..filings::query(number) };
+    query.tokens.take_if(|_| number % 4 == 3);
+    query.vector.take_if(|_| number % 4 == 3);
+    query
+}
+
+#[test]
+fn few_pages_need_a_fetch_and_each_is_what_a_lone_search_gets() {
+    for partitions in 1..=3 {
+        block_on(async {
+            let (cluster, client) =
+                loaded(Shape { voters: 1, gateways: 1, partitions, ..Shape::default() }).await;
+            let fetches =
+                || cluster.traffic(&client.address).methods.get(&Fetch::METHOD).map_or(0, |it| it.calls_made);
+            let mut fetched = 0;
+            for pair in (0..40).map(|number| [query(2 * number), query(2 * number + 1)]) {
+                let before = fetches();
+                let answers = join_all(pair.clone().map(|query| client.search(query))).await;
+                fetched += usize::from(fetches() > before);
+                for (query, answer) in pair.iter().zip(answers) {
+                    assert_repeats(&client, query, &answer.unwrap()).await;
+                }
+            }
+            assert!(fetched <= 8, "{fetched} of 40 pairs fetched from {partitions} partitions");
+        });
+    }
+}
+
+#[test]
+fn pausing_a_replica_at_any_moment_changes_no_bit_of_a_waves_answers() {
+    block_on(async {
+        let network_delay = Duration::from_millis(3);
+        let shape = Shape { voters: 1, gateways: 1, partitions: 2, network_delay, ..Shape::default() };
+        let (cluster, client) = loaded(shape).await;
+        for moment_ms in 0..24 {
+            let victim =
+                cluster.bed.speed(&replicas(&cluster, moment_ms % 2).await[usize::from(moment_ms / 2 % 2)]);
+            let queries = [0, 1, 2, 3].map(query);
+            let (answers, ()) =
+                tokio::join!(join_all(queries.clone().map(|query| client.search(query))), async {
+                    sleep(Duration::from_millis(moment_ms.into())).await;
+                    victim.pause();
+                });
+            victim.resume();
+            sleep(Duration::from_millis(700)).await;
+            for (query, answer) in queries.iter().zip(answers) {
+                assert_repeats(&client, query, &answer.unwrap()).await;
+            }
+        }
+    });
+}
