@@ -16,7 +16,6 @@ use super::delivery::{Delivery, Errand};
 /// How often unanswered calls are looked at.
 const CHECK_EVERY: Duration = Duration::from_millis(10);
 
-#[derive(Default)]
 pub struct Convoy {
     state: Mutex<State>,
     changed: Notify,
@@ -68,10 +67,10 @@ impl Drop for Member {
 }
 
 impl Convoy {
-    /// Only before [`Self::run`] starts.
-    pub fn board(self: &Arc<Self>) -> Member {
-        self.state.lock().aboard += 1;
-        Member(self.clone())
+    pub fn new(aboard: usize) -> (Arc<Self>, Vec<Member>) {
+        let state = Mutex::new(State { aboard, ..State::default() });
+        let convoy = Arc::new(Self { state, changed: Notify::new() });
+        (convoy.clone(), (0..aboard).map(|_| Member(convoy.clone())).collect())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -59,11 +59,15 @@ impl Standing {
         self.is_ready() && self.in_rotation && !self.silent
     }
 
+    /// What each further search adds to its queue.
+    pub fn wait_per_search(&self) -> Duration {
+        self.wait_per_search.max(LEAST_WAIT_PER_CALL)
+    }
+
     /// How long it would take to get through this many more calls. Those that it owes stand for the calls that its
     /// last report does not yet show.
     pub fn delay(&self, calls: usize) -> Duration {
-        let per_call = self.wait_per_search.max(LEAST_WAIT_PER_CALL);
-        self.transit + self.queue_wait + per_call * (self.owed + calls as u32)
+        self.transit + self.queue_wait + self.wait_per_search() * (self.owed + calls as u32)
     }
 
     /// `asked` is when the request was sent, if this is the first reply to it.

@@ -71,6 +71,12 @@ impl Survey {
         self.standings.iter().map(|partition| shortest_wait(partition)).max().unwrap_or_default()
     }
 
+    /// The mean, over the replicas that take searches, of what one adds to the queue.
+    pub fn wait_per_search(&self) -> Duration {
+        let sound = || self.standings.iter().flatten().filter(|standing| standing.is_sound());
+        sound().map(Standing::wait_per_search).sum::<Duration>() / sound().count().max(1) as u32
+    }
+
     pub fn partitions(&self) -> u16 {
         self.replicas.len() as u16
     }

@@ -291,6 +291,17 @@ async fn a_large_wave_spreads_over_the_replicas_and_a_small_one_stays_together()
 }
 
 #[tokio::test(start_paused = true)]
+async fn dear_searches_go_in_smaller_batches_and_more_of_them_to_the_faster_machine() {
+    let partition = Partition::start().await;
+    for (script, micros) in partition.scripts.iter().zip([300, 900, 900]) {
+        script.lock().load.wait_per_search = Duration::from_micros(micros);
+    }
+    sleep(Duration::from_millis(50)).await;
+    assert_eq!(partition.wave(70, USUAL_MS).await[0] / 8, 5);
+    assert!(partition.batches().iter().all(|size| (7..=8).contains(size)), "{:?}", partition.batches());
+}
+
+#[tokio::test(start_paused = true)]
 async fn calls_are_not_repeated_just_because_their_replica_has_left_the_rotation() {
     let partition = Partition::start().await;
     partition.favour_the_first().await;

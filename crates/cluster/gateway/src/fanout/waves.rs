@@ -11,10 +11,11 @@ use std::{
     time::Duration,
 };
 
+use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidemark_core::Commits;
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, oneshot},
     time::{Instant, sleep_until, timeout_at},
 };
 
@@ -35,8 +36,11 @@ const SHORTEST_PACE: Duration = Duration::from_millis(5);
 const LONE_PACE: Duration = Duration::from_millis(1);
 /// With no requests, waves still start this often. It bounds by how much staleness is overstated.
 const LONGEST_PACE: Duration = Duration::from_millis(40);
-/// A larger wave is split, so that it does not queue on one replica.
-const CONVOY_SIZE: usize = 32;
+/// A wave is split into convoys whose searches take a replica this part of a pace. A larger batch would wait for itself
+/// on one replica while the others were idle.
+const CONVOY_WORK: f64 = 2.0 / 3.0;
+/// Below the first, the messages cost more than the waiting. Above the second, they cost next to nothing.
+const CONVOY_SIZES: (f64, f64) = (8.0, 32.0);
 /// A search waits for one of the gateway's own threads about this many times.
 const TURNS_PER_SEARCH: u32 = 8;
 /// One slow wave is a pause, which refusing searches would not mend. So it counts for no more than this, in a
@@ -51,19 +55,12 @@ fn pace(partitions: u16, queue_wait: Duration) -> Duration {
 
 pub struct Waves {
     pub shedding: Shedding,
-    boarding: Mutex<Boarding>,
+    /// The requests of the wave that has not started yet.
+    boarding: Mutex<Vec<oneshot::Sender<Seat>>>,
     boarded: Notify,
-    started: watch::Sender<Arc<Wave>>,
+    latest: ArcSwap<Wave>,
     /// How long after its wave began the latest request got a thread, in microseconds.
     own_wait: AtomicU64,
-}
-
-/// The wave that has not started yet.
-#[derive(Default)]
-struct Boarding {
-    number: u64,
-    requests: usize,
-    convoys: Vec<Arc<Convoy>>,
 }
 
 pub struct Wave {
@@ -86,14 +83,9 @@ impl Waves {
         let survey = Survey::take(&shards, &mut rotation, Commits::default());
         let waves = Arc::new(Self {
             shedding: Shedding::default(),
-            boarding: Mutex::new(Boarding { number: 1, ..Boarding::default() }),
+            boarding: Mutex::default(),
             boarded: Notify::new(),
-            started: watch::Sender::new(Arc::new(Wave {
-                number: 0,
-                requests: 0,
-                survey,
-                started: Instant::now(),
-            })),
+            latest: ArcSwap::from_pointee(Wave { number: 0, requests: 0, survey, started: Instant::now() }),
             own_wait: 0.into(),
         });
         shards.env.clone().spawn(waves.clone().run(shards, rotation, begin));
@@ -107,13 +99,8 @@ impl Waves {
         begin: impl Fn(u64) -> Commits,
     ) {
         let mut own_wait = Duration::ZERO;
-        loop {
-            let started = Instant::now();
-            let Boarding { number, requests, convoys } = {
-                let mut boarding = self.boarding.lock();
-                let next = Boarding { number: boarding.number + 1, ..Boarding::default() };
-                std::mem::replace(&mut *boarding, next)
-            };
+        for number in 1.. {
+            let (started, requests) = (Instant::now(), std::mem::take(&mut *self.boarding.lock()));
             let survey = Survey::take(&shards, &mut rotation, begin(number));
             let latest = Duration::from_micros(self.own_wait.swap(0, Relaxed));
             own_wait = (own_wait * 7 + latest.min(LONGEST_OWN_WAIT)) / 8;
@@ -121,16 +108,26 @@ impl Waves {
             self.shedding.set_queue_wait(queue_wait);
 
             let pace = pace(shards.partitions(), queue_wait);
-            for convoy in &convoys {
+            let size = CONVOY_WORK * pace.div_duration_f64(survey.wait_per_search());
+            let count = requests.len().div_ceil(size.clamp(CONVOY_SIZES.0, CONVOY_SIZES.1) as usize);
+            let wave = Arc::new(Wave { number, requests: requests.len(), survey, started });
+            self.latest.store(wave.clone());
+            let mut requests = requests.into_iter();
+            let convoys = Vec::from_iter((1..=count).rev().map(|convoys_left| {
+                let aboard = requests.len() / convoys_left;
+                let (convoy, members) = Convoy::new(aboard);
                 shards.env.spawn(convoy.clone().run(Delivery::new(shards.clone(), pace), pace / 4));
-            }
-            self.started.send_replace(Arc::new(Wave { number, requests, survey, started }));
+                for (member, request) in members.into_iter().zip(&mut requests) {
+                    let _ = request.send(Seat { wave: wave.clone(), convoy: member });
+                }
+                convoy
+            }));
 
-            while self.boarding.lock().requests == 0 && started.elapsed() < LONGEST_PACE {
+            while self.boarding.lock().is_empty() && started.elapsed() < LONGEST_PACE {
                 let _ = timeout_at(started + LONGEST_PACE, self.boarded.notified()).await;
             }
             // A client that asks again only once it has its answer would find no company.
-            let is_lone = requests <= 1 && convoys.iter().all(|convoy| convoy.is_empty());
+            let is_lone = wave.requests <= 1 && convoys.iter().all(|convoy| convoy.is_empty());
             let pace = if is_lone { LONE_PACE } else { pace };
             if started.elapsed() < pace {
                 sleep_until(started + pace).await;
@@ -140,22 +137,18 @@ impl Waves {
 
     /// Waits for the next wave, which is at most [`LONGEST_PACE`] away.
     pub async fn join(&self) -> Seat {
-        let (number, convoy) = {
+        let (request, seat) = oneshot::channel();
+        let is_first = {
             let mut boarding = self.boarding.lock();
-            if boarding.requests.is_multiple_of(CONVOY_SIZE) {
-                boarding.convoys.push(Arc::default());
-            }
-            if boarding.requests == 0 {
-                self.boarded.notify_one();
-            }
-            boarding.requests += 1;
-            (boarding.number, boarding.convoys[boarding.convoys.len() - 1].board())
+            boarding.push(request);
+            boarding.len() == 1
         };
-        let mut started = self.started.subscribe();
-        let wave =
-            started.wait_for(|wave| wave.number >= number).await.expect("the sender is in `self`").clone();
-        self.own_wait.fetch_max(wave.started.elapsed().as_micros() as u64, Relaxed);
-        Seat { wave, convoy }
+        if is_first {
+            self.boarded.notify_one();
+        }
+        let seat: Seat = seat.await.expect("a wave seats every request that it takes");
+        self.own_wait.fetch_max(seat.wave.started.elapsed().as_micros() as u64, Relaxed);
+        seat
     }
 
     /// The next wave, for a request that calls no shard.
@@ -165,6 +158,6 @@ impl Waves {
 
     /// The latest wave, for figures that need no barrier.
     pub fn latest(&self) -> Arc<Wave> {
-        self.started.borrow().clone()
+        self.latest.load_full()
     }
 }
