@@ -12,6 +12,7 @@ pub mod network;
 mod pools;
 mod reload;
 mod scheduler;
+mod share;
 mod slow;
 mod speed;
 mod testbed;

@@ -2,7 +2,7 @@
 //!
 //! Applying writes gets a share that is *guaranteed*, because its threads outrank the search threads and
 //! those are few, however many searches arrive. It is also *capped*: while searches are queueing, an apply
-//! lane that has overspent rests, so a burst of writes raises lag before it raises search latency. When no
+//! lane that has overspent its [`Share`] rests, so a burst of writes raises lag before it raises search latency. When no
 //! search is waiting, as in a bulk load, the cap costs nothing.
 
 use std::{
@@ -19,19 +19,9 @@ use tokio::sync::oneshot;
 use crate::{
     lanes::{Lane, LaneLoad, lower_priority},
     scheduler::{queue::Kind, threads::Scheduler},
+    share::Share,
     usage::thread_cpu_time,
 };
-
-/// The part of a node's cores that one index may use for applying while searches queue. Three indexes in a
-/// burst together leave searches more than half.
-const APPLY_SHARE: f64 = 0.15;
-
-/// A lane may run this far ahead of its share. Steady writes come in lumps, and a rest after each merge would
-/// make the replica lag although it is well within its share.
-const APPLY_CREDIT: Duration = Duration::from_millis(500);
-
-/// Keeps one very long job from adding as much lag again afterwards.
-const LONGEST_REST: Duration = Duration::from_millis(500);
 
 pub(crate) struct Lanes {
     /// Stands in for the pool of [`Lane::Search`].
@@ -44,7 +34,9 @@ impl Lanes {
         let scheduler = Scheduler::new(Lane::Search.threads(cores));
         let pool = |lane| {
             let scheduler = scheduler.clone();
-            Arc::new(Pool { lane, cores, scheduler, state: Mutex::default(), work: Condvar::new() })
+            let share = matches!(lane, Lane::Apply(_)).then(|| Share::new(cores, Instant::now()));
+            let state = Mutex::new(PoolState { share, ..PoolState::default() });
+            Arc::new(Pool { lane, cores, scheduler, state, work: Condvar::new() })
         };
         let pools = Lane::all().filter(|lane| *lane != Lane::Search).map(|lane| (lane, pool(lane))).collect();
         Self { scheduler, pools }
@@ -104,8 +96,8 @@ struct PoolState {
     started: usize,
     running: usize,
     busy: Duration,
-    /// When the lane's share will have paid for the work that it did while searches queued.
-    paid_at: Option<Instant>,
+    /// Only of the lanes that apply writes.
+    share: Option<Share>,
     closed: bool,
 }
 
@@ -129,9 +121,9 @@ impl Pool {
         lower_priority(self.lane.nice());
         let mut state = self.state.lock();
         while !state.closed {
-            let debt = state.paid_at.map_or(Duration::ZERO, |paid| paid.duration_since(Instant::now()));
-            if debt > APPLY_CREDIT {
-                self.work.wait_for(&mut state, debt - APPLY_CREDIT);
+            let rest = state.share.as_ref().map_or(Duration::ZERO, |share| share.rest(Instant::now()));
+            if !rest.is_zero() {
+                self.work.wait_for(&mut state, rest);
             } else if let Some((_, job)) = state.queue.pop_front() {
                 self.execute(&mut state, job);
             } else {
@@ -143,18 +135,16 @@ impl Pool {
     fn execute(&self, state: &mut MutexGuard<'_, PoolState>, job: Job) {
         let started = Instant::now();
         state.running += 1;
-        let cpu_before = matches!(self.lane, Lane::Apply(_)).then(thread_cpu_time);
+        let cpu_before = state.share.is_some().then(thread_cpu_time);
         MutexGuard::unlocked(state, || {
             let _place = self.scheduler.cores.enter(self.lane);
             job();
         });
         state.running -= 1;
         state.busy += started.elapsed();
-        if let Some(cpu_before) = cpu_before.filter(|_| self.scheduler.load().is_crowded) {
-            // The job's own time pays too, so waiting for a core can't push the lane below its share.
-            let price = (thread_cpu_time() - cpu_before).div_f64(self.cores as f64 * APPLY_SHARE);
-            let paid_at = state.paid_at.map_or(started, |paid| paid.max(started)) + price;
-            state.paid_at = Some(paid_at.min(Instant::now() + APPLY_CREDIT + LONGEST_REST));
+        if let Some((share, cpu_before)) = state.share.as_mut().zip(cpu_before) {
+            let is_crowded = self.scheduler.load().is_crowded;
+            share.count(started, thread_cpu_time() - cpu_before, is_crowded, Instant::now());
         }
     }
 }

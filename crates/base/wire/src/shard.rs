@@ -123,6 +123,7 @@ calls! {
     410 Bulk: List => Vec<Listed>;
     411 Search: GatherHits => (Gathered, Vec<(DocKey, Fetched)>);
     412 Bulk: Count => Counted;
+    413 Search: GetGaps => DocumentReply;
     430 Bulk: Inventory => Vec<Stocked>;
     431 Bulk: ExportPuts => Vec<Put>;
 }
@@ -141,6 +142,10 @@ pub struct GatherHits {
     pub gather: Gather,
     pub hits: u8,
 }
+
+/// A [`GetDocument`] that names no document. Its reply is small, so it can share a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetGaps(pub GetDocument);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetProgress;

@@ -12,6 +12,9 @@ use super::{
 /// An index that misses a limit by more than this rarely catches up within a deadline, and a prompt refusal is
 /// more use than a wait.
 const NEAR_MISS_MS: u64 = 1000;
+/// An index that is staler than this is not between commits or leaders, but behind. Waiting for it would hold up
+/// every search with a limit at the moment when the index passes that limit.
+const BEHIND_MS: u64 = 3000;
 
 /// The longest that a healthy index goes without a commit.
 const IDLE_COMMIT_GAP_MS: u64 = 250;
@@ -54,7 +57,7 @@ impl Judge<'_> {
             return Verdict::Answer(stages);
         };
         let may_freshen = too_stale().all(|index| !self.is_named[index])
-            && stages[stalest].staleness_ms - limit < NEAR_MISS_MS;
+            && stages[stalest].staleness_ms < (limit + NEAR_MISS_MS).min(BEHIND_MS);
         if may_freshen && self.has_time_to_wait { Verdict::Wait } else { Verdict::TooStale(stalest, stages) }
     }
 

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tidemark_api::{ApiError, Fields};
 use tidemark_core::{Commits, DocKey, Index, PerIndex, View};
-use tidemark_wire::shard::{Content, Fetched, GapsWanted, GetDocument, Held, Read, ShardCall};
+use tidemark_wire::shard::{Content, Fetched, GapsWanted, GetDocument, GetGaps, Held, Read, ShardCall};
 use tokio::time::timeout_at;
 
 use super::{
@@ -73,7 +73,10 @@ impl Pin<'_> {
             let key = key.filter(|key| key.partition(partitions) == partition);
             self.ask_in_turn(partition, GetDocument { view, key, gaps }, key.is_some())
         });
-        let replies = try_join_all(calls).await?;
+        let replies = match key {
+            Some(_) => try_join_all(calls).await?,
+            None => self.ask_all(&GetGaps(GetDocument { view, key, gaps })).await?,
+        };
         let mut evidence = Evidence::new(replies[0].stamps, view.seals, gaps.tolerated);
         evidence.left_out = Some(PerIndex::default());
         evidence.set_gaps(replies.iter().map(|reply| &reply.gaps));

@@ -7,8 +7,8 @@ use tidemark_env::Kind::{Lookup, Search};
 use tidemark_rpc::Router;
 use tidemark_wire::Call;
 use tidemark_wire::shard::{
-    Count, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetStandings, HoldCosts, Inventory,
-    List, Missing, Prepare, Read, ReadError,
+    Count, ExportPuts, Fetch, Gather, GatherHits, Gathered, GetDocument, GetGaps, GetStandings, HoldCosts,
+    Inventory, List, Missing, Prepare, Read, ReadError,
 };
 
 use super::batches::{Job, Routes};
@@ -29,6 +29,11 @@ pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
         Lookup,
         |call| call.view,
         |call, job| job.read(|store| store.get_document(call)),
+    );
+    routes.add::<GetGaps>(
+        Lookup,
+        |call| call.0.view,
+        |call, job| job.read(|store| store.get_document(&call.0)),
     );
     routes.add::<GetStandings>(Lookup, |call| call.view, |call, job| job.read(|store| store.standings(call)));
     routes.add::<Missing>(Search, |call| call.view, |call, job| job.read(|store| store.missing(call)));
