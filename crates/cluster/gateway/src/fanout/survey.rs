@@ -34,6 +34,10 @@ fn shortest_wait(partition: &[Standing]) -> Duration {
         .unwrap_or_default()
 }
 
+fn is_crowded(partition: &[Standing]) -> bool {
+    shortest_wait(partition) > CROWDED_WAIT
+}
+
 /// How far each replica is, if it may take searches. A silent one may while no other speaks.
 fn usable(partition: &[Standing]) -> Vec<Option<Commits>> {
     let some_speak = partition.iter().any(|standing| standing.is_ready() && !standing.silent);
@@ -51,7 +55,7 @@ impl Survey {
             .collect();
         let applied: Vec<_> = standings.iter().map(|partition| usable(partition)).collect();
         for (number, partition) in standings.iter().enumerate() {
-            if shortest_wait(partition) > CROWDED_WAIT {
+            if is_crowded(partition) {
                 rotation.note_crowded(number, now);
             }
         }
@@ -69,6 +73,11 @@ impl Survey {
     /// How long a search would wait for a thread in the partition where that is longest.
     pub fn queue_wait(&self) -> Duration {
         self.standings.iter().map(|partition| shortest_wait(partition)).max().unwrap_or_default()
+    }
+
+    /// Whether searches queue on all of a partition's replicas that take them.
+    pub fn is_crowded(&self, partition: usize) -> bool {
+        is_crowded(&self.standings[partition])
     }
 
     /// The mean, over the replicas that take searches, of what one adds to the queue.

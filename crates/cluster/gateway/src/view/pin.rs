@@ -162,6 +162,12 @@ impl<'a> Pin<'a> {
                     "partition {partition} has moved on from the pinned commits"
                 )))
             }
+            // Clients take a plain timeout to another gateway, which would only add to the overload.
+            CallError::Timeout | CallError::Refused(Refusal::DeadlinePassed)
+                if self.seat.wave.survey.is_crowded(partition.into()) =>
+            {
+                from_shard(partition, Refusal::Overloaded.into()).into()
+            }
             error => from_shard(partition, error).into(),
         }
     }
