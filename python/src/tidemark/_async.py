@@ -43,6 +43,9 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
     hold = _awaited(Calls.hold)
     holds = _awaited(Calls.holds)
     end_hold = _awaited(Calls.end_hold)
+    holds_to_erase = _awaited(Calls.holds_to_erase)
+    erase = _awaited(Calls.erase)
+    erasure = _awaited(Calls.erasure)
     status = _awaited(Calls.status)
 
     async def pages(self, text: str | None = None, **query: Unpack[Query]) -> AsyncIterator[Page]:

@@ -28,6 +28,7 @@ Call = Generator[httpx.Request | float, Outcome, T]
 Wait = Literal["saved", "searchable"]
 
 CONNECT_SECONDS = 2.0
+ERASURE_POLL_SECONDS = 1.0
 # Longer than a gateway takes over anything but a search: 10 s to save, and 30 s until searchable.
 ANSWER_SECONDS = 45.0
 SEARCH_GRACE_SECONDS = 1.0
@@ -227,6 +228,26 @@ class Calls:
 
     def end_hold(self, id: str) -> Call[None]:
         yield from self.send("DELETE", f"/v1/holds/{path_part(id)}")
+
+    def holds_to_erase(self) -> Call[list[Hold]]:
+        """The holds that `erase` would end, because they keep sealed content."""
+        return [Hold.from_json(hold) for hold in (yield from self.send("GET", "/v1/erasures/holds"))["holds"]]
+
+    def erase(self, *, wait: bool = False) -> Call[Json]:
+        """Begins to remove all that is sealed from every node's files, and ends the holds that keep any.
+
+        With `wait`, returns once every node that is up has done so. The result names those that are away.
+        """
+        erasure = yield from self.send("POST", "/v1/erasures")
+        return (yield from self.erasure(wait=True)) if wait else erasure
+
+    def erasure(self, *, wait: bool = False) -> Call[Json]:
+        """The latest erasure, with each node's state."""
+        while True:
+            erasure = yield from self.send("GET", "/v1/erasures/latest")
+            if not wait or erasure["phase"] == "finished":
+                return erasure
+            yield ERASURE_POLL_SECONDS
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:
         """Stops counting the watermark of a writer that has stopped for good."""

@@ -42,6 +42,9 @@ class Client(BaseClient[httpx.Client]):
     hold = _blocking(Calls.hold)
     holds = _blocking(Calls.holds)
     end_hold = _blocking(Calls.end_hold)
+    holds_to_erase = _blocking(Calls.holds_to_erase)
+    erase = _blocking(Calls.erase)
+    erasure = _blocking(Calls.erasure)
     status = _blocking(Calls.status)
 
     def pages(self, text: str | None = None, **query: Unpack[Query]) -> Iterator[Page]:

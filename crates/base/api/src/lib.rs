@@ -3,6 +3,7 @@
 //! A request with an unknown key is an error, so that a misspelt option is never ignored. A response may
 //! gain keys, so that an old client works with a newer cluster.
 
+mod erasure;
 mod error;
 mod filter;
 mod holds;
@@ -18,6 +19,7 @@ mod vector;
 mod waiver;
 mod write;
 
+pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use filter::SearchFilter;
 pub use holds::{Hold, HoldList, HoldRequest};

@@ -11,6 +11,7 @@ mod read_terms;
 pub mod record;
 mod rounding;
 pub mod spelling;
+pub mod stored;
 mod time;
 mod view;
 mod waiver;

@@ -5,6 +5,7 @@
 
 pub mod batch;
 mod call;
+pub mod erasure;
 pub mod log;
 pub mod map;
 pub mod receipts;

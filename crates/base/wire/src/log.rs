@@ -112,6 +112,7 @@ pub enum Action {
     OffsetCommits(u64),
     /// See [`tidemark_core::Fence`].
     PlaceFence,
+    Erase(crate::erasure::Step),
 }
 
 /// The writer that stands for the backup which an index was restored from. Only an admin may remove it.

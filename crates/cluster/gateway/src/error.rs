@@ -28,7 +28,10 @@ pub fn no_such_commit(index: Index, wanted: Commit, newest: Commit) -> ApiError 
 }
 
 fn expired(cause: impl Display) -> ApiError {
-    let message = format!("{cause}. Ask again without `at` or `cursor`; a hold keeps commits for longer");
+    let message = format!(
+        "{cause}. Ask again without `at` or `cursor`; a hold keeps commits for longer, unless an erasure of \
+         sealed content has ended it"
+    );
     ApiError::new(ErrorCode::ViewExpired, message)
 }
 

@@ -233,6 +233,19 @@ impl Archive {
         }
     }
 
+    /// Removes for good all that it had when the call began.
+    pub fn empty(&self) -> io::Result<()> {
+        let names = PerIndex::try_from_fn(|index| self.disk.list(&folder(index)))?;
+        self.give_way(u64::MAX);
+        for (index, names) in names.iter().filter(|(_, names)| !names.is_empty()) {
+            // Giving way only warns of a file that it cannot remove.
+            let mut batches = names.iter().filter_map(|name| batch_file_number(name));
+            batches.try_for_each(|file| self.disk.remove(&file_path(index, file)))?;
+            self.disk.sync_dir(&folder(index))?;
+        }
+        Ok(())
+    }
+
     /// Removes the oldest of the indexes' first pages that `may_go`, and returns how many bytes that freed.
     fn remove_oldest(&self, may_go: impl Fn(Index, &Label) -> bool) -> Option<u64> {
         let (paths, bytes) = {

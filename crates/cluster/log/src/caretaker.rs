@@ -69,6 +69,13 @@ impl Caretaker {
         self.ledger.lock().held_through()
     }
 
+    /// The node has released the batches of this commit and those before it, and will not fetch them again.
+    pub fn trimmed(&self) -> Commit {
+        let ledger = self.ledger.lock();
+        let first = ledger.records_after(Commit::ZERO).next();
+        first.map_or(ledger.followed(), |first| Commit(first.stamp.commit.0 - 1))
+    }
+
     /// A batch goes when its commit is trimmed, or when it has expired and no untrimmed record names it. The
     /// second is safe because the ledger has every untrimmed record up to the commit that it is judged by,
     /// and the sequencer orders no batch past its expiry.

@@ -1,6 +1,7 @@
 //! How gateways and shards use the log nodes. Retries, failover and finding the leader all happen in here.
 
 mod archived;
+mod erasure;
 mod fetch;
 mod holds;
 mod leader;

@@ -7,6 +7,7 @@
 mod archive;
 mod caretaker;
 mod client;
+mod erasure;
 mod node;
 mod placement;
 mod readiness;

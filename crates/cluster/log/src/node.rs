@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use tidemark_consensus::{AddressTaken, Group, GroupId, Retention, Voter};
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::{Env, Lane};
@@ -9,6 +10,7 @@ use tidemark_map::{Keeper, MapClient};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Call, Refusal,
+    erasure::{Clean, GetErasures},
     log::{
         FetchBatches, GetArchived, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit,
     },
@@ -21,6 +23,7 @@ use crate::{
     LogClient,
     archive::{self, Archive},
     caretaker::Caretaker,
+    erasure::{self, Cleaner, DEFAULT_ERASURE_INTERVAL},
     readiness::Readiness,
     sequencer::{Driver, Sequencer, State},
     store::{self, BatchStore},
@@ -44,6 +47,7 @@ pub struct LogNode {
     env: Env,
     map: MapClient,
     voter: Voter,
+    erasure_interval: watch::Sender<Duration>,
 }
 
 /// What an index has on disk.
@@ -88,9 +92,15 @@ impl LogNode {
         let reporter = map.clone();
         router.route(move |_: IsReady, _| std::future::ready(Ok(reporter.is_ready())));
 
-        let node = Self { env: env.clone(), map, voter };
+        let erasure_interval = watch::Sender::new(DEFAULT_ERASURE_INTERVAL);
+        let node = Self { env: env.clone(), map, voter, erasure_interval };
         env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }, archive));
         Ok(node)
+    }
+
+    /// Sets how often the cluster erases sealed content unasked, while this node leads the keyword index.
+    pub fn erase_every(&self, interval: Duration) {
+        self.erasure_interval.send_replace(interval);
     }
 
     /// Completes if another process turns out to have this node's address, after which this one should exit.
@@ -145,6 +155,17 @@ impl LogNode {
             |call: &GetArchived| call.index,
             |it, call| async move { Ok(it.archived(call.after).await) },
         );
+        let cleaner = Cleaner::start(
+            self.env.clone(),
+            client.clone(),
+            stores.clone(),
+            caretakers.clone(),
+            archive.clone(),
+        );
+        let asked = cleaner.clone();
+        router.route(move |call: Clean, _| asked.clone().clean(call.goal).map(Ok));
+        let (group, interval) = (opened.keyword.group.clone(), self.erasure_interval.subscribe());
+        self.env.spawn(erasure::Leader { group, client: client.clone(), map: map.clone(), interval }.run());
         let trim_point = self.map.trim_point();
         self.env.spawn(archive::tend(
             self.env.clone(),
@@ -167,7 +188,10 @@ impl LogNode {
         });
         loop {
             let has_batches = readiness.has_batches(caretakers.map(Caretaker::held_through));
-            let ready = has_batches && self.voter.disk_works() && self.votes_if_it_should(&map);
+            let ready = has_batches
+                && cleaner.has_caught_up()
+                && self.voter.disk_works()
+                && self.votes_if_it_should(&map);
             self.map.set_report(Report { ready, ..Report::default() });
             sleep(CHECK_INTERVAL).await;
         }
@@ -215,6 +239,7 @@ fn route_data(
         |_: &GetRules| Index::Keyword,
         |it, call| async move { it.seal_rules(call.known_edition).await },
     );
+    route(router, sequencers, |_: &GetErasures| Index::Keyword, |it, _| async move { it.erasures().await });
     route(
         router,
         &sequencers.map(|sequencer| (sequencer.clone(), archive_room.clone())),

@@ -17,6 +17,7 @@ use tidemark_consensus::{FormatError, Group, StateMachine};
 use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms, Timestamp};
 use tidemark_wire::{
     Address, Refusal,
+    erasure::Erasures,
     log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus},
     seals::{RuleBook, RuleChange},
 };
@@ -193,6 +194,13 @@ impl Sequencer {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
         Ok(self.group.read(|state| Some(state.seal_rules()).filter(|book| book.edition != known).cloned()))
+    }
+
+    /// Reflects every order that has been acknowledged.
+    pub async fn erasures(&self) -> Result<Erasures, Refusal> {
+        self.check_leading()?;
+        self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
+        Ok(self.group.read(|state| state.erasures().clone()))
     }
 
     fn check_leading(&self) -> Result<(), Refusal> {

@@ -67,6 +67,8 @@ struct Shared {
     catalog: Mutex<Catalog>,
     /// Tells the writer that a file may have become empty.
     released: Notify,
+    /// A file that the writer is to append no more to.
+    closing: Mutex<Option<u64>>,
     reads: Semaphore,
 }
 
@@ -89,6 +91,7 @@ impl BatchStore {
             shared: Arc::new(Shared {
                 catalog: Mutex::new(catalog),
                 released: Notify::new(),
+                closing: Mutex::default(),
                 reads: Semaphore::new(READS_AT_ONCE),
             }),
             queue,
@@ -128,6 +131,7 @@ impl BatchStore {
                 appender.abandon(file);
                 let _ = emptied.send(file);
             }
+            self.shared.closing.lock().take().inspect(|&file| appender.abandon(file));
             if group.is_empty() {
                 continue;
             }
@@ -225,6 +229,21 @@ impl BatchStore {
     /// Makes [`Self::take_expired`] name every batch again.
     pub fn renew_expiries(&self) {
         self.shared.catalog.lock().renew_expiries();
+    }
+
+    /// Keeps later batches out of the files with any that expire by `commit`, so that trimming comes to remove those
+    /// files. Returns whether there are any.
+    pub fn close_files(&self, commit: Commit) -> bool {
+        let last = self.shared.catalog.lock().last_file_expiring_by(commit);
+        *self.shared.closing.lock() = last;
+        last.is_some()
+    }
+
+    /// Whether a file that has no batches any more is still on the disk. It blocks.
+    pub fn has_released_files(&self) -> std::io::Result<bool> {
+        let files = self.folder.files()?;
+        let catalog = self.shared.catalog.lock();
+        Ok(files.into_iter().any(|file| !catalog.has_file(file)))
     }
 
     pub fn contains(&self, id: BatchId) -> bool {

@@ -2,8 +2,9 @@
 //!
 //! [`recovery`] opens the store, or refills it from a peer. While it is open, [`follow`] feeds it commits,
 //! [`upkeep`] saves and compacts it, [`training`] keeps the codebook fit, and [`serve`] answers gateways.
-//! [`peers`] holds what a replica keeps for the others of its partition.
+//! [`peers`] holds what a replica keeps for the others of its partition, and [`erasure`] rids its files of sealed content.
 
+mod erasure;
 mod follow;
 mod peers;
 mod recovery;
@@ -48,7 +49,9 @@ pub async fn run(
     let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
     let replica = RwLock::new(Err("the shard is starting".into()));
     let meter = Meter::new(env.clone());
-    let shard = Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, replica });
+    let erasure = erasure::Duty::default();
+    let shard = Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, erasure, replica });
+    erasure::add_routes(&router, &shard);
     serve::add_routes(&router, &shard);
     Ok(recovery::run(&shard).await?)
 }

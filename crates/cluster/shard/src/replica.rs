@@ -27,7 +27,9 @@ pub(crate) struct State {
     pub sealed: Commits,
     /// Never ahead of `sealed`.
     pub applied: Commits,
-    pub ready: bool,
+    pub caught_up: bool,
+    /// It has missed an erasure, or has yet to learn that it has not.
+    pub owes_erasure: bool,
     pub room: Room,
     closed: bool,
 }
@@ -53,8 +55,14 @@ pub(crate) enum Ended {
 impl Replica {
     pub fn new(store: Store, partition: u16, slots: SlotRange, parents: Parents) -> Self {
         let (sealed, applied) = (store.sealed(), store.applied());
-        let state =
-            watch::Sender::new(State { sealed, applied, ready: false, room: Room::default(), closed: false });
+        let state = watch::Sender::new(State {
+            sealed,
+            applied,
+            caught_up: false,
+            owes_erasure: true,
+            room: Room::default(),
+            closed: false,
+        });
         let relays = PerIndex::from_fn(|index| Relay::new(index, applied[index]));
         Self { store: Arc::new(store), partition, slots, relays, parents, loans: Loans::default(), state }
     }
@@ -64,7 +72,8 @@ impl Replica {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.state().ready
+        let state = self.state();
+        state.caught_up && !state.owes_erasure
     }
 
     pub fn update(&self, change: impl FnOnce(&mut State)) {

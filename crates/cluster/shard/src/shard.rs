@@ -14,7 +14,7 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
-use crate::{replica::Replica, usage::Meter};
+use crate::{erasure::Duty, replica::Replica, usage::Meter};
 
 #[derive(Clone, Debug, Default)]
 pub struct ShardConfig {
@@ -32,6 +32,7 @@ pub(crate) struct Shard {
     pub log: LogClient,
     pub config: ShardConfig,
     pub meter: Meter,
+    pub erasure: Duty,
     /// The open store, or why there is none.
     pub replica: RwLock<Result<Arc<Replica>, String>>,
 }

@@ -66,7 +66,7 @@ pub(crate) async fn scrub(shard: &Shard, replica: &Replica) -> Ended {
 }
 
 /// Runs one chore. A failing disk, such as a full one, leaves the store sound, so that only costs a pause.
-async fn attempt<T: Send + 'static>(
+pub(crate) async fn attempt<T: Send + 'static>(
     shard: &Shard,
     replica: &Replica,
     lane: Lane,

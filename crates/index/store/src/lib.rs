@@ -10,12 +10,14 @@
 //! - `index` makes, merges, saves and reopens one index's segments.
 //! - `gaps` finds the documents that one index has and another lacks.
 //! - `projection` keeps fields in dense row order, for filtered dense search.
+//! - `erasure` finds sealed rows, and drops those that nothing keeps.
 //! - `read` answers requests.
 
 mod assignments;
 mod config;
 mod corpus;
 mod documents;
+mod erasure;
 mod error;
 mod formats;
 mod gaps;
@@ -33,6 +35,7 @@ mod write;
 
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
+pub use index::Erasing;
 pub use shelf::Shelf;
 pub use store::{Layout, Store, Tier};
 pub use write::{Built, Decided};

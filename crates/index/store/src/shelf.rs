@@ -46,6 +46,23 @@ impl Shelf {
         Ok(())
     }
 
+    /// Whether the disk has anything of a store in use, and of kept ones. Unlike [`Self::read`], it opens no file.
+    pub fn folders(disk: &dyn Disk) -> Result<(bool, bool), StoreError> {
+        let names = disk.list("").map_err(StoreError::io("the data folder"))?;
+        Ok((
+            names.iter().any(|name| name == index::FOLDER),
+            names.iter().any(|name| slots_in(name).is_some()),
+        ))
+    }
+
+    /// Makes a kept store of the one in use, or removes it if it is only the start of a copy. None may be open.
+    pub fn put_away(disk: &dyn Disk) -> Result<(), StoreError> {
+        match Self::read(disk)?.in_use {
+            Some(slots) => rename(disk, index::FOLDER, &folder(slots)),
+            None => Store::wipe(disk),
+        }
+    }
+
     pub fn discard(disk: &dyn Disk, slots: SlotRange) -> Result<(), StoreError> {
         let folder = folder(slots);
         disk.remove(&folder).and_then(|()| disk.sync_dir("")).map_err(StoreError::io(&folder))

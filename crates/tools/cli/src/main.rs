@@ -52,6 +52,8 @@ enum Command {
     Seal(client::seal::Args),
     /// List and lift seal rules, or carry seals and rules to another cluster
     Seals(client::seals::Args),
+    /// Remove all that is sealed from every node's files
+    Erase(client::erase::Args),
     /// Show each index's commits and lag, and each node's state
     Status(client::status::Args),
     /// List the filings that an index lacks, waive them, or accept a restored backup's age
@@ -104,6 +106,7 @@ async fn main() -> ExitCode {
         Command::Receipt(args) => client::receipt::run(args).await,
         Command::Seal(args) => client::seal::run(args).await,
         Command::Seals(args) => client::seals::run(args).await,
+        Command::Erase(args) => client::erase::run(args).await,
         Command::Status(args) => client::status::run(args).await,
         Command::Staleness(args) => client::staleness::run(args).await,
         Command::Hold(args) => client::hold::run(args).await,

@@ -5,10 +5,10 @@ use std::time::Duration;
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 use tidemark_api::{
-    DocumentResponse, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse, OpenedReceipt,
-    ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage, SealRule, SealRuleList, SealRuleRequest,
-    SealRuleResponse, SearchRequest, SearchResponse, Session, Status, Usage, WaiverRequest, WaiverResponse,
-    WriteRequest, WriteResponse,
+    DocumentResponse, Erasure, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse,
+    OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage, SealRule, SealRuleList,
+    SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session, Status, Usage, WaiverRequest,
+    WaiverResponse, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -64,6 +64,19 @@ impl Client {
     /// Makes a rule and sweeps one page. Call it again until the rule is `swept`.
     pub async fn add_seal_rule(&self, rule: &SealRuleRequest) -> Result<SealRuleResponse, Error> {
         self.call(&Request::post("/v1/seal-rules", rule)).await
+    }
+
+    /// Begins an erasure. Sending it again is safe.
+    pub async fn erase(&self) -> Result<Erasure, Error> {
+        self.call(&Request::new(Method::POST, "/v1/erasures")).await
+    }
+
+    pub async fn erasure(&self) -> Result<Erasure, Error> {
+        self.get("/v1/erasures/latest").await
+    }
+
+    pub async fn holds_to_erase(&self) -> Result<Vec<Hold>, Error> {
+        Ok(self.get::<HoldList>("/v1/erasures/holds").await?.holds)
     }
 
     pub async fn seal_rules(&self) -> Result<Vec<SealRule>, Error> {

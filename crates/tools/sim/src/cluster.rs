@@ -281,8 +281,14 @@ impl Cluster {
     }
 
     /// Whether the node runs and holds itself to be ready, whatever the map says.
-    pub(crate) fn is_ready(&self, address: &Address) -> bool {
+    pub fn is_ready(&self, address: &Address) -> bool {
         self.process(address).is_some_and(|process| process.membership.get().is_some_and(MapClient::is_ready))
+    }
+
+    /// Sets how often the log nodes that are running begin an erasure.
+    pub fn erase_every(&self, interval: Duration) {
+        let processes = self.all().into_iter().filter_map(|address| self.process(&address));
+        processes.for_each(|process| process.log.get().into_iter().for_each(|log| log.erase_every(interval)));
     }
 
     /// Every machine that is not retired.

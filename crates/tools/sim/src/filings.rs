@@ -13,13 +13,21 @@ pub fn id(number: u64) -> String {
 }
 
 pub fn put(index: Index, number: u64, revision: u64) -> Op {
-    let (mut random, id, revision) =
-        (StdRng::seed_from_u64(number << 20 | revision), id(number), Revision(revision));
+    let (mut random, id, revision) = (random_for(number, revision), id(number), Revision(revision));
     match index {
         Index::Keyword => Op::put_text(id, revision, words(&mut random, 12), None),
         Index::Dense => Op::put_vector(id, revision, vector(&mut random)),
         Index::Token => Op::put_tokens(id, revision, Tokens::new(vector(&mut random), DIMENSIONS)),
     }
+}
+
+/// A revision's dense vector, which is also its one token vector.
+pub(crate) fn vector_of(number: u64, revision: u64) -> Vec<f32> {
+    vector(&mut random_for(number, revision))
+}
+
+fn random_for(number: u64, revision: u64) -> StdRng {
+    StdRng::seed_from_u64(number << 20 | revision)
 }
 
 /// A search that uses all three stages.

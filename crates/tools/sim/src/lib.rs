@@ -5,16 +5,19 @@
 
 mod client;
 mod cluster;
+mod erasures;
 mod faults;
 pub mod filings;
 pub mod growth;
 mod holdings;
 mod rules;
 mod run;
+mod secrets;
 mod shape;
 pub mod trace;
 
 pub use client::Client;
 pub use cluster::{Cluster, within};
 pub use run::{Load, Outcome, block_on, simulate};
+pub use secrets::Secret;
 pub use shape::{DIMENSIONS, Shape};

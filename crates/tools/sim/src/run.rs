@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
-    Cluster, DIMENSIONS, Shape,
+    Cluster, DIMENSIONS, Shape, erasures,
     faults::Faults,
     holdings, rules,
     trace::{self, Counts},
@@ -44,6 +44,8 @@ pub enum Load {
     Check,
     /// Seal rules that are made and lifted while matching filings arrive
     Rules,
+    /// Filings that are sealed, and an erasure of them
+    Erasure,
 }
 
 pub async fn simulate(seed: u64, load: Load) -> Outcome {
@@ -91,6 +93,7 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
     let (broken, digest) = match load {
         Load::Check => check(&cluster, &options, faults).await,
         Load::Rules => rules::run(&cluster, seed, faults).await,
+        Load::Erasure => erasures::run(&cluster, seed, faults).await,
     };
     cluster.all().iter().for_each(|address| cluster.kill(address));
     let failures = [failures.into_inner(), broken].concat();

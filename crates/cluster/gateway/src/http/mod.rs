@@ -4,6 +4,7 @@ mod access;
 mod body;
 mod connection;
 mod console;
+mod erasure;
 mod routes;
 mod seals;
 mod server;

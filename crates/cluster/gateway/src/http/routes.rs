@@ -27,7 +27,7 @@ use utoipa::{
 
 use super::{
     access::{Access, as_shown_to},
-    console, seals,
+    console, erasure, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
 };
 use crate::{
@@ -45,6 +45,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
     Router::new()
         .merge(console::routes())
         .merge(seals::routes())
+        .merge(erasure::routes())
         .route("/readyz", get(readyz))
         .route("/metrics", get(metrics))
         .route("/openapi.json", get(async || json_text(SCHEMA.clone())))
@@ -75,6 +76,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         waive, lift_waiver, forget, drain, undrain, readyz, metrics,
+        erasure::erase, erasure::erasure, erasure::holds_to_erase,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::export_seals, seals::import_seals
     ),
     components(schemas(ErrorBody)),

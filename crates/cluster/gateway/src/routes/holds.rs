@@ -58,7 +58,7 @@ fn scope(key: &Key) -> Option<Owner> {
     (!key.has_any(&[Role::Admin])).then(|| Owner::Key(key.name.clone()))
 }
 
-fn described((hold, bytes): (log::Hold, Option<u64>)) -> Hold {
+pub(super) fn described((hold, bytes): (log::Hold, Option<u64>)) -> Hold {
     let log::Hold { id, label, at, expires, owner, created } = hold;
     let owner = if let Owner::Key(name) = owner { Some(name) } else { None };
     Hold { id, at, expires, label, owner, created, bytes }

@@ -1,6 +1,7 @@
 //! One index's replicated state: a pure function of the ticks that its Raft group has committed.
 
 mod clocks;
+mod erasures;
 pub mod format1;
 mod history;
 mod holds;
@@ -20,6 +21,7 @@ use tidemark_core::{
 };
 use tidemark_wire::{
     Address, Refusal,
+    erasure::Erasures,
     log::{
         Action, Hold, Kept, Leads, Order, Owner, RESTORED_BACKUP, Records, Rejection, SequencerStatus, Write,
     },
@@ -98,6 +100,9 @@ pub struct State {
     seal_rules: SealRules,
     /// Only the keyword index's are used.
     terms: ReadTerms,
+    /// Likewise.
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    erasures: Erasures,
 }
 
 impl State {
@@ -201,6 +206,10 @@ impl State {
                 self.terms.fence = Fence { commit: record.stamp.commit, floor: self.retention.floor() };
                 Ok(())
             }
+            Action::Erase(step) => {
+                erasures::take(&mut self.erasures, step, &record.stamp);
+                Ok(())
+            }
             Action::OffsetCommits(offset) => {
                 if self.terms.commit_offset == 0 {
                     self.terms.commit_offset = *offset;
@@ -284,6 +293,10 @@ impl State {
 
     pub fn seal_rules(&self) -> &RuleBook {
         self.seal_rules.book()
+    }
+
+    pub fn erasures(&self) -> &Erasures {
+        &self.erasures
     }
 
     pub fn read_terms(&self) -> ReadTerms {

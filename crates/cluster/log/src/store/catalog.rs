@@ -24,6 +24,8 @@ pub struct Entry {
 struct FileUse {
     bytes: u64,
     batches: u64,
+    /// Of all the batches that it has had, released ones too. Zero if it has bytes that are of no sound batch.
+    first_expiry: Option<Commit>,
 }
 
 #[derive(Default)]
@@ -43,6 +45,19 @@ impl Catalog {
         self.files.entry(file).or_default().bytes = bytes;
     }
 
+    pub fn note_damage(&mut self, file: u64) {
+        self.files.entry(file).or_default().first_expiry = Some(Commit::ZERO);
+    }
+
+    pub fn has_file(&self, file: u64) -> bool {
+        self.files.contains_key(&file)
+    }
+
+    /// The newest file that has had a batch which expires by `commit`.
+    pub fn last_file_expiring_by(&self, commit: Commit) -> Option<u64> {
+        self.files.iter().rfind(|(_, file)| file.first_expiry <= Some(commit)).map(|(number, _)| *number)
+    }
+
     /// Replaces any earlier copy.
     pub fn insert(&mut self, entry: Entry) {
         let (id, bytes) = (entry.layout.id, entry.layout.bytes());
@@ -50,6 +65,7 @@ impl Catalog {
         let file = self.files.entry(entry.file).or_default();
         file.bytes = file.bytes.max(entry.offset + bytes as u64);
         file.batches += 1;
+        file.first_expiry = Some(file.first_expiry.unwrap_or(Commit::NEVER).min(entry.layout.expires));
         self.expiries.insert((entry.layout.expires, id));
         if entry.cached.is_some() {
             self.recent.push_back((id, bytes));

@@ -83,11 +83,14 @@ impl Folder {
         self.disk.space().is_ok_and(|space| space.free_bytes < 2 * reserve_bytes(space))
     }
 
+    /// The numbers of the files on the disk.
+    pub fn files(&self) -> io::Result<Vec<u64>> {
+        Ok(self.disk.list(&self.name())?.iter().filter_map(|name| batch_file_number(name)).collect())
+    }
+
     pub fn recover(self) -> Result<(Catalog, Appender), OpenError> {
-        let names =
-            self.disk.list(&self.name()).map_err(|source| OpenError::Io { path: self.name(), source })?;
+        let files = self.files().map_err(|source| OpenError::Io { path: self.name(), source })?;
         let (mut catalog, mut next_file) = (Catalog::default(), self.archive.next_file(self.index));
-        let files: Vec<u64> = names.iter().filter_map(|name| batch_file_number(name)).collect();
         if let Some(&newest) = files.last() {
             self.settle(newest).map_err(|source| OpenError::Io { path: self.path(newest), source })?;
         }
@@ -99,6 +102,7 @@ impl Folder {
             let skipped = bytes.len() - batches.iter().map(|(_, layout)| layout.bytes()).sum::<usize>();
             if skipped > 0 {
                 tracing::warn!(path, bytes = skipped, "skipped torn or damaged batches");
+                catalog.note_damage(file);
             }
             catalog.note_file(file, bytes.len() as u64);
             for (offset, layout) in batches {

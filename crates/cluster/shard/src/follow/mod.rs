@@ -9,7 +9,7 @@ mod source;
 mod steps;
 pub(crate) mod tree;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use apply::{Applier, Step};
 use source::Source;
@@ -21,6 +21,7 @@ use tokio::{
 };
 
 use crate::{
+    erasure,
     replica::{Ended, Replica},
     shard::Shard,
 };
@@ -29,6 +30,9 @@ use crate::{
 /// That is about 200 MB, or 15 minutes of full load. Past it, searches go to other replicas.
 const BACKLOG_WEIGHT: usize = 6_000_000;
 const RECORD_WEIGHT: usize = 16;
+/// An erasure can finish without a shard that has been silent for 4 s. After nearly as long without records, the shard
+/// asks whether one has, before the next records let it answer searches again.
+const ABSENCE: Duration = Duration::from_secs(3);
 
 pub(crate) async fn follow(shard: &Shard, replica: &Replica, index: Index) -> Ended {
     let backlog = Semaphore::new(BACKLOG_WEIGHT);
@@ -62,11 +66,16 @@ impl Follower<'_> {
     async fn seal(&self, sealed: mpsc::UnboundedSender<Waiting>) -> Ended {
         let Self { replica, index, .. } = *self;
         let mut last = replica.store.sealed_stamp(index);
+        let mut heard = Instant::now();
         loop {
             let records = match self.source.records(last).await {
                 Ok(records) => records,
                 Err(ended) => return ended,
             };
+            if index == Index::Keyword && heard.elapsed() > ABSENCE {
+                erasure::look_up(self.shard, replica).await;
+            }
+            heard = Instant::now();
             for record in records {
                 if record.previous_hash != last.hash {
                     return Ended::Diverged(index, last.commit);

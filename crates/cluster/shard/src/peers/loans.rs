@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tidemark_core::Commits;
 use tidemark_env::LaneLoad;
 use tidemark_wire::{
     Refusal,
@@ -35,19 +36,21 @@ struct Pace {
 
 struct Loan {
     files: Vec<(String, Bytes)>,
+    /// The cut of the last erasure that the files had been through.
+    erased: Commits,
     used: Instant,
 }
 
 impl Loans {
     /// Cheap, since a crowd may be asking. A paced source has one borrower: sharing the pace would only put off
     /// the time when there is a second source.
-    pub fn reserve(&self, loan: u128) -> Result<(), Refusal> {
+    pub fn reserve(&self, loan: u128, erased: Commits) -> Result<(), Refusal> {
         let is_paced = self.pace.lock().next_turn.is_some_and(|turn| turn > Instant::now());
         let mut loans = self.open.lock();
         if (is_paced || loans.len() >= MAX_LOANS) && !loans.contains_key(&loan) {
             return Err(Refusal::Overloaded);
         }
-        loans.insert(loan, Loan { files: Vec::new(), used: Instant::now() });
+        loans.insert(loan, Loan { files: Vec::new(), erased, used: Instant::now() });
         Ok(())
     }
 
@@ -80,6 +83,10 @@ impl Loans {
         let (_, bytes) = loan.files.iter().find(|(name, _)| *name == request.name).ok_or_else(ended)?;
         let start = bytes.len().min(request.offset as usize);
         Ok(bytes.slice(start..bytes.len().min(start + request.length as usize)))
+    }
+
+    pub fn has_files_before(&self, cut: Commits) -> bool {
+        self.open.lock().values().any(|loan| !loan.erased.reaches(&cut))
     }
 
     pub fn end(&self, loan: u128) {
@@ -120,12 +127,13 @@ mod tests {
             }
             started.elapsed().as_secs_f64().round()
         };
-        loans.reserve(1).unwrap();
+        let reserve = |loan| loans.reserve(loan, Commits::default());
+        reserve(1).unwrap();
         assert_eq!(send(&|_| 0).await, 0.0);
         assert_eq!(send(&|chunk| chunk + 1).await, 10.0);
-        assert_eq!((loans.reserve(1), loans.reserve(2)), (Ok(()), Err(Refusal::Overloaded)));
+        assert_eq!((reserve(1), reserve(2)), (Ok(()), Err(Refusal::Overloaded)));
         assert_eq!(send(&|_| 400).await, 2.0);
         tokio::time::sleep(RECENT).await;
-        assert_eq!((loans.reserve(2), loans.reserve(3)), (Ok(()), Err(Refusal::Overloaded)));
+        assert_eq!((reserve(2), reserve(3)), (Ok(()), Err(Refusal::Overloaded)));
     }
 }

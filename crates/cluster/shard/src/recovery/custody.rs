@@ -52,6 +52,15 @@ impl<'a> Custody<'a> {
         Ok(())
     }
 
+    /// Treats the store of a shard that has no partition as a kept copy, so that it comes to be removed.
+    pub async fn put_away(&self) {
+        let mut kept = self.kept.lock().await;
+        match self.shard.on_disk(|disk| Shelf::put_away(disk).and_then(|()| Shelf::read(disk))).await {
+            Ok(shelf) => *kept = shelf.kept,
+            Err(error) => tracing::warn!(%error, "cannot put the store away"),
+        }
+    }
+
     pub async fn tend_kept_copies(&self) -> Infallible {
         let mut replaced_since = BTreeMap::new();
         loop {
@@ -91,10 +100,13 @@ impl<'a> Custody<'a> {
     }
 
     /// One fewer on a full disk. Two shards that trade places would otherwise each wait for the other's new copy.
+    /// Likewise while an erasure waits, which a replica that is away should not hold up.
     async fn replicas_that_replace_a_copy(&self) -> usize {
         let space = self.shard.on_disk(|disk| disk.space()).await;
         let is_full = space.is_ok_and(|space| upkeep::room(space, 0) != Room::Holds);
-        (usize::from(self.shard.map().settings.replicas) - usize::from(is_full)).max(1)
+        (usize::from(self.shard.map().settings.replicas)
+            - usize::from(is_full || self.shard.erasure.has_turn()))
+        .max(1)
     }
 }
 

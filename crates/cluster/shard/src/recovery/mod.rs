@@ -22,6 +22,7 @@ use tidemark_wire::map::Report;
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    erasure,
     follow::{self, tree},
     peers::parents::Parents,
     replica::{Ended, Replica},
@@ -44,7 +45,7 @@ pub(crate) async fn run(shard: &Shard) -> Result<Infallible, StoreError> {
 async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, StoreError> {
     let mut lender = None;
     loop {
-        let partition = wait_for_partition(shard).await;
+        let partition = wait_for_partition(shard, custody).await;
         let settings = shard.map().settings.clone();
         let slots = SlotRange::of_partition(partition, settings.partitions);
         custody.switch_to(slots).await?;
@@ -84,7 +85,7 @@ fn stand_down(shard: &Shard, reason: String) {
     shard.report(Report::default());
 }
 
-async fn wait_for_partition(shard: &Shard) -> u16 {
+async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
     loop {
         if let Some(partition) = shard.partition() {
             stand_down(shard, "the shard is opening its files".into());
@@ -92,6 +93,9 @@ async fn wait_for_partition(shard: &Shard) -> u16 {
         }
         *shard.replica.write() = Err("the shard is a spare".into());
         shard.report(Report { ready: true, ..Report::default() });
+        if shard.erasure.has_turn() {
+            custody.put_away().await;
+        }
         sleep(PAUSE).await;
     }
 }
@@ -106,6 +110,7 @@ async fn run_replica(shard: &Shard, replica: Replica) -> Ended {
         become_ready(shard, &replica).boxed(),
         upkeep::report(shard, &replica).boxed(),
         upkeep::scrub(shard, &replica).boxed(),
+        erasure::erase(shard, &replica).boxed(),
         training::train(shard, &replica).boxed(),
         // A second one, since a large keyword merge lasts for many checkpoints, whose files would slow searches.
         upkeep::compact(shard, &replica, Index::Keyword).boxed(),
@@ -144,7 +149,7 @@ async fn become_ready(shard: &Shard, replica: &Replica) -> Ended {
         return ended;
     }
     tracing::info!(commits = %replica.state().applied, "the shard has caught up");
-    replica.update(|state| state.ready = true);
+    replica.update(|state| state.caught_up = true);
     std::future::pending().await
 }
 

@@ -30,8 +30,7 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
 }
 
 fn progress(replica: &Replica) -> Progress {
-    let state = replica.state();
-    Progress { ready: state.ready, room: state.room, ..replica.store.progress() }
+    Progress { ready: replica.is_ready(), room: replica.state().room, ..replica.store.progress() }
 }
 
 async fn watch(

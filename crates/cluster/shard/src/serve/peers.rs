@@ -15,7 +15,7 @@ use crate::shard::Shard;
 pub(super) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, async |shard, request: LendFiles, _| {
         let replica = shard.holding(request.slots)?;
-        replica.loans.reserve(request.loan)?;
+        replica.loans.reserve(request.loan, replica.store.erased())?;
         let lend = move || {
             let files = replica.store.export().map_err(|error| Refusal::NotReady(error.to_string()))?;
             replica.loans.lend(request.loan, files)

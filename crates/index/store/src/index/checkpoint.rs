@@ -71,7 +71,8 @@ impl<F: IndexFormat> IndexStore<F> {
         self.write_codebooks(&snapshot.assignments, &mut saved)?;
         let assignments = snapshot.assignments.history.clone();
         let codebooks = snapshot.assignments.codebooks.keys().copied().collect();
-        let manifest = Manifest { timeline, assignments, codebooks, ..Manifest::empty(self.config.shape) };
+        let (erased, empty) = (saved.manifest.erased, Manifest::empty(self.config.shape));
+        let manifest = Manifest { timeline, assignments, codebooks, erased, ..empty };
         self.write_manifest(manifest, &mut saved)?;
         self.checkpointed.store(commit.0, Ordering::Release);
         Ok(commit)
@@ -126,6 +127,20 @@ impl<F: IndexFormat> IndexStore<F> {
     /// Saves the last checkpoint again, with the files that now hold it.
     pub(super) fn save(&self, saved: &mut Saved) -> Result<(), StoreError> {
         self.write_manifest(saved.manifest.clone(), saved)
+    }
+
+    /// Notes an erasure in the manifest, and makes sure that the files which it replaced are gone for good.
+    pub(super) fn save_as_erased(&self, cut: Commit) -> Result<(), StoreError> {
+        let (mut saved, folder) = (self.saved.lock(), files::folder(F::INDEX));
+        self.write_manifest(Manifest { erased: cut, ..saved.manifest.clone() }, &mut saved)?;
+        let in_use = Vec::from_iter(self.snapshot().segments.iter().filter_map(|segment| segment.file));
+        let named = saved.manifest.paths(F::INDEX);
+        let kept =
+            BTreeSet::from_iter(named.chain(in_use.iter().map(|&it| files::segment_path(F::INDEX, it))));
+        let removed = saved.paths.difference(&kept).try_for_each(|path| self.disk.remove(path));
+        removed.and_then(|()| self.disk.sync_dir(&folder)).map_err(StoreError::io(&folder))?;
+        self.erased.store(cut.0, Ordering::Release);
+        Ok(())
     }
 
     pub(super) fn save_if_outdated(&self) -> Result<(), StoreError> {

@@ -17,7 +17,7 @@ use crate::{
     StoreConfig, StoreError,
     formats::IndexFormat,
     retention::Retention,
-    segment::{Merge, Segment},
+    segment::{Blanks, Merge, Segment},
 };
 
 /// Replaced files take up room until the searches that hold them end, and the next call lets go of them.
@@ -26,7 +26,7 @@ const PAUSE_AFTER_BYTES: u64 = 64 << 20;
 
 pub struct Compacting<F> {
     /// They are kept until no search has them, since freeing a large one would stall that search.
-    replaced: Vec<Arc<Segment<F>>>,
+    pub(super) replaced: Vec<Arc<Segment<F>>>,
     /// The last commit of the large merge that is being written. Only later files may be merged meanwhile.
     taken_through: Option<Commit>,
 }
@@ -104,8 +104,20 @@ impl<F: IndexFormat> IndexStore<F> {
         let turn = turn.filter(|_| kept_bytes > large_merge_bytes);
         let inputs = segments[first..][run].to_vec();
         drop(segments);
+        self.merge_files(state, turn, (inputs, Blanks::default()), &retention, warm)
+    }
 
-        let mut merge = Merge::new(&inputs, &retention);
+    /// Replaces neighbouring files by one. With the turn for large merges, newer files can be merged meanwhile.
+    pub(super) fn merge_files(
+        &self,
+        mut state: MutexGuard<'_, Compacting<F>>,
+        turn: Option<MutexGuard<'_, ()>>,
+        (inputs, blanks): (Vec<Arc<Segment<F>>>, Blanks),
+        retention: &Retention,
+        warm: impl FnOnce(&Arc<Segment<F>>),
+    ) -> Result<bool, StoreError> {
+        let mut merge = Merge::new(&inputs, retention);
+        merge.blanks = blanks;
         let write = || self.write_file(&mut merge).map(Arc::new).inspect(warm);
         let merged = if turn.is_some() {
             state.taken_through = inputs.last().map(|input| input.span().last);

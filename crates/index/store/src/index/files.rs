@@ -30,6 +30,9 @@ pub struct Manifest {
     pub segments: Vec<u64>,
     pub assignments: Vec<(Commit, Assignment)>,
     pub codebooks: Vec<Generation>,
+    /// The cut of the last erasure that the files have been through.
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    pub erased: Commit,
 }
 
 impl Manifest {
@@ -41,6 +44,7 @@ impl Manifest {
             segments: Vec::new(),
             assignments: Vec::new(),
             codebooks: Vec::new(),
+            erased: Commit::ZERO,
         }
     }
 

@@ -17,6 +17,7 @@ mod apply;
 mod checkpoint;
 mod compact;
 mod demand;
+mod erase;
 mod files;
 mod join;
 mod open;
@@ -35,6 +36,7 @@ use arc_swap::ArcSwap;
 use checkpoint::Saved;
 use compact::Compacting;
 use demand::Demand;
+pub use erase::Erasing;
 pub use files::{FOLDER, is_manifest};
 pub use open::{Shared, saved_shape};
 use parking_lot::{Mutex, RwLock};
@@ -133,6 +135,7 @@ pub struct IndexStore<F> {
     /// The last commit whose puts are in the table. It may not be published yet.
     decided: AtomicU64,
     checkpointed: AtomicU64,
+    erased: AtomicU64,
     next_file: AtomicU64,
     held_bytes: AtomicU64,
     pub demand: Demand,
@@ -149,6 +152,10 @@ impl<F: IndexFormat> IndexStore<F> {
 
     pub fn checkpointed(&self) -> Commit {
         Commit(self.checkpointed.load(Ordering::Acquire))
+    }
+
+    pub fn erased(&self) -> Commit {
+        Commit(self.erased.load(Ordering::Acquire))
     }
 
     pub fn held_bytes(&self) -> u64 {

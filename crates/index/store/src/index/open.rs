@@ -71,6 +71,7 @@ impl<F: IndexFormat> IndexStore<F> {
             sealed: AtomicU64::new(applied.commit.0),
             decided: AtomicU64::new(applied.commit.0),
             checkpointed: AtomicU64::new(applied.commit.0),
+            erased: AtomicU64::new(manifest.erased.0),
             next_file: AtomicU64::new(manifest.segments.iter().max().map_or(1, |last| last + 1)),
             held_bytes: AtomicU64::new(0),
             demand: Default::default(),

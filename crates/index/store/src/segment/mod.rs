@@ -24,7 +24,7 @@ use locator::Locator;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, record::Put};
 use tidemark_segment::{Damaged, Format, GuardedFile, Sections, prefetch};
-pub use write::{Merge, NewRow, build};
+pub use write::{Blanks, Merge, NewRow, build};
 
 use crate::{
     formats::IndexFormat,

@@ -44,12 +44,31 @@ pub fn build<F: Format>(
         .map_err(io::Error::other)
 }
 
+/// Rows of a merge's first input that keep their lives, and get this content in place of their own.
+#[derive(Default)]
+pub struct Blanks {
+    /// Ascending.
+    pub rows: Vec<u32>,
+    pub content: Bytes,
+}
+
+impl Blanks {
+    fn build<F: Format>(&self) -> io::Result<F> {
+        let mut bytes = Vec::new();
+        let mut out = SectionWriter::new(&mut bytes);
+        F::build(&vec![self.content.clone(); self.rows.len()], &mut out)?;
+        out.finish()?;
+        Sections::open(bytes.into()).and_then(|sections| F::open(&sections)).map_err(io::Error::other)
+    }
+}
+
 /// A merge of neighbouring segments, which runs while commits go on ending their rows.
 ///
 /// The steps are [`Self::write`], [`Self::open`] and, with the applier locked out, [`Self::catch_up`]. A row
 /// that ends after `new` is past its segment's count of deaths, so `catch_up` cannot miss it.
 pub struct Merge<'a, F> {
     pub inputs: &'a [Arc<Segment<F>>],
+    pub blanks: Blanks,
     retention: &'a Retention,
     death_counts: Vec<usize>,
     origins: Vec<Origin>,
@@ -58,7 +77,7 @@ pub struct Merge<'a, F> {
 impl<'a, F: Format> Merge<'a, F> {
     pub fn new(inputs: &'a [Arc<Segment<F>>], retention: &'a Retention) -> Self {
         let death_counts = inputs.iter().map(|input| input.death_count()).collect();
-        Self { inputs, retention, death_counts, origins: Vec::new() }
+        Self { inputs, blanks: Blanks::default(), retention, death_counts, origins: Vec::new() }
     }
 
     /// Writes exactly the rows and deletes that a readable commit can see.
@@ -66,11 +85,18 @@ impl<'a, F: Format> Merge<'a, F> {
         let visible = |input: &Arc<Segment<F>>| -> Vec<u32> {
             (0..input.rows()).filter(|&row| self.retention.sees(input.born(row), input.died(row))).collect()
         };
-        let kept: Vec<Vec<u32>> = self.inputs.iter().map(visible).collect();
-        let formats: Vec<_> =
+        let mut kept: Vec<Vec<u32>> = self.inputs.iter().map(visible).collect();
+        kept[0].retain(|row| self.blanks.rows.binary_search(row).is_err());
+        let mut formats: Vec<_> =
             self.inputs.iter().zip(&kept).map(|(input, rows)| (&input.format, &rows[..])).collect();
+        let blank_rows = Vec::from_iter(0..self.blanks.rows.len() as u32);
+        let blank = (!blank_rows.is_empty()).then(|| self.blanks.build::<F>()).transpose()?;
+        formats.extend(blank.iter().map(|blank| (blank, &blank_rows[..])));
 
         self.origins = F::merge(&formats, &mut out)?;
+        for origin in self.origins.iter_mut().filter(|origin| origin.segment as usize == kept.len()) {
+            *origin = Origin { segment: 0, row: self.blanks.rows[origin.row as usize] };
+        }
         let versions = self.inputs.iter().map(|input| input.catalog.versions());
         let versions: Vec<_> = versions.collect::<Result<_, _>>().map_err(io::Error::other)?;
         let rows = || self.origins.iter().map(|origin| (origin.segment as usize, origin.row));

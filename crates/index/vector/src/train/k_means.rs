@@ -71,7 +71,23 @@ pub(super) fn centroids(
             }
         }
     }
+    hide_lone_rows(&mut rows, sample);
     Some(rows)
+}
+
+/// A centroid that very few rows made may be a copy of one, and would outlive that row's erasure. So it is replaced by a
+/// mean of several.
+fn hide_lone_rows(centroids: &mut [u8], sample: &Sample) {
+    const MIXED_ROWS: usize = 8;
+    let mut counts = vec![0; centroids.len() / sample.width()];
+    sample.cells.iter().for_each(|&cell| counts[usize::from(cell)] += 1);
+    for (cell, centroid) in centroids.chunks_mut(sample.width()).enumerate() {
+        if counts[cell] < LEAST_ROWS {
+            let spread = |place| (cell + place * sample.len() / MIXED_ROWS) % sample.len();
+            let sum = sample.sum_of_directions(&Vec::from_iter((0..MIXED_ROWS).map(spread)));
+            centroid.iter_mut().zip(narrowed(&sum).0).for_each(|(out, value)| *out = value as u8);
+        }
+    }
 }
 
 /// Picks rows to start from, in stages that each favour rows far from the seeds so far. Picked at random, they
@@ -109,4 +125,28 @@ pub(super) fn lengths(sample: &Sample, cells: usize) -> Vec<f32> {
     }
     let overall = sums.iter().map(|(sum, _)| sum).sum::<f64>() / sample.len() as f64;
     sums.iter().map(|&(sum, count)| if count > 0.0 { sum / count } else { overall }.sqrt() as f32).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn no_centroid_is_a_copy_of_an_outlying_row() {
+        let (random, mut sample) = (&mut StdRng::seed_from_u64(1), Sample::new(64));
+        for row in 0..2000 {
+            // One row in 20 lies far from all the others.
+            let (centre, spread) = if row % 20 == 0 { (0, 100) } else { (60, 40_i8) };
+            sample.plane.extend((0..64).map(|_| (centre + random.random_range(-spread..spread)) as u8));
+            sample.scales.push(1.0);
+            sample.cells.push(0);
+        }
+        let rows = centroids(&mut sample, 128, QUICK, random, &|| false).unwrap();
+        let centroids = Centroids::new(&rows, sample.width());
+        sample.assign(&centroids, &|| false).unwrap();
+        let closest = sample.fits(&centroids).into_iter().fold(0.0, f32::max);
+        assert!(closest < 0.995, "{closest}");
+    }
 }

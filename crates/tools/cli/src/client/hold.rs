@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
 }
 
-fn describe(holds: &[Hold]) -> String {
+pub(super) fn describe(holds: &[Hold]) -> String {
     let row = |hold: &Hold| {
         [
             hold.id.clone(),

@@ -1,6 +1,7 @@
 //! Commands that use a cluster through its HTTP API.
 
 pub mod check;
+pub mod erase;
 mod filter;
 pub mod hold;
 pub mod import;

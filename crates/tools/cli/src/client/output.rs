@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
 };
 
 use anyhow::Result;
@@ -25,6 +25,16 @@ impl Format {
 /// Unlike `println!`, returns an error if standard output has closed.
 pub fn print(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// Asks whether to go on, if a person is there to answer.
+pub fn confirm(warning: impl Display) -> Result<bool> {
+    if !io::stdin().is_terminal() {
+        return Ok(true);
+    }
+    eprint!("{warning} Go on? [y/N] ");
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
+    Ok(["y", "yes"].contains(&answer.trim()))
 }
 
 /// Aligned columns. Cells may hold users' text, so none of it can act on the terminal.

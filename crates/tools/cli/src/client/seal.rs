@@ -3,11 +3,7 @@
 //! A revision is sealed everywhere once any one index has saved its delete. The deletes go to all three, so
 //! that an index that is down holds nothing up, and so that each drops its content.
 
-use std::{
-    collections::BTreeMap,
-    io::{self, IsTerminal},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::join_all;
@@ -117,10 +113,9 @@ pub async fn run(args: Args) -> Result<()> {
         report.documents = args.ids.into_iter().map(named).collect();
     }
     if !args.dry_run {
-        if by_filter && !args.yes && io::stdin().is_terminal() {
-            eprint!("{}\nA seal cannot be undone. Go on? [y/N] ", report.describe());
-            let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
-            ensure!(["y", "yes"].contains(&answer.trim()), "nothing was sealed");
+        if by_filter && !args.yes {
+            let warning = format!("{}\nA seal cannot be undone.", report.describe());
+            ensure!(super::output::confirm(warning)?, "nothing was sealed");
         }
         if report.leaves_rule {
             let mut swept = Vec::new();

@@ -51,6 +51,8 @@ pub struct Args {
     #[arg(long, hide = true)]
     stop_with_stdin: bool,
     #[command(flatten)]
+    log: LogArgs,
+    #[command(flatten)]
     shard: ShardArgs,
     #[command(flatten)]
     gateway: GatewayArgs,
@@ -64,6 +66,14 @@ enum Role {
     Shard,
     /// Serves the HTTP API
     Gateway,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Log")]
+struct LogArgs {
+    /// How often the cluster erases the sealed content that no hold keeps. Give every log node the same [default: 12h]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, env = "TIDEMARK_ERASE_EVERY")]
+    erase_every: Option<Duration>,
 }
 
 #[derive(clap::Args)]
@@ -125,6 +135,7 @@ pub async fn run(args: Args) -> Result<()> {
         match args.role {
             Role::Log => {
                 let node = LogNode::start(env, rpc, &router, membership.clone()).await?;
+                args.log.erase_every.inspect(|&interval| node.erase_every(interval));
                 tokio::select! {
                     () = stopping => {}
                     refusal = node.refused() => return Err(refusal.into()),

@@ -8,6 +8,7 @@ mod bad_input;
 mod bench;
 mod check;
 mod commands;
+mod erasure;
 mod exhaustive;
 mod failover;
 mod faults;

@@ -164,6 +164,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         retention,
         seal_rules: Default::default(),
         terms: Default::default(),
+        erasures: Default::default(),
         holds: holds.into(),
         writers,
         decided: decided.into_iter().map(|(key, outcome)| (key, outcome.map_err(Into::into))).collect(),

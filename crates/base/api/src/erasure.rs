@@ -1,0 +1,56 @@
+//! `/v1/erasures`
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::Timestamp;
+use utoipa::ToSchema;
+
+use crate::{Hold, NodeRole};
+
+/// Removes from every node's files the content that was sealed before it began.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Erasure {
+    /// 1, 2, 3… Each covers all that the earlier ones did.
+    pub number: u64,
+    /// The cluster began it unasked, so it leaves what holds keep.
+    pub automatic: bool,
+    pub phase: ErasurePhase,
+    #[schema(value_type = String, format = DateTime)]
+    pub began: Timestamp,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub finished: Option<Timestamp>,
+    pub ended_holds: Vec<Hold>,
+    /// Every node, as it answered just now. Empty until the phase is `cleaning`.
+    pub nodes: Vec<ErasureNode>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErasurePhase {
+    /// Holds are being ended, and each index is deleting what only the others had.
+    Deleting,
+    /// The commits that could still read the content are expiring.
+    Expiring,
+    /// The nodes are rewriting and removing files.
+    Cleaning,
+    /// Every node that was not away has erased the content.
+    Finished,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ErasureNode {
+    pub address: String,
+    pub role: NodeRole,
+    pub state: ErasureState,
+    /// Why it is `waiting`.
+    pub cause: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErasureState {
+    Erased,
+    Rewriting,
+    Waiting,
+    /// It is down, and may still have the content. It erases that before it serves again.
+    Away,
+}

@@ -1,0 +1,122 @@
+//! Erasing sealed content: the keyword sequencer's record of it, and the calls that carry it out.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commits, SlotRange, Timestamp};
+pub use tidemark_requests::{FindSealed, SealedFound};
+
+use crate::{Call, Link, log::Hold};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Erasures {
+    /// It covers all that earlier ones did, so it takes the place of any that was running.
+    pub latest: Option<Erasure>,
+    /// The goal of the last one that finished. A node must reach it before it serves.
+    pub required: Option<Goal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Erasure {
+    /// 1, 2, 3…
+    pub number: u64,
+    pub began: Timestamp,
+    /// The keyword index's `elapsed_ms` at that time.
+    pub began_ms: u64,
+    /// It erases the revisions that these commits' deletes cover.
+    pub seals: Commits,
+    /// A command's does. One that the cluster began leaves what holds keep.
+    pub ends_holds: bool,
+    pub ended_holds: Vec<Hold>,
+    pub phase: Phase,
+}
+
+/// An erasure goes through these in order.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Each index is being given the deletes that only the others had.
+    Deleting,
+    /// No index holds a sealed revision at `cut`, and the commits before it are expiring.
+    Expiring {
+        cut: Commits,
+    },
+    Cleaning(Goal),
+    Finished(Goal, Timestamp),
+}
+
+impl Phase {
+    pub fn goal(self) -> Option<Goal> {
+        match self {
+            Self::Deleting | Self::Expiring { .. } => None,
+            Self::Cleaning(goal) | Self::Finished(goal, _) => Some(goal),
+        }
+    }
+}
+
+/// What every node must rid its files of: the batches up to `cut`, and the sealed rows that they made.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Goal {
+    /// Every erasure's is later than the last one's.
+    pub cut: Commits,
+    /// By these commits, those before `cut` have expired and the holds that had to end have ended.
+    pub settled: Commits,
+    /// The seals of the last erasure that ended holds. What they cover goes even if a hold still sees it.
+    pub forced: Commits,
+}
+
+/// A change to [`Erasures`]. One that names another erasure than the latest is ignored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Step {
+    /// Without `ends_holds`, it is ignored while an erasure is running.
+    Begin { seals: Commits, ends_holds: bool },
+    /// Notes holds that are about to be ended.
+    ListHolds { number: u64, holds: Vec<Hold> },
+    /// Ignored unless `phase` is the next one.
+    Enter { number: u64, phase: Phase },
+}
+
+/// Asks the keyword index's leader. The reply reflects every step that has been acknowledged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetErasures;
+
+impl Call for GetErasures {
+    const METHOD: u16 = 360;
+    type Reply = Erasures;
+}
+
+/// Asks a log node or a shard how far it is from a goal.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Clean {
+    pub goal: Goal,
+    /// A shard that is serving rewrites its files only in the few seconds after a call that sets this.
+    pub has_turn: bool,
+}
+
+impl Call for Clean {
+    const METHOD: u16 = 361;
+    type Reply = Cleanness;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cleanness {
+    Clean,
+    /// The shard has files to look through, and needs a turn for that.
+    Rewriting,
+    /// What it waits for.
+    Waiting(String),
+}
+
+/// Asks a ready replica of these slots, once it has applied `applied`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub slots: SlotRange,
+    pub applied: Commits,
+    pub request: FindSealed,
+}
+
+impl Call for Survey {
+    const METHOD: u16 = 460;
+    type Reply = SealedFound;
+
+    fn link(&self) -> Link {
+        Link::Bulk
+    }
+}

@@ -1,0 +1,92 @@
+//! Beginning an erasure, and reporting on it. The keyword index's leader carries it out.
+
+use std::time::Duration;
+
+use tidemark_api::{ApiError, Erasure, ErasureNode, ErasurePhase, ErasureState, HoldList};
+use tidemark_wire::{
+    erasure::{Cleanness, Phase, Step},
+    log::Hold,
+    map::Member,
+};
+use tokio::time::Instant;
+
+use super::{holds::described, status::node_role};
+use crate::{
+    audit::Audit,
+    error::{from_log, not_found, unavailable},
+    gateway::Gateway,
+    ingest::SUBMIT_TIMEOUT,
+    services::Services,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+fn listed(holds: Vec<Hold>) -> HoldList {
+    HoldList { holds: holds.into_iter().map(|hold| described((hold, None))).collect() }
+}
+
+fn node((member, cleanness): (&Member, Option<Cleanness>)) -> ErasureNode {
+    let (state, cause) = match cleanness {
+        None => (ErasureState::Away, None),
+        Some(Cleanness::Clean) => (ErasureState::Erased, None),
+        Some(Cleanness::Rewriting) => (ErasureState::Rewriting, None),
+        Some(Cleanness::Waiting(cause)) => (ErasureState::Waiting, Some(cause)),
+    };
+    ErasureNode { address: member.address.to_string(), role: node_role(member.role), state, cause }
+}
+
+impl Gateway {
+    /// The holds that an erasure would end if it began now.
+    pub async fn holds_to_erase(&self) -> Result<HoldList, ApiError> {
+        let Services { log, views, .. } = self.services()?;
+        let (numbering, seals) = (views.known_numbering().await?, views.acknowledged().await?);
+        let holds = log.holds_keeping_sealed(seals, Instant::now() + TIMEOUT).await.map_err(|refusal| {
+            unavailable(format!("the holds could not be examined ({refusal}); try again, and see /v1/status"))
+        })?;
+        Ok(numbering.outward(listed(holds)))
+    }
+
+    pub async fn erase(&self) -> Result<Erasure, ApiError> {
+        let audit = Audit::begin("erase", "all that is sealed".into());
+        let Services { log, views, .. } = self.services()?;
+        let begin = async {
+            let step = Step::Begin { seals: views.acknowledged().await?, ends_holds: true };
+            log.take_erasure_step(step, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
+            self.erasure().await
+        };
+        audit.around(begin, |erasure| format!("erasure {}", erasure.number)).await
+    }
+
+    /// The latest erasure.
+    pub async fn erasure(&self) -> Result<Erasure, ApiError> {
+        let Services { log, views, map, .. } = self.services()?;
+        let numbering = views.known_numbering().await?;
+        let erasures = log.erasures(Instant::now() + TIMEOUT).await.map_err(|refusal| {
+            unavailable(format!(
+                "the log could not report on erasures ({refusal}); try again, and see /v1/status"
+            ))
+        })?;
+        let latest =
+            erasures.latest.ok_or_else(|| not_found("no erasure has begun; POST /v1/erasures begins one"))?;
+        let (phase, finished) = match latest.phase {
+            Phase::Deleting => (ErasurePhase::Deleting, None),
+            Phase::Expiring { .. } => (ErasurePhase::Expiring, None),
+            Phase::Cleaning(_) => (ErasurePhase::Cleaning, None),
+            Phase::Finished(_, time) => (ErasurePhase::Finished, Some(time)),
+        };
+        let map = map.borrow().clone();
+        let answers = match latest.phase.goal() {
+            Some(goal) => log.cleanness(goal, &map.members, |_| false).await,
+            None => Vec::new(),
+        };
+        Ok(Erasure {
+            number: latest.number,
+            automatic: !latest.ends_holds,
+            phase,
+            began: latest.began,
+            finished,
+            ended_holds: numbering.outward(listed(latest.ended_holds)).holds,
+            nodes: map.members.iter().zip(answers).map(node).collect(),
+        })
+    }
+}

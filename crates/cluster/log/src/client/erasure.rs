@@ -1,0 +1,105 @@
+//! The calls of an erasure that both its leader and the gateways make.
+
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tidemark_core::{Commits, Index, SlotRange};
+use tidemark_rpc::CallError;
+use tidemark_wire::{
+    Address, Refusal,
+    erasure::{Clean, Cleanness, Erasures, FindSealed, GetErasures, Goal, SealedFound, Step, Survey},
+    log::{Action, GetHolds, Hold, Write},
+    map::{Member, NodeState, Role},
+};
+use tokio::time::Instant;
+
+use super::{LogClient, LogError};
+
+/// A node answers from its memory, or after listing a few folders.
+const NODE_PATIENCE: Duration = Duration::from_secs(2);
+
+impl LogClient {
+    pub async fn erasures(&self, deadline: Instant) -> Result<Erasures, Refusal> {
+        self.ask_leader(Index::Keyword, &GetErasures, deadline).await.reply
+    }
+
+    pub async fn take_erasure_step(&self, step: Step, deadline: Instant) -> Result<(), LogError> {
+        self.order(Index::Keyword, Action::Erase(step), deadline).await.map(drop)
+    }
+
+    /// Makes an empty commit in each index. They follow all that had been saved before the call.
+    pub(crate) async fn commit_nothing(&self, deadline: Instant) -> Result<Commits, LogError> {
+        let commit = |index| self.order(index, Action::Write(Write::default()), deadline);
+        let (keyword, dense, token) =
+            tokio::try_join!(commit(Index::Keyword), commit(Index::Dense), commit(Index::Token))?;
+        Ok(Commits { keyword: keyword.commit, dense: dense.commit, token: token.commit })
+    }
+
+    /// The holds that keep a revision which `seals` cover, with any that a failed call left in only some indexes.
+    pub async fn holds_keeping_sealed(
+        &self,
+        seals: Commits,
+        deadline: Instant,
+    ) -> Result<Vec<Hold>, Refusal> {
+        let list = |index| async move {
+            self.ask_leader(index, &GetHolds { index, owner: None }, deadline).await.reply
+        };
+        let mut holds = try_join_all(Index::ALL.map(list)).await?.concat();
+        holds.sort_by(|a, b| a.id.cmp(&b.id));
+        holds.dedup_by(|a, b| a.id == b.id);
+        if holds.is_empty() {
+            return Ok(holds);
+        }
+        let request = FindSealed { seals, holds: holds.iter().map(|hold| hold.at).collect(), limit: 0 };
+        let survey = |partition| self.survey(partition, seals, &request, deadline);
+        let found = try_join_all((0..self.map().settings.partitions).map(survey)).await?;
+        let keeping = (0..).zip(holds).filter(|(place, _)| found.iter().any(|found| found.keeping[*place]));
+        Ok(keeping.map(|(_, hold)| hold).collect())
+    }
+
+    /// Asks the partition's ready replicas in turn, from one chosen at random.
+    pub(crate) async fn survey(
+        &self,
+        partition: u16,
+        applied: Commits,
+        request: &FindSealed,
+        deadline: Instant,
+    ) -> Result<SealedFound, Refusal> {
+        let map = self.map();
+        let slots = SlotRange::of_partition(partition, map.settings.partitions);
+        let survey = Survey { slots, applied, request: request.clone() };
+        let mut replicas = Vec::from_iter(map.scattered_ready(partition));
+        let mut cause = "it has no ready replica".to_owned();
+        while !replicas.is_empty() {
+            let replica = replicas.swap_remove(self.env.random() as usize % replicas.len());
+            match self.rpc.call(&replica.address, &survey, deadline).await {
+                Ok(found) => return Ok(found),
+                Err(error) => cause = error.to_string(),
+            }
+        }
+        Err(Refusal::NotReady(format!("partition {partition} cannot be looked through: {cause}")))
+    }
+
+    /// Asks nodes how far they are from a goal. `None` stands for one that is down.
+    pub async fn cleanness(
+        &self,
+        goal: Goal,
+        nodes: &[Member],
+        has_turn: impl Fn(&Address) -> bool,
+    ) -> Vec<Option<Cleanness>> {
+        let (deadline, has_turn) = (Instant::now() + NODE_PATIENCE, &has_turn);
+        let ask = |Member { address, role, state, .. }: Member| async move {
+            // A gateway's files have no content.
+            if role == Role::Gateway {
+                return Some(Cleanness::Clean);
+            }
+            match self.rpc.call(&address, &Clean { goal, has_turn: has_turn(&address) }, deadline).await {
+                Ok(cleanness) => Some(cleanness),
+                Err(CallError::Refused(refusal)) => Some(Cleanness::Waiting(refusal.to_string())),
+                Err(_) if state == NodeState::Down => None,
+                Err(error) => Some(Cleanness::Waiting(format!("it did not answer: {error}"))),
+            }
+        };
+        join_all(nodes.iter().cloned().map(ask)).await
+    }
+}

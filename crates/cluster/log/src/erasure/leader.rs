@@ -1,0 +1,228 @@
+//! Takes each erasure through its phases, while this node leads the keyword index.
+//!
+//! Each phase is recorded by the sequencer once its work is done, and that work is safe to repeat. So a new leader
+//! simply does the recorded phase again.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::future::try_join_all;
+use tidemark_consensus::Group;
+use tidemark_core::{Commits, Index, Timestamp, limits::MAX_BATCH_OPS};
+use tidemark_wire::{
+    Address, Refusal,
+    erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Step},
+    log::Rejection,
+    map::{ClusterMap, Member},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use super::last_expiry;
+use crate::{LogClient, LogError, Submission, sequencer::State};
+
+/// Half of the day within which sealed content is promised to go, which leaves the rest for the work.
+pub const DEFAULT_ERASURE_INTERVAL: Duration = Duration::from_secs(12 * 3600);
+
+const PAUSE: Duration = Duration::from_millis(500);
+const CALL_TIME: Duration = Duration::from_secs(10);
+/// A pass over a large partition's rows, at a low priority.
+const SURVEY_TIME: Duration = Duration::from_secs(30);
+/// For each index, in one reply: 2.4 MB.
+const SURVEYED_DELETES: u32 = 100_000;
+/// One in this many of a partition's replicas rewrites its files at a time, and at least one.
+const REPLICAS_A_TURN: usize = 3;
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error(transparent)]
+    Log(#[from] LogError),
+}
+
+pub struct Leader {
+    pub group: Group<State>,
+    pub client: LogClient,
+    pub map: watch::Receiver<Arc<ClusterMap>>,
+    /// From the beginning of one erasure to that of the next, unless a command begins one.
+    pub interval: watch::Receiver<Duration>,
+}
+
+/// What the nodes have last said of a goal.
+#[derive(Default)]
+struct Roll {
+    goal: Option<Goal>,
+    clean: BTreeSet<Address>,
+    turns: BTreeSet<Address>,
+    /// How many calls in a row have found every node clean or away.
+    clean_calls: u32,
+}
+
+fn soon() -> Instant {
+    Instant::now() + CALL_TIME
+}
+
+impl Leader {
+    pub async fn run(self) {
+        let mut roll = Roll::default();
+        loop {
+            sleep(PAUSE).await;
+            let Some(number) = self.led() else {
+                roll = Roll::default();
+                continue;
+            };
+            let replaced = async {
+                while self.led() == Some(number) {
+                    sleep(PAUSE).await;
+                }
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.advance(&mut roll) => outcome,
+                () = replaced => Ok(()),
+            };
+            if let Err(error) = outcome {
+                tracing::warn!(%error, "an erasure is held up; trying again");
+                sleep(4 * PAUSE).await;
+            }
+        }
+    }
+
+    /// The number of the latest erasure, or 0, while this node leads.
+    fn led(&self) -> Option<u64> {
+        let number = self.group.read(|state| state.erasures().latest.as_ref().map_or(0, |it| it.number));
+        self.group.status().borrow().leading.map(|_| number)
+    }
+
+    async fn advance(&self, roll: &mut Roll) -> Result<(), Failure> {
+        let (Erasures { latest, required }, now) =
+            self.group.read(|state| (state.erasures().clone(), state.newest()));
+        let since = Duration::from_millis(now.elapsed_ms - latest.as_ref().map_or(0, |it| it.began_ms));
+        let running = latest.as_ref().filter(|it| !matches!(it.phase, Phase::Finished(..)));
+        if running.is_none() && since >= *self.interval.borrow() {
+            let seals = self.client.commit_nothing(soon()).await?;
+            return Ok(self
+                .client
+                .take_erasure_step(Step::Begin { seals, ends_holds: false }, soon())
+                .await?);
+        }
+        let Some(erasure) = latest else { return Ok(()) };
+        let phase = match erasure.phase {
+            Phase::Deleting => {
+                self.end_holds(&erasure).await?;
+                Phase::Expiring { cut: self.spread_deletes(erasure.seals).await? }
+            }
+            Phase::Expiring { cut } => {
+                self.expire(cut).await?;
+                // An expired commit can still be held again while another hold has it.
+                while self.end_holds(&erasure).await? {}
+                let earlier = required.map(|goal| goal.forced).unwrap_or_default();
+                let forced = if erasure.ends_holds { erasure.seals } else { earlier };
+                Phase::Cleaning(Goal { cut, forced, settled: self.client.commit_nothing(soon()).await? })
+            }
+            // Twice, since a node that was found clean may then have copied from one that was asked later.
+            Phase::Cleaning(goal) => match self.call_roll(goal, roll, true).await {
+                ..2 => return Ok(()),
+                _ => Phase::Finished(goal, Timestamp::default()),
+            },
+            Phase::Finished(goal, _) => {
+                self.call_roll(goal, roll, false).await;
+                return Ok(());
+            }
+        };
+        let number = erasure.number;
+        self.client.take_erasure_step(Step::Enter { number, phase }, soon()).await?;
+        tracing::info!(number, ?phase, "an erasure has moved on");
+        Ok(())
+    }
+
+    /// Has each index delete the sealed revisions that it still holds. Returns commits at which none does.
+    async fn spread_deletes(&self, seals: Commits) -> Result<Commits, Failure> {
+        let request = FindSealed { seals, holds: Vec::new(), limit: SURVEYED_DELETES };
+        let partitions = self.map.borrow().settings.partitions;
+        for partition in 0..partitions {
+            let (mut applied, mut has_more) = (seals, true);
+            while std::mem::take(&mut has_more) {
+                let found =
+                    self.client.survey(partition, applied, &request, Instant::now() + SURVEY_TIME).await?;
+                for (index, deletes) in found.deletes.iter() {
+                    has_more |= deletes.len() == request.limit as usize;
+                    for deletes in deletes.chunks(MAX_BATCH_OPS) {
+                        let submission = Submission { deletes: deletes.to_vec(), ..Submission::default() };
+                        applied[index] = self.client.submit(index, submission, soon()).await?.commit;
+                        sleep(PAUSE).await;
+                    }
+                }
+            }
+        }
+        Ok(self.client.commit_nothing(soon()).await?)
+    }
+
+    /// Lists and then ends the holds that keep sealed content, if the erasure may. Returns whether there were any.
+    async fn end_holds(&self, erasure: &Erasure) -> Result<bool, Failure> {
+        if !erasure.ends_holds {
+            return Ok(false);
+        }
+        let holds = self.client.holds_keeping_sealed(erasure.seals, Instant::now() + SURVEY_TIME).await?;
+        for holds in holds.chunks(256) {
+            let step = Step::ListHolds { number: erasure.number, holds: holds.to_vec() };
+            self.client.take_erasure_step(step, soon()).await?;
+            let end = async |id| match self.client.release_hold(id, None, soon()).await {
+                Err(LogError::Rejected(Rejection::NotFound)) => Ok(()),
+                outcome => outcome,
+            };
+            try_join_all(holds.iter().map(|hold| end(&hold.id))).await?;
+        }
+        Ok(!holds.is_empty())
+    }
+
+    /// Returns once the commits before `cut` have expired, and so have the batches that were stored by then. Those
+    /// expire by a count of commits, which would take an idle index three minutes, so it is hurried along.
+    async fn expire(&self, cut: Commits) -> Result<(), Failure> {
+        while !self.client.commit_nothing(soon()).await?.reaches(&cut.map(|&commit| last_expiry(commit))) {}
+        for index in Index::ALL {
+            while self.client.status(index, soon()).await?.floor < cut[index] {
+                sleep(PAUSE).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the nodes to reach a goal: all of them, or those that have not yet been found clean. Returns how many
+    /// calls in a row have found them all clean or away.
+    async fn call_roll(&self, goal: Goal, roll: &mut Roll, asks_all: bool) -> u32 {
+        if roll.goal != Some(goal) {
+            *roll = Roll { goal: Some(goal), ..Roll::default() };
+        }
+        let map = self.map.borrow().clone();
+        let is_asked = |node: &&Member| asks_all || !roll.clean.contains(&node.address);
+        let nodes = Vec::from_iter(map.members.iter().filter(is_asked).cloned());
+        let replies = self.client.cleanness(goal, &nodes, |node| roll.turns.contains(node)).await;
+        let mut taken = BTreeMap::<u16, usize>::new();
+        roll.clean_calls += 1;
+        roll.turns.clear();
+        for (node, reply) in nodes.into_iter().zip(replies) {
+            match (reply, node.partition) {
+                (None, _) => {}
+                (Some(Cleanness::Clean), _) => drop(roll.clean.insert(node.address)),
+                (Some(unclean), partition) => {
+                    roll.clean_calls = 0;
+                    let has_turn =
+                        partition.filter(|_| unclean == Cleanness::Rewriting).is_none_or(|partition| {
+                            let taken = taken.entry(partition).or_default();
+                            *taken += 1;
+                            *taken <= (map.replicas(partition).count() / REPLICAS_A_TURN).max(1)
+                        });
+                    roll.turns.extend(has_turn.then_some(node.address));
+                }
+            }
+        }
+        roll.clean_calls
+    }
+}

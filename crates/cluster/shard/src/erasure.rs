@@ -1,0 +1,163 @@
+//! A shard's part in an erasure: rewriting its files, and saying whether its disk is clean.
+//!
+//! While an erasure runs, its leader gives the replicas of a partition turns, and they go on serving. A replica that
+//! has missed a finished one serves and lends nothing until it has cleaned itself.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tidemark_core::{Commit, Commits, Index};
+use tidemark_env::Lane;
+use tidemark_rpc::Router;
+use tidemark_store::{Erasing, Shelf, Store};
+use tidemark_wire::{
+    Refusal,
+    erasure::{Clean, Cleanness, Goal, Survey},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    replica::{Ended, Replica},
+    shard::Shard,
+    upkeep,
+    usage::Work,
+};
+
+const PAUSE: Duration = Duration::from_millis(250);
+const CALL_TIME: Duration = Duration::from_secs(1);
+/// Longer than the leader takes to call again, even if it waits for a node that is silent.
+const TURN: Duration = Duration::from_secs(4);
+
+/// What the shard has been told of erasures.
+#[derive(Default)]
+pub(crate) struct Duty(Mutex<Told>);
+
+#[derive(Clone, Copy, Default)]
+struct Told {
+    newest: Option<Goal>,
+    /// The cut of the last one that is known to have finished.
+    required: Commits,
+    turn_ends: Option<Instant>,
+    /// The free bytes that the next rewrite lacks room for.
+    needs_bytes: Option<u64>,
+}
+
+impl Duty {
+    fn note(&self, goal: Goal) {
+        let newest = &mut self.0.lock().newest;
+        *newest = newest.filter(|newest| newest.cut.reaches(&goal.cut)).or(Some(goal));
+    }
+
+    /// Whether an erasure is waiting for this shard, and has asked it to act.
+    pub fn has_turn(&self) -> bool {
+        self.0.lock().turn_ends.is_some_and(|end| Instant::now() < end)
+    }
+
+    fn is_overdue(&self, store: &Store) -> bool {
+        let required = self.0.lock().required;
+        !store.erased().reaches(&required)
+    }
+}
+
+pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
+    shard.route(router, async |shard, Clean { goal, has_turn }, _| {
+        shard.erasure.note(goal);
+        if has_turn {
+            shard.erasure.0.lock().turn_ends = Some(Instant::now() + TURN);
+        }
+        Ok(cleanness(&shard, goal).await)
+    });
+    shard.route(router, async |shard, Survey { slots, applied, request }, deadline| {
+        let replica = shard.holding(slots)?;
+        replica.reach(applied, request.seals, deadline).await?;
+        let find = move || replica.store.find_sealed(&request).map_err(Refusal::from);
+        shard.meter.run(Lane::Heavy, Work::Read, find).await
+    });
+}
+
+/// Asks the log which erasure must have been carried out, and stops the replica serving if it has missed that one.
+/// Returns false if the log did not answer.
+pub(crate) async fn look_up(shard: &Shard, replica: &Replica) -> bool {
+    let Ok(erasures) = shard.log.erasures(Instant::now() + CALL_TIME).await else { return false };
+    if let Some(goal) = erasures.required {
+        shard.erasure.note(goal);
+        shard.erasure.0.lock().required = goal.cut;
+    }
+    replica.update(|state| state.owes_erasure = shard.erasure.is_overdue(&replica.store));
+    true
+}
+
+/// Keeps the replica's files up to the newest goal.
+pub(crate) async fn erase(shard: &Shard, replica: &Replica) -> Ended {
+    while !look_up(shard, replica).await {
+        sleep(PAUSE).await;
+    }
+    loop {
+        let newest = shard.erasure.0.lock().newest;
+        if let Some(goal) = newest.filter(|goal| !replica.store.erased().reaches(&goal.cut)) {
+            if let Err(ended) = reach(shard, replica, goal).await {
+                return ended;
+            }
+            tracing::info!(cut = %goal.cut, "sealed content has been erased");
+        }
+        if replica.state().owes_erasure {
+            replica.update(|state| state.owes_erasure = shard.erasure.is_overdue(&replica.store));
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+async fn reach(shard: &Shard, replica: &Replica, goal: Goal) -> Result<(), Ended> {
+    while !replica.store.checkpointed().reaches(&goal.settled) {
+        sleep(PAUSE).await;
+    }
+    for index in Index::ALL {
+        let mut from = Commit::ZERO;
+        while replica.store.erased()[index] < goal.cut[index] {
+            while replica.is_ready() && !shard.erasure.has_turn() {
+                sleep(PAUSE).await;
+            }
+            let (step, began) = (
+                move |store: &Store| store.erase_step(index, goal.cut[index], goal.forced, from),
+                Instant::now(),
+            );
+            let outcome =
+                upkeep::attempt(shard, replica, Lane::Compact(index), Work::Compact(index), step).await?;
+            shard.erasure.0.lock().needs_bytes =
+                if let Some(Erasing::NeedsRoom(bytes)) = outcome { Some(bytes) } else { None };
+            match outcome {
+                Some(Erasing::Next(next)) => from = next,
+                Some(Erasing::NeedsRoom(_)) => sleep(TURN).await,
+                Some(Erasing::Busy) => sleep(PAUSE).await,
+                Some(Erasing::Done) | None => {}
+            }
+            // Searches, and the ordinary merges that had to wait, get as long again.
+            if replica.is_ready() && matches!(outcome, Some(Erasing::Next(_))) {
+                sleep(began.elapsed()).await;
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn cleanness(shard: &Shard, goal: Goal) -> Cleanness {
+    let waiting = |cause: &str| Cleanness::Waiting(cause.into());
+    let replica = shard.replica.read().clone();
+    if let Ok(replica) = &replica {
+        if !replica.store.checkpointed().reaches(&goal.settled) {
+            return waiting("it has yet to apply and save the erasure's commits");
+        } else if let Some(bytes) = shard.erasure.0.lock().needs_bytes {
+            return waiting(&format!("it needs {bytes} free bytes on its disk to rewrite a file"));
+        } else if !replica.store.erased().reaches(&goal.cut) {
+            return Cleanness::Rewriting;
+        } else if replica.loans.has_files_before(goal.cut) {
+            return waiting("another shard is copying its earlier files");
+        }
+    }
+    match (shard.on_disk(Shelf::folders).await, replica) {
+        (Err(error), _) => waiting(&format!("its disk failed: {error}")),
+        (Ok((_, true)), _) => waiting("it keeps a copy of a partition until that has its other replicas"),
+        (Ok((has_store, _)), Err(cause)) if has_store || shard.partition().is_some() => waiting(&cause),
+        _ => Cleanness::Clean,
+    }
+}

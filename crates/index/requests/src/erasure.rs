@@ -1,0 +1,21 @@
+//! What keeps sealed content in a partition.
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commits, PerIndex, record::Delete};
+
+/// Looks for the rows that these commits' deletes have sealed, and that an index or a hold still keeps.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FindSealed {
+    pub seals: Commits,
+    pub holds: Vec<Commits>,
+    /// The most deletes wanted for each index.
+    pub limit: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SealedFound {
+    /// What each index must delete to stop holding revisions that another has sealed.
+    pub deletes: PerIndex<Vec<Delete>>,
+    /// For each hold, whether its scores rest on a sealed row.
+    pub keeping: Vec<bool>,
+}

@@ -1,0 +1,138 @@
+//! `tidemark erase`.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tidemark_client::{
+    Client, ClientOptions,
+    api::{Erasure, ErasureNode, ErasurePhase, ErasureState, Hold, HoldList},
+};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    hold,
+    output::{Format, confirm, count, table},
+};
+
+const POLL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Return only once every node that is up has erased it
+    #[arg(long)]
+    wait: bool,
+    /// Stop waiting after this long, and fail. The erasure goes on
+    #[arg(long, value_name = "TIME", requires = "wait", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+    /// Only list the holds that it would end
+    #[arg(long, conflicts_with_all = ["wait", "status"])]
+    dry_run: bool,
+    /// Begin nothing, and report on the latest erasure
+    #[arg(long)]
+    status: bool,
+    /// End holds without asking
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (client, started) = (Client::new(&args.client)?, Instant::now());
+    let mut erasure = if args.status {
+        client.erasure().await?
+    } else {
+        let holds = client.holds_to_erase().await?;
+        if args.dry_run {
+            return args.format.print(&HoldList { holds }, |list| holds_to_end(&list.holds));
+        }
+        if !holds.is_empty() {
+            eprintln!("{}", holds_to_end(&holds));
+            if !args.yes && !confirm("That cannot be undone.")? {
+                bail!("nothing was erased");
+            }
+        }
+        client.erase().await?
+    };
+    let (mut ended_holds, mut shown) = (erasure.ended_holds.clone(), String::new());
+    while args.wait && erasure.phase != ErasurePhase::Finished {
+        let mut progress = progress(&erasure);
+        if args.timeout.is_some_and(|timeout| started.elapsed() >= timeout) {
+            bail!(
+                "the erasure has not finished, and goes on; `tidemark erase --status --wait` follows it\n{progress}"
+            );
+        }
+        sleep(POLL).await;
+        match client.erasure().await {
+            Ok(latest) => erasure = latest,
+            Err(error) if error.is_transient() => progress = format!("The cluster does not answer: {error}"),
+            Err(error) => return Err(error.into()),
+        }
+        // A later erasure may take this one's place.
+        let is_new = |hold: &&Hold| ended_holds.iter().all(|known| known.id != hold.id);
+        ended_holds.extend(Vec::from_iter(erasure.ended_holds.iter().filter(is_new).cloned()));
+        if progress != shown {
+            eprintln!("{progress}");
+            shown = progress;
+        }
+    }
+    args.format.print(&Erasure { ended_holds, ..erasure }, describe)
+}
+
+fn holds_to_end(holds: &[Hold]) -> String {
+    match holds {
+        [] => "No hold keeps sealed content.".into(),
+        _ => format!(
+            "Erasing ends {} that keep sealed content. Their commits will be refused; receipts still open.\n{}",
+            count(holds.len() as u64, "hold"),
+            hold::describe(holds)
+        ),
+    }
+}
+
+fn summary(erasure: &Erasure) -> String {
+    let doing = match erasure.phase {
+        ErasurePhase::Deleting => "is finding what is sealed. It needs a ready replica of every partition",
+        ErasurePhase::Expiring => "is waiting for the commits that can read the content to expire",
+        ErasurePhase::Cleaning => "is cleaning the nodes",
+        ErasurePhase::Finished => "has finished",
+    };
+    let kind = if erasure.automatic { "Automatic erasure" } else { "Erasure" };
+    format!("{kind} {}, of what was sealed before {}, {doing}.", erasure.number, erasure.began)
+}
+
+fn state(node: &ErasureNode) -> String {
+    match node.state {
+        ErasureState::Erased => "erased".into(),
+        ErasureState::Rewriting => "rewriting its files, in turn".into(),
+        ErasureState::Waiting => format!("waiting: {}", node.cause.as_deref().unwrap_or_default()),
+        ErasureState::Away => {
+            "AWAY: it may still have the content, and erases it before it serves again".into()
+        }
+    }
+}
+
+fn progress(erasure: &Erasure) -> String {
+    let unfinished = erasure.nodes.iter().filter(|node| node.state != ErasureState::Erased);
+    unfinished.fold(summary(erasure), |text, node| format!("{text}\n  {}: {}", node.address, state(node)))
+}
+
+fn describe(erasure: &Erasure) -> String {
+    let mut parts = vec![summary(erasure)];
+    if !erasure.ended_holds.is_empty() {
+        parts.push(format!("It has ended these holds:\n{}", hold::describe(&erasure.ended_holds)));
+    }
+    if !erasure.nodes.is_empty() {
+        let row = |node: &ErasureNode| [node.address.clone(), node.role.to_string(), state(node)];
+        parts.push(table(["node", "role", "state"], erasure.nodes.iter().map(row)));
+    }
+    parts.push(match erasure.phase {
+        ErasurePhase::Finished => {
+            "Backups, and the disks of nodes that have left the cluster, are not erased.".into()
+        }
+        _ => "`tidemark erase --status --wait` follows it.".into(),
+    });
+    parts.join("\n")
+}

@@ -1,0 +1,281 @@
+//! Sealed content leaves every node's files, and nothing else changes.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_api::{
+    Erasure, ErasurePhase, ErasureState, ErrorCode, Hold, HoldRequest, Op, ReadRequest, ReceiptRequest,
+    SearchRequest, SearchResponse, Wait, WriteRequest,
+};
+use tidemark_check::Gateway;
+use tidemark_core::{Index, Revision};
+use tidemark_map::NodeAction;
+use tidemark_sim::{Client, Cluster, Load, Secret, Shape, block_on, filings, simulate, within};
+use tidemark_wire::{Address, map::Role};
+use tokio::time::sleep;
+
+use crate::support::{FILINGS, assert_repeats, count_held, loaded, replicas, seconds};
+
+const SECRET: Secret = Secret(1001);
+
+fn small() -> Shape {
+    Shape { partitions: 1, replicas: 3, gateways: 1, ..Shape::default() }
+}
+
+async fn write(client: &Client, index: Index, op: Op) {
+    client.write(index, WriteRequest { wait: Some(Wait::Searchable), ..vec![op].into() }).await.unwrap();
+}
+
+/// Puts a filing, and waits until the shards have it in their files.
+async fn file(client: &Client, secret: Secret) {
+    for index in Index::ALL {
+        write(client, index, secret.put(index)).await;
+    }
+    sleep(seconds(7)).await;
+}
+
+async fn seal(client: &Client, index: Index, secret: Secret) {
+    write(client, index, Op::delete(secret.id(), Revision(1))).await;
+}
+
+async fn begin(client: &Client) -> Erasure {
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap()
+}
+
+async fn latest(client: &Client) -> Erasure {
+    client.call(|gateway| async move { gateway.erasure().await }).await.unwrap()
+}
+
+async fn finished(client: &Client) -> Erasure {
+    let has_finished = async || match latest(client).await {
+        erasure if erasure.phase == ErasurePhase::Finished => Ok(erasure),
+        erasure => Err(erasure),
+    };
+    within(seconds(100), has_finished).await.unwrap()
+}
+
+async fn held(client: &Client, query: &SearchRequest) -> (Hold, SearchResponse) {
+    let answer = client.search(query.clone()).await.unwrap();
+    let request = HoldRequest { ttl_seconds: 100_000, label: "cited".into(), at: Some(answer.at()) };
+    (client.place_hold(request).await.unwrap(), answer)
+}
+
+fn traces(cluster: &Cluster, node: &Address) -> Vec<String> {
+    SECRET.traces(&cluster.bed.disk(node).snapshot())
+}
+
+fn assert_found(cluster: &Cluster, node: &Address, places: &[(&str, &str)]) {
+    let traces = traces(cluster, node);
+    for (folder, kind) in places {
+        assert!(
+            traces.iter().any(|it| it.starts_with(folder) && it.ends_with(kind)),
+            "{folder} {kind}: {traces:?}"
+        );
+    }
+}
+
+/// The node must have no trace from the moment that it says it is ready.
+async fn assert_cleans_itself_first(cluster: &Arc<Cluster>, node: &Address) {
+    for _ in 0..6000 {
+        if cluster.is_ready(node) {
+            return assert_eq!(traces(cluster, node), [""; 0]);
+        }
+        sleep(Duration::from_millis(5)).await;
+    }
+    panic!("{node} did not become ready");
+}
+
+#[test]
+fn no_file_has_a_trace_after_an_erasure_and_nodes_that_were_away_clean_themselves_first() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        file(&client, SECRET).await;
+        let (shards, logs) = (replicas(&cluster, 0).await, cluster.with_role(Role::Log));
+        let kinds =
+            [("keyword", "the text"), ("keyword", "a field"), ("dense", "a vector"), ("token", "a vector")];
+        let assert_in = |node, folder| {
+            kinds.iter().for_each(|(index, kind)| {
+                assert_found(&cluster, node, &[(&format!("{folder}/{index}"), kind)])
+            })
+        };
+        logs.iter().for_each(|log| assert_in(log, "batches"));
+        let old_disk = cluster.bed.disk(&shards[1]).snapshot();
+
+        // The log archives the second delivery for the shard that is away.
+        let away = [shards[0].clone(), logs[2].clone()];
+        away.iter().for_each(|node| cluster.cut_power(node));
+        file(&client, SECRET).await;
+        // The keyword and dense indexes are never told.
+        seal(&client, Index::Token, SECRET).await;
+        sleep(seconds(90)).await;
+        assert_in(&logs[0], "archive");
+        for shard in &shards {
+            assert_in(shard, "store");
+            assert_found(
+                &cluster,
+                shard,
+                &[("store/keyword", "a word"), ("store/dense", "a vector's bytes")],
+            );
+        }
+
+        begin(&client).await;
+        for node in finished(&client).await.nodes {
+            let address = node.address.into();
+            let is_away = away.contains(&address);
+            assert_eq!(node.state, if is_away { ErasureState::Away } else { ErasureState::Erased });
+            // What was removed must not come back after a power loss.
+            if !is_away && address != client.address {
+                cluster.cut_power(&address);
+            }
+            assert_eq!(traces(&cluster, &address).is_empty(), !is_away, "{address}");
+        }
+        cluster.all().iter().for_each(|node| cluster.boot(node));
+        futures::future::join_all(away.iter().map(|node| assert_cleans_itself_first(&cluster, node))).await;
+        cluster.until_healthy(seconds(30)).await.unwrap();
+
+        cluster.cut_power(&shards[1]);
+        cluster.bed.disk(&shards[1]).restore(&old_disk);
+        cluster.boot(&shards[1]);
+        assert_cleans_itself_first(&cluster, &shards[1]).await;
+        SECRET.ensure_gone(&cluster).unwrap();
+
+        // The tombstone stays.
+        write(&client, Index::Keyword, SECRET.put(Index::Keyword)).await;
+        let request = ReadRequest { ids: vec![SECRET.id()], ..ReadRequest::default() };
+        let answer = client.read(Index::Keyword, request).await.unwrap();
+        let document = &answer.documents[0];
+        assert_eq!((document.revision, document.deleted_revision), (None, Some(Revision(1))));
+        assert_eq!(count_held(&client, FILINGS, answer.session).await, FILINGS.count());
+    });
+}
+
+#[test]
+fn a_shard_that_misses_only_the_rewriting_keeps_its_files_and_cleans_them_before_it_serves() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { replicas: 4, ..small() }).await;
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        let shards = replicas(&cluster, 0).await;
+        begin(&client).await;
+        while latest(&client).await.phase != ErasurePhase::Cleaning {
+            sleep(Duration::from_millis(200)).await;
+        }
+        cluster.cut_power(&shards[2]);
+        cluster.bed.speed(&shards[3]).pause();
+        finished(&client).await;
+        assert!(!traces(&cluster, &shards[2]).is_empty() && !traces(&cluster, &shards[3]).is_empty());
+        cluster.boot(&shards[2]);
+        assert_cleans_itself_first(&cluster, &shards[2]).await;
+
+        // Only the paused one is left to answer.
+        shards[..3].iter().for_each(|shard| cluster.cut_power(shard));
+        cluster.bed.speed(&shards[3]).resume();
+        within(seconds(30), async || client.search(filings::query(1)).await).await.unwrap();
+        assert_eq!(traces(&cluster, &shards[3]), [""; 0]);
+    });
+}
+
+#[test]
+fn an_erasure_lists_and_ends_the_holds_that_keep_the_content_and_no_others() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape::default()).await;
+        let query = SearchRequest { text: Some("word1 minor".into()), limit: Some(200), ..filings::query(1) };
+        let (_, before) = held(&client, &query).await;
+        file(&client, SECRET).await;
+        let (keeping, cited) = held(&client, &SearchRequest { receipt: true, ..query.clone() }).await;
+        let rank = cited.hits.iter().position(|hit| hit.id == SECRET.id()).unwrap();
+        seal(&client, Index::Keyword, SECRET).await;
+        // This one sees the filing's vectors, but they have no part in its scores.
+        let (_, between) = held(&client, &query).await;
+        // A redaction: the second revision stays.
+        for index in Index::ALL {
+            write(&client, index, filings::put(index, SECRET.0, 2)).await;
+        }
+        let (_, after) = held(&client, &query).await;
+
+        let listed = client.call(|gateway| async move { gateway.holds_to_erase().await }).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.holds.iter().map(|hold| &hold.id)), [&keeping.id]);
+        begin(&client).await;
+        // The commit can still be read, so it can be held again.
+        sleep(seconds(20)).await;
+        let request = HoldRequest { ttl_seconds: 100_000, label: "again".into(), at: Some(cited.at()) };
+        client.place_hold(request).await.unwrap();
+        let mut labels = Vec::from_iter(finished(&client).await.ended_holds.into_iter().map(|it| it.label));
+        labels.sort();
+        assert_eq!(labels, ["again", "cited"]);
+        SECRET.ensure_gone(&cluster).unwrap();
+
+        let at_cited = SearchRequest { at: Some(cited.at()), ..query.clone() };
+        let refused = client.call(|gateway| async move { Ok(gateway.search(at_cited).await) }).await.unwrap();
+        let error = refused.unwrap_err();
+        assert!(error.code == ErrorCode::ViewExpired && error.message.contains("erasure"), "{error}");
+        for restarts in [false, true] {
+            if restarts {
+                cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.cut_power(shard));
+                cluster.all().iter().for_each(|node| cluster.boot(node));
+                sleep(seconds(5)).await;
+            }
+            for answer in [&before, &between, &after] {
+                assert_repeats(&client, &query, answer).await;
+            }
+        }
+        assert!(after.hits.iter().any(|hit| hit.id == SECRET.id()));
+
+        let request = ReceiptRequest { receipt: cited.receipt.clone().unwrap() };
+        let opened = client.call(|gateway| async move { gateway.open_receipt(request).await }).await.unwrap();
+        let mut hits = cited.hits;
+        hits.remove(rank);
+        assert_eq!(serde_json::to_string(&opened.hits).unwrap(), serde_json::to_string(&hits).unwrap());
+    });
+}
+
+#[test]
+fn unasked_the_cluster_erases_what_no_hold_keeps_and_the_rest_once_the_hold_ends() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { retention: seconds(5), ..small() }).await;
+        let (query, unheld) = (filings::query(1), Secret(1002));
+        file(&client, SECRET).await;
+        let (hold, _) = held(&client, &query).await;
+        file(&client, unheld).await;
+        seal(&client, Index::Dense, SECRET).await;
+        seal(&client, Index::Dense, unheld).await;
+        let answer = client.search(SearchRequest { at: Some(hold.at), ..query.clone() }).await.unwrap();
+        assert!(unheld.ensure_gone(&cluster).is_err());
+
+        cluster.erase_every(seconds(60));
+        sleep(seconds(120)).await;
+        assert!(latest(&client).await.automatic);
+        unheld.ensure_gone(&cluster).unwrap();
+        assert!(SECRET.ensure_gone(&cluster).is_err());
+        assert_repeats(&client, &query, &answer).await;
+
+        client.release_hold(&hold.id).await.unwrap();
+        sleep(seconds(120)).await;
+        SECRET.ensure_gone(&cluster).unwrap();
+    });
+}
+
+#[test]
+fn a_drained_shard_that_still_runs_gives_up_its_files() {
+    block_on(async {
+        let (cluster, client) =
+            loaded(Shape { replicas: 2, spare_shards: 1, retention: seconds(5), ..small() }).await;
+        file(&client, SECRET).await;
+        let drained = replicas(&cluster, 0).await.remove(0);
+        cluster.administer(&drained, NodeAction::Drain).await.unwrap();
+        while replicas(&cluster, 0).await.contains(&drained) {
+            sleep(seconds(1)).await;
+        }
+        seal(&client, Index::Keyword, SECRET).await;
+        assert!(!traces(&cluster, &drained).is_empty());
+        begin(&client).await;
+        finished(&client).await;
+        SECRET.ensure_gone(&cluster).unwrap();
+    });
+}
+
+#[test]
+fn erasures_survive_the_faults_of_a_few_seeds() {
+    for seed in 1..=2 {
+        assert_eq!(block_on(simulate(seed, Load::Erasure)).failures, [""; 0], "seed {seed}");
+    }
+}
