@@ -30,7 +30,7 @@ pub(crate) fn next_round(
     mut cells_at: impl FnMut(u16) -> usize,
 ) -> (Range<u16>, usize) {
     let is_early = lacks_rows || cells < EARLY.0;
-    let goal = if is_early { (EARLY.1 * cells).max(1) } else { cells + 2 * cells / 5 };
+    let goal = if is_early { EARLY.1 * cells.max(1) } else { cells + 2 * cells / 5 };
     let mut levels = scanned..scanned;
     while levels.start > 0 && cells_at(levels.start - 1) == 0 {
         levels = levels.start - 1..levels.start - 1;

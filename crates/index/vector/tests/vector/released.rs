@@ -107,7 +107,7 @@ fn sketches_give_their_recorded_answers() {
 fn yield_and_strays_give_their_recorded_answers() {
     assert_eq!(
         [answers(DIMS, [2, 3]), answers(DIMS, [3, 3])],
-        [(202, 3_282_227_727_121_226_963), (202, 365_031_605_266_076_291)]
+        [(200, 1_931_293_555_042_607_199), (202, 8_760_131_582_138_574_247)]
     );
 }
 
