@@ -8,7 +8,13 @@
 //! | The rows of a frequent code, as bits | Common values | 12, and 2 if values follow Zipf's law |
 //! | A run of all the rows, sorted by code | Rare values, narrow ranges, and the ends of wide ones | 4 |
 
-use std::{ops::Range, sync::OnceLock};
+use std::{
+    ops::Range,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use fixedbitset::FixedBitSet;
 
@@ -28,6 +34,8 @@ pub(crate) struct ColumnIndex {
     cuts: Vec<Kept>,
     frequent: Vec<Kept>,
     sorted: OnceLock<Box<[u32]>>,
+    /// A filter has read `sorted`.
+    is_sorted_used: AtomicBool,
 }
 
 /// The first two name places in the index, and a run names codes.
@@ -56,7 +64,16 @@ impl ColumnIndex {
             }
         }
         let kept = |codes: Vec<usize>| codes.into_iter().map(|code| (code, OnceLock::new())).collect();
-        Self { cuts: kept(cuts), frequent: kept(frequent), sorted: OnceLock::new() }
+        Self {
+            cuts: kept(cuts),
+            frequent: kept(frequent),
+            sorted: OnceLock::new(),
+            is_sorted_used: false.into(),
+        }
+    }
+
+    pub fn is_sorted_used(&self) -> bool {
+        self.is_sorted_used.load(Relaxed)
     }
 
     /// The cheapest way to the rows of some ranges of codes, which are disjoint.
@@ -177,7 +194,15 @@ fn kept<'a>(field: &Field<'_>, (code, rows): &'a Kept, codes: fn(usize) -> Range
 }
 
 fn run<'a>(field: &Field<'a>, codes: &Range<usize>) -> &'a [u32] {
-    let sorted = shared(&field.index().sorted, || {
+    if !field.index().is_sorted_used() {
+        field.index().is_sorted_used.store(true, Relaxed);
+    }
+    &sorted(field)[field.span(codes)]
+}
+
+/// A column's rows in the order of their codes. For a large one, making this takes as long as many searches.
+pub(crate) fn sorted<'a>(field: &Field<'a>) -> &'a [u32] {
+    shared::<Box<[u32]>>(&field.index().sorted, || {
         let mut next =
             Vec::from_iter((0..field.term_count()).map(|code| field.span(&(code..code + 1)).start));
         let mut sorted = vec![0; field.rows()];
@@ -198,8 +223,7 @@ fn run<'a>(field: &Field<'a>, codes: &Range<usize>) -> &'a [u32] {
             Layout::Lists(_) => unreachable!("only a column has an index"),
         }
         sorted.into()
-    });
-    &sorted[field.span(codes)]
+    })
 }
 
 /// Makes a value once, and checks what was read for it before any other search can have it.

@@ -11,7 +11,7 @@ use zerocopy::{
 };
 
 use crate::{
-    column_index::{ColumnIndex, shared},
+    column_index::{ColumnIndex, shared, sorted},
     dictionary::Shapes,
     sweep::{Codes, Column},
 };
@@ -106,6 +106,22 @@ impl FieldsSegment {
             return Err(Damaged::Malformed(FIELDS));
         }
         Ok(segment)
+    }
+
+    /// Makes the dearest parts of the indexes that filters have used in `others`, so that no search waits for them here.
+    pub fn warm_like(&self, others: &[&Self]) {
+        let is_used = |other: &&Self, name: &[u8]| {
+            let field = str::from_utf8(name).ok().and_then(|name| other.field(name));
+            field
+                .and_then(|field| other.made[field.place].index.get())
+                .is_some_and(|index| index.is_sorted_used())
+        };
+        for field in self.fields().filter(|field| !matches!(field.layout, Layout::Lists(_))) {
+            if others.iter().any(|other| is_used(other, field.name)) {
+                field.shapes();
+                sorted(&field);
+            }
+        }
     }
 
     /// The name and size in bytes of each field.
@@ -240,4 +256,35 @@ fn first_not(count: usize, before: impl Fn(usize) -> bool) -> usize {
         if before(middle) { low = middle + 1 } else { high = middle }
     }
     low
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_core::{Condition, Filter, Scalar};
+    use tidemark_segment::SectionWriter;
+
+    use super::*;
+
+    fn segment() -> FieldsSegment {
+        let rows =
+            Vec::from_iter((0..20_000).map(|row| format!(r#"{{"case":{},"page":{row}}}"#, row % 5000)));
+        let mut file = Vec::new();
+        let mut out = SectionWriter::new(&mut file);
+        FieldsSegment::build(rows.iter().map(String::as_str), &mut out).unwrap();
+        out.finish().unwrap();
+        FieldsSegment::open(&Sections::open(file.into()).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_merged_segment_gets_the_indexes_that_filters_use_and_passes_on_no_others() {
+        let [searched, merged, later] = [(); 3].map(|()| segment());
+        let filter = Filter(vec![("case".into(), Condition::AnyOf(vec![Scalar::Integer(7)]))]);
+        assert_eq!(searched.matcher(&filter).rows().count_ones(..), 4);
+        merged.warm_like(&[&searched]);
+        later.warm_like(&[&merged]);
+        let indexed = |segment: &FieldsSegment| {
+            Vec::from_iter(segment.made.iter().map(|made| made.index.get().is_some()))
+        };
+        assert_eq!([indexed(&merged), indexed(&later)], [[true, false], [false, false]]);
+    }
 }

@@ -68,6 +68,8 @@ pub struct Store {
     pub(crate) dense: IndexStore<DenseSegment>,
     pub(crate) token: IndexStore<TokenSegment>,
     pub(crate) tally: Tally,
+    /// Held through the tally's upkeep, so that a second caller does not repeat it.
+    pub(crate) tally_upkeep: Mutex<()>,
     pub(crate) recent_views: RecentViews,
     pub(crate) projector: Projector,
     pub(crate) links: Links,
@@ -100,6 +102,7 @@ impl Store {
             dense,
             token,
             tally,
+            tally_upkeep: Mutex::default(),
             projector: Projector::new(has_rows),
             recent_views: RecentViews::default(),
             links: Links::default(),
@@ -234,7 +237,14 @@ impl Store {
                 self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))
             }
             (Index::Keyword, Tier::Disk) => {
-                Ok(self.keyword.merge_on_disk(self.bytes(), |_| ())? | self.maintain_tally())
+                let merged = self.keyword.merge_on_disk(self.bytes(), |merged| {
+                    let segments = self.keyword.snapshot().segments.clone();
+                    merged
+                        .format
+                        .fields
+                        .warm_like(&Vec::from_iter(segments.iter().map(|it| &it.format.fields)));
+                });
+                Ok(merged? | self.maintain_tally())
             }
             (Index::Token, Tier::Disk) => self.token.merge_on_disk(self.bytes(), |_| ()),
         })?

@@ -26,6 +26,7 @@ impl Store {
 
     /// Returns whether there was anything to do.
     pub(crate) fn maintain_tally(&self) -> bool {
+        let Some(_turn) = self.tally_upkeep.try_lock() else { return false };
         let snapshot = self.keyword.snapshot();
         let (commit, segments) = (snapshot.applied.commit, &snapshot.segments);
         let texts = Vec::from_iter(segments.iter().map(|segment| &segment.format.text));
