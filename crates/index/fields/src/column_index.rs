@@ -215,7 +215,7 @@ pub(crate) fn sorted<'a>(field: &Field<'a>) -> &'a [u32] {
             }
             *next += 1;
         };
-        match field.layout {
+        match field.noted().layout {
             Layout::Narrow(column) => (0..).zip(column.iter().map(|&code| code.into())).for_each(&mut place),
             Layout::Wide(column) => {
                 (0..).zip(column.iter().map(|code| code.get().into())).for_each(&mut place)

@@ -17,6 +17,8 @@ use crate::{
 };
 
 const TESTED_AT_ONCE: usize = 256;
+/// A test of more rows notes their whole column, which is quicker unless pages are coming in.
+const MOST_NOTED_ROWS: usize = 2048;
 /// About how long a pass over a bit for every row takes, for each row. A [`Recipe`] counts its cost in these.
 const PASS_NANOS: f32 = 0.005;
 /// The same for testing a listed row against a column.
@@ -75,7 +77,7 @@ impl FieldsSegment {
         let (rows, mut tests) = (self.rows(), Vec::new());
         let mut listed: Option<(usize, FixedBitSet)> = None;
         for (name, condition) in &sought.0 {
-            let wanted = self.field(name).map(|field| (field, condition.in_field(&field)));
+            let wanted = self.unnoted_field(name).map(|field| (field, condition.in_field(&field)));
             let Some((field, terms)) = wanted.filter(|(_, terms)| !terms.is_empty()) else {
                 return Matcher { rows, at_most: 0, share: 0.0, tests: vec![Test::Rows(FixedBitSet::new())] };
             };
@@ -222,7 +224,10 @@ impl Test<'_> {
     #[inline]
     fn matches(&self, row: usize) -> bool {
         match self {
-            Self::Column(test) => test.codes.contains(test.column.code(row)),
+            Self::Column(test) => {
+                test.field.note_row(row);
+                test.codes.contains(test.column.code(row))
+            }
             Self::Rows(rows) => rows.contains(row),
         }
     }
@@ -239,10 +244,15 @@ impl ColumnTest<'_> {
     }
 
     fn rows(&self) -> FixedBitSet {
-        self.recipe().map_or_else(|| self.codes.sweep(self.column), |recipe| recipe.rows(&self.field))
+        self.recipe().map_or_else(|| self.field.rows_of(&self.terms), |recipe| recipe.rows(&self.field))
     }
 
     fn test(&self, rows: &[u32], passed: &mut [bool]) {
+        if rows.len() > MOST_NOTED_ROWS {
+            self.field.noted();
+        } else {
+            rows.iter().for_each(|&row| self.field.note_row(row as usize));
+        }
         for (rows, passed) in rows.chunks(TESTED_AT_ONCE).zip(passed.chunks_mut(TESTED_AT_ONCE)) {
             rows.iter().for_each(|&row| self.column.prefetch(row as usize));
             for (&row, passed) in rows.iter().zip(passed) {

@@ -143,10 +143,15 @@ impl FieldsSegment {
     }
 
     pub(crate) fn fields(&self) -> impl Iterator<Item = Field<'_>> {
-        (0..entries::<FieldEntry>(&self.fields).len()).map(|place| self.field_at(place))
+        (0..entries::<FieldEntry>(&self.fields).len()).map(|place| self.field_at(place).noted())
     }
 
     pub(crate) fn field(&self, name: &str) -> Option<Field<'_>> {
+        self.unnoted_field(name).map(Field::noted)
+    }
+
+    /// For a reader of a few rows, which must note what it reads of the layout.
+    pub(crate) fn unnoted_field(&self, name: &str) -> Option<Field<'_>> {
         let count = entries::<FieldEntry>(&self.fields).len();
         let place = first_not(count, |place| self.name(place) < name.as_bytes());
         (place < count && self.name(place) == name.as_bytes()).then(|| self.field_at(place))
@@ -164,7 +169,7 @@ impl FieldsSegment {
     }
 
     fn field_at(&self, place: usize) -> Field<'_> {
-        let data = self.data.read(self.span(place, |entry| entry.data_end));
+        let data = &self.data.unnoted()[self.span(place, |entry| entry.data_end)];
         let terms = self.span(place, |entry| entry.terms_end);
         Field {
             place,
@@ -187,6 +192,22 @@ impl<'a> Field<'a> {
         self.segment.rows()
     }
 
+    /// Notes all of its column or lists.
+    pub fn noted(self) -> Self {
+        self.segment.data.read(self.segment.span(self.place, |entry| entry.data_end));
+        self
+    }
+
+    /// Notes one row of its column.
+    #[inline]
+    pub fn note_row(&self, row: usize) {
+        match self.layout {
+            Layout::Narrow(column) => self.segment.data.note(&column[row..=row]),
+            Layout::Wide(column) => self.segment.data.note(column[row].as_bytes()),
+            Layout::Lists(_) => unreachable!("only a column is read by row"),
+        }
+    }
+
     pub fn column(&self) -> Option<Column<'a>> {
         match self.layout {
             Layout::Narrow(column) => Some(Column::Narrow(column)),
@@ -198,13 +219,13 @@ impl<'a> Field<'a> {
     /// The rows of some ascending ranges of terms, by a pass over the column or over their lists.
     pub fn rows_of(&self, terms: &[Range<usize>]) -> FixedBitSet {
         let Layout::Lists(lists) = self.layout else {
-            return Codes::new(terms).sweep(self.column().expect("it has no lists"));
+            return Codes::new(terms).sweep(self.noted().column().expect("it has no lists"));
         };
         let mut rows = FixedBitSet::with_capacity(self.rows());
-        terms
-            .iter()
-            .flat_map(|terms| &lists[self.span(terms)])
-            .for_each(|row| rows.insert(row.get() as usize));
+        for listed in terms.iter().map(|terms| &lists[self.span(terms)]) {
+            self.segment.data.note(listed.as_bytes());
+            listed.iter().for_each(|row| rows.insert(row.get() as usize));
+        }
         rows
     }
 

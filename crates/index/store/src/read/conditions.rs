@@ -10,12 +10,7 @@ use tidemark_segment::{RowFilter, Stopped};
 use tidemark_vector::LooseRow;
 
 use super::{Pinned, Reader, check};
-use crate::{
-    Store,
-    formats::KeywordFormat,
-    segment::{self, Location},
-    table::Ordinal,
-};
+use crate::{Store, formats::KeywordFormat, segment::Location, table::Ordinal};
 
 /// A filter, compiled for each keyword segment.
 pub struct SegmentFilters<'a> {
@@ -82,7 +77,7 @@ impl<'a> Conditions<'a> {
 
     /// Tests the keyword rows of up to 64 versions together, and returns a bit for each that fails.
     pub fn failing(&mut self, versions: &[(Ordinal, Commit)]) -> Result<u64, Stopped> {
-        let locations = segment::locate_all(&self.reader.keyword.snapshot.segments, versions);
+        let locations = Location::of_held(&self.reader.keyword.snapshot.segments, versions);
         let rows = locations.iter().flatten().map(|&Location { segment, row }| (segment, row));
         let stop = &mut || check(self.stop);
         match &mut self.test {

@@ -74,7 +74,7 @@ impl Reader<'_> {
         };
         let eligible = Vec::from_iter(ordinals.into_iter().map(eligible));
         let rows = eligible.iter().flatten().map(|(ordinal, versions)| (*ordinal, versions.keyword.born()));
-        let mut locations = segment::locate_all(segments, &Vec::from_iter(rows)).into_iter();
+        let mut locations = Location::of_held(segments, &Vec::from_iter(rows)).into_iter();
         let mut found = |versions: PerIndex<Version>| {
             let Location { segment, row } = locations.next().flatten().ok_or(Halt::RowGone)?;
             Ok(Found {

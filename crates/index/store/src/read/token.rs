@@ -4,10 +4,10 @@ use foldhash::{HashMap, HashMapExt};
 use tidemark_vector::{MaxSim, Vectors};
 
 use super::{Halt, Reader, check, collector::Ranked};
-use crate::segment;
+use crate::segment::Location;
 
 /// Documents reranked between two checks for a stop.
-const RERANK_BATCH: usize = 128;
+const RERANK_BATCH: usize = 192;
 
 /// The token score of each candidate, in order.
 pub(super) fn rerank<'a>(
@@ -20,7 +20,8 @@ pub(super) fn rerank<'a>(
     let version =
         |ranked: &Ranked| (ranked.ordinal, ranked.born.token.expect("a candidate is in every view"));
     // A document that both stages found is scored once.
-    let (mut versions, mut known) = (Vec::new(), HashMap::with_capacity(candidates.size_hint().0));
+    let count = candidates.size_hint().0;
+    let (mut versions, mut known) = (Vec::with_capacity(count), HashMap::with_capacity(count));
     let place = |ranked: &Ranked| {
         *known.entry(ranked.ordinal.0).or_insert_with(|| {
             versions.push(version(ranked));
@@ -28,10 +29,11 @@ pub(super) fn rerank<'a>(
         })
     };
     let places: Vec<_> = candidates.map(place).collect();
-    let rows = segment::locate_all(segments, &versions).into_iter().map(|location| {
-        location.map(|location| (&segments[location.segment].format, location.row)).ok_or(Halt::RowGone)
-    });
-    let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
+    let mut rows = Vec::with_capacity(versions.len());
+    for location in Location::of_held(segments, &versions) {
+        let Location { segment, row } = location.ok_or(Halt::RowGone)?;
+        rows.push((&segments[segment].format, row));
+    }
     let (max_sim, mut scores) = (MaxSim::new(tokens), Vec::with_capacity(rows.len()));
     for batch in rows.chunks(RERANK_BATCH) {
         check(stop)?;

@@ -3,8 +3,12 @@
 //! An open-addressed table of row numbers. The bits of a slot that the row number doesn't need hold part of
 //! the hash, so that colliding rows are seldom looked at. A general hash map can neither do that nor prefetch.
 
+use std::sync::Arc;
+
+use tidemark_core::Commit;
 use tidemark_segment::prefetch;
 
+use super::{Location, Segment, covering};
 use crate::table::Ordinal;
 
 const EMPTY: u32 = u32::MAX;
@@ -55,5 +59,31 @@ impl Locator {
         let hash = hash(ordinal, born);
         let slots = self.places(hash).map(|place| self.slots[place]).take_while(|&slot| slot != EMPTY);
         slots.filter(move |slot| (slot ^ hash as u32) & !self.row_mask == 0).map(|slot| slot & self.row_mask)
+    }
+}
+
+impl Location {
+    /// Like [`super::locate_all`], for versions that a pinned commit holds. Each has a row, so a lone candidate is taken
+    /// unread, which saves a cache miss. Should the commit expire meanwhile, the row may be another's. So nothing
+    /// that is made from it may outlast the request, whose answer is then thrown away.
+    pub fn of_held<F>(segments: &[Arc<Segment<F>>], versions: &[(Ordinal, Commit)]) -> Vec<Option<Self>> {
+        const AHEAD: usize = 48;
+        let ask_for = |&(ordinal, born): &(Ordinal, Commit)| {
+            covering(segments, born)
+                .inspect(|(_, segment)| segment.locator.prefetch(ordinal, segment.offset(born)));
+        };
+        let mut later = versions.iter();
+        later.by_ref().take(AHEAD).for_each(ask_for);
+        let locate = |&(ordinal, born): &(Ordinal, Commit)| {
+            later.next().into_iter().for_each(ask_for);
+            let (place, segment) = covering(segments, born)?;
+            let mut candidates = segment.locator.candidates(ordinal, segment.offset(born));
+            let row = match (candidates.next()?, candidates.next()) {
+                (only, None) => only,
+                _ => segment.find(ordinal, born)?,
+            };
+            Some(Self { segment: place, row })
+        };
+        versions.iter().map(locate).collect()
     }
 }

@@ -54,13 +54,13 @@ mod x86 {
 
     use super::{BLOCK_TOKENS, TokenQuads};
 
-    /// Tokens that are scored side by side, to hide the time that each addition takes.
-    const GROUP: usize = 4;
+    /// Sums that are kept side by side, to hide the time that each addition takes. In AVX2 a token has two.
+    const SUMS: usize = 8;
 
     /// The group of tokens from `first`, with their scales. The last token fills up a short group, which
     /// changes no maximum.
     #[inline(always)]
-    fn group<'a>(
+    fn group<'a, const GROUP: usize>(
         tokens: &'a [[i16; 4]],
         scales: &[f32],
         width: usize,
@@ -74,9 +74,10 @@ mod x86 {
 
     #[target_feature(enable = "avx2")]
     pub fn avx2(query: &[TokenQuads], tokens: &[[i16; 4]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
+        const GROUP: usize = SUMS / 2;
         let mut best = _mm256_set1_ps(f32::NEG_INFINITY);
         for first in (0..scales.len()).step_by(GROUP) {
-            let group = group(tokens, scales, query.len(), first);
+            let group = group::<GROUP>(tokens, scales, query.len(), first);
             let mut sums = [[_mm256_setzero_si256(); 2]; GROUP];
             for (step, quads) in query.iter().enumerate() {
                 let halves: [__m256i; 2] = transmute!(quads.0);
@@ -99,9 +100,10 @@ mod x86 {
 
     #[target_feature(enable = "avx512f,avx512vnni")]
     pub fn vnni(query: &[TokenQuads], tokens: &[[i16; 4]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
+        const GROUP: usize = SUMS;
         let mut best = _mm512_set1_ps(f32::NEG_INFINITY);
         for first in (0..scales.len()).step_by(GROUP) {
-            let group = group(tokens, scales, query.len(), first);
+            let group = group::<GROUP>(tokens, scales, query.len(), first);
             let mut sums = [_mm512_setzero_si512(); GROUP];
             for (step, quads) in query.iter().enumerate() {
                 for (sum, (token, _)) in sums.iter_mut().zip(&group) {

@@ -48,7 +48,9 @@ impl MaxSim {
         contents.iter().for_each(|content| tidemark_segment::prefetch(content.as_ptr()));
         let mut ahead = contents.iter().map(|content| &content[..content.len().min(PREFETCH_BYTES)]);
         ahead.by_ref().take(DOCUMENTS_AHEAD).for_each(prefetch);
-        let (mut values, mut scales) = (Vec::new(), Vec::new());
+        let longest = contents.iter().map(|content| content.len()).max().unwrap_or(0);
+        let (mut values, mut scales) =
+            (Vec::with_capacity(longest), Vec::with_capacity(longest / 4 / self.quads));
         let score = |content: &&[u8]| {
             prefetch(ahead.next().unwrap_or_default());
             kernel.run(
