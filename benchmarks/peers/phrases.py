@@ -3,8 +3,8 @@
     phrases.py OPINIONS FOLDER
 
 FOLDER holds what the workload crate's `dump_wordings` example wrote. TIDEMARK names the binary, and
-OPENSEARCH_PREFIX the conda environment. Both servers are asked one search at a time over HTTP. Their CPU is
-given in all, and net of that for as many searches that find nothing, which leaves out HTTP and idling.
+OPENSEARCH_PREFIX the conda environment. Both servers are asked one search at a time over HTTP. Each one's own
+count of the time that it spent in its index is given, and then the CPU of the whole server.
 """
 
 import json
@@ -66,8 +66,36 @@ class Search:
         return {"query": {"bool": clauses}, **page}
 
 
-Engine = tuple[psutil.Process, Callable[[Search], object]]
-FINDS_NOTHING = Search([["qqzx qqzy"]], [], [])
+@dataclass(frozen=True)
+class Engine:
+    server: psutil.Process
+    ask: Callable[[Search], object]
+    # The time that it has spent finding and ranking matches.
+    index_seconds: Callable[[], float]
+
+    def used_seconds(self) -> tuple[float, float]:
+        processes = [self.server, *self.server.children(recursive=True)]
+        return self.index_seconds(), sum(sum(process.cpu_times()[:2]) for process in processes)
+
+    def ms_each(self, searches: list[Search]) -> list[float]:
+        """In the index, and in the whole server."""
+        before = self.used_seconds()
+        for search in searches:
+            self.ask(search)
+        return [
+            1000 * (end - start) / len(searches)
+            for start, end in zip(before, self.used_seconds(), strict=True)
+        ]
+
+
+def tidemark_index_seconds(http: Connections) -> float:
+    nodes = http.call("GET", "/v1/usage")["nodes"]
+    return float(sum(node["work_seconds"].get(work, 0) for node in nodes for work in ("prepare", "keyword")))
+
+
+def opensearch_index_seconds(http: Connections) -> float:
+    total = http.call("GET", "/documents/_stats/search")["_all"]["total"]
+    return float(total["search"]["query_time_in_millis"]) / 1000
 
 
 def phrase_query(phrase: str) -> Json:
@@ -117,42 +145,22 @@ def load_opensearch(http: Connections, texts: list[str]) -> None:
     http.call("POST", "/documents/_refresh")
 
 
-def cpu_ms_each(server: psutil.Process, ask: Callable[[Search], object], searches: list[Search]) -> float:
-    def used() -> float:
-        return float(
-            sum(sum(process.cpu_times()[:2]) for process in [server, *server.children(recursive=True)])
-        )
-
-    before = used()
-    for search in searches:
-        ask(search)
-    return 1000 * (used() - before) / len(searches)
-
-
 def print_table(engines: list[Engine], searches: dict[str, list[Search]]) -> None:
-    print(
-        "| Kind | Tidemark, CPU ms | Net | OpenSearch | Net | Ratio of net medians |"
-        + "\n"
-        + "| --- " * 6
-        + "|"
-    )
+    print("| Kind | Index: Tidemark, ms | OpenSearch | Ratio | Server: Tidemark | OpenSearch | Ratio |")
+    print("| --- " * 7 + "|")
+    # Each round has searches of its own. The first, of every kind, only warms the engines up.
+    for all_of_kind in searches.values():
+        for engine in engines:
+            engine.ms_each(all_of_kind[:: ROUNDS + 1])
     for kind, all_of_kind in searches.items():
-        whole: list[list[float]] = [[] for _ in engines]
-        net: list[list[float]] = [[] for _ in engines]
-        for first in range(ROUNDS + 1):
-            # Each round has searches of its own. The first only warms the engines up.
-            share = all_of_kind[first :: ROUNDS + 1]
-            for place, (server, ask) in enumerate(engines):
-                cpu, idle = (
-                    cpu_ms_each(server, ask, share),
-                    cpu_ms_each(server, ask, [FINDS_NOTHING] * len(share)),
-                )
-                if first > 0:
-                    whole[place].append(cpu)
-                    net[place].append(cpu - idle)
-        ranges = [f"{min(ms):.2f} to {max(ms):.2f}" for ms in (whole[0], net[0], whole[1], net[1])]
-        ratio = statistics.median(net[0]) / statistics.median(net[1])
-        print(f"| {kind} | {' | '.join(ranges)} | {ratio:.2f} |", flush=True)
+        shares = [all_of_kind[first :: ROUNDS + 1] for first in range(1, ROUNDS + 1)]
+        rounds = [[engine.ms_each(share) for engine in engines] for share in shares]
+        cells = [kind]
+        for measure in range(2):
+            own, peer = ([each[place][measure] for each in rounds] for place in range(2))
+            cells += [f"{min(ms):.2f} to {max(ms):.2f}" for ms in (own, peer)]
+            cells.append(f"{statistics.median(own) / statistics.median(peer):.2f}")
+        print(f"| {' | '.join(cells)} |", flush=True)
 
 
 def main(opinions: str, folder: Path) -> None:
@@ -181,9 +189,17 @@ def main(opinions: str, folder: Path) -> None:
             subprocess.run([*load, f"--documents={len(texts)}"], check=True)
             load_opensearch(peer_http, texts)
             time.sleep(SETTLING_SECONDS)
-            engines: list[Engine] = [
-                (own, lambda search: own_http.call("POST", "/v1/search", search.for_tidemark())),
-                (peer, lambda search: peer_http.call("POST", "/documents/_search", search.for_opensearch())),
+            engines = [
+                Engine(
+                    own,
+                    lambda search: own_http.call("POST", "/v1/search", search.for_tidemark()),
+                    partial(tidemark_index_seconds, own_http),
+                ),
+                Engine(
+                    peer,
+                    lambda search: peer_http.call("POST", "/documents/_search", search.for_opensearch()),
+                    partial(opensearch_index_seconds, peer_http),
+                ),
             ]
             print_table(engines, searches)
         finally:
