@@ -35,9 +35,6 @@ pub(super) fn slots(mut rows: Mask) -> impl Iterator<Item = usize> {
 /// Reads are noted up to a multiple of this, so that rows whose positions lie close together share a note.
 const NOTED_BYTES: usize = 1024;
 
-/// How many reads ahead their counts are asked for.
-const AHEAD: usize = 8;
-
 /// A part's place, and one of its rows.
 pub(super) type Row = (u32, u32);
 
@@ -103,12 +100,7 @@ impl Batch {
             #[inline(always)]
             || {
                 let mut reads = self.find_postings(parts, columns, rows);
-                // A burst of prefetches loses some, so each line is asked for again shortly before it is read.
-                for place in 0..reads.len() {
-                    if let Some(&Read { list: Some(list), start, .. }) = reads.get(place + AHEAD) {
-                        list.prefetch_counts(start);
-                    }
-                    let read = &mut reads[place];
+                for read in &mut reads {
                     if let Some(list) = read.list {
                         read.tf = list.tf(read.start);
                         read.start = list.position_offset(list.positions_before(read.start));
@@ -164,9 +156,6 @@ impl Batch {
                 if term.hits != HitsOf::Nothing {
                     slots(own & !with_hits).for_each(|slot| hits.prefetch(self.rows[slot].1));
                     (from_hits[column], with_hits) = (from_hits[column] | own, with_hits | own);
-                }
-                if term.hits == HitsOf::All {
-                    continue;
                 }
                 if term.hits != HitsOf::AllSparse && !term.sparse.is_empty() {
                     sought.extend(slots(own).map(|slot| self.rows[slot].1));

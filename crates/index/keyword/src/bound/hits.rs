@@ -1,7 +1,6 @@
-//! What scoring finds in the lists of the terms that are tested, kept by row.
+//! What scoring finds in the sparse lists of the roots that are tested, kept by row.
 //!
 //! Looking a row up in a sparse list means decoding a block, and a root has too many lists to do that in each.
-//! A row also lacks most of a side's alternatives, and hits spare finding that out again.
 
 use tidemark_text::TermId;
 
@@ -13,7 +12,7 @@ const SPARE_HITS: usize = 4096;
 /// Candidates crowd among the longest texts, and so in the last buckets.
 const BUCKETS_A_ROW: usize = 2;
 
-/// A candidate's posting in some list.
+/// A candidate's posting in a sparse list.
 #[derive(Clone, Copy)]
 pub(super) struct Hit {
     row: u32,
@@ -48,10 +47,6 @@ impl Hits {
             room: (segment.lengths.total() / WORDS_A_HIT) as usize + SPARE_HITS,
             have_overflowed: false,
         }
-    }
-
-    pub fn room(&self) -> usize {
-        self.room
     }
 
     /// Returns whether so many more may be added.

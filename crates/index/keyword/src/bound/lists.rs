@@ -33,7 +33,6 @@ pub(super) enum HitsOf {
     Strays,
     /// Its sparse lists and its strays.
     AllSparse,
-    All,
 }
 
 #[derive(Clone)]

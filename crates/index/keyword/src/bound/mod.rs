@@ -147,7 +147,6 @@ impl<'a> Matches<'a> {
         let step = |term: usize, weight| Step {
             term,
             weight,
-            is_tested: tested.contains(&term),
             needs_hits: terms[term].root && tested.contains(&term),
         };
         let scoring = bm25::weigh(self.query, self.statistics)

@@ -10,18 +10,18 @@ use tidemark_text::TermId;
 use super::{
     bits,
     join::{self, Joiner},
-    lists::Lists,
+    lists::{Lists, TermLists},
     need::Need,
     row_set::RowSet,
 };
 use crate::{Stop, wide::wide};
 
 // Costs, in the time that it takes to set the bit of one posting: about a nanosecond.
-/// Listing a row that passes a filter.
-const FILTERED_ROW_COST: f32 = 4.0;
+/// Listing a row that passes a filter, and looking it up.
+const FILTERED_ROW_COST: f32 = 12.0;
 /// Testing a listed row against a filter.
 const TESTED_ROW_COST: f32 = 10.0;
-/// Listing a row and looking it up in a clause's sparse lists, and then in each of its bitmaps.
+/// Listing a row, and looking it up in a bitmap. Looking it up in a sparse list costs 1.
 const LISTED_ROW_COST: usize = 6;
 const PROBE_COST: usize = 2;
 /// A pass over the bits takes as long as one row in this many.
@@ -134,7 +134,8 @@ impl Narrowing<'_, '_> {
         if let Need::All(parts) = need {
             return parts.iter().try_fold(set, |set, part| self.narrow(part, set));
         }
-        let row_cost = LISTED_ROW_COST + PROBE_COST * need.sum(&|term| self.lists.terms[term].dense.len());
+        let look_ups = |own: &TermLists| own.sparse.len() + PROBE_COST * own.dense.len();
+        let row_cost = LISTED_ROW_COST + need.sum(&|term| look_ups(&self.lists.terms[term]));
         let listed_cost = if set.listed().is_some() { row_cost / 3 } else { row_cost } * set.count();
         if listed_cost < self.cost(need) + self.rows as usize / ROWS_A_STEP {
             let mut rows = set.into_list();

@@ -16,17 +16,12 @@ use crate::{
     wide::wide,
 };
 
-/// Hits that a candidate is given room for, for each term.
-const ROOM_A_TERM: usize = 2;
-
 /// What is done with the lists of one term.
 #[derive(Clone, Copy)]
 pub(super) struct Step {
     pub term: usize,
     pub weight: Option<f32>,
-    /// Its positions may be read.
-    pub is_tested: bool,
-    /// It is such a root.
+    /// It is a root whose positions may be read.
     pub needs_hits: bool,
 }
 
@@ -72,30 +67,22 @@ impl Scorer {
         let dampings = Vec::from_iter(rows.iter().map(|&row| self.damping.of(segment.lengths.of(row))));
         self.tfs.resize(rows.len(), 0);
         *scores = vec![0.0; rows.len()];
-        // Other hits only save time, so they are kept where they leave the roots ample room.
-        let tested = self.steps.iter().filter(|step| step.is_tested).count();
-        let mut keeps_all = false;
         if self.steps.iter().any(|step| step.needs_hits) {
             *hits = Hits::new(segment, rows.len());
-            keeps_all = rows.len() * tested * ROOM_A_TERM <= hits.room();
         }
         let mut kept_strays = Vec::new();
-        for &Step { term, weight, is_tested, needs_hits } in &self.steps {
-            let keeps_all = keeps_all && is_tested && weight.is_some();
+        for &Step { term, weight, needs_hits } in &self.steps {
             stop()?;
             wide(
                 #[inline(always)]
                 || {
                     joiner.join_sparse(lists, &[term], rows);
-                    if needs_hits && !keeps_all {
+                    if needs_hits {
                         add_hits(hits, term, lists, &joiner.found, rows, &mut kept_strays);
                     }
                     let Some(weight) = weight else { return };
                     for (list, bitmap) in lists.bitmaps(term) {
                         joiner.join_dense(list, bitmap, rows);
-                    }
-                    if keeps_all {
-                        add_hits(hits, term, lists, &joiner.found, rows, &mut kept_strays);
                     }
                     add_tfs(&mut self.tfs, lists, &joiner.found);
                     // A term that a row lacks adds zero, which changes no bit.
@@ -104,11 +91,7 @@ impl Scorer {
                     }
                 },
             );
-            lists.terms[term].hits = match (keeps_all, needs_hits) {
-                (true, _) => HitsOf::All,
-                (false, true) => HitsOf::AllSparse,
-                (false, false) => HitsOf::Nothing,
-            };
+            lists.terms[term].hits = if needs_hits { HitsOf::AllSparse } else { HitsOf::Nothing };
         }
         joiner.end_rows(rows);
         lists.keep_only(kept_strays);
