@@ -8,10 +8,10 @@ groups:
         annotations:
           summary: Gateway {{ $labels.instance }} cannot be scraped. The other alerts need at least one.
       - alert: TidemarkNodeDown
-        expr: max by (role) (tidemark_nodes{state="down"}) > 0
+        expr: max by (node) (tidemark_node_up) == 0
         for: 5m
         annotations:
-          summary: A {{ $labels.role }} node is down. Start it again, or `tidemark admin forget` it.
+          summary: Node {{ $labels.node }} is down. Start it again, or `tidemark admin forget` it.
       - alert: TidemarkNotServing
         expr: tidemark_ready == 0
         for: 30s
@@ -37,6 +37,34 @@ groups:
         for: 5m
         annotations:
           summary: Searches wait for the cores of shard {{ $labels.node }}. The gateways' slow-search log names the keys.
+      - alert: TidemarkDiskFilling
+        expr: min by (node) (tidemark_node_disk_free_bytes / tidemark_node_disk_total_bytes) < 0.15
+        for: 1m
+        annotations:
+          summary: The disk of {{ $labels.node }} is nearly full. Holds, and then puts, will be refused.
+      - alert: TidemarkNodeWarns
+        expr: max by (node) (delta(tidemark_node_warnings[5m])) > 20
+        for: 5m
+        annotations:
+          summary: Node {{ $labels.node }} keeps logging warnings or errors. Read its log.
+      - alert: TidemarkCpuStolen
+        expr: max by (node) (deriv(tidemark_node_stolen_seconds[2m])) > 0.2
+        for: 2m
+        annotations:
+          summary: The host of {{ $labels.node }} withholds over a fifth of its CPU time. Move it to another.
+      - alert: TidemarkWriterBehind
+        expr: time() - max by (index, writer) (tidemark_writer_timestamp_seconds) > 30
+        for: 1m
+        annotations:
+          summary: Writer {{ $labels.writer }} of the {{ $labels.index }} index is behind or has stopped. Start it, or remove it.
+      - alert: TidemarkKeyDominates
+        expr: >-
+          sum by (key) (rate(tidemark_key_search_seconds_total[2m]))
+          / scalar(sum(rate(tidemark_key_search_seconds_total[2m]))) > 0.5
+          and on () max(avg_over_time(tidemark_queue_wait_seconds[2m])) > 0.01
+        for: 2m
+        annotations:
+          summary: Searches are queueing, and most of their time goes to the key {{ $labels.key }}.
       - alert: TidemarkThrottled
         expr: max by (index) (tidemark_throttled) == 1
         for: 1m

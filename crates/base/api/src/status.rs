@@ -93,6 +93,13 @@ pub struct NodeStatus {
     pub queue_wait_ms: Option<u64>,
     /// How far a shard trails the saved commit, in the index where it trails most.
     pub lag_ms: Option<u64>,
+    /// Of the disk that has the node's data folder.
+    pub disk_free_bytes: Option<u64>,
+    pub disk_total_bytes: Option<u64>,
+    /// The warnings and errors in the node's log since it started.
+    pub warnings: Option<u64>,
+    /// How long a virtual machine's cores have waited for its host since it booted, as their mean.
+    pub stolen_ms: Option<u64>,
     /// The node is handing its work to others.
     #[serde(default)]
     pub draining: bool,

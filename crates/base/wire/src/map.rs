@@ -1,6 +1,9 @@
 //! The cluster map, and what nodes report to its keeper.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{Commits, Models, PerIndex};
@@ -135,6 +138,28 @@ pub struct Heartbeat {
     /// Drawn at random each time the node starts.
     pub start: u64,
     pub report: Report,
+    pub vitals: Option<Vitals>,
+}
+
+/// For operators alone: nothing is decided from it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    /// Of the disk that has the node's data folder. None if it does not say.
+    pub disk_free_bytes: Option<u64>,
+    pub disk_total_bytes: Option<u64>,
+    /// The warnings and errors in the node's log since it started.
+    pub warnings: u64,
+    /// How long a virtual machine's cores have waited for its host, as their mean.
+    pub stolen_ms: Option<u64>,
+}
+
+/// To the map's leader: the last vitals of each node that is up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetVitals;
+
+impl Call for GetVitals {
+    const METHOD: u16 = 211;
+    type Reply = BTreeMap<Address, Vitals>;
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

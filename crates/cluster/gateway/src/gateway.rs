@@ -69,7 +69,7 @@ impl Gateway {
         self.0.encoder.get()
     }
 
-    pub(crate) fn counters(&self) -> &Metrics {
+    pub(crate) fn counters(&self) -> &Arc<Metrics> {
         &self.0.metrics
     }
 }

@@ -1,6 +1,6 @@
 //! Prometheus metrics: what this gateway counts as it works.
 
-use std::time::Duration;
+use std::{sync::atomic::AtomicU64, time::Duration};
 
 use prometheus_client::{
     encoding::text::encode,
@@ -30,6 +30,8 @@ pub struct Metrics {
     left_out: Family<FixedLabels<1>, Counter>,
     saved_ops: Family<FixedLabels<2>, Counter>,
     extra_calls: Family<FixedLabels<1>, Counter>,
+    key_requests: Family<Labels<1>, Counter>,
+    key_search_seconds: Family<Labels<1>, Counter<f64, AtomicU64>>,
     pub repins: Counter,
     pub rotation_exits: Counter,
 }
@@ -47,6 +49,8 @@ impl Default for Metrics {
             left_out: Family::default(),
             saved_ops: Family::default(),
             extra_calls: Family::default(),
+            key_requests: Family::default(),
+            key_search_seconds: Family::default(),
             repins: Counter::default(),
             rotation_exits: Counter::default(),
         }
@@ -63,6 +67,14 @@ impl Metrics {
                 self.errors.get_or_create(&[route, ("code", code.to_string())]).inc();
             }
         }
+    }
+
+    pub fn count_request_of(&self, key: &str) {
+        self.key_requests.get_or_create(&[("key", key.into())]).inc();
+    }
+
+    pub fn note_search_of(&self, key: &str, took: Duration) {
+        self.key_search_seconds.get_or_create(&[("key", key.into())]).inc_by(took.as_secs_f64());
     }
 
     /// Each call of the result times one step of a search: since the last call, or since `arrived`.
@@ -105,6 +117,9 @@ impl Metrics {
         let registry = root.sub_registry_with_prefix("tidemark");
         registry.register("request_seconds", "Time to answer requests that succeeded", self.latency.clone());
         registry.register("errors", "Requests refused or failed", self.errors.clone());
+        registry.register("key_requests", "Requests made with each API key", self.key_requests.clone());
+        let help = "Time that each API key's searches have been open, answered or not";
+        registry.register("key_search_seconds", help, self.key_search_seconds.clone());
         registry.register("search_step_seconds", "Time in each step of searches", self.steps.clone());
         registry.register("write_step_seconds", "Time in each step of writes", self.write_steps.clone());
         registry.register("staleness_seconds", "Staleness of the stages of searches", self.staleness.clone());

@@ -79,6 +79,7 @@ pub fn caller(key: &Key) -> Span {
 impl Service {
     pub fn new(gateway: Gateway, access: Access) -> Self {
         Self {
+            slow_searches: SlowSearches::new(gateway.counters().clone()),
             gateway,
             access,
             write_bodies: PerIndex::default(),
@@ -86,12 +87,13 @@ impl Service {
             answers: Budget::default(),
             bulk_reads: Semaphore::new(MAX_BULK_READS),
             requests: Semaphore::new(MAX_REQUESTS),
-            slow_searches: SlowSearches::default(),
         }
     }
 
     pub fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
-        self.access.authorize(request.headers(), roles)
+        let key = self.access.authorize(request.headers(), roles)?;
+        self.gateway.counters().count_request_of(&key.name);
+        Ok(key)
     }
 
     /// Checks the key, and only then keeps any of the body.

@@ -2,21 +2,23 @@
 //!
 //! A query shows what a lawyer is working on, so an event holds no part of one, nor an error's message.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_api::{ErrorCode, SearchRequest};
 use tokio::time::Instant;
 
-use crate::keys::Key;
+use crate::{keys::Key, metrics::Metrics};
 
 /// Well past the latency goal, so that a healthy cluster logs next to nothing.
 const SLOW: Duration = Duration::from_millis(500);
 /// When a cluster is in trouble every search is slow, and the log must not add to it.
 const EVENTS_A_SECOND: u32 = 10;
 
-#[derive(Default)]
-pub struct SlowSearches(Mutex<Allowance>);
+pub struct SlowSearches {
+    metrics: Arc<Metrics>,
+    allowance: Mutex<Allowance>,
+}
 
 #[derive(Default)]
 struct Allowance {
@@ -53,6 +55,10 @@ pub struct Timed<'a> {
 }
 
 impl SlowSearches {
+    pub fn new(metrics: Arc<Metrics>) -> Self {
+        Self { metrics, allowance: Mutex::default() }
+    }
+
     pub fn time<'a>(&'a self, key: &'a Key, search: &SearchRequest) -> Timed<'a> {
         Timed {
             log: self,
@@ -78,7 +84,10 @@ impl Drop for Timed<'_> {
     fn drop(&mut self) {
         let now = Instant::now();
         let took = now - self.began;
-        let Some(skipped) = (took >= SLOW).then(|| self.log.0.lock().take(now)).flatten() else { return };
+        self.log.metrics.note_search_of(&self.key.name, took);
+        let Some(skipped) = (took >= SLOW).then(|| self.log.allowance.lock().take(now)).flatten() else {
+            return;
+        };
         let outcome = match self.outcome {
             Some(Ok(())) => "answered".into(),
             Some(Err(code)) => code.to_string(),

@@ -138,6 +138,13 @@ fn register_indexes(registry: &mut Registry, readings: &Readings) {
         })
     });
     register_gauges(registry, ("partition_lag_seconds", "How far a partition trails the saved commit"), lags);
+    let watermarks = status.indexes.iter().flat_map(|(index, status)| {
+        status.writers.iter().map(move |writer| {
+            let labels = [("index", index.to_string()), ("writer", writer.name.clone())];
+            (labels, writer.complete_through.0 as f64 / 1000.0)
+        })
+    });
+    register_gauges(registry, ("writer_timestamp_seconds", "Each writer's watermark"), watermarks);
     let followers = sequencers.iter().flat_map(|(index, status)| {
         status.iter().flat_map(move |status| {
             status.followers.iter().map(move |(backup, copied)| {
@@ -156,16 +163,33 @@ fn register_nodes(registry: &mut Registry, readings: &Readings) {
         .iter()
         .map(|node| ([("role", node.role.to_string()), ("state", node.state.to_string())], 1.0));
     register_gauges(registry, ("nodes", "Nodes in the cluster's map"), nodes);
-    let seconds_of = |millis: fn(&NodeStatus) -> Option<u64>| {
-        status
-            .nodes
-            .iter()
-            .filter_map(move |node| Some(([("node", node.address.clone())], millis(node)? as f64 / 1000.0)))
-    };
-    let help = "How long a new search would wait for one of a shard's cores";
-    register_gauges(registry, ("node_queue_wait_seconds", help), seconds_of(|node| node.queue_wait_ms));
-    let help = "How far a shard trails the saved commit, in the index where it trails most";
-    register_gauges(registry, ("node_lag_seconds", help), seconds_of(|node| node.lag_ms));
+    type Reading = fn(&NodeStatus) -> Option<f64>;
+    let of_each_node: [(_, _, Reading); _] = [
+        ("node_up", "Whether a node is heard from", |node| Some((node.state != NodeState::Down).into())),
+        ("node_queue_wait_seconds", "How long a new search would wait for one of a shard's cores", |node| {
+            Some(node.queue_wait_ms? as f64 / 1000.0)
+        }),
+        (
+            "node_lag_seconds",
+            "How far a shard trails the saved commit, in the index where it trails most",
+            |node| Some(node.lag_ms? as f64 / 1000.0),
+        ),
+        ("node_disk_free_bytes", "Room on the disk of a node's data", |node| {
+            Some(node.disk_free_bytes? as f64)
+        }),
+        ("node_disk_total_bytes", "The size of that disk", |node| Some(node.disk_total_bytes? as f64)),
+        ("node_warnings", "Warnings and errors in a node's log since it started", |node| {
+            Some(node.warnings? as f64)
+        }),
+        ("node_stolen_seconds", "How long a virtual machine's cores have waited for its host", |node| {
+            Some(node.stolen_ms? as f64 / 1000.0)
+        }),
+    ];
+    for (name, help, read) in of_each_node {
+        let values =
+            status.nodes.iter().filter_map(|node| Some(([("node", node.address.clone())], read(node)?)));
+        register_gauges(registry, (name, help), values);
+    }
     let ready = |partition| {
         status
             .nodes

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, join3, join4};
+use futures::future::{join_all, join3, join5};
 use tidemark_api::{
     ApiError, IndexStatus, LogRetention, NodeRole, NodeState, NodeStatus, Status, WriterStatus, ZoneShortfall,
 };
@@ -15,7 +15,7 @@ use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address,
     log::{IsReady, SequencerStatus},
-    map::{self, ClusterMap, Member, Role},
+    map::{self, ClusterMap, Member, Role, Vitals},
     shard::Progress,
 };
 use tokio::time::Instant;
@@ -70,13 +70,14 @@ impl Gateway {
 }
 
 pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<SequencerStatus>>) {
-    let Services { cluster, settings, rpc, map, log, shards, views, .. } = services;
+    let Services { cluster, settings, rpc, keeper, map, log, shards, views, .. } = services;
     let (map, deadline) = (map.borrow().clone(), Instant::now() + PATIENCE);
     let sequencers = for_each_index(|index| async move { log.status(index, deadline).await.ok() });
-    let (sequencers, drained, logs, ()) = join4(
+    let (sequencers, drained, logs, vitals, ()) = join5(
         sequencers,
         drained(log, &map, deadline),
         log_states(rpc, &map, deadline),
+        keeper.all_vitals(deadline),
         shards.refresh(deadline),
     )
     .await;
@@ -89,7 +90,7 @@ pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<Sequen
         nodes: map
             .members
             .iter()
-            .map(|member| node_status(member, survey, &saved, &drained, &logs))
+            .map(|member| node_status(member, vitals.get(&member.address), survey, &saved, &drained, &logs))
             .collect(),
         zone_shortfalls: tidemark_map::zone_shortfalls(&map)
             .into_iter()
@@ -188,6 +189,7 @@ pub(super) fn node_role(role: Role) -> NodeRole {
 
 fn node_status(
     member: &Member,
+    vitals: Option<&Vitals>,
     survey: &Survey,
     saved: &PerIndex<CommitStamp>,
     drained: &[Address],
@@ -220,6 +222,10 @@ fn node_status(
         disk_bytes: progress.map(|progress| progress.disk_bytes),
         queue_wait_ms: standing.filter(|it| it.is_ready()).map(|it| it.queue_wait.as_millis() as u64),
         lag_ms: progress.and_then(lag_ms),
+        disk_free_bytes: vitals.and_then(|vitals| vitals.disk_free_bytes),
+        disk_total_bytes: vitals.and_then(|vitals| vitals.disk_total_bytes),
+        warnings: vitals.map(|vitals| vitals.warnings),
+        stolen_ms: vitals.and_then(|vitals| vitals.stolen_ms),
         draining: member.draining,
         drained: member.draining && drained.contains(&member.address),
         voter: member.voter,

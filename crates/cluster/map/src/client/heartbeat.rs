@@ -20,8 +20,8 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
     let mut finder = LeaderFinder::new(shared.rpc.clone(), shared.log_nodes());
     let mut quiet_since = Instant::now();
     loop {
-        let report = shared.report.lock().clone();
-        let heartbeat = Heartbeat { identity: shared.me.clone(), start: shared.start, report };
+        let (report, vitals) = (shared.report.lock().clone(), *shared.vitals.lock());
+        let heartbeat = Heartbeat { identity: shared.me.clone(), start: shared.start, report, vitals };
         match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
             Ok(reply) => {
                 quiet_since = Instant::now();

@@ -4,14 +4,14 @@ mod follow;
 mod heartbeat;
 mod membership;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
 use tidemark_env::{Env, state_file::StateFileError};
 use tidemark_rpc::{LinkError, Router, Rpc};
 use tidemark_wire::{
     Address,
-    map::{Claim, ClusterMap, Identity, NodeAction, Report, Role, TrimPoint, WhichStart},
+    map::{Claim, ClusterMap, GetVitals, Identity, NodeAction, Report, Role, TrimPoint, Vitals, WhichStart},
 };
 use tokio::{
     sync::{Notify, watch},
@@ -62,6 +62,7 @@ struct Shared {
     joined: watch::Sender<Option<Joined>>,
     report: Mutex<Report>,
     report_now: Notify,
+    vitals: Mutex<Option<Vitals>>,
     trim_point: watch::Sender<TrimPoint>,
     /// The version of the leader's map at the last heartbeat, if that was answered.
     leader_version: watch::Sender<Option<u64>>,
@@ -91,6 +92,7 @@ impl MapClient {
             joined: watch::Sender::new(None),
             report: Mutex::new(Report { claim, ..Report::default() }),
             report_now: Notify::new(),
+            vitals: Mutex::default(),
             trim_point: watch::Sender::default(),
             leader_version: watch::Sender::new(None),
             leader: Mutex::default(),
@@ -142,6 +144,16 @@ impl MapClient {
         if urgent(&report) != before {
             self.0.report_now.notify_one();
         }
+    }
+
+    pub fn set_vitals(&self, vitals: Vitals) {
+        *self.0.vitals.lock() = Some(vitals);
+    }
+
+    /// Every node's, or none if the map's leader does not answer.
+    pub async fn all_vitals(&self, deadline: Instant) -> BTreeMap<Address, Vitals> {
+        let Some(leader) = self.0.leader.lock().clone() else { return BTreeMap::new() };
+        self.0.rpc.call(&leader, &GetVitals, deadline).await.unwrap_or_default()
     }
 
     /// What the node says of itself now. The map can be behind this, and stays behind while it has no leader.

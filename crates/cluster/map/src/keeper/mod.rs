@@ -3,17 +3,17 @@
 mod callbacks;
 mod leader;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_consensus::{Group, GroupId, OpenError, Voter};
 use tidemark_env::Env;
 use tidemark_rpc::{Context, Router};
 use tidemark_wire::{
-    Refusal,
+    Address, Refusal,
     map::{
-        Administer, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, Role, SetVoterCount,
-        WatchMap,
+        Administer, GetVitals, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, Role,
+        SetVoterCount, Vitals, WatchMap,
     },
     receipts::{CompleteRing, ReceiptKey},
 };
@@ -42,6 +42,7 @@ impl Keeper {
         let callbacks = Callbacks::new(env.clone(), client.rpc().clone());
         let keeper = Arc::new(Self { voter, group, client, callbacks, term: Mutex::default() });
         keeper.route(router, |keeper, request, _| async move { keeper.hear(request) });
+        keeper.route(router, |keeper, _: GetVitals, _| async move { keeper.vitals() });
         keeper.route(router, Self::watch);
         keeper.route(router, Self::init);
         keeper.route(router, Self::administer);
@@ -127,6 +128,12 @@ impl Keeper {
         let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
         term.seen.hear(heartbeat);
         Ok(HeartbeatReply { version, trim_point: term.trim_point })
+    }
+
+    fn vitals(&self) -> Result<BTreeMap<Address, Vitals>, Refusal> {
+        let of_node = |heard: &Heartbeat| Some((heard.identity.address.clone(), heard.vitals?));
+        let all = self.term.lock().as_ref().map(|term| term.seen.recent().filter_map(of_node).collect());
+        all.ok_or_else(|| self.not_leader())
     }
 
     async fn watch(self: Arc<Self>, request: WatchMap, _: Context) -> Result<Option<MapUpdate>, Refusal> {

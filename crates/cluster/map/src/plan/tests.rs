@@ -46,7 +46,10 @@ impl Cluster {
                 zone: Some(name[..1].into()),
                 spare: name.contains("spare"),
             };
-            self.running.insert(name.into(), Heartbeat { identity, start: 1, report: Report::default() });
+            self.running.insert(
+                name.into(),
+                Heartbeat { identity, start: 1, report: Report::default(), vitals: None },
+            );
         }
         self.wait(0);
     }

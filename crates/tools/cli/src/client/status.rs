@@ -1,12 +1,19 @@
 //! `tidemark status`.
 
+use std::time::Duration;
+
 use anyhow::Result;
+use indicatif::HumanBytes;
 use tidemark_client::{
     Client, ClientOptions,
-    api::{NodeRole, NodeState, NodeStatus, Status, ZoneShortfall},
+    api::{IndexStatus, NodeRole, NodeState, NodeStatus, Status, ZoneShortfall},
 };
+use tidemark_core::Index;
+use tidemark_env::{Clock, SystemClock};
 
 use super::output::{Format, inert, or_dash, table};
+
+const LATE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,6 +48,8 @@ fn describe(status: &Status) -> String {
             or_dash(node.zone.as_ref()),
             or_dash(node.queue_wait_ms.map(|wait| format!("{wait} ms"))),
             or_dash(node.lag_ms.map(|lag| format!("{lag} ms"))),
+            or_dash(node.disk_free_bytes.map(HumanBytes)),
+            or_dash(node.warnings),
             match (node.draining, node.drained) {
                 (_, true) => format!("{}, drained", node.state),
                 (true, _) => format!("{}, draining", node.state),
@@ -57,12 +66,22 @@ fn describe(status: &Status) -> String {
     let mut parts = vec![
         table(["index", "documents", "saved", "readable", "oldest", "lag", "source time", "leader"], indexes),
         table(["vectors", "dimensions", "model"], vectors),
-        table(["node", "role", "partition", "zone", "queue", "lag", "state"], nodes),
+        table(["node", "role", "partition", "zone", "queue", "lag", "disk free", "warnings", "state"], nodes),
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
     parts.extend(describe_archive(status));
+    parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_late_writer(index, of)));
     parts.join("\n\n")
+}
+
+/// The writer that is furthest behind, if that is by enough to matter.
+fn describe_late_writer(index: Index, status: &IndexStatus) -> Option<String> {
+    let writer = status.writers.iter().min_by_key(|writer| writer.complete_through)?;
+    let late = Duration::from_secs(SystemClock.now().millis_since(writer.complete_through) / 1000);
+    let (name, time) = (inert(&writer.name), humantime::format_duration(late));
+    (late >= LATE)
+        .then(|| format!("The writer {name} of the {index} index is {time} behind, and so are all searches."))
 }
 
 /// Only while a replica has been away or behind for long enough to need it.
@@ -124,6 +143,10 @@ mod tests {
             disk_bytes: None,
             queue_wait_ms: None,
             lag_ms: None,
+            disk_free_bytes: None,
+            disk_total_bytes: None,
+            warnings: None,
+            stolen_ms: None,
             draining,
             drained: false,
             voter,

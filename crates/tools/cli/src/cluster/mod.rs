@@ -8,6 +8,7 @@ mod link;
 pub mod node;
 pub mod settings;
 pub mod up;
+mod vitals;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};

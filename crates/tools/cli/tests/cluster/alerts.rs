@@ -15,6 +15,8 @@ async fn the_example_alerts_name_metrics_that_gateways_serve() {
         crate::commands::tidemark(&[step, &[place, "--join", &seeds]].concat()).await.unwrap();
     }
     cluster.search(json!({"session": cluster.load(&ranked(0..3)).await})).await;
+    let watermark = json!({"ops": [], "writer": "w", "complete_through": "2020-01-01T00:00:00.000Z"});
+    cluster.try_write("dense", watermark).await.unwrap();
     cluster.get("/v1/documents/unknown").await.unwrap_err();
 
     let words = ALERTS.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
@@ -37,4 +39,39 @@ async fn paging_and_replays_do_not_count_as_stale_answers() {
     cluster.search(json!({"at": commits(&first)})).await;
     let metrics = cluster.client.metrics().await.unwrap();
     assert!(metrics.contains("tidemark_staleness_seconds_count{index=\"dense\"} 1\n"), "{metrics}");
+}
+
+#[tokio::test]
+async fn status_and_metrics_name_each_node_writer_and_key() {
+    let mut cluster = Cluster::start().await;
+    let late =
+        json!({"ops": [], "writer": "the \"night\" shift", "complete_through": "2020-01-01T00:00:00.000Z"});
+    cluster.try_write("dense", late).await.unwrap();
+    cluster.search(json!({})).await;
+    let status = eventually("every node has told of its disk", async || {
+        let status = cluster.client.status().await.unwrap();
+        status.nodes.iter().all(|node| node.disk_free_bytes.is_some()).then_some(status)
+    })
+    .await;
+    assert!(
+        status
+            .nodes
+            .iter()
+            .all(|node| node.disk_free_bytes < node.disk_total_bytes && node.warnings.is_some())
+    );
+    let shown = crate::commands::tidemark(&["status", "--url", &cluster.url]).await.unwrap();
+    assert!(shown.contains("The writer the \"night\" shift of the dense index is"), "{shown}");
+
+    let victim = cluster.replicas(0).await.remove(0);
+    cluster.node(&victim).kill().await;
+    let down = format!("tidemark_node_up{{node=\"{}\"}} 0", cluster.node(&victim).plan.address);
+    let names_it = async || Some(cluster.client.metrics().await.unwrap()).filter(|text| text.contains(&down));
+    let metrics = eventually("the metrics name the node that is down", names_it).await;
+    for line in [
+        r#"tidemark_writer_timestamp_seconds{index="dense",writer="the \"night\" shift"} 1577836800"#,
+        r#"tidemark_key_requests_total{key="local"}"#,
+        r#"tidemark_key_search_seconds_total{key="local"}"#,
+    ] {
+        assert!(metrics.contains(line), "{line} is not in {metrics}");
+    }
 }
