@@ -18,9 +18,12 @@ use tidemark_rpc::Router;
 use tidemark_shard::ShardConfig;
 use tidemark_wire::{Address, map, shard::GetUsage};
 use tokio::sync::oneshot;
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitExt};
 
-use super::link::{self, LinkArgs};
+use super::{
+    link::{self, LinkArgs},
+    vitals::{self, CountWarnings},
+};
 use crate::models::ModelFolders;
 
 /// A log node hands over its leaderships before it stops, if that takes no longer than this.
@@ -122,6 +125,7 @@ pub async fn run(args: Args) -> Result<()> {
     router.route(move |_: GetUsage, _| ready(Ok(tidemark_rpc::process_usage(&measured))));
     let membership = MapClient::join(env.clone(), rpc.clone(), args.link.join, identity).await?;
     membership.routes(&router);
+    env.spawn(vitals::report(env.clone(), membership.clone()));
     rpc.listen(&args.listen, router.clone())
         .await
         .with_context(|| format!("cannot listen on {}", args.listen))?;
@@ -218,7 +222,11 @@ fn start_logging(json: bool) {
     let filter = EnvFilter::new(format!("info,openraft=off,{wanted}"));
     let logger =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
-    if json { logger.json().init() } else { logger.with_ansi(io::stderr().is_terminal()).init() }
+    if json {
+        logger.json().finish().with(CountWarnings).init()
+    } else {
+        logger.with_ansi(io::stderr().is_terminal()).finish().with(CountWarnings).init()
+    }
 }
 
 fn stop_requested(with_stdin: bool) -> Result<impl Future<Output = ()>> {
