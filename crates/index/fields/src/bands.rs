@@ -45,6 +45,23 @@ impl FieldsSegment {
             Bands { bounds }
         })
     }
+
+    /// The [rows](Bands::rows) of all a field's bands, in one pass. Nothing, unless it is a column.
+    pub fn rows_by_band(&self, place: usize, bands: &Bands) -> Option<Vec<Vec<u32>>> {
+        let field = self.fields().nth(place)?;
+        let (column, all) = (field.column()?, 0..bands.count());
+        let band_of =
+            Vec::from_iter(all.clone().flat_map(|band| bands.terms(band).map(move |_| band as u16)));
+        let mut rows =
+            Vec::from_iter(all.map(|band| Vec::with_capacity(field.span(&bands.terms(band)).len())));
+        for row in 0..field.rows() {
+            // A row that lacks the field has a code past the last.
+            band_of
+                .get(usize::from(column.code(row)))
+                .inspect(|&&band| rows[usize::from(band)].push(row as u32));
+        }
+        Some(rows)
+    }
 }
 
 impl Bands {

@@ -73,8 +73,10 @@ fn assert_test_agrees(segment: &FieldsSegment, rows: &[Value], filter: &Filter) 
     assert_eq!(sifted(test.marker(), &all), expected, "{filter:?}");
 
     let (bands, mut banded) = (segment.bands().nth(test.field()).unwrap(), BTreeSet::new());
+    let all_bands = segment.rows_by_band(test.field(), &bands);
     for overlap in bands.overlapping(&test) {
         let list = bands.rows(overlap.band, &test);
+        assert!(all_bands.as_ref().is_none_or(|all| all[overlap.band] == list));
         let passing = sifted(test.marker_of_list(&list, &test.gather(&list)), &list);
         assert!(!overlap.is_whole || passing == list, "{filter:?}");
         banded.extend(passing);

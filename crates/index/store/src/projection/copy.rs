@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc, OnceLock,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use tidemark_core::{Commit, Index};
@@ -23,14 +23,16 @@ const BYTES_A_ROW: usize = 16;
 /// A field that takes less than a byte in this many rows has too few matches to be worth copying.
 const RAREST_FIELD: usize = 8;
 /// No more bands are made, nor codes gathered for them, once they take this much.
-const KEPT_BYTES_AN_ENTRY: usize = 16;
+const KEPT_BYTES_AN_ENTRY: usize = 24;
+/// A field is in demand once filters have used one of its bands in this many.
+const DEMANDED_BANDS: usize = 4;
 
 /// Some fields of one dense segment's live rows, as of one keyword commit. They are numbered like its entries.
 pub struct FieldsCopy {
     pub at: Commit,
     names: Vec<Vec<u8>>,
     pub fields: FieldsSegment,
-    /// By the field's place. Each band's entries are kept from when a filter first needs them.
+    /// By the field's place. Each band's entries are kept from when they are first needed.
     bands: Vec<(Box<[OnceLock<Band>]>, Bands)>,
     kept_bytes: AtomicUsize,
 }
@@ -39,6 +41,7 @@ pub struct Band {
     pub subset: Arc<Subset>,
     /// By the field's place.
     codes: Box<[OnceLock<GatheredCodes>]>,
+    is_used: AtomicBool,
 }
 
 impl FieldsCopy {
@@ -97,17 +100,46 @@ impl FieldsCopy {
         mut others: impl Iterator<Item = &'t FieldTest<'t>>,
     ) -> bool {
         let kept = self.bands[test.field()].0[band].get();
-        self.kept_bytes.load(Relaxed) < KEPT_BYTES_AN_ENTRY * segment.entries() as usize
+        self.has_room(segment)
             || kept.is_some_and(|kept| others.all(|other| kept.codes[other.field()].get().is_some()))
     }
 
     pub fn band(&self, segment: &DenseSegment, test: &FieldTest<'_>, band: usize) -> &Band {
         let (kept, bands) = &self.bands[test.field()];
-        kept[band].get_or_init(|| {
-            let subset = Subset::of_entries(segment, &bands.rows(band, test));
-            self.kept_bytes.fetch_add(subset.bytes(), Relaxed);
-            Band { subset, codes: unset(self.bands.len()) }
+        let band = kept[band].get_or_init(|| self.new_band(segment, &bands.rows(band, test)));
+        if !band.is_used.load(Relaxed) {
+            band.is_used.store(true, Relaxed);
+        }
+        band
+    }
+
+    fn new_band(&self, segment: &DenseSegment, entries: &[u32]) -> Band {
+        let subset = Subset::of_entries(segment, entries);
+        self.kept_bytes.fetch_add(subset.bytes(), Relaxed);
+        Band { subset, codes: unset(self.bands.len()), is_used: AtomicBool::new(false) }
+    }
+
+    fn has_room(&self, segment: &DenseSegment) -> bool {
+        self.kept_bytes.load(Relaxed) < KEPT_BYTES_AN_ENTRY * segment.entries() as usize
+    }
+
+    /// The names of the fields whose bands are in demand.
+    pub fn demanded(&self) -> impl Iterator<Item = &[u8]> {
+        self.fields.sizes().zip(&self.bands).filter_map(|((name, _), (kept, _))| {
+            let used = kept.iter().filter_map(OnceLock::get).filter(|band| band.is_used.load(Relaxed));
+            (used.count() * DEMANDED_BANDS >= kept.len()).then_some(name)
         })
+    }
+
+    /// Makes all the bands of these fields. That takes one pass over each column, where a search takes one for each band.
+    pub fn prepare(&self, segment: &DenseSegment, names: &[&[u8]]) {
+        for (place, ((name, _), (kept, bands))) in self.fields.sizes().zip(&self.bands).enumerate() {
+            let is_wanted = names.contains(&name) && self.has_room(segment);
+            let all = is_wanted.then(|| self.fields.rows_by_band(place, bands)).flatten();
+            for (kept, entries) in kept.iter().zip(all.into_iter().flatten()) {
+                kept.get_or_init(|| self.new_band(segment, &entries));
+            }
+        }
     }
 
     pub fn codes<'b>(&self, band: &'b Band, test: &FieldTest<'_>) -> &'b GatheredCodes {

@@ -52,7 +52,8 @@ const KEPT_EVERY_COMMITS: u64 = 12;
 /// A segment gets a copy before any search asks, if it has this many rows and one in this many of all. Making them all
 /// at the first filtered search would take seconds, in which such searches cost fifty times as much.
 const UNASKED_ROWS: (u64, u64) = (1 << 18, 16);
-const SMALL_ROWS: u32 = 1 << 16;
+/// A segment is small up to this many times the least size that gets a copy.
+const SMALL_TIMES_LEAST: u32 = 16;
 /// Documents are looked up this many at a time, with their cache misses overlapped.
 const BATCH: usize = 64;
 
@@ -151,7 +152,11 @@ impl Store {
 
     /// The same for those that take no longer than a merge in memory. They need not wait for a merge on disk to end.
     pub(crate) fn make_small_copies(&self) {
-        self.make_copies(None, SMALL_ROWS);
+        self.make_copies(None, self.small_rows());
+    }
+
+    fn small_rows(&self) -> u32 {
+        self.config.min_projected_rows.saturating_mul(SMALL_TIMES_LEAST)
     }
 
     fn make_copies(&self, coming: Option<&Dense>, most_rows: u32) {
@@ -177,6 +182,10 @@ impl Store {
             let Some(copy) = FieldsCopy::new(&self.documents.table, &keyword, segment, &live) else {
                 continue;
             };
+            if segment.rows() > self.small_rows() {
+                let demanded = known.list.iter().flat_map(|projection| projection.copy.demanded());
+                copy.prepare(&segment.format, &Vec::from_iter(demanded));
+            }
             let made = Projection::new(segment, Arc::new(copy), dead.into_iter(), dense_from);
             self.catch_up_with(self.projector.publishing.lock(), Some(made));
         }
