@@ -1,5 +1,6 @@
 from datetime import timedelta
 
+import pytest
 from conftest import running_cluster
 
 from tidemark import Client, Delete, Put
@@ -16,7 +17,9 @@ def test_erase_lists_and_ends_the_holds_and_waits_for_every_node(tmp_path):
         client.write("dense", [Delete("a", 1)])
         assert [listed.id for listed in client.holds_to_erase()] == [hold.id]
 
-        erasure = client.erase(wait=True)
+        with pytest.raises(TimeoutError, match="still"):
+            client.erase(wait=True, timeout=timedelta(0))
+        erasure = client.erasure(wait=True)
         assert [ended["id"] for ended in erasure["ended_holds"]] == [hold.id]
         assert {node["state"] for node in erasure["nodes"]} == {"erased"}
     assert not [

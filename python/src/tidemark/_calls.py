@@ -233,20 +233,24 @@ class Calls:
         """The holds that `erase` would end, because they keep sealed content."""
         return [Hold.from_json(hold) for hold in (yield from self.send("GET", "/v1/erasures/holds"))["holds"]]
 
-    def erase(self, *, wait: bool = False) -> Call[Json]:
+    def erase(self, *, wait: bool = False, timeout: timedelta | None = None) -> Call[Json]:
         """Begins to remove all that is sealed from every node's files, and ends the holds that keep any.
 
         With `wait`, returns once every node that is up has done so. The result names those that are away.
         """
         erasure = yield from self.send("POST", "/v1/erasures")
-        return (yield from self.erasure(wait=True)) if wait else erasure
+        return (yield from self.erasure(wait=True, timeout=timeout)) if wait else erasure
 
-    def erasure(self, *, wait: bool = False) -> Call[Json]:
-        """The latest erasure, with each node's state."""
+    def erasure(self, *, wait: bool = False, timeout: timedelta | None = None) -> Call[Json]:
+        """The latest erasure, with each node's state. A wait past `timeout` raises; the erasure goes on."""
+        began = time.monotonic()
         while True:
             erasure = yield from self.send("GET", "/v1/erasures/latest")
             if not wait or erasure["phase"] == "finished":
                 return erasure
+            if timeout is not None and time.monotonic() - began >= timeout.total_seconds():
+                unfinished = [node for node in erasure["nodes"] if node["state"] != "erased"]
+                raise TimeoutError(f"the erasure is still {erasure['phase']}: {unfinished}")
             yield ERASURE_POLL_SECONDS
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:

@@ -232,11 +232,11 @@ impl BatchStore {
     }
 
     /// Keeps later batches out of the files with any that expire by `commit`, so that trimming comes to remove those
-    /// files. Returns whether there are any.
-    pub fn close_files(&self, commit: Commit) -> bool {
-        let last = self.shared.catalog.lock().last_file_expiring_by(commit);
-        *self.shared.closing.lock() = last;
-        last.is_some()
+    /// files. If there are any, returns the commit by which all their batches have expired.
+    pub fn close_files(&self, commit: Commit) -> Option<Commit> {
+        let (newest, expiry) = self.shared.catalog.lock().files_expiring_by(commit)?;
+        *self.shared.closing.lock() = Some(newest);
+        Some(expiry)
     }
 
     /// Whether a file that has no batches any more is still on the disk. It blocks.

@@ -17,6 +17,7 @@ use super::{LogClient, LogError};
 
 /// A node answers from its memory, or after listing a few folders.
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
+const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 
 impl LogClient {
     pub async fn erasures(&self, deadline: Instant) -> Result<Erasures, Refusal> {
@@ -33,6 +34,12 @@ impl LogClient {
         let (keyword, dense, token) =
             tokio::try_join!(commit(Index::Keyword), commit(Index::Dense), commit(Index::Token))?;
         Ok(Commits { keyword: keyword.commit, dense: dense.commit, token: token.commit })
+    }
+
+    /// Makes empty commits up to `target`. Batches expire by a count of commits, which takes an idle index three minutes.
+    pub(crate) async fn hurry_to(&self, target: Commits) -> Result<(), LogError> {
+        while !self.commit_nothing(Instant::now() + COMMIT_PATIENCE).await?.reaches(&target) {}
+        Ok(())
     }
 
     /// The holds that keep a revision which `seals` cover, with any that a failed call left in only some indexes.

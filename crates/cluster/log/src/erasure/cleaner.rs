@@ -16,7 +16,7 @@ use tidemark_core::{Commits, Index, PerIndex};
 use tidemark_env::{Disk, Env, Lane, state_file};
 use tidemark_wire::erasure::{Cleanness, Goal};
 use tokio::{
-    sync::{Mutex, oneshot},
+    sync::{Mutex, oneshot, watch},
     time::{Instant, sleep},
 };
 
@@ -44,6 +44,8 @@ pub struct Cleaner {
     /// What [`FILE`] says, once it has been read. Held through each attempt.
     erased: Arc<Mutex<Option<Commits>>>,
     has_caught_up: Arc<AtomicBool>,
+    /// When the last batches in the closed files expire.
+    expiries: watch::Sender<Commits>,
 }
 
 impl Cleaner {
@@ -55,8 +57,16 @@ impl Cleaner {
         caretakers: PerIndex<Caretaker>,
         archive: Arc<Archive>,
     ) -> Self {
-        let cleaner =
-            Self { env, stores, caretakers, archive, erased: Arc::default(), has_caught_up: Arc::default() };
+        let cleaner = Self {
+            env,
+            stores,
+            caretakers,
+            archive,
+            erased: Arc::default(),
+            has_caught_up: Arc::default(),
+            expiries: watch::Sender::default(),
+        };
+        cleaner.env.spawn(hurry(client.clone(), cleaner.expiries.subscribe()));
         cleaner.env.spawn(cleaner.clone().catch_up(client));
         cleaner
     }
@@ -102,8 +112,10 @@ impl Cleaner {
         if erased.is_some_and(|erased| erased.reaches(&cut)) {
             return Ok(Cleanness::Clean);
         }
-        let has_batches = self.stores.iter().map(|(index, store)| store.close_files(last_expiry(cut[index])));
-        let has_batches = has_batches.fold(false, |any, has| any | has);
+        let expiries = PerIndex::from_fn(|index| self.stores[index].close_files(last_expiry(cut[index])));
+        let has_batches = expiries.values().any(Option::is_some);
+        let target = expiries.map(|expiry| expiry.unwrap_or_default());
+        self.expiries.send_if_modified(|known| std::mem::replace(known, target) != target && has_batches);
         // Until then, repair could fetch a batch again.
         if has_batches || self.caretakers.iter().any(|(index, caretaker)| caretaker.trimmed() < cut[index]) {
             return Ok(Cleanness::Waiting(
@@ -132,5 +144,15 @@ impl Cleaner {
     async fn on_disk<T: Send + 'static>(&self, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {
         let disk = self.env.disk();
         self.env.run(Lane::Io(Index::Dense), move || job(&*disk)).await
+    }
+}
+
+/// A batch that was never ordered, or was trimmed before the node started, is released only when it expires.
+async fn hurry(client: LogClient, mut expiries: watch::Receiver<Commits>) {
+    while expiries.changed().await.is_ok() {
+        let target = *expiries.borrow_and_update();
+        while client.hurry_to(target).await.is_err() {
+            sleep(5 * PAUSE).await;
+        }
     }
 }

@@ -182,10 +182,9 @@ impl Leader {
         Ok(!holds.is_empty())
     }
 
-    /// Returns once the commits before `cut` have expired, and so have the batches that were stored by then. Those
-    /// expire by a count of commits, which would take an idle index three minutes, so it is hurried along.
+    /// Returns once the commits before `cut` have expired, and so have the batches that were stored by then.
     async fn expire(&self, cut: Commits) -> Result<(), Failure> {
-        while !self.client.commit_nothing(soon()).await?.reaches(&cut.map(|&commit| last_expiry(commit))) {}
+        self.client.hurry_to(cut.map(|&commit| last_expiry(commit))).await?;
         for index in Index::ALL {
             while self.client.status(index, soon()).await?.floor < cut[index] {
                 sleep(PAUSE).await;

@@ -26,6 +26,7 @@ struct FileUse {
     batches: u64,
     /// Of all the batches that it has had, released ones too. Zero if it has bytes that are of no sound batch.
     first_expiry: Option<Commit>,
+    last_expiry: Commit,
 }
 
 #[derive(Default)]
@@ -53,9 +54,10 @@ impl Catalog {
         self.files.contains_key(&file)
     }
 
-    /// The newest file that has had a batch which expires by `commit`.
-    pub fn last_file_expiring_by(&self, commit: Commit) -> Option<u64> {
-        self.files.iter().rfind(|(_, file)| file.first_expiry <= Some(commit)).map(|(number, _)| *number)
+    /// Of the files that have had a batch which expires by `commit`: the newest, and the last expiry of any of their batches.
+    pub fn files_expiring_by(&self, commit: Commit) -> Option<(u64, Commit)> {
+        let files = self.files.iter().filter(|(_, file)| file.first_expiry <= Some(commit));
+        files.map(|(&number, file)| (number, file.last_expiry)).reduce(|a, b| (b.0, a.1.max(b.1)))
     }
 
     /// Replaces any earlier copy.
@@ -66,6 +68,7 @@ impl Catalog {
         file.bytes = file.bytes.max(entry.offset + bytes as u64);
         file.batches += 1;
         file.first_expiry = Some(file.first_expiry.unwrap_or(Commit::NEVER).min(entry.layout.expires));
+        file.last_expiry = file.last_expiry.max(entry.layout.expires);
         self.expiries.insert((entry.layout.expires, id));
         if entry.cached.is_some() {
             self.recent.push_back((id, bytes));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tidemark_client::{
     Client, ClientOptions,
-    api::{Erasure, ErasureNode, ErasurePhase, ErasureState, Hold, HoldList},
+    api::{Erasure, ErasureNode, ErasurePhase, ErasureState, Hold, HoldList, NodeRole},
 };
 use tokio::time::{Instant, sleep};
 
@@ -15,6 +15,8 @@ use super::{
 };
 
 const POLL: Duration = Duration::from_secs(1);
+/// Longer than the log takes to let go of batches that the shards have saved.
+const BLOCKED_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,8 +59,18 @@ pub async fn run(args: Args) -> Result<()> {
         client.erase().await?
     };
     let (mut ended_holds, mut shown) = (erasure.ended_holds.clone(), String::new());
+    let mut last_unblocked = Instant::now();
     while args.wait && erasure.phase != ErasurePhase::Finished {
         let mut progress = progress(&erasure);
+        if !needs_an_absent_shard(&erasure) {
+            last_unblocked = Instant::now();
+        }
+        if last_unblocked.elapsed() > BLOCKED_PATIENCE {
+            bail!(
+                "the erasure cannot finish until a shard that is away returns or is replaced. It then goes on by \
+                 itself, and `tidemark erase --status --wait` follows it\n{progress}"
+            );
+        }
         if args.timeout.is_some_and(|timeout| started.elapsed() >= timeout) {
             bail!(
                 "the erasure has not finished, and goes on; `tidemark erase --status --wait` follows it\n{progress}"
@@ -81,11 +93,18 @@ pub async fn run(args: Args) -> Result<()> {
     args.format.print(&Erasure { ended_holds, ..erasure }, describe)
 }
 
+/// Whether a shard is away, and only log nodes have yet to finish. They keep what a lone replica has.
+fn needs_an_absent_shard(erasure: &Erasure) -> bool {
+    let shards = || erasure.nodes.iter().filter(|node| node.role == NodeRole::Shard);
+    shards().any(|shard| shard.state == ErasureState::Away)
+        && shards().all(|shard| matches!(shard.state, ErasureState::Away | ErasureState::Erased))
+}
+
 fn holds_to_end(holds: &[Hold]) -> String {
     match holds {
-        [] => "No hold keeps sealed content.".into(),
+        [] => "No hold has scores that rest on sealed content.".into(),
         _ => format!(
-            "Erasing ends {} that keep sealed content. Their commits will be refused; receipts still open.\n{}",
+            "Erasing ends {} with scores that rest on sealed content. The commits will be refused; receipts still open.\n{}",
             count(holds.len() as u64, "hold"),
             hold::describe(holds)
         ),

@@ -275,7 +275,8 @@ fn a_drained_shard_that_still_runs_gives_up_its_files() {
 
 #[test]
 fn erasures_survive_the_faults_of_a_few_seeds() {
-    for seed in 1..=2 {
+    // In seed 6, a log node returns with a file that has both erased batches and later ones.
+    for seed in [1, 6] {
         assert_eq!(block_on(simulate(seed, Load::Erasure)).failures, [""; 0], "seed {seed}");
     }
 }
