@@ -3,6 +3,7 @@
 mod beyond_the_copies;
 mod crowds;
 mod drains;
+mod erasure;
 mod failover;
 mod full_disks;
 mod growth;
