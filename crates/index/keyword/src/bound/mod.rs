@@ -9,6 +9,8 @@
 //!    [plain search](crate::search) takes them as its filter instead.
 //! 4. Otherwise positions are read only for the candidates that a stage would keep: first for a [sieve], and then for
 //!    a [proof] or the exact test.
+//!
+//! A query with a root is scored before the second step, and one with very short roots in a [sweep].
 
 mod batch;
 mod bits;
@@ -65,7 +67,7 @@ const SHORT_ROOT_ONE_IN: u64 = 12;
 /// Candidates that are tested between two allocations.
 const TESTED_AT_ONCE: usize = 4096;
 
-/// The rows of some segments that match a query with a condition. A row is named by its source's place.
+/// The rows of some segments that match a query which this search [suits](Self::suits). A row is named by its source's place.
 pub struct Matches<'a> {
     query: &'a Query,
     statistics: &'a Statistics,
@@ -116,24 +118,16 @@ impl<'a> Matches<'a> {
             (Scorer::new(matches.steps(), query.terms().len(), damping), Joiner::new(sources));
         // A root's positions cannot be found until it is scored.
         let has_roots = query.terms().iter().any(|term| term.root);
-        matches.find_candidates(
-            sources,
-            Need::of(query),
-            &mut joiner,
-            has_roots.then_some(&mut scorer),
-            stop,
-        )?;
+        let at_once = has_roots.then_some(&mut scorer);
+        matches.find_candidates(sources, Need::of(query), &mut joiner, at_once, stop)?;
         matches.estimate = matches.sample(stop)?;
         if matches.estimate < FEW_MATCHES {
             matches.test_all(stop)?;
         }
         if !has_roots {
             matches.are_scores_exact &= matches.parts.iter().all(Part::is_worth_scoring);
-            for part in matches
-                .parts
-                .iter_mut()
-                .filter(|part| matches.are_scores_exact && part.candidates.count() > 0)
-            {
+            let is_wanted = |part: &&mut Part<'_>| matches.are_scores_exact && part.candidates.count() > 0;
+            for part in matches.parts.iter_mut().filter(is_wanted) {
                 scorer.score(part, &mut joiner, stop)?;
             }
         }

@@ -15,6 +15,8 @@ use crate::Stop;
 
 /// A phrase's word is linked to this many after it, so that its rarer words can be tried first.
 const LINKED_WORDS: usize = 3;
+/// A longer phrase has rare neighbours enough, and links only those.
+const MOST_WIDELY_LINKED: usize = 64;
 /// The most positions from one word of a phrase to the next: to the end of its second half if it is broken, and on.
 const MOST_STEP: u32 = 2 * MAX_PHRASE_STEP + 2;
 /// A link that passes over more positions than this is followed by a look at the clock.
@@ -48,7 +50,8 @@ impl Link {
 
 /// Each place in a phrase with each that it is linked to.
 fn pairs(length: usize) -> impl Iterator<Item = (usize, usize)> {
-    (0..length).flat_map(move |left| (left + 1..length).take(LINKED_WORDS).map(move |right| (left, right)))
+    let linked = if length <= MOST_WIDELY_LINKED { LINKED_WORDS } else { 1 };
+    (0..length).flat_map(move |left| (left + 1..length).take(linked).map(move |right| (left, right)))
 }
 
 /// Adds every term that a pattern names.
