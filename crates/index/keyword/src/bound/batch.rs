@@ -41,6 +41,8 @@ pub(super) type Row = (u32, u32);
 /// One term's positions in the rows, or one mark's.
 struct Column {
     loaded: Mask,
+    /// While it is being loaded: the rows that have several of a root's words.
+    unsorted: Mask,
     /// Each row's first and end in [`Batch::positions`].
     ranges: [(u32, u32); ROWS],
 }
@@ -67,7 +69,7 @@ pub(super) struct Batch {
 
 impl Batch {
     pub fn new(terms: usize) -> Self {
-        let column = || Column { loaded: 0, ranges: [(0, 0); ROWS] };
+        let column = || Column { loaded: 0, unsorted: 0, ranges: [(0, 0); ROWS] };
         let columns = std::iter::repeat_with(column).take(terms + Mark::ALL.len()).collect();
         Self { rows: Vec::new(), columns, positions: Vec::new(), found: Found::default() }
     }
@@ -127,10 +129,14 @@ impl Batch {
                         section.read(start..end);
                     }
                     append_positions(&section.unnoted()[start..], bytes, tf as usize, &mut self.positions);
-                    if !earlier.is_empty() {
-                        self.positions[*first as usize..].sort();
-                    }
                     *end = self.positions.len() as u32;
+                    self.columns[column as usize].unsorted |= Mask::from(!earlier.is_empty()) << slot;
+                }
+                for &column in columns {
+                    let Column { unsorted, ranges, .. } = &mut self.columns[column];
+                    for (first, end) in slots(std::mem::take(unsorted)).map(|slot| ranges[slot]) {
+                        self.positions[first as usize..end as usize].sort();
+                    }
                 }
             },
         );
