@@ -66,6 +66,33 @@ Overwriting old files is cheapest, but would change bytes that a search or a pee
 and gives up its cache just before each write. That holds its blocks for up to 30 s, and is done only where Linux says that it reports
 free pages.
 
+### Spare pages in a hole
+
+Keeping a removed file open failed where it mattered. It needed twice its size free on the disk, which a shard of 10 million documents on a
+disk of 23 GB never has, and it kept old content for 30 s. So the pages are freed and at once taken again, by reading a nameless sparse file.
+
+| 10 million documents under 15,000 writes/s, 45 s, one run each | Written, MB | CPU in `write` and in taking pages again, ns a byte |
+| --- | --- | --- |
+| Removed files kept open | 3,887 | 2.6 |
+| A hole | 4,499 | 1.2, of which 0.5 reads the hole |
+
+Reading the hole was five times dearer than we guessed, probably because its pages are zeroed twice. An anonymous pool would be cheaper, but counts as memory that can't be paged out.
+
+## A second round on the store
+
+These came from a profile of a real shard with 1-2 million documents. None was timed by itself; the gains are their lines' shares of that profile, in µs for one op on one index.
+
+| Change | Gain |
+| --- | --- |
+| A document waits to be pruned once, not once for each edit. A much-edited one had moved its whole history at every commit | 0.3 |
+| A merge notes its reads by the 2 MiB, and no longer reads its inputs through first if they are known to be sound | 0.3 |
+| Entries are packed by hand, and what spills from them is prefetched | 0.1 |
+| A locator's slots are prefetched as it is built | 0.2 |
+| A dead row's id counts at the mean length, which spares a cache miss | 0.1 |
+| Gaps are pruned a few seconds at a time. Every step had gone over all seconds with a closed gap, under a lock that searches need. With deletes all over an old corpus that is 100,000 of them | 0.3, and growing with the corpus's age |
+
+WRITES
+
 ## What failed, or was left
 
 | Idea | Result |

@@ -23,7 +23,9 @@ A file's memory can change only through a read of the disk or a write to the fil
 inotify reports anyone else who opens the file. Another program's *read* matters too: it brings in a page that we then
 map with no fault that is counted. Major faults alone are too late, as one is counted only when its thread runs again.
 
-The checksums are the running CRC of the file at each 4 KiB. They fall out of the pass that checks the whole, so
+[larger-than-memory.md](larger-than-memory.md) has what came later: stored checksums of 512 bytes, and locked windows.
+
+The checksums were the running CRC of the file at each 4 KiB. They fall out of the pass that checks the whole, so
 the format did not change. With their epochs they take 3 bytes of memory for each KiB.
 
 Verifying comes after use, because a kernel has no way to give up in the middle of a read. The price is that nonsense can
