@@ -3,7 +3,7 @@
 ## The problem
 
 With files twice the size of memory, p99 was 3.7-5.4 s at 400 searches/s. The aim is 200 ms at a quarter of the in-memory rate, with
-[damage](damage-under-a-mapping.md) never served. **The latency is met at about an eighth of the rate. A quarter is more than this disk can do.**
+[damage](damage-under-a-mapping.md) never served. **The latency is met at about a seventh of the rate. A quarter is more than this disk can do.**
 
 All runs are of the store's benchmark: 10 million documents of the stand-in in 17-20 GB of files, 15,000 writes/s into each index, on a virtual machine with
 8 cores. Another program held all the memory but half the files' size, plus 0.6 GB for the system. Each row is one run, and the formats changed between them.
@@ -27,7 +27,9 @@ disk, and writes read 12,000 old texts a second. That allows about 450 searches/
 | Stored checksums of 512 bytes, merges read ahead, token rows read directly | 400 | 90 | 35 s | 24 |
 | Old texts read directly, and merges kept out of the cache. The sketches had moved into the files | 400 | 150 | 24 s | 17 |
 | **The most used windows locked, and "lately used" counted in bytes paged in** | 300 | 300 | **127 ms** | 6.1 |
-RUNS
+| The same, with 10.9 GB for 20.5 | 340 | 340 | 191 ms | 6.0 |
+| The same, with 10.6 GB | 450 | 420 | 3.5 s | 6.9 |
+| The same, with no right to lock | 200 | 200 | 110 ms | 9.8 |
 
 The first 25 s of the last rows are left out: a shard has to learn what to lock. It then locks about 4 GB, which is 400 bytes a document.
 

@@ -71,7 +71,7 @@ By arithmetic it would have grown by 720 MB. The table's size was set in the fir
 What still grows is the damage guard's 12 bytes for each 4 KiB of file: 0.3 bytes a deleted document. The rest of the drift was not traced.
 A seal of a commit costs 0.8 µs a delete here. Files of 2dc3b9e have no filter until they are merged.
 
-## Where memory stands
+## Before the sketches were stored
 
 The aim is 500 bytes a document. **It holds only for large partitions of the stand-in.** These are single runs of the store's benchmark, after a minute or
 so of searches under writes. *Allocated* is from a counting allocator.
@@ -88,3 +88,36 @@ so of searches under writes. *Allocated* is from a counting allocator.
 
 The keyword sketches are about 165 of those bytes, and could be paged out if they were stored. Each thread that searches keeps about 7 MB in
 the allocator. Purging at once was left off: a fresh page is dear on virtual machines, and its cost to writes was not measured.
+
+## Every part, on a two-core shard
+
+A real shard with 2 million documents of the stand-in, on two cores of a busy machine, under 3,000 writes/s and 150-200 searches/s, with the keyword sketches in the
+files. A sampling allocator gave the mean of ten moments.
+
+| Allocated, bytes a document | |
+| --- | --- |
+| The document table: entries 67, key map 14, and what spills 10 | 91 |
+| Rows' lives 40, and locators 18 | 58 |
+| Dense sketches of both cells 37, and scales 5 | 42 |
+| Copies of fields 14, and the rows and directories kept for filters' values 33 | 47 |
+| Word counts | 31 |
+| The trainer, which runs on one shard of a cluster | 25 |
+| Segments not yet checkpointed | 12 |
+| Links | 9 |
+| Gaps, the pruner's queue, searches under way and the rest | 26 |
+| **All** | **341** |
+
+The rest of what is resident is the allocator's. Each row below is one run, read every 5-10 s. The first three were before dense rows had second cells.
+
+| Allocator | Resident, bytes a document | A search's CPU beside mimalloc, in four runs side by side |
+| --- | --- | --- |
+| mimalloc | 444-512 | |
+| jemalloc, with huge pages for blocks of 4 MiB or more | 323-442 | 7-9% more |
+| jemalloc, with huge pages everywhere | 373-537, mostly about 420 | The same |
+| mimalloc, with second cells | 520-601 | |
+| ... purging after 0.4 s, not 4 | 526-612 | |
+| **... purging in pieces of 64 KiB (chosen for up to 4 cores)** | **410-545; and 429-530 in another run** | Not told apart from noise |
+
+So the slack is partly used huge pages, and not delay as we had guessed. **The mean is about 475, but moments with 40 or more search threads pass 500, and the target of 250 is far
+off.** With 10 million documents the store's benchmark has 250 after opening and 320-335 under load. jemalloc with huge pages gained no more than the small pieces do, and
+needs `make` to build. A cache of small blocks for each thread in front of mimalloc gained nothing that we could measure.

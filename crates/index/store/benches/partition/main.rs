@@ -261,7 +261,9 @@ fn page_in_strays(folder: &Path, rate: f64, until: Instant) {
     while Instant::now() < until {
         fadvise(&file, 0, None, fs::Advice::DontNeed).unwrap();
         std::fs::read(&path).unwrap();
-        thread::sleep(Duration::from_secs_f64(1.0 / rate));
+        thread::sleep(
+            Duration::from_secs_f64(1.0 / rate).min(until.saturating_duration_since(Instant::now())),
+        );
     }
 }
 
