@@ -65,6 +65,11 @@ pub trait Disk: Send + Sync {
     /// told just now. It takes a few microseconds.
     fn page_ins(&self) -> Option<u64>;
 
+    /// Like [`Self::page_ins`], but it can always be told, since it rises with the disk's own reads too.
+    fn all_reads(&self) -> Option<u64> {
+        None
+    }
+
     /// Atomically renames a file, replacing any file at `to` and making any missing folders above it. It also
     /// renames a folder, to a name that is not in use.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;

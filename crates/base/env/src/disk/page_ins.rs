@@ -66,6 +66,11 @@ pub(super) fn counts_read_ahead(_: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
+pub(super) fn count_with_excused() -> u64 {
+    let process = usage(libc::RUSAGE_SELF);
+    (process.ru_inblock + process.ru_majflt) as u64
+}
+
 /// Nothing, while there are new blocks that may yet be excused.
 pub(super) fn count() -> Option<u64> {
     let excused = EXCUSED_BLOCKS.load(SeqCst);

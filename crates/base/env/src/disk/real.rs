@@ -142,6 +142,10 @@ impl Disk for RealDisk {
         page_ins::count()
     }
 
+    fn all_reads(&self) -> Option<u64> {
+        Some(page_ins::count_with_excused())
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.make_folder_for(to)?;
         let to = self.at(to, |to| Ok(to.to_owned()))?;
@@ -182,7 +186,7 @@ impl Disk for RealDisk {
     }
 }
 
-/// Unmapping a removed file is what frees its blocks, which may read the disk.
+/// Unmapping a removed file is what frees its pages and blocks.
 struct Mapping(Option<(memmap2::Mmap, fs::File)>, Arc<SparePages>);
 
 impl AsRef<[u8]> for Mapping {
@@ -193,7 +197,9 @@ impl AsRef<[u8]> for Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        excused(|| self.0.take().map(|(mapping, file)| self.1.keep(file, mapping)));
+        if let Some((mapping, file)) = self.0.take() {
+            self.1.keep(file, mapping);
+        }
     }
 }
 

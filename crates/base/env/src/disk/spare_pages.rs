@@ -18,7 +18,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::cached_parts;
+use super::{cached_parts, page_ins::excused};
 
 /// Only free memory in pieces of this size goes back to the host.
 const PAGE_BYTES: u64 = 2 << 20;
@@ -48,11 +48,13 @@ impl SparePages {
     /// Ends a mapping, and keeps its pages if its file has been removed.
     pub fn keep(&self, file: File, mapping: memmap2::Mmap) {
         let is_removed = || file.metadata().is_ok_and(|file| file.nlink() == 0);
-        let Some(folder) = self.folder.as_ref().filter(|_| is_removed()) else { return };
-        let freed = cached_parts(&mapping).iter().map(Range::len).sum::<usize>() as u64;
-        drop((mapping, file));
+        let folder = self.folder.as_ref().filter(|_| is_removed());
+        let freed = folder.map_or(0, |_| cached_parts(&mapping).iter().map(Range::len).sum::<usize>() as u64);
+        // Freeing a removed file's blocks may read the disk. Searches verify all that they read from then until the
+        // excused call ends, so nothing slow may follow within it.
+        excused(|| drop((mapping, file)));
         let bytes = freed.min(MOST_BYTES.saturating_sub(self.bytes())) / PAGE_BYTES * PAGE_BYTES;
-        if bytes > 0
+        if let Some(folder) = folder.filter(|_| bytes > 0)
             && let Ok(hole) = cached_hole(folder, bytes)
         {
             self.holes.lock().push_back((Arc::new(hole), 0..bytes));
@@ -78,8 +80,8 @@ impl SparePages {
 #[cfg(target_os = "linux")]
 fn cached_hole(folder: &Path, bytes: u64) -> io::Result<File> {
     use std::os::unix::fs::OpenOptionsExt;
-    let hole = File::options().read(true).write(true).custom_flags(libc::O_TMPFILE).open(folder)?;
-    hole.set_len(bytes)?;
+    let hole = excused(|| File::options().read(true).write(true).custom_flags(libc::O_TMPFILE).open(folder))?;
+    excused(|| hole.set_len(bytes))?;
     // Reading in order takes huge pages, and this way of reading copies nothing.
     let nowhere = File::options().write(true).open("/dev/null")?;
     while rustix::fs::sendfile(&nowhere, &hole, None, bytes as usize)? > 0 {}

@@ -37,6 +37,8 @@ use tidemark_env::Disk;
 /// least, data counts as being paged in. So a stray page now and then changes nothing.
 const LEAST_UNREST: u64 = 256;
 const MOST_UNREST: u64 = 1024;
+/// Above every count of page-ins, so that epochs of the two counts never meet.
+const CRUDE_EPOCHS: u64 = 1 << 54;
 const NEVER: u64 = u64::MAX;
 
 /// Knows whether any of a store's files has been found damaged, and whether they are being paged in.
@@ -104,7 +106,8 @@ impl Guard {
         let page_ins = self.disk.page_ins();
         // Blocks that cannot be told apart just now are most likely a scrub's or a write's.
         page_ins.inspect(|&count| self.follow(count));
-        page_ins
+        // That can last as long as a sync. Meanwhile a cruder count gives epochs, so that marks still spare work.
+        page_ins.or_else(|| Some(CRUDE_EPOCHS + self.disk.all_reads()?))
     }
 
     /// Works out how to read. Every read looks at the result, so that is written only when it changes.
