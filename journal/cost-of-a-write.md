@@ -91,7 +91,8 @@ These came from a profile of a real shard with 1-2 million documents. None was t
 | A dead row's id counts at the mean length, which spares a cache miss | 0.1 |
 | Gaps are pruned a few seconds at a time. Every step had gone over all seconds with a closed gap, under a lock that searches need. With deletes all over an old corpus that is 100,000 of them | 0.3, and growing with the corpus's age |
 
-WRITES
+The gateway and the log nodes were profiled and not changed. At 15,000 writes/s on one machine they took 14 and 20 µs a write. A fifth to a third of that is threads being
+woken, which follows the batches and not the writes, and a fifth of the gateway's is choosing dense cells.
 
 ## What failed, or was left
 

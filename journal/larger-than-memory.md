@@ -59,9 +59,12 @@ epoch that had lasted, and verifying took **half of all search CPU** on 64 cores
 | All 8 cores searching, with merges running | The guard's share of all CPU |
 | --- | --- |
 | Before, no strays | 3.3% |
-STRAYS
+| No strays, but the count of page-ins unknown for a second after each large removal | 10% |
 | 10 strays/s, with marks for each page | 17% |
 | 10 strays/s, with 10 GB locked (`3fd5964` and the commit after it) | 4.5% |
+
+The second row was our own doing. The count is unknown from a block's being read during one of our file calls until that call ends, and
+[keeping a removed file's pages](cost-of-a-write.md) had been put inside such a call. It is outside, and meanwhile a cruder count gives epochs for the marks.
 
 Locking was taken out again for files that fit, since it is memory that can't be paged out. Instead upkeep reads evicted pages back itself. It verifies them within
 a call whose blocks are not counted, so they begin no epoch. That removes the cause only if a page comes back before a search wants it.
@@ -69,4 +72,5 @@ a call whose blocks are not counted, so they begin no epoch. That removes the ca
 ## Left
 
 - Noting only what is probed would about halve the cost of a stray.
+- While a file is scrubbed, which is 1% of the time, no epoch lasts, and searches verify all that they note. Scrubbing in short slices would spread that.
 - Fewer token rows a search is the only way to a higher rate on such a disk: a partition scores 140, of which the gateway uses about 100.
