@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use zerocopy::little_endian::{U32, U64};
+use zerocopy::{
+    IntoBytes,
+    little_endian::{U32, U64},
+};
 
 use crate::encoding::{Reader, ones};
 
@@ -47,6 +50,13 @@ impl<'a> Bitmap<'a> {
         let in_even_word = self.words[word & !1].get().count_ones() * (word as u32 & 1);
         let in_own_word = (self.words[word].get() & ((1 << (row % 64)) - 1)).count_ones();
         (self.ranks[word / 2].get() + in_even_word + in_own_word) as usize
+    }
+
+    /// The bytes that [`Self::rank`] reads.
+    #[inline(always)]
+    pub(super) fn read_by_rank(&self, row: u32) -> [&'a [u8]; 2] {
+        let pair = row as usize / 128;
+        [self.words[2 * pair..2 * pair + 2].as_bytes(), self.ranks[pair].as_bytes()]
     }
 
     /// How many of the list's rows are among these bits.

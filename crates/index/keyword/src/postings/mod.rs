@@ -28,7 +28,7 @@ mod x86;
 
 use fixedbitset::FixedBitSet;
 use tidemark_segment::Paged;
-use zerocopy::little_endian::U32;
+use zerocopy::{IntoBytes, little_endian::U32};
 
 pub(crate) use bitmap::Bitmap;
 pub(crate) use blocks::{BLOCK, Blocks, Decoded, rank_in_block};
@@ -76,6 +76,18 @@ impl<'a> Postings<'a> {
     /// Reads the list that `record` starts with. Its positions are in `section`.
     #[inline(always)]
     pub fn read(record: &'a [u8], section: &'a Paged, lengths: &Lengths) -> Self {
+        Self::read_noting(record, section, lengths, true)
+    }
+
+    /// The same for a reader that only probes a bitmap, with [`Self::probe_rank`] and [`Self::probe_tf`]. The rest of
+    /// such a list is not noted, so it is neither read from the disk nor verified.
+    #[inline(always)]
+    pub fn read_to_probe(record: &'a [u8], section: &'a Paged, lengths: &Lengths) -> Self {
+        Self::read_noting(record, section, lengths, false)
+    }
+
+    #[inline(always)]
+    fn read_noting(record: &'a [u8], section: &'a Paged, lengths: &Lengths, is_read_whole: bool) -> Self {
         if let Some(short) = Short::read(record) {
             return Self::of_short(short, section);
         }
@@ -86,6 +98,7 @@ impl<'a> Postings<'a> {
         let large = reader.varint();
         let positions_at = reader.varint();
         let (one_byte_positions, two_byte_positions) = (reader.varint(), reader.varint());
+        let after_head = reader.0.len();
         reader.array::<u8>(if has_bounds && count > BLOCK { lengths.stored_bounds() } else { 0 });
         let marks = reader.array((count - 1) / MARK_SPACING);
         let small_tfs = reader.0;
@@ -95,7 +108,8 @@ impl<'a> Postings<'a> {
             true => Rows::Dense(Bitmap::read(&mut reader, lengths.rows())),
             false => Rows::Sparse(Blocks::read(&mut reader, count, lengths.rows(), has_bounds)),
         };
-        section.note(&record[..record.len() - reader.0.len()]);
+        let unnoted = if dense && !is_read_whole { after_head } else { reader.0.len() };
+        section.note(&record[..record.len() - unnoted]);
         Self {
             rows,
             count,
@@ -171,6 +185,22 @@ impl<'a> Postings<'a> {
             LARGE_TF => self.large_tfs[self.large_tfs_before(posting)][1].get(),
             tf => tf.into(),
         }
+    }
+
+    /// The posting of a row that is in the list's bitmap.
+    #[inline(always)]
+    pub fn probe_rank(&self, bitmap: &Bitmap<'_>, row: u32) -> usize {
+        bitmap.read_by_rank(row).into_iter().for_each(|part| self.section.note(part));
+        bitmap.rank(row)
+    }
+
+    #[inline(always)]
+    pub fn probe_tf(&self, posting: usize) -> u32 {
+        self.section.note(&self.small_tfs[posting..=posting]);
+        if self.small_tfs[posting] == LARGE_TF {
+            self.section.note(self.large_tfs.as_bytes());
+        }
+        self.tf(posting)
     }
 
     #[cold]

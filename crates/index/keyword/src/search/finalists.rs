@@ -169,7 +169,7 @@ impl Finalists {
         for doubt in &mut self.doubts {
             let (postings, row) = parts(doubt);
             let posting = match postings.rows {
-                Rows::Dense(bitmap) => bitmap.rank(row),
+                Rows::Dense(bitmap) => postings.probe_rank(&bitmap, row),
                 Rows::Sparse(_) => {
                     if decoded_list.replace(doubt.list) != Some(doubt.list) {
                         self.decoded.forget();
@@ -182,7 +182,7 @@ impl Finalists {
         }
         for doubt in &self.doubts {
             self.tfs[usize::from(doubt.list)][usize::from(doubt.finalist)] =
-                parts(doubt).0.tf(doubt.posting as usize);
+                parts(doubt).0.probe_tf(doubt.posting as usize);
         }
         self.doubts.len()
     }

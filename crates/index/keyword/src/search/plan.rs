@@ -150,7 +150,8 @@ pub(super) fn plan<'a>(
             if let Some(root) = roots.get(&(place, id)) {
                 lists.extend(root.lists().map(list));
             } else if let Some(entry) = segment.dictionary.find(word(id), hash) {
-                let postings = segment.postings(entry);
+                let postings =
+                    Postings::read_to_probe(entry.record, segment.dictionary.section(), &segment.lengths);
                 lists.push(list((postings, segment.sketch(entry, &postings))));
             }
         }
