@@ -93,8 +93,11 @@ pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
 /// zstd takes the dictionary's tables for a short text however badly they fit, and they give long codes to the bytes that
 /// English seldom has. A text in another script would hardly shrink.
 fn suits_dictionary(text: &str) -> bool {
-    let is_rare = |byte: u8| !byte.is_ascii() | matches!(byte, b'j' | b'k' | b'q' | b'x' | b'z');
-    let rare = || text.bytes().map(|byte| u32::from(is_rare(byte))).sum::<u32>() as usize;
+    let is_rare =
+        |&byte: &u8| b"jkqxz".iter().fold(!byte.is_ascii(), |is_rare, &rare| is_rare | (byte == rare));
+    // Counts that fit a byte are added many at a time.
+    let count = |part: &[u8]| usize::from(part.iter().map(|byte| u8::from(is_rare(byte))).sum::<u8>());
+    let rare = || text.as_bytes().chunks(128).map(count).sum::<usize>();
     text.len() <= SHORT_TEXT_BYTES && rare() * RARE_ONE_IN <= text.len()
 }
 

@@ -18,12 +18,15 @@ pub(crate) struct Bitmap<'a> {
 }
 
 impl<'a> Bitmap<'a> {
+    #[inline(always)]
     pub(super) fn write(rows: &[u32], segment_rows: u32, out: &mut Vec<u8>) {
         let (start, pairs) = (out.len(), segment_rows.div_ceil(128) as usize);
         out.resize(start + pairs * 20, 0);
         let (bits, ranks) = out[start..].split_at_mut(pairs * 16);
+        let (words, mut last, mut word) = (bits.as_chunks_mut().0, 0, 0_u64);
         for &row in rows {
-            bits[row as usize / 8] |= 1 << (row % 8);
+            word = std::hint::select_unpredictable(row / 64 == last, word, 0) | 1 << (row % 64);
+            (words[row as usize / 64], last) = (word.to_le_bytes(), row / 64);
         }
         let mut before = 0u32;
         for (pair, rank) in bits.as_chunks().0.iter().zip(ranks.as_chunks_mut().0) {

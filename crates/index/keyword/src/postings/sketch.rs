@@ -12,7 +12,7 @@
 //! | where each quad starts, and where the last ends | 4 bytes each, only with heads |
 //! | each quad's greatest class, its *peak* | a byte each |
 
-use std::ops::Range;
+use std::{hint::select_unpredictable, ops::Range};
 
 use zerocopy::{
     IntoBytes,
@@ -117,7 +117,13 @@ impl<'a> Sketch<'a> {
             (rows.div_ceil(QUAD_ROWS) as usize, Self::keeps_every_cell(list.rows.len(), rows));
         let mut heads = vec![if is_full { u64::MAX } else { 0 }; QUAD * quads];
         if !is_full {
-            list.rows.iter().for_each(|&row| heads[(row / STRIP_ROWS) as usize] |= 1 << (row % 64));
+            // Rows ascend, so a head is built in a register, and no row waits to read back what the last one stored.
+            let (mut last, mut head) = (0, 0);
+            for &row in list.rows {
+                let strip = (row / STRIP_ROWS) as usize;
+                head = select_unpredictable(strip == last, head, 0) | 1 << (row % 64);
+                (heads[strip], last) = (head, strip);
+            }
         }
 
         let (first, mut end) = (out.len(), out.len());
@@ -144,13 +150,15 @@ impl<'a> Sketch<'a> {
         out.resize(end, 0);
 
         let mut peaks = vec![0; quads + STRETCH];
+        let (cells, mut last_quad, mut peak) = (&mut out[..], 0, 0);
         for (&row, &tf) in list.rows.iter().zip(list.tfs) {
             let (strip, class) = ((row / STRIP_ROWS) as usize, CLASSES[tf.min(255) as usize]);
             let cell =
-                &mut out[cells_at[strip] + (heads[strip] & ((1 << (row % 64)) - 1)).count_ones() as usize];
-            let before = if *cell == 0 { INVERTED } else { *cell };
+                &mut cells[cells_at[strip] + (heads[strip] & ((1 << (row % 64)) - 1)).count_ones() as usize];
+            let before = select_unpredictable(*cell == 0, INVERTED, *cell);
             *cell = (before & 0xf0 ^ 0x10 << (row / 64 % 4)) | class.max(before & 0xf);
-            peaks[strip / QUAD] = peaks[strip / QUAD].max(class);
+            peak = select_unpredictable(strip / QUAD == last_quad, peak, 0).max(class);
+            (peaks[strip / QUAD], last_quad) = (peak, strip / QUAD);
         }
         out.extend_from_slice(starts.as_bytes());
         out.extend_from_slice(&peaks);

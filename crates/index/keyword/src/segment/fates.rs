@@ -8,7 +8,7 @@ use tidemark_segment::Origin;
 use super::KeywordSegment;
 
 /// With more than one broken run in this many, as when the inputs are small, the table alone is quicker.
-const BROKEN_ONE_IN: usize = 8;
+const BROKEN_ONE_IN: usize = 16;
 
 /// What becomes of an old row: its new row, above two bits for the logarithm of its positions' width.
 #[derive(Clone, Copy, PartialEq)]
