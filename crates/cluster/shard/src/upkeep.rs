@@ -44,9 +44,9 @@ pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -
     }
 }
 
-pub(crate) async fn compact(shard: &Shard, replica: &Replica, index: Index) -> Ended {
+pub(crate) async fn compact(shard: &Shard, replica: &Replica, index: Index, tier: Tier) -> Ended {
     loop {
-        let job = move |store: &Store| store.maintain(index, Tier::Disk);
+        let job = move |store: &Store| store.maintain(index, tier);
         match attempt(shard, replica, Lane::Compact(index), Work::Compact(index), job).await {
             Ok(Some(true)) => {}
             Ok(_) => sleep(5 * POLL).await,

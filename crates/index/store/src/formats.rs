@@ -90,7 +90,7 @@ impl IndexFormat for DenseSegment {
     const COLD_SECTIONS: &[&str] = &["s.keys", "s.vers", "s.ids", "s.idends"];
     /// Rows are small, and each segment adds to the cost of every probe.
     const GROWTH: u64 = 3;
-    const VISIT_BYTES: u64 = 1500;
+    const VISIT_BYTES: u64 = 1000;
 
     fn read(&self, row: u32) -> Content {
         Content::Vectors(self.vector(row))

@@ -45,8 +45,10 @@ pub(crate) use with_index;
 pub enum Tier {
     /// Small, quick merges of segments that have not been checkpointed. They never fail.
     Memory,
-    /// Merges of files, which may take many seconds. A second caller can then merge the files that are saved meanwhile.
+    /// Merges of files, which may take many seconds.
     Disk,
+    /// Merges of the files that are saved while a large merge runs. At other times it does nothing.
+    NewFiles,
 }
 
 /// How one index happens to be stored just now. No answer depends on it.
@@ -215,6 +217,9 @@ impl Store {
 
     /// Makes one merge if one is due. Returns whether to call again at once, rather than after a pause.
     pub fn maintain(&self, index: Index, tier: Tier) -> Result<bool, StoreError> {
+        if tier == Tier::NewFiles && !with_index!(self, index, |store| store.is_in_large_merge()) {
+            return Ok(false);
+        }
         if tier == Tier::Disk {
             self.checked(|| self.guard.fit_to_memory(self.bytes()))?;
         }
@@ -231,12 +236,12 @@ impl Store {
                 Ok(has_merged)
             }
             (Index::Token, Tier::Memory) => Ok(self.token.merge_in_memory()),
-            (Index::Dense, Tier::Disk) => {
+            (Index::Dense, Tier::Disk | Tier::NewFiles) => {
                 self.refresh_projections(None);
                 // Without its copy of the fields, a large segment makes filtered searches several times dearer.
                 self.dense.merge_on_disk(self.bytes(), |merged| self.refresh_projections(Some(merged)))
             }
-            (Index::Keyword, Tier::Disk) => {
+            (Index::Keyword, Tier::Disk | Tier::NewFiles) => {
                 let merged = self.keyword.merge_on_disk(self.bytes(), |merged| {
                     let segments = self.keyword.snapshot().segments.clone();
                     merged
@@ -246,7 +251,7 @@ impl Store {
                 });
                 Ok(merged? | self.maintain_tally())
             }
-            (Index::Token, Tier::Disk) => self.token.merge_on_disk(self.bytes(), |_| ()),
+            (Index::Token, Tier::Disk | Tier::NewFiles) => self.token.merge_on_disk(self.bytes(), |_| ()),
         })?
     }
 

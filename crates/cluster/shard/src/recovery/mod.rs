@@ -17,7 +17,7 @@ use futures::{
 };
 use tidemark_core::{Index, SlotRange};
 use tidemark_env::Lane;
-use tidemark_store::{Store, StoreConfig, StoreError};
+use tidemark_store::{Store, StoreConfig, StoreError, Tier};
 use tidemark_wire::map::Report;
 use tokio::time::{Instant, sleep};
 
@@ -112,13 +112,14 @@ async fn run_replica(shard: &Shard, replica: Replica) -> Ended {
         upkeep::scrub(shard, &replica).boxed(),
         erasure::erase(shard, &replica).boxed(),
         training::train(shard, &replica).boxed(),
-        // A second one, since a large keyword merge lasts for many checkpoints, whose files would slow searches.
-        upkeep::compact(shard, &replica, Index::Keyword).boxed(),
+        // A large merge lasts for many checkpoints, whose files would slow the gathering stages.
+        upkeep::compact(shard, &replica, Index::Keyword, Tier::NewFiles).boxed(),
+        upkeep::compact(shard, &replica, Index::Dense, Tier::NewFiles).boxed(),
     ];
     for index in Index::ALL {
         tasks.push(follow::follow(shard, &replica, index).boxed());
         tasks.push(upkeep::checkpoint(shard, &replica, index).boxed());
-        tasks.push(upkeep::compact(shard, &replica, index).boxed());
+        tasks.push(upkeep::compact(shard, &replica, index, Tier::Disk).boxed());
     }
     let (ended, _, others) = select_all(tasks).await;
     drop(others);

@@ -114,9 +114,10 @@ impl Bench {
         thread::scope(|scope| {
             for index in Index::ALL {
                 scope.spawn(move || self.checkpoint(index, is_done));
-                scope.spawn(move || self.compact(index, is_done));
+                for tier in [Tier::Disk, Tier::NewFiles] {
+                    scope.spawn(move || self.compact(index, tier, is_done));
+                }
             }
-            scope.spawn(move || self.compact(Index::Keyword, is_done));
             thread::scope(|writers| {
                 let write = &write;
                 Index::ALL.into_iter().for_each(|index| _ = writers.spawn(move || write(index)));
@@ -138,11 +139,9 @@ impl Bench {
         }
     }
 
-    fn compact(&self, index: Index, is_done: &AtomicBool) {
+    fn compact(&self, index: Index, tier: Tier, is_done: &AtomicBool) {
         while !is_done.load(Relaxed) {
-            if !self
-                .time(format!("{index} merge on disk"), || self.store.maintain(index, Tier::Disk).unwrap())
-            {
+            if !self.time(format!("{index} merge on disk"), || self.store.maintain(index, tier).unwrap()) {
                 thread::sleep(Duration::from_millis(500));
             }
         }

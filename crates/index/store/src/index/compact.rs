@@ -59,6 +59,10 @@ impl<F: IndexFormat> IndexStore<F> {
         true
     }
 
+    pub fn is_in_large_merge(&self) -> bool {
+        self.compacting.try_lock().is_some_and(|state| state.taken_through.is_some())
+    }
+
     /// Makes one merge of checkpointed files, if one is due. Returns whether another may follow at once.
     /// `warm` sees the result before any search does. During a large merge, another call may merge newer files.
     pub fn merge_on_disk(

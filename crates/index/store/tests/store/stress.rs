@@ -89,8 +89,8 @@ fn searches_racing_all_upkeep_are_right_or_refused() {
         let searchers = Arc::new(searchers);
         let appliers = Index::ALL.map(|index| {
             scope.spawn(move || repeat(Box::new(move || _ = store.maintain(index, Tier::Memory).unwrap())));
-            for _ in 0..if index == Index::Keyword { 2 } else { 1 } {
-                scope.spawn(move || repeat(Box::new(move || _ = store.maintain(index, Tier::Disk).unwrap())));
+            for tier in [Tier::Disk, Tier::NewFiles] {
+                scope.spawn(move || repeat(Box::new(move || _ = store.maintain(index, tier).unwrap())));
             }
             let seal_and_save = move || {
                 let ahead = history.commits[index].iter().skip(store.sealed()[index].0 as usize).take(2);
@@ -231,11 +231,12 @@ fn files_saved_during_a_large_merge_are_merged_beside_it() {
         }
     };
     save(0..30);
+    assert!(!store.maintain(Index::Keyword, Tier::NewFiles).unwrap());
     *disk.1.lock() = Some(Box::new({
         let store = store.clone();
         move || {
             save(30..38);
-            assert!(store.maintain(Index::Keyword, Tier::Disk).unwrap());
+            assert!(store.maintain(Index::Keyword, Tier::NewFiles).unwrap());
             assert_eq!(store.layout(Index::Keyword).segments, 31);
         }
     }));
