@@ -3,6 +3,8 @@
 **Problem.** On 64 cores a write cost 143 µs over three copies, which is 13 cores that searches did not get. A copy spent 29 µs on
 each write of the stand-in, against a roofline of 1.5. We wanted at most 20, and aimed for 10.
 
+[A later entry](short-lists.md) goes on from here.
+
 **Method.** One eight-core AMD EPYC virtual machine ran `tidemark up` with one partition and one replica, and `tidemark bench run` with
 almost no searches. Its speed varied twofold from minute to minute, so compare only neighbouring figures. "Before" is the main branch
 just ahead of this work. "After" includes other changes of the same hour, among them sketches, lists without impacts and saved tombstones.

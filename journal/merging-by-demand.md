@@ -62,7 +62,7 @@ A limit that fell only under searches was built (`5a73e44`) and removed, since t
 | --- | --- |
 | Replicas checkpointed at one pace, and every larger file is a whole number of checkpoints | Each draws its pace, within a fifth. Varying the growth would not do: 3.2 and 3.9 both wait for four files |
 | A shard's three indexes merged at once | They take turns at merges of over 256 MiB |
-| Checkpoints piled up behind a merge of ten seconds or more | A second job merges the files that are saved meanwhile |
+| Checkpoints piled up behind a merge of ten seconds or more | A second job merges the keyword or dense files that are saved meanwhile |
 | Sketches were made by the first searches of a checkpoint's file | They are stored |
 | The first filter on a new file sorted its column, while others waited | The merge does that for the columns in use |
 
