@@ -25,13 +25,23 @@ Real text has 10 million documents and the stand-in 7.5 million, in 14 segments 
 | Real paragraphs | 10,365, 11,660, 12,766 | 8,057, 8,926, 9,755 | 25,386 to 21,347 |
 | Stand-in | 624, 670, 623 | 487, 520, 492 | 2,080 to 1,485 |
 
-Other shapes, in one run each:
+The store's benchmark ran each build in turn, on 10 million documents with eight searchers sending the whole workload under 15,000 writes a second to each
+index. Both builds had every other change of the time. The disk was nearly full, so dead rows grew to 15% over the runs, against the later build of each pair. At rest both gave
+the same digests.
+
+| Keyword stage under load, mean µs | Before | After | Aim |
+| --- | --- | --- | --- |
+| Real words | 2,176, 2,463, 2,161 | 1,565, 1,640, 1,842 | 900 |
+| Real paragraphs | 12,557, 13,651, 12,090 | 8,648, 9,203, 10,110 | 5,000 |
+
+Other shapes, in the first way and in one run each:
 
 | Mean µs | Before | After |
 | --- | --- | --- |
 | Real words: courts; years; both | 2,415; 2,687; 3,038 | 1,915; 1,983; 2,482 |
 | Real words: 40 courts; one case | 2,909; 1,076 | 2,097; 561 |
 | Real words: dates that pass 50%; 1%; 0.01% | 1,963; 2,102; 1,206 | 1,430; 1,649; 817 |
+| 1,024 real words, on 2 million documents | 57,444 | 48,346 |
 | Real words at depth 2,000 | 5,020 | 3,587 |
 | Real words with AVX2 only; portable | 3,358; 11,519 | 3,054; 11,539 |
 | 250,000 filings of 2,000 words: words; paragraphs | 361; 1,469 | 354; 1,530 |
@@ -127,6 +137,8 @@ Its model charged 20 bytes a nanosecond and 30 ns for each strip left alive.
 **We expected the new kernel to halve the sweep.** Alone it takes 1.3-1.6 ns a strip against 2.5-2.9. In the loop, on a shared core, both seem bound by their number of
 instructions, which is nearly the same. **We then blamed the probes' stalls on a line that we had not prefetched,** and reading fewer lines changed nothing. Only then did we
 test whether the prefetches fetched anything.
+
+**Queries of 1,024 real words first got 1.3-1.5 times dearer,** since every finalist was looked up in every rare list. A list now passes over the finalists before its next posting.
 
 **Left as it was.** Rows that another index has yet to receive are scored by every search. A query of 1,024 real words makes over 100,000 finalists, since each word's bound is
 rounded up; adding lists in groups on a finer scale should end that, and might gain paragraphs a tenth.
