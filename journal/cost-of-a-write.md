@@ -93,6 +93,16 @@ These came from a profile of a real shard with 1-2 million documents. None was t
 | A dead row's id counts at the mean length, which spares a cache miss | 0.1 |
 | Gaps are pruned a few seconds at a time. Every step had gone over all seconds with a closed gap, under a lock that searches need. With deletes all over an old corpus that is 100,000 of them | 0.3, and growing with the corpus's age |
 
+With the keyword index's changes of the same hours, by the method at the top (2 million documents, 15,000 writes/s, one run of 40 s each):
+
+| µs for one op on one index | Keyword | Dense | Token | A copy |
+| --- | --- | --- | --- | --- |
+| Before (`67167cc`), after 80 s | 14.1 | 11.2 | 3.1 | 28.4 |
+| The first three changes above and the fifth, after 80 s | 11.9 | 9.0 | 2.5 | 23.4 |
+| All, with second cells and merging by demand, after 100 s | 13.6 | 5.0 | 3.3 | 21.9 |
+
+A codebook's move was under way in the first two, and perhaps in the third, so the dense figures are high and not comparable. **20 µs was not reached.**
+
 The gateway and the log nodes were profiled and not changed. At 15,000 writes/s on one machine they took 14 and 20 µs a write. A fifth to a third of that is threads being
 woken, which follows the batches and not the writes, and a fifth of the gateway's is choosing dense cells.
 

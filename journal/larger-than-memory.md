@@ -59,15 +59,18 @@ epoch that had lasted, and verifying took **half of all search CPU** on 64 cores
 | All 8 cores searching, with merges running | The guard's share of all CPU |
 | --- | --- |
 | Before, no strays | 3.3% |
-| No strays, but the count of page-ins unknown for a second after each large removal | 10% |
+| No strays, 4 million documents, two runs. Two thirds of it is taking notes | 3.1% |
+| No strays made, 10 million, before the last change below | 10% |
 | 10 strays/s, with marks for each page | 17% |
 | 10 strays/s, with 10 GB locked (`3fd5964` and the commit after it) | 4.5% |
 
-The second row was our own doing. The count is unknown from a block's being read during one of our file calls until that call ends, and
-[keeping a removed file's pages](cost-of-a-write.md) had been put inside such a call. It is outside, and meanwhile a cruder count gives epochs for the marks.
+The third row verified 270 GB in 35 s, with one burst of 98 faults and a block read every few seconds. The likely cause is that the count is unknown from a block's being
+read during one of our file calls until that call ends, and [keeping a removed file's pages](cost-of-a-write.md) had been put inside such a call. That was moved outside, and
+a cruder count gives epochs meanwhile. **The cause is not confirmed:** at 4 million documents neither build showed it, and 10 million were not run again.
 
 Locking was taken out again for files that fit, since it is memory that can't be paged out. Instead upkeep reads evicted pages back itself. It verifies them within
-a call whose blocks are not counted, so they begin no epoch. That removes the cause only if a page comes back before a search wants it.
+a call whose blocks are not counted, so they begin no epoch. That removes the cause only if a page comes back before a search wants it, which a test shows and no long run
+has. Such pages come back small, where they may have been huge.
 
 ## Left
 
