@@ -3,6 +3,8 @@
 This replaces the link pacer of [write-pacing.md](write-pacing.md), the shedding of
 [waves-and-shedding.md](waves-and-shedding.md) and the choice of replica in [routing-and-queues.md](routing-and-queues.md).
 
+[Idle cores beside a queue](idle-cores.md) changed the pace, the size of convoys, when hits come with the gather, and the queue at which searches are shed.
+
 ## The problem
 
 On virtual machines a call costs each side 100-200 µs, whatever is in it. The release made three calls to each partition for

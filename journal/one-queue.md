@@ -1,5 +1,7 @@
 # One queue for searches
 
+[Idle cores beside a queue](idle-cores.md) changed the length of a turn, the parked jobs' least share and the share of a burst, and removed the spare threads and the meter's short laps.
+
 ## The problem
 
 A shard guessed which searches were heavy, in one of three places that each did so differently, and ran those on a second lane.

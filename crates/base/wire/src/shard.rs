@@ -84,9 +84,11 @@ pub struct Load {
     pub held: Duration,
 }
 
-/// One call or reply of a batch.
+/// One call or reply of a batch. It is measured first, since a buffer that grew to a large reply would take thrice its size.
 pub fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_extend(message, Vec::with_capacity(1024)).expect("messages can be encoded").into()
+    let length = postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default());
+    let buffer = Vec::with_capacity(length.expect("messages can be encoded"));
+    postcard::to_extend(message, buffer).expect("the message was just measured").into()
 }
 
 pub fn decode<T: DeserializeOwned>(message: &[u8]) -> Option<T> {

@@ -53,6 +53,26 @@ fn pace(partitions: u16, queue_wait: Duration) -> Duration {
     (unloaded + (queue_wait / 2).min(unloaded)).min(LONGEST_PACE)
 }
 
+/// Splits a wave's requests evenly into convoys, and starts those.
+fn seat(
+    requests: Vec<oneshot::Sender<Seat>>,
+    wave: &Arc<Wave>,
+    shards: &Arc<Shards>,
+    pace: Duration,
+) -> Vec<Arc<Convoy>> {
+    let size = CONVOY_WORK * pace.div_duration_f64(wave.survey.wait_per_search());
+    let count = requests.len().div_ceil(size.clamp(CONVOY_SIZES.0, CONVOY_SIZES.1) as usize);
+    let mut requests = requests.into_iter();
+    Vec::from_iter((1..=count).rev().map(|convoys_left| {
+        let (convoy, members) = Convoy::new(requests.len() / convoys_left);
+        shards.env.spawn(convoy.clone().run(Delivery::new(shards.clone(), pace), pace / 4));
+        for (member, request) in members.into_iter().zip(&mut requests) {
+            let _ = request.send(Seat { wave: wave.clone(), convoy: member });
+        }
+        convoy
+    }))
+}
+
 pub struct Waves {
     pub shedding: Shedding,
     /// The requests of the wave that has not started yet.
@@ -108,20 +128,9 @@ impl Waves {
             self.shedding.set_queue_wait(queue_wait);
 
             let pace = pace(shards.partitions(), queue_wait);
-            let size = CONVOY_WORK * pace.div_duration_f64(survey.wait_per_search());
-            let count = requests.len().div_ceil(size.clamp(CONVOY_SIZES.0, CONVOY_SIZES.1) as usize);
             let wave = Arc::new(Wave { number, requests: requests.len(), survey, started });
             self.latest.store(wave.clone());
-            let mut requests = requests.into_iter();
-            let convoys = Vec::from_iter((1..=count).rev().map(|convoys_left| {
-                let aboard = requests.len() / convoys_left;
-                let (convoy, members) = Convoy::new(aboard);
-                shards.env.spawn(convoy.clone().run(Delivery::new(shards.clone(), pace), pace / 4));
-                for (member, request) in members.into_iter().zip(&mut requests) {
-                    let _ = request.send(Seat { wave: wave.clone(), convoy: member });
-                }
-                convoy
-            }));
+            let convoys = seat(requests, &wave, &shards, pace);
 
             while self.boarding.lock().is_empty() && started.elapsed() < LONGEST_PACE {
                 let _ = timeout_at(started + LONGEST_PACE, self.boarded.notified()).await;

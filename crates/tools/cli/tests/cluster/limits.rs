@@ -112,7 +112,8 @@ async fn clients_that_stall_or_hang_up_delay_nobody_and_leave_nothing_open() {
         stalled.push(send(&cluster, "/v1/indexes/keyword/read", read.len(), &read).await);
         drop(send(&cluster, "/v1/search", search.len(), &search).await);
     }
-    let session = cluster.write("keyword", deletes([0], 1)).await["session"].take();
+    let delete = json!({"ops": deletes([0], 1), "session": session});
+    let session = cluster.try_write("keyword", delete).await.unwrap()["session"].take();
     assert_eq!(ids(&cluster.search(json!({"session": session, "limit": 9})).await), names(1..10));
 
     // The gateway ends a body that has stopped arriving, with an error that clients retry.
