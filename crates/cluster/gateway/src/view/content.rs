@@ -14,8 +14,8 @@ pub const MAX_READ_BYTES: usize = 128 << 20;
 const MAX_GATHERED_BYTES: usize = 3 * MAX_READ_BYTES;
 /// Calls for content that one partition has at once. Each takes about a millisecond for a usual filing.
 const MAX_CONTENT_CALLS: usize = 8;
-/// The hits that long pages fetch at once: 512 MiB, if each has the largest fields.
-const MAX_FETCHED_HITS: usize = 8192;
+/// The hits that long pages fetch at once: 256 MiB, if each has the largest fields.
+const MAX_FETCHED_HITS: usize = 4096;
 /// A page of no more hits takes no turn. The limit on open requests bounds those.
 const FEW_HITS: usize = 16;
 
