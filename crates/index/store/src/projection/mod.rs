@@ -52,8 +52,8 @@ const KEPT_EVERY_COMMITS: u64 = 12;
 /// A segment gets a copy before any search asks, if it has this many rows and one in this many of all. Making them all
 /// at the first filtered search would take seconds, in which such searches cost fifty times as much.
 const UNASKED_ROWS: (u64, u64) = (1 << 18, 16);
-/// A segment is small up to this many times the least size that gets a copy.
-const SMALL_TIMES_LEAST: u32 = 16;
+/// A segment is small up to this many times the least size that gets a copy. That covers a busy checkpoint's.
+const SMALL_TIMES_LEAST: u32 = 32;
 /// Documents are looked up this many at a time, with their cache misses overlapped.
 const BATCH: usize = 64;
 

@@ -123,7 +123,7 @@ proptest! {
         let scales = scales(random, count);
         let query = Vec::from_iter(query.as_chunks().0.as_chunks().0.iter().copied().map(TokenQuads));
         let best = |kernel: Kernel| {
-            kernel.best_dots(&query, tokens.as_chunks().0, &scales).map(f32::to_bits)
+            kernel.best_dots(&query, tokens.as_chunks().0, &scales, &[0; 999]).map(f32::to_bits)
         };
         kernels().into_iter().for_each(|kernel| assert_eq!(best(kernel), best(PLAIN), "{kernel:?}"));
     }

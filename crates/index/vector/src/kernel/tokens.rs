@@ -13,18 +13,31 @@ pub(crate) const BLOCK_TOKENS: usize = 8;
 #[repr(align(64))]
 pub(crate) struct TokenQuads(pub [[i16; 4]; BLOCK_TOKENS]);
 
+/// Cuts bytes into `count` parts at most.
+#[inline(always)]
+pub(crate) fn parts(bytes: &[u8], count: usize) -> impl Iterator<Item = &[u8]> {
+    bytes.chunks(if bytes.is_empty() { 1 } else { bytes.len().div_ceil(count.max(1)) })
+}
+
 impl Kernel {
     /// For each query vector of a block, its best scaled dot product with any of a document's tokens.
-    pub fn best_dots(self, query: &[TokenQuads], tokens: &[[i16; 4]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
+    /// `ahead` is asked for bit by bit meanwhile.
+    pub fn best_dots(
+        self,
+        query: &[TokenQuads],
+        tokens: &[[i16; 4]],
+        scales: &[f32],
+        ahead: &[u8],
+    ) -> [f32; BLOCK_TOKENS] {
         assert_eq!(tokens.len(), query.len() * scales.len());
         match self.0 {
             Level::Portable => portable(query, tokens, scales),
             // SAFETY: the processor has AVX2.
             #[cfg(target_arch = "x86_64")]
-            Level::Avx2 => unsafe { x86::avx2(query, tokens, scales) },
+            Level::Avx2 => unsafe { x86::avx2(query, tokens, scales, ahead) },
             // SAFETY: the processor has AVX-512 with VNNI.
             #[cfg(target_arch = "x86_64")]
-            Level::Vnni => unsafe { x86::vnni(query, tokens, scales) },
+            Level::Vnni => unsafe { x86::vnni(query, tokens, scales, ahead) },
         }
     }
 }
@@ -52,7 +65,8 @@ mod x86 {
 
     use zerocopy::transmute;
 
-    use super::{BLOCK_TOKENS, TokenQuads};
+    use super::{BLOCK_TOKENS, TokenQuads, parts};
+    use crate::kernel::prefetch;
 
     /// Sums that are kept side by side, to hide the time that each addition takes. In AVX2 a token has two.
     const SUMS: usize = 8;
@@ -73,10 +87,17 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx2")]
-    pub fn avx2(query: &[TokenQuads], tokens: &[[i16; 4]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
+    pub fn avx2(
+        query: &[TokenQuads],
+        tokens: &[[i16; 4]],
+        scales: &[f32],
+        ahead: &[u8],
+    ) -> [f32; BLOCK_TOKENS] {
         const GROUP: usize = SUMS / 2;
         let mut best = _mm256_set1_ps(f32::NEG_INFINITY);
+        let mut ahead = parts(ahead, scales.len().div_ceil(GROUP));
         for first in (0..scales.len()).step_by(GROUP) {
+            ahead.next().into_iter().for_each(prefetch);
             let group = group::<GROUP>(tokens, scales, query.len(), first);
             let mut sums = [[_mm256_setzero_si256(); 2]; GROUP];
             for (step, quads) in query.iter().enumerate() {
@@ -99,10 +120,17 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx512f,avx512vnni")]
-    pub fn vnni(query: &[TokenQuads], tokens: &[[i16; 4]], scales: &[f32]) -> [f32; BLOCK_TOKENS] {
+    pub fn vnni(
+        query: &[TokenQuads],
+        tokens: &[[i16; 4]],
+        scales: &[f32],
+        ahead: &[u8],
+    ) -> [f32; BLOCK_TOKENS] {
         const GROUP: usize = SUMS;
         let mut best = _mm512_set1_ps(f32::NEG_INFINITY);
+        let mut ahead = parts(ahead, scales.len().div_ceil(GROUP));
         for first in (0..scales.len()).step_by(GROUP) {
+            ahead.next().into_iter().for_each(prefetch);
             let group = group::<GROUP>(tokens, scales, query.len(), first);
             let mut sums = [_mm512_setzero_si512(); GROUP];
             for (step, quads) in query.iter().enumerate() {

@@ -7,13 +7,13 @@ use crate::{
     Vectors,
     kernel::{
         Kernel, prefetch,
-        tokens::{BLOCK_TOKENS, TokenQuads},
+        tokens::{BLOCK_TOKENS, TokenQuads, parts},
     },
 };
 
 /// Documents are scattered in memory, so the start of each is asked for this many turns early.
 const DOCUMENTS_AHEAD: usize = 8;
-/// Past this much of a document, the processor follows on by itself.
+/// The rest of a document is asked for while the one before it is scored.
 const PREFETCH_BYTES: usize = 1536;
 
 /// A query's token vectors, arranged for scoring.
@@ -51,7 +51,10 @@ impl MaxSim {
         let longest = contents.iter().map(|content| content.len()).max().unwrap_or(0);
         let (mut values, mut scales) =
             (Vec::with_capacity(longest), Vec::with_capacity(longest / 4 / self.quads));
-        let score = |content: &&[u8]| {
+        let score = |(place, content): (usize, &&[u8])| {
+            let rest =
+                contents.get(place + 1).and_then(|next| next.get(PREFETCH_BYTES..)).unwrap_or_default();
+            let mut rest = parts(rest, self.scales.len().div_ceil(BLOCK_TOKENS));
             prefetch(ahead.next().unwrap_or_default());
             kernel.run(
                 #[inline(always)]
@@ -63,11 +66,12 @@ impl MaxSim {
             }
             let mut sum = 0.0;
             for (block, own_scales) in self.blocks.chunks(self.quads).zip(self.scales.chunks(BLOCK_TOKENS)) {
-                let best = kernel.best_dots(block, values.as_chunks().0, &scales);
+                let best =
+                    kernel.best_dots(block, values.as_chunks().0, &scales, rest.next().unwrap_or_default());
                 sum = best.iter().zip(own_scales).fold(sum, |sum, (best, scale)| sum + best * scale);
             }
             sum
         };
-        contents.iter().map(score).collect()
+        contents.iter().enumerate().map(score).collect()
     }
 }
