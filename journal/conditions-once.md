@@ -104,6 +104,8 @@ The aim was at most half for each kind.
 Citations miss it, and phrases are at the line. Tidemark's figures are nearly those of ten million texts in the store's benchmark,
 and the cause was not found. The run should be repeated on a quiet machine.
 
+[Later work](roots-and-seeks.md) repeated it, found the cause, and took up the first of the ideas below.
+
 ## Not tried
 
 - Exact frequencies of all roots in the tally. For each document, count the common prefix of each two neighbours among its sorted

@@ -23,6 +23,8 @@ partition. An overloaded shard pinned older commits, counting them row by row to
 lag fed itself. The log now has an entry for each document, totals are kept for 4,096 commits, and the store hands
 over visible rows as a bitmap.
 
+Common roots have [counts of their own](roots-and-seeks.md#the-frequency-of-a-root).
+
 ## The words of a dying row
 
 Keeping each row's words would take about 290 B a document (a prototype measured 729 MB). We decompress the stored
