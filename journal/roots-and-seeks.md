@@ -4,7 +4,7 @@
 
 After [candidates were found once](conditions-once.md), searches with a condition still took 4 ms of the mean search's 11.2, over two
 partitions of 10 million. The aim was 1.3: 5 ms for terms and connectors, 2.2 for phrases, 1.2 for a citation and 0.8 for a passage.
-Timers around each step showed a quarter of a connectors search going to the frequencies of its roots, and a citation making five
+Timers around each step showed a quarter of a connectors search going to the frequencies of its roots. A citation made several
 passes over a bit for every row. Roots of two or three letters took a third of a second.
 
 **The aim is missed.** On 64 cores, partway through the dense stage's own changes, connectors went from 18 to 11.7 ms, phrases from 6 to 4.5
@@ -87,7 +87,7 @@ waits alone 300 ns or more. For a mean connectors search in that partition:
 | Positions of 650 rows, at some 30 lines each | 0.3 | 0.7 |
 | All | 1.3 | 3.1 |
 
-So even the roofline of this design leaves half the aim of 2.5 ms a partition for the dense stage, which took 1.6. No function has over 5% of the profile.
+So even the roofline of this design leaves half the aim of 2.5 ms a partition for the dense stage, which took 1.6. None of the keyword stage's functions has over 5% of the profile.
 A tenth of the searches, with 90,000 candidates each, take two fifths of the time.
 
 ## What failed
