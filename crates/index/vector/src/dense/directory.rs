@@ -136,6 +136,15 @@ impl Directory {
         shelf.place.in_cell(self.cell_of(row))
     }
 
+    /// Each run's place and entries, in order.
+    pub fn places(&self) -> impl Iterator<Item = (Place, Range<u32>)> {
+        self.shelves.iter().flat_map(move |shelf| {
+            shelf.runs.clone().map(move |run| {
+                (shelf.place.in_cell(self.cells[run]), self.bounds[run]..self.bounds[run + 1])
+            })
+        })
+    }
+
     pub fn rows_of(&self, generation: Generation) -> Range<u32> {
         let shelf = self.shelves.iter().find(|shelf| shelf.place == Place::new(generation, 0));
         shelf.map_or(0..0, |shelf| self.bounds[shelf.runs.start]..self.bounds[shelf.runs.end])

@@ -2,6 +2,7 @@
 
 mod by_level;
 mod directory;
+mod entries;
 mod layer;
 mod leaders;
 mod lister;

@@ -17,7 +17,8 @@ use zerocopy::{
 
 use super::{
     Place, Row,
-    directory::{Directory, Run, STRAYS},
+    directory::{Directory, STRAYS},
+    entries::Entries,
     row::Header,
     row_width,
     sketch::{add_signs, sign_bytes},
@@ -54,7 +55,7 @@ pub struct DenseSegment {
     pub(super) sketches: Paged,
     pub(super) signs: Paged,
     seconds: Paged,
-    owners: Paged,
+    pub(super) owners: Paged,
     pub(super) directory: Directory,
 }
 
@@ -196,10 +197,9 @@ enum Part {
     Sketch,
 }
 
-/// Writes entries that are sorted by place. `owners` has the row of each second one, and `part` gives an entry's bytes in a
-/// section.
+/// `part` gives an entry's bytes in a section.
 fn write<'a, T: Copy>(
-    (all, owners): (&[(Place, T)], &[U32]),
+    Entries { all, runs, owners }: &Entries<T>,
     mut dims: impl Iterator<Item = u16>,
     has_sketches: bool,
     part: impl Fn(T, Part) -> &'a [u8],
@@ -210,12 +210,7 @@ fn write<'a, T: Copy>(
         return Err(malformed());
     }
     out.section(DIMS, &first.to_le_bytes())?;
-    let mut end = 0;
-    let runs = all.chunk_by(|a, b| a.0 == b.0).map(|run| {
-        end += run.len() as u32;
-        Run { place: run[0].0, end: end.into() }
-    });
-    out.section(RUNS, runs.collect::<Vec<_>>().as_bytes())?;
+    out.section(RUNS, runs.as_bytes())?;
     let rows = &all[..all.len() - owners.len()];
     if !owners.is_empty() {
         let mut seconds = vec![U32::ZERO; rows.len()];
@@ -233,7 +228,7 @@ fn write<'a, T: Copy>(
         for chunk in if matches!(kind, Part::Sketch) { all } else { rows }.chunks(WRITE_BYTES / width.max(1))
         {
             buffer.clear();
-            for (count, &(_, row)) in (1..).zip(chunk) {
+            for (count, &row) in (1..).zip(chunk) {
                 buffer.extend_from_slice(part(row, kind));
                 buffer.resize(count * row_bytes, 0);
             }
@@ -244,7 +239,7 @@ fn write<'a, T: Copy>(
         out.begin(SIGNS)?;
         for chunk in all.chunks(WRITE_BYTES / width) {
             buffer.clear();
-            for (count, &(_, row)) in (1..).zip(chunk) {
+            for (count, &row) in (1..).zip(chunk) {
                 add_signs(part(row, Part::Sketch), &mut buffer);
                 buffer.resize(count * sign_bytes(first.into()), 0);
             }
@@ -252,27 +247,6 @@ fn write<'a, T: Copy>(
         }
     }
     Ok(())
-}
-
-/// Adds the second entries of a merge's rows, in order, and returns the new row of each.
-fn add_second_entries(inputs: &[(&DenseSegment, &[u32])], order: &mut Vec<(Place, Origin)>) -> Vec<U32> {
-    const DROPPED: u32 = u32::MAX;
-    let mut new_rows: Vec<_> = inputs.iter().map(|(input, _)| vec![DROPPED; input.rows() as usize]).collect();
-    for (row, (_, origin)) in (0..).zip(&*order) {
-        new_rows[origin.segment as usize][origin.row as usize] = row;
-    }
-    let mut seconds = Vec::with_capacity(order.len());
-    for (segment, ((input, _), new_rows)) in (0..).zip(inputs.iter().zip(new_rows)) {
-        let entries = (input.rows()..).zip(input.owners().map(|row| new_rows[row as usize]));
-        seconds.extend(
-            entries.filter(|&(_, owner)| owner != DROPPED).map(|(entry, owner)| {
-                (input.directory.place_of(entry), Origin { segment, row: entry }, owner)
-            }),
-        );
-    }
-    seconds.sort_by_key(|&(place, ..)| place);
-    order.extend(seconds.iter().map(|&(place, origin, _)| (place, origin)));
-    seconds.into_iter().map(|(.., owner)| owner.into()).collect()
 }
 
 fn malformed() -> io::Error {
@@ -288,13 +262,18 @@ impl Format for DenseSegment {
         let seconds = rows.iter().zip(0..).filter_map(|(row, given)| Some((row.second_place()?, (given, 1))));
         let mut order: Vec<(Place, (u32, usize))> = firsts.chain(seconds).collect();
         order.sort_unstable();
-        let (firsts, seconds) = order.split_at(rows.len());
-        if firsts.last().is_some_and(|(place, _)| place.is_second()) {
+        if rows.iter().any(|row| row.place().is_second()) {
             return Err(malformed());
         }
-        let mut new_rows = vec![U32::ZERO; rows.len()];
-        (0_u32..).zip(firsts).for_each(|(row, &(_, (given, _)))| new_rows[given as usize] = row.into());
-        let owners: Vec<U32> = seconds.iter().map(|&(_, (given, _))| new_rows[given as usize]).collect();
+        let (mut entries, mut new_rows) = (Entries::with_room_for(rows.len()), vec![U32::ZERO; rows.len()]);
+        for (place, (given, nth)) in order {
+            match nth {
+                0 => new_rows[given as usize] = (entries.all.len() as u32).into(),
+                _ => entries.owners.push(new_rows[given as usize]),
+            }
+            entries.all.push((given, nth));
+            entries.end_run(place);
+        }
         let part = |(given, nth): (u32, usize), part| {
             let row = &rows[given as usize];
             match part {
@@ -307,19 +286,12 @@ impl Format for DenseSegment {
             }
         };
         let has_sketches = rows.iter().any(|row| !row.sketch.is_empty());
-        write((&order, &owners), rows.iter().map(|row| row.header.dims.get()), has_sketches, part, out)?;
-        Ok(firsts.iter().map(|&(_, (given, _))| given).collect())
+        write(&entries, rows.iter().map(|row| row.header.dims.get()), has_sketches, part, out)?;
+        Ok(entries.into_rows().into_iter().map(|(given, _)| given).collect())
     }
 
     fn merge(inputs: &[(&Self, &[u32])], out: &mut SectionWriter<'_>) -> io::Result<Vec<Origin>> {
-        let mut order = Vec::with_capacity(inputs.iter().map(|(_, rows)| rows.len()).sum());
-        for (segment, (input, rows)) in (0..).zip(inputs) {
-            order.extend(rows.iter().map(|&row| (input.directory.place_of(row), Origin { segment, row })));
-        }
-        // Each input is already in order, so the stable sort only merges them.
-        order.sort_by_key(|&(place, _)| place);
-        let rows = order.len();
-        let owners = add_second_entries(inputs, &mut order);
+        let entries = Entries::merged(inputs);
         let part = |Origin { segment, row }, part| {
             let (input, place) = (inputs[segment as usize].0, row as usize);
             match part {
@@ -333,8 +305,8 @@ impl Format for DenseSegment {
         };
         let used = inputs.iter().filter(|(_, rows)| !rows.is_empty()).map(|(input, _)| input);
         let has_sketches = used.clone().any(|input| !input.sketches.is_empty());
-        write((&order, &owners), used.map(|input| input.dims), has_sketches, part, out)?;
-        Ok(order.into_iter().take(rows).map(|(_, origin)| origin).collect())
+        write(&entries, used.map(|input| input.dims), has_sketches, part, out)?;
+        Ok(entries.into_rows())
     }
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
