@@ -83,6 +83,6 @@ With 2,000 candidates in place of 100, a search of 2 million rows cost 2.8 times
 | Transposed blocks | Not built. A filtered row would take five lines in place of one, and shuffles do the same for runs |
 | A first screen on the sign bits alone | Arithmetic: 5% would pass, so 14 bytes a row in place of 18, and a net 7% once recall is made up. At 384 dimensions a quarter, for 50 more bytes of memory a row. The next thing to try there |
 | 32,768 cells | Arithmetic: 34,000 fewer lines of sketches, and 25,000 more of centroids and directories. Small partitions would lose |
-| A second cell for each row | A quarter fewer rows in an earlier prototype, for twice the sketches. Not built |
+| A second cell for each row | A quarter fewer rows in an earlier prototype, for twice the sketches. Built later: [second-cells.md](second-cells.md) |
 | Merging at twofold growth, not threefold | Arithmetic: one segment fewer, about 30 µs. Not tried |
 | Copies of the sketches in the order of a field | Arithmetic: a tenth of the stage, for 46 bytes a row. Not built |

@@ -67,10 +67,23 @@ earlier kind and under a new one, 1,200 times each.
 
 **The counts fell by two fifths, and the time at rest hardly fell.** The sketches were only about half of a search. The rest follows the 2,000 rows that pass and
 the 300 that are tested, and a second entry that passes costs one more miss, to find its row. The new store was also in four segments against two, and spent 12% of its time on
-checksums of pages that had been evicted. UNDERLOAD
+checksums of pages that had been evicted.
+
+With eight searchers under 15,000 writes/s, the stage took these µs. The builds did not alternate, as the disk holds one such store, and the later one has all the other changes to the
+stage of that time too.
+
+| Partition of 10 million | 67167cc | 19356c7 | Goal |
+| --- | --- | --- | --- |
+| Real text | 1,441; 2,002; 1,459 | 1,302; 1,221; 1,348 | 900 |
+| … plain words | 1,791; 2,469; 1,737 | 1,364; 1,320; 1,475 | |
+| The stand-in, with short texts | 587 | 705; 575 | 350 |
+
+**Both goals were missed, and the stand-in gained nothing that showed.** On the real-text store, recall was 0.978 with no filter and 0.976 to 0.996 with one. Under a drift on 900,000 documents, the
+worst 10 s had 0.976 on real text and 0.975 on the stand-in.
 
 A row takes about 22 bytes more on disk, and 15 more in memory for its second sketch. Copies of fields grow by 85%. Finding both cells takes no longer than finding one did, as the
-scores stay in registers.
+scores stay in registers. Dense merges cost about a third more. Merging by runs, in place of sorting every entry, needs a third of the
+memory, but saved no time that showed through the noise.
 
 **Small partitions still cost too much.** One of 2.5 million rows screened 79,000 sketches, so four read about as many as one large partition. But each passes and tests half as
 many rows as the large one, in as many rounds, and together they took about twice as long. The goal was 1.4 times.
