@@ -40,9 +40,12 @@ impl Gateway {
     pub async fn holds_to_erase(&self) -> Result<HoldList, ApiError> {
         let Services { log, views, .. } = self.services()?;
         let (numbering, seals) = (views.known_numbering().await?, views.acknowledged().await?);
-        let holds = log.holds_keeping_sealed(seals, Instant::now() + TIMEOUT).await.map_err(|refusal| {
-            unavailable(format!("the holds could not be examined ({refusal}); try again, and see /v1/status"))
-        })?;
+        let holds =
+            log.holds_keeping_sealed(seals, None, Instant::now() + TIMEOUT).await.map_err(|refusal| {
+                unavailable(format!(
+                    "the holds could not be examined ({refusal}); try again, and see /v1/status"
+                ))
+            })?;
         Ok(numbering.outward(listed(holds)))
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use tidemark_core::{Commits, Index, SlotRange};
+use tidemark_core::{Commit, Commits, Index, SlotRange};
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Address, Refusal,
@@ -42,23 +42,31 @@ impl LogClient {
         Ok(())
     }
 
-    /// The holds that keep a revision which `seals` cover, with any that a failed call left in only some indexes.
+    /// The holds whose scores rest on a revision that `seals` cover, with any that a failed call left in only some
+    /// indexes. Those that have reached an erasure's `cut` are left out.
     pub async fn holds_keeping_sealed(
         &self,
         seals: Commits,
+        cut: Option<Commits>,
         deadline: Instant,
     ) -> Result<Vec<Hold>, Refusal> {
         let list = |index| async move {
             self.ask_leader(index, &GetHolds { index, owner: None }, deadline).await.reply
         };
-        let mut holds = try_join_all(Index::ALL.map(list)).await?.concat();
+        let (mut holds, mut applied) = (Vec::new(), seals);
+        for (index, mut own) in Index::ALL.into_iter().zip(try_join_all(Index::ALL.map(list)).await?) {
+            own.retain(|hold| cut.is_none_or(|cut| !hold.at.reaches(&cut)));
+            // A replica that is behind a hold would take rows that had ended by then to be in it.
+            applied[index] = own.iter().map(|hold| hold.at[index]).fold(seals[index], Commit::max);
+            holds.extend(own);
+        }
         holds.sort_by(|a, b| a.id.cmp(&b.id));
         holds.dedup_by(|a, b| a.id == b.id);
         if holds.is_empty() {
             return Ok(holds);
         }
         let request = FindSealed { seals, holds: holds.iter().map(|hold| hold.at).collect(), limit: 0 };
-        let survey = |partition| self.survey(partition, seals, &request, deadline);
+        let survey = |partition| self.survey(partition, applied, &request, deadline);
         let found = try_join_all((0..self.map().settings.partitions).map(survey)).await?;
         let keeping = (0..).zip(holds).filter(|(place, _)| found.iter().any(|found| found.keeping[*place]));
         Ok(keeping.map(|(_, hold)| hold).collect())

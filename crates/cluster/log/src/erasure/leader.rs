@@ -169,7 +169,9 @@ impl Leader {
         if !erasure.ends_holds {
             return Ok(false);
         }
-        let holds = self.client.holds_keeping_sealed(erasure.seals, Instant::now() + SURVEY_TIME).await?;
+        let cut = if let Phase::Expiring { cut } = erasure.phase { Some(cut) } else { None };
+        let holds =
+            self.client.holds_keeping_sealed(erasure.seals, cut, Instant::now() + SURVEY_TIME).await?;
         for holds in holds.chunks(256) {
             let step = Step::ListHolds { number: erasure.number, holds: holds.to_vec() };
             self.client.take_erasure_step(step, soon()).await?;
