@@ -79,7 +79,7 @@ The last also has that stage's own changes in it. For courts and years it gained
 
 **Copies waited for merges.** They were refreshed by the thread that merges dense files, so during a large merge every filtered search looked up all the keyword rows written since, and scanned new segments whole.
 Under two conditions that was 1,880 tests a search in place of 420. They catch up with the keyword commits instead. After such a merge the searches then made the new bands one by one, which took the p99 under years from 8 ms to 31,
-so a new copy comes with the bands that are in demand. That last change has not been timed.
+so a new copy comes with the bands that are in demand. A later run with such a merge in it had a p99 of 6.5 ms, though it was eight times as long.
 
 **Wide vectors.** At 384 dimensions screening was three quarters of the stage, and only 840 rows passed. One bit a dimension errs less there than two do at 64. On a million real-text rows at rest, by turns:
 
@@ -91,6 +91,12 @@ so a new copy comes with the bands that are in demand. That last change has not 
 | Signs, margin 2.1 | 2,315 | 3,106 | 0.970 |
 
 The signs are cut from the stored sketch, so no row has to be filed again. With the other changes, the workload's mix went from 3,834 and 3,008 µs to 1,715 and 1,420.
+
+**Tokens.** A document took four pages at random, and takes three, as a lone candidate of the locator is not confirmed by its life. That is worth about 5%.
+With 128 vectors of 128 dimensions, the next document is asked for inside the kernel. For 100,000 such documents and 32 query vectors, five alternations gave 1,209, 891, 768, 749 and 748 µs
+against 1,111, 1,227, 1,102, 886 and 765: about 15%, going by the dense stage's time in the same runs. The multiplications alone would take 380.
+
+**Deep lists** were left. With 2,000 candidates a quarter of the time is screening, and no other step has more than a tenth.
 
 ## Results
 
@@ -108,7 +114,11 @@ Mean µs of the dense stage for one partition under writes, in three alternating
 | Stand-in, 3 million, on tmpfs | 657; 786; 703 | 482; 561; 456 |
 | Token stage, real text | 121; 107; 138 | 117; 101; 104 |
 
-The first run after had a dense merge of 15 s in it. **The goals of 900 µs on real text, 350 on the stand-in and 60 for tokens were missed.** What is left is mostly lines and pages that the rule for which rows to read asks for.
+The first run after had a dense merge of 15 s in it. These runs timed 18 s soon after opening, while links and bands were still being made.
+One run of 140 s with the last changes, a dense merge of 12 s included, gave 1,372 µs in all: 1,750 with no filter, 1,483 for courts, 1,864 for years, 1,780 for both, 569 for a case and 1,469 for connectors. Tokens took 87 and fetching 74.
+It has no partner from before, and the keyword stage too was a quarter cheaper in it.
+
+**The goals of 900 µs on real text, 350 on the stand-in, 60 for tokens and 50 for fetching were missed.** What is left is mostly lines and pages that the rule for which rows to read asks for.
 
 ## Wrong guesses
 
