@@ -33,6 +33,11 @@ the same digests.
 | --- | --- | --- | --- |
 | Real words | 2,176, 2,463, 2,161 | 1,565, 1,640, 1,842 | 900 |
 | Real paragraphs | 12,557, 13,651, 12,090 | 8,648, 9,203, 10,110 | 5,000 |
+| Stand-in | 858, 854, 972 | 718, 773, 771 | 450 |
+
+On 2 million documents at depth 23, real words cost 414, 477 and 392 µs, and paragraphs 2,102, 2,620 and 2,152. Five of those cost 1.2-1.3 times one partition of 10 million, which meets
+that aim. These runs were not taken in turn with the large ones, and had fewer dead rows; against the quickest large run the ratio is 1.37. Much of it is owed to
+[fewer segments](merging-by-demand.md). We did not measure the stand-in's ratio.
 
 Other shapes, in the first way and in one run each:
 
