@@ -50,6 +50,9 @@ Those runs counted a segment as 3,000 bytes, which was a guess, and spent more o
 the sum is flat around its least, and five segments fewer are 35 µs of a search. The policy matters more at the ends. With no searches it
 leaves out the merges in memory, and with no writes it ends at a few files.
 
+With 2,000 bytes, and all three stages searching 8 million of the stand-in 2,600 times a second under 12,000 writes, merges and checkpoints took 23-32 µs a keyword
+write in four runs of two minutes. They ended with 8 to 13 files. The searches' p99 was 3.8-4.0 ms in each, large merges included, and their longest was 89-200 ms.
+
 ## Garbage
 
 The limit went from 15% to 10%, because [the disk](stored-sketches.md) needed it. By arithmetic a dead row's neighbours are then rewritten about four times and

@@ -49,6 +49,10 @@ Rows that are dead but retained add 7% at the workload's rate of writes, and gar
 | tfs in 2 or 4 bits | 30-40, by arithmetic | See below | Not built |
 | One form for a common word | 90-120, by arithmetic | See below | Not built |
 
+With the first three, 8 million documents of the stand-in took 1,656 bytes each after their load. Under 12,000 writes and 2,600 searches a second they
+took 1,864, 1,933, 1,927 and 1,916 after each two minutes, in the store's benchmark. The output of a merge that is running comes on top. The target of 1,500 is
+below what a store with no garbage takes.
+
 **A common word is still stored twice**, as a sketch and as a bitmap or blocks with tfs. A sketch has every row, so the second form could go.
 Its readers combine whole bitmaps, rank a row to find its positions, and stream tfs beside rows. From a sketch each probe would wait for memory twice,
 and each rank would need a count for every strip. Both executors were being rewritten at the time, and speed was the tighter of the two limits.
