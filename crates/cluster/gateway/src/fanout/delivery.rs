@@ -110,7 +110,7 @@ impl Drop for Attempt {
 enum Need {
     /// The last one is only busy or late, so this draws on the budget for hedges.
     Hedge,
-    /// There was none, or it has failed, fallen behind or gone silent.
+    /// There was none, or it has refused, failed, fallen behind or gone silent.
     Replica,
 }
 
@@ -264,15 +264,13 @@ impl Delivery {
     /// One replica will not answer this call.
     fn fail(&mut self, number: usize, error: CallError) {
         let Some(call) = &mut self.calls[number] else { return };
-        let need = match error {
-            CallError::Refused(Refusal::Invalid(_)) => return self.settle(number, Err(error)),
-            CallError::Refused(Refusal::Overloaded) => Need::Hedge,
-            _ => Need::Replica,
-        };
+        if matches!(error, CallError::Refused(Refusal::Invalid(_))) {
+            return self.settle(number, Err(error));
+        }
         call.failure = call.failure.take().into_iter().chain([error]).max_by_key(weight);
         call.owing -= 1;
         if call.owing == 0 {
-            self.due.push((number, need));
+            self.due.push((number, Need::Replica));
         }
     }
 

@@ -23,8 +23,9 @@ use crate::error::overloaded;
 const LONGEST_QUEUE: Duration = Duration::from_millis(90);
 /// Under a lasting overload. It is still enough to keep every replica busy.
 const STANDING_QUEUE: Duration = Duration::from_millis(35);
-/// A queue this much longer refuses every search, a little before the shards would refuse work themselves.
-const FULL_EXCESS: Duration = Duration::from_millis(55);
+/// Refuses every search, a little before the shards would refuse work themselves. Its distance from the length wanted sets
+/// how sharply the share answers. An overloaded gateway hears of its searches late, and a sharp answer would swing.
+const FULL_QUEUE: Duration = Duration::from_millis(145);
 /// About how many waves make up "lately", and "a while".
 const REMEMBERED_WAVES: f64 = 32.0;
 const LASTING_WAVES: f64 = 256.0;
@@ -55,9 +56,9 @@ impl Shedding {
     pub fn set_queue_wait(&self, wait: Duration) {
         let state = &mut *self.0.lock();
         let cut = (LONGEST_QUEUE - STANDING_QUEUE).mul_f64((state.for_a_while / LASTING_SHARE).min(1.0));
-        let excess = (wait.as_secs_f64() - (LONGEST_QUEUE - cut).as_secs_f64()) / FULL_EXCESS.as_secs_f64();
-        let let_in = (1.0 - state.lately).max(LEAST_SHARE) * (1.0 - excess);
-        (state.queue_wait, state.share) = (wait, 1.0 - let_in.clamp(0.0, 1.0));
+        let scale = FULL_QUEUE.saturating_sub(wait).div_duration_f64(FULL_QUEUE - (LONGEST_QUEUE - cut));
+        let let_in = (1.0 - state.lately).max(LEAST_SHARE) * scale;
+        (state.queue_wait, state.share) = (wait, 1.0 - let_in.min(1.0));
         state.lately += (state.share - state.lately) / REMEMBERED_WAVES;
         state.for_a_while += (state.share - state.for_a_while) / LASTING_WAVES;
     }
@@ -78,7 +79,7 @@ impl Shedding {
 }
 
 /// Bounds the extra calls caused by slowness, which under overload would only add to it. Calls that
-/// replace those to a silent, lagging or dead replica are free.
+/// replace those to a silent, lagging or dead replica are free, as are those that one has refused.
 #[derive(Default)]
 pub struct HedgeBudget {
     /// In calls: each ordinary one pays back one.
@@ -109,10 +110,10 @@ mod tests {
 
     use super::*;
 
-    /// Offers searches to shards that finish four a millisecond, and whose queue is known 50 ms late. Returns the
+    /// Offers searches to shards that finish four a millisecond, and whose queue is known 100 ms late. Returns the
     /// last second's refusals, answers and longest wait in milliseconds.
     fn serve(offered_per_ms: impl Fn(u64) -> u64) -> (u64, u64, u64) {
-        let (shedding, mut queued, mut reports) = (Shedding::default(), 0, VecDeque::from([0; 50]));
+        let (shedding, mut queued, mut reports) = (Shedding::default(), 0, VecDeque::from([0; 100]));
         let mut outcome = (0, 0, 0);
         for tick in 0..6000 {
             if tick == 5000 {
@@ -152,7 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn refusals_end_with_the_overload() {
-        assert_eq!(serve(|tick| if tick < 4500 { 12 } else { 3 }).0, 0);
+    fn refusals_end_within_a_second_of_the_overload() {
+        assert_eq!(serve(|tick| if tick < 4000 { 12 } else { 3 }).0, 0);
     }
 }

@@ -265,6 +265,13 @@ async fn calls_leave_a_replica_that_lacks_their_commits_or_has_a_sudden_queue() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_call_that_a_full_replica_refuses_goes_to_another() {
+    let partition = Partition::start().await;
+    partition.scripts[0].lock().refusal = Some(Refusal::Overloaded);
+    assert_eq!(partition.wave(3000, USUAL_MS).await[0], 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_commit_has_expired_only_if_no_replica_keeps_it() {
     let partition = Partition::start().await;
     let expired = Refusal::Expired { index: Index::Dense, wanted: Commit(1), oldest: Commit(2) };

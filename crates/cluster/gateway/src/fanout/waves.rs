@@ -41,8 +41,8 @@ const LONGEST_PACE: Duration = Duration::from_millis(40);
 const CONVOY_WORK: f64 = 2.0 / 3.0;
 /// Below the first, the messages cost more than the waiting. Above the second, they cost next to nothing.
 const CONVOY_SIZES: (f64, f64) = (8.0, 32.0);
-/// A search waits for one of the gateway's own threads about this many times.
-const TURNS_PER_SEARCH: u32 = 8;
+/// All of a search's waits for the gateway's own threads come to about this many times the longest at a wave's start.
+const TURNS_PER_SEARCH: u32 = 6;
 /// One slow wave is a pause, which refusing searches would not mend. So it counts for no more than this, in a
 /// mean over about eight waves.
 const LONGEST_OWN_WAIT: Duration = Duration::from_millis(25);
