@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidemark_api::{
-    ApiError, DocumentResponse, ErrorCode, Hold, HoldRequest, MissingResponse, ReadRequest, ReadResponse,
-    SearchRequest, SearchResponse, Session, WriteRequest, WriteResponse,
+    ApiError, DocumentResponse, Erasure, ErrorCode, Hold, HoldRequest, MissingResponse, ReadRequest,
+    ReadResponse, SearchRequest, SearchResponse, Session, WriteRequest, WriteResponse,
 };
 use tidemark_client::{Client, Error};
 use tidemark_core::Index;
@@ -78,6 +78,11 @@ pub trait Gateway {
     async fn place_hold(&self, request: HoldRequest) -> Result<Hold, Failure>;
     async fn release_hold(&self, id: &str) -> Result<(), Failure>;
     async fn remove_writer(&self, index: Index, name: &str) -> Result<(), Failure>;
+
+    /// The latest erasure. Where a gateway tells of none, an erasure's effects count as violations.
+    async fn erasure(&self) -> Result<Option<Erasure>, Failure> {
+        Ok(None)
+    }
 }
 
 /// A gateway's URL, with a client for it alone: one that failed over would send a write twice.
@@ -116,5 +121,12 @@ impl Gateway for (String, Client) {
 
     async fn remove_writer(&self, index: Index, name: &str) -> Result<(), Failure> {
         Ok(self.1.remove_writer(index, name).await?)
+    }
+
+    async fn erasure(&self) -> Result<Option<Erasure>, Failure> {
+        match self.1.erasure().await.map_err(Failure::from) {
+            Err(failure) if failure.code() == Some(ErrorCode::NotFound) => Ok(None),
+            outcome => outcome.map(Some),
+        }
     }
 }

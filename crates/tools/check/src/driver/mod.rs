@@ -1,6 +1,7 @@
 //! Runs a source, nine writers and some sessions as one task, and records what they send and receive.
 
 mod audit;
+mod erasures;
 mod receipts;
 mod session;
 mod source;
@@ -96,11 +97,13 @@ pub async fn drive(
     let writers = Index::ALL.map(|index| join_all((0..WRITERS_PER_INDEX).map(move |n| run.writer(index, n))));
     let sessions = join_all((0..options.sessions).map(|number| run.session(number)));
     let load = join3(run.source(), join_all(writers), sessions);
-    join3(stopping, load, join_all(Index::ALL.map(|index| run.sweeper(index)))).await;
-
-    let audited = run.audit().await;
-    let (removed, deleted) = join(run.remove_writers(), run.delete_everything()).await;
-    run.record(Entry::Finished([audited, removed, deleted].into_iter().filter_map(Result::err).collect()));
+    let work = async {
+        join3(stopping, load, join_all(Index::ALL.map(|index| run.sweeper(index)))).await;
+        let audited = run.audit().await;
+        let (removed, deleted) = join(run.remove_writers(), run.delete_everything()).await;
+        [audited, removed, deleted].into_iter().filter_map(Result::err).collect()
+    };
+    run.record(Entry::Finished(run.watch_erasures(work).await));
 }
 
 /// Calls are spread over the gateways apart for each index's writers, and for everything else.

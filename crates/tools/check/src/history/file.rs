@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{Entry, Header};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Version {
@@ -68,7 +68,7 @@ impl Reader {
         let input = BufReader::new(zstd::Decoder::new(File::open(path)?)?);
         let mut reader = Self { input, line: String::new(), lines_read: 0 };
         match reader.parse_line() {
-            Ok(Some(Version { tidemark_history: VERSION })) => {}
+            Ok(Some(Version { tidemark_history: 1..=VERSION })) => {}
             Ok(Some(Version { tidemark_history })) if tidemark_history > VERSION => {
                 return Err(FileError::Newer(tidemark_history));
             }

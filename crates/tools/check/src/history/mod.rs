@@ -73,10 +73,23 @@ pub enum Entry {
     Document(Box<Document>),
     /// The run's own ids on the first page of `/missing`.
     Missing(Index, Call<Vec<MissingDocument>>),
+    Erasure(ErasurePoll),
     /// The load ends here, and the audit begins.
     Stopped(Moment),
     /// The audit and the clean-up are over, with what they could not do.
     Finished(Vec<String>),
+}
+
+/// What a gateway said of the latest erasure.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErasurePoll {
+    pub sent: Moment,
+    pub received: Moment,
+    /// Zero if there has been none.
+    pub number: u64,
+    pub is_deleting: bool,
+    /// The commits of the run's own holds that it has ended.
+    pub ended_holds: Vec<Commits>,
 }
 
 /// One request and its outcome.

@@ -7,6 +7,7 @@
 mod answers;
 mod batches;
 mod commits;
+mod erasures;
 mod hits;
 mod model;
 mod ranking;
@@ -24,11 +25,12 @@ use tidemark_core::{Commit, Commits, Index, PerIndex, Timestamp};
 use self::{
     batches::OpenBatches,
     commits::CommitLog,
+    erasures::{Doubt, Erasures, Excuse},
     model::{Landing, Model},
 };
 use crate::{
     Promise, Report,
-    history::{Call, Doc, Entry, Header, Moment},
+    history::{Call, Doc, Entry, Header, Moment, SearchKind},
     report::Tally,
 };
 
@@ -71,6 +73,7 @@ pub struct Oracle {
     horizon: Commits,
     /// Pairs of documents that have tied, in the order in which they came.
     ties: HashSet<(Doc, Doc)>,
+    erasures: Erasures,
     entries: u64,
     tally: Tally,
 }
@@ -86,6 +89,7 @@ impl Oracle {
             waiting: VecDeque::new(),
             horizon: Commits::default(),
             ties: HashSet::new(),
+            erasures: Erasures::default(),
             entries: 0,
         }
     }
@@ -107,6 +111,7 @@ impl Oracle {
                 self.tally.note(verdict, None, batch);
             }
             Entry::Swept { index, asked, through } => self.open[index].swept(asked, through),
+            Entry::Erasure(poll) => self.erasures.saw(poll),
             Entry::Stopped(_) | Entry::Finished(_) => {}
             answer => self.admit(answer),
         }
@@ -119,6 +124,12 @@ impl Oracle {
 
     pub fn finish(mut self) -> Report {
         self.judge_waiting(0);
+        for Doubt { broken, gateway, sent, excuses } in std::mem::take(&mut self.erasures.doubts) {
+            match excuses.into_iter().any(|excuse| self.erasures.allows(excuse)) {
+                true => self.tally.report.unjudged += 1,
+                false => self.tally.note(Err(broken), Some(gateway), sent),
+            }
+        }
         self.tally.finish()
     }
 
@@ -181,7 +192,10 @@ impl Oracle {
         };
         match at {
             Ok(at) => self.waiting.extend(at.map(|at| Waiting { entry, gateway, sent, received, at })),
-            Err(broken) => self.tally.note(Err(broken), Some(gateway), sent),
+            Err(broken) => {
+                let excuses = Vec::from_iter(expired_hold(&entry).map(Excuse::EndedHold));
+                self.erasures.doubts.push(Doubt { broken, gateway, sent, excuses });
+            }
         }
     }
 
@@ -197,13 +211,28 @@ impl Oracle {
                 && pinned.all(|(index, &at)| at >= self.horizon[index] && !self.open[index].is_blind_at(at));
             let Waiting { entry, gateway, sent, .. } = self.waiting.pop_front().expect("there is a front");
             match known.then(|| self.judge(&entry)).flatten() {
-                Some(verdict) => {
+                Some(Ok(())) => self.tally.judged(&entry),
+                Some(Err(broken)) => {
                     self.tally.judged(&entry);
-                    self.tally.note(verdict, Some(gateway), sent);
+                    let excuses = self.early_deletes(broken.0, at, received);
+                    self.erasures.doubts.push(Doubt { broken, gateway, sent, excuses });
                 }
                 None => self.tally.report.unjudged += 1,
             }
         }
+    }
+
+    /// The deletes that could have broken this promise by landing early. None can make an answer show too much.
+    fn early_deletes(&self, promise: Promise, at: Commits, received: Moment) -> Vec<Excuse> {
+        if matches!(promise, Promise::Sealed | Promise::Intersection) {
+            return Vec::new();
+        }
+        let excuse = |(index, &commit): (Index, &Commit)| {
+            let sent = self.model.first_awaited_delete(index, commit)?;
+            let existed = self.commits[index].existed_by(commit).unwrap_or(received);
+            (commit > Commit::ZERO && sent < existed).then_some(Excuse::EarlyDelete { sent, existed })
+        };
+        at.iter().filter_map(excuse).collect()
     }
 
     /// None if the order of two batches in one commit, which no client can know, decides the answer.
@@ -232,6 +261,13 @@ impl Oracle {
         let current: HashSet<_> = self.model.current().map(|(doc, _)| doc).collect();
         self.ties.retain(|(first, second)| current.contains(first) && current.contains(second));
     }
+}
+
+/// The commits of a search under a hold that was told that they had expired.
+fn expired_hold(entry: &Entry) -> Option<Commits> {
+    let Entry::Search(search) = entry else { return None };
+    let SearchKind::Repeat { original, held: true } = &search.kind else { return None };
+    (search.call.outcome.as_ref().err()?.code() == Some(ErrorCode::ViewExpired)).then_some(original.at)
 }
 
 fn only(index: Index, commit: Commit) -> Commits {

@@ -153,6 +153,17 @@ impl Record {
         verdict
     }
 
+    /// When the first delete that the index lacks at this commit was sent.
+    fn first_awaited_delete(&self, index: Index, commit: Commit) -> Option<Moment> {
+        let deleted = self.at(index, commit).deleted;
+        self.deletes
+            .keys()
+            .rev()
+            .take_while(|(revision, _)| Some(*revision) > deleted)
+            .map(|&(_, sent)| sent)
+            .min()
+    }
+
     pub fn any_sealed(&self, puts: &PerIndex<&Put>, window: &Window) -> Sealed {
         self.sealed(puts.values().map(|put| put.revision).min().expect("there are three"), window)
     }
@@ -201,6 +212,12 @@ impl Model {
 
     pub fn current(&self) -> impl Iterator<Item = (Doc, &Record)> {
         self.current.iter().map(|(doc, record)| (*doc, record))
+    }
+
+    /// When the first delete that the index lacks at this commit, of any document, was sent.
+    pub fn first_awaited_delete(&self, index: Index, commit: Commit) -> Option<Moment> {
+        let records = self.current.values().chain(self.others.values());
+        records.filter_map(|record| record.first_awaited_delete(index, commit)).min()
     }
 
     pub fn sending(&mut self, name: Moment, batch: &Batch) {

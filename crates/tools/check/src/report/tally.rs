@@ -67,7 +67,7 @@ impl Tally {
                 self.finished = true;
                 return self.report.shortfalls.extend_from_slice(undone);
             }
-            Entry::Sending(..) | Entry::Swept { .. } => return,
+            Entry::Sending(..) | Entry::Swept { .. } | Entry::Erasure(_) => return,
         };
         let requests = self.report.requests.entry(kind).or_default();
         requests.sent += 1;
