@@ -32,6 +32,13 @@ groups:
         for: 1m
         annotations:
           summary: Shard {{ $labels.node }} is not keeping up with the log. Check its disk and its CPU.
+      - alert: TidemarkShardSlow
+        expr: >-
+          min by (node) (avg_over_time(tidemark_node_delay_seconds[2m])) > 0.005
+          > 4 * scalar(quantile(0.1, min by (node) (avg_over_time(tidemark_node_delay_seconds[2m]))))
+        for: 2m
+        annotations:
+          summary: Shard {{ $labels.node }} is far slower than the others. Check its CPU, its disk and its network.
       - alert: TidemarkShardQueueing
         expr: max by (node) (avg_over_time(tidemark_node_queue_wait_seconds[5m])) > 0.03
         for: 5m

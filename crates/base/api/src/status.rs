@@ -91,6 +91,9 @@ pub struct NodeStatus {
     pub disk_bytes: Option<u64>,
     /// How long a new search would wait for one of a shard's cores.
     pub queue_wait_ms: Option<u64>,
+    /// How long this gateway expects one more search to spend on a shard: on the way, in its queue and on its cores.
+    /// Gateways spare a slow shard, so its queue may be empty while this is long.
+    pub delay_ms: Option<f64>,
     /// How far a shard trails the saved commit, in the index where it trails most.
     pub lag_ms: Option<u64>,
     /// Of the disk that has the node's data folder.

@@ -169,6 +169,9 @@ fn register_nodes(registry: &mut Registry, readings: &Readings) {
         ("node_queue_wait_seconds", "How long a new search would wait for one of a shard's cores", |node| {
             Some(node.queue_wait_ms? as f64 / 1000.0)
         }),
+        ("node_delay_seconds", "How long one more search is expected to spend on a shard", |node| {
+            Some(node.delay_ms? / 1000.0)
+        }),
         (
             "node_lag_seconds",
             "How far a shard trails the saved commit, in the index where it trails most",

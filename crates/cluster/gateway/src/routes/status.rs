@@ -203,6 +203,7 @@ fn node_status(
         (state, _) => logs.iter().find(|(log, _)| *log == member.address).map_or(state, |(_, own)| *own),
     };
     let progress = standing.and_then(|standing| standing.progress.as_deref());
+    let ready = standing.filter(|standing| standing.is_ready());
     let lag_ms = |progress: &Progress| {
         saved
             .iter()
@@ -220,7 +221,8 @@ fn node_status(
         },
         zone: member.zone.clone(),
         disk_bytes: progress.map(|progress| progress.disk_bytes),
-        queue_wait_ms: standing.filter(|it| it.is_ready()).map(|it| it.queue_wait.as_millis() as u64),
+        queue_wait_ms: ready.map(|it| it.queue_wait.as_millis() as u64),
+        delay_ms: ready.map(|it| it.delay(1).as_micros() as f64 / 1000.0),
         lag_ms: progress.and_then(lag_ms),
         disk_free_bytes: vitals.and_then(|vitals| vitals.disk_free_bytes),
         disk_total_bytes: vitals.and_then(|vitals| vitals.disk_total_bytes),

@@ -47,6 +47,7 @@ fn describe(status: &Status) -> String {
             or_dash(node.partition),
             or_dash(node.zone.as_ref()),
             or_dash(node.queue_wait_ms.map(|wait| format!("{wait} ms"))),
+            or_dash(node.delay_ms.map(|delay| format!("{delay:.1} ms"))),
             or_dash(node.lag_ms.map(|lag| format!("{lag} ms"))),
             or_dash(node.disk_free_bytes.map(HumanBytes)),
             or_dash(node.warnings),
@@ -66,7 +67,10 @@ fn describe(status: &Status) -> String {
     let mut parts = vec![
         table(["index", "documents", "saved", "readable", "oldest", "lag", "source time", "leader"], indexes),
         table(["vectors", "dimensions", "model"], vectors),
-        table(["node", "role", "partition", "zone", "queue", "lag", "disk free", "warnings", "state"], nodes),
+        table(
+            ["node", "role", "partition", "zone", "queue", "delay", "lag", "disk free", "warnings", "state"],
+            nodes,
+        ),
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
@@ -142,6 +146,7 @@ mod tests {
             zone: None,
             disk_bytes: None,
             queue_wait_ms: None,
+            delay_ms: None,
             lag_ms: None,
             disk_free_bytes: None,
             disk_total_bytes: None,

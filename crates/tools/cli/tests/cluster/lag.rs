@@ -132,8 +132,9 @@ async fn the_status_names_a_lagging_shard_and_a_slow_search_is_logged_without_it
     for node in status["nodes"].as_array().unwrap() {
         let is_shard = node["role"] == "shard";
         assert_eq!([node["queue_wait_ms"].is_u64(), node["lag_ms"].is_u64()], [is_shard; 2], "{node}");
+        assert_eq!(node["delay_ms"].as_f64() > Some(0.0), is_shard, "{node}");
         assert!(node["partition"] != 0 || node["lag_ms"].as_u64() > Some(500), "{node}");
-        for name in ["node_lag_seconds", "node_queue_wait_seconds"] {
+        for name in ["node_lag_seconds", "node_queue_wait_seconds", "node_delay_seconds"] {
             assert_eq!(metrics.contains(&format!("tidemark_{name}{{node={}}}", node["address"])), is_shard);
         }
     }
