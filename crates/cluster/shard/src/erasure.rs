@@ -38,7 +38,7 @@ struct Told {
     /// The cut of the last one that is known to have finished.
     required: Commits,
     turn_ends: Option<Instant>,
-    /// The free bytes that the next rewrite lacks room for.
+    /// The free bytes that the next rewrite needs, if the disk has fewer.
     needs_bytes: Option<u64>,
 }
 
@@ -146,18 +146,22 @@ async fn cleanness(shard: &Shard, goal: Goal) -> Cleanness {
     if let Ok(replica) = &replica {
         if !replica.store.checkpointed().reaches(&goal.settled) {
             return waiting("it has yet to apply and save the erasure's commits");
-        } else if let Some(bytes) = shard.erasure.0.lock().needs_bytes {
-            return waiting(&format!("it needs {bytes} free bytes on its disk to rewrite a file"));
         } else if !replica.store.erased().reaches(&goal.cut) {
-            return Cleanness::Rewriting;
+            // The lack of room may have been that of an earlier store, so it says nothing of a clean one.
+            return match shard.erasure.0.lock().needs_bytes {
+                Some(bytes) => waiting(&format!("it needs {bytes} free bytes on its disk to rewrite a file")),
+                None => Cleanness::Rewriting,
+            };
         } else if replica.loans.has_files_before(goal.cut) {
             return waiting("another shard is copying its earlier files");
         }
     }
     match (shard.on_disk(Shelf::folders).await, replica) {
         (Err(error), _) => waiting(&format!("its disk failed: {error}")),
-        (Ok((_, true)), _) => waiting("it keeps a copy of a partition until that has its other replicas"),
-        (Ok((has_store, _)), Err(cause)) if has_store || shard.partition().is_some() => waiting(&cause),
+        (Ok(folders), _) if folders.has_kept => {
+            waiting("it keeps a copy of a partition until that has its other replicas")
+        }
+        (Ok(folders), Err(cause)) if folders.has_store || shard.partition().is_some() => waiting(&cause),
         _ => Cleanness::Clean,
     }
 }

@@ -36,6 +36,6 @@ mod write;
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
 pub use index::Erasing;
-pub use shelf::Shelf;
+pub use shelf::{Folders, Shelf};
 pub use store::{Layout, Store, Tier};
 pub use write::{Built, Decided};

@@ -17,6 +17,13 @@ pub struct Shelf {
     pub kept: Vec<SlotRange>,
 }
 
+/// Which folders a disk has, whatever is in them.
+pub struct Folders {
+    /// That of the store in use.
+    pub has_store: bool,
+    pub has_kept: bool,
+}
+
 impl Shelf {
     pub fn read(disk: &dyn Disk) -> Result<Self, StoreError> {
         let mut in_use = None;
@@ -46,13 +53,13 @@ impl Shelf {
         Ok(())
     }
 
-    /// Whether the disk has anything of a store in use, and of kept ones. Unlike [`Self::read`], it opens no file.
-    pub fn folders(disk: &dyn Disk) -> Result<(bool, bool), StoreError> {
+    /// Unlike [`Self::read`], it opens no file.
+    pub fn folders(disk: &dyn Disk) -> Result<Folders, StoreError> {
         let names = disk.list("").map_err(StoreError::io("the data folder"))?;
-        Ok((
-            names.iter().any(|name| name == index::FOLDER),
-            names.iter().any(|name| slots_in(name).is_some()),
-        ))
+        Ok(Folders {
+            has_store: names.iter().any(|name| name == index::FOLDER),
+            has_kept: names.iter().any(|name| slots_in(name).is_some()),
+        })
     }
 
     /// Makes a kept store of the one in use, or removes it if it is only the start of a copy. None may be open.
