@@ -11,6 +11,7 @@ mod cache_room;
 mod memory;
 mod page_ins;
 mod real;
+mod resident;
 mod spare_pages;
 pub mod state_file;
 mod uncached;
@@ -21,7 +22,8 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 pub use memory::{DiskImage, MemoryDisk};
 pub use real::RealDisk;
-pub use uncached::{Uncached, cached_parts, lock_in_memory, unlock_in_memory};
+pub use resident::{cached_parts, lock_in_memory, unlock_in_memory};
+pub use uncached::Uncached;
 pub use watch::Watch;
 
 pub trait Disk: Send + Sync {

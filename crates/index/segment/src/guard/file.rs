@@ -15,9 +15,9 @@ use tidemark_env::disk::{Uncached, Watch, cached_parts};
 use super::{
     BLOCK_BYTES, Guard, NEVER,
     checksums::Checksums,
+    locking::Window,
     marks::Marks,
     paging::{LastUses, PAGE_BYTES, WINDOW_BYTES},
-    pins::Window,
 };
 use crate::prefetch;
 
@@ -27,7 +27,7 @@ const AHEAD: usize = 4;
 /// A mapped file that ends in the CRC-32 of all before it.
 pub struct GuardedFile {
     pub(super) guard: Arc<Guard>,
-    /// Differs between most of the files that are open together.
+    /// By this, a job finds its notes on the file quickly. Two open files seldom share one.
     pub(super) number: u8,
     pub(super) uncached: Option<Uncached>,
     pub(super) last_uses: LastUses,
@@ -48,7 +48,7 @@ pub(super) fn blocks_of(bytes: Range<usize>) -> Range<usize> {
 impl GuardedFile {
     /// Maps a file, and reads only its checksums. Nothing, if those are damaged.
     pub fn open(guard: &Arc<Guard>, path: &str) -> io::Result<Option<Arc<Self>>> {
-        // The watch comes last, or it would take the others for another program.
+        // The watch comes last, or it would count these two openings as another program's.
         let (bytes, uncached) = (guard.disk.map(path)?, guard.disk.open_uncached(path));
         let watch = guard.disk.watch(path)?;
         let Some(checksums) = Checksums::of(&bytes, |part| guard.disk.read_ahead(part)) else {
@@ -103,6 +103,11 @@ impl GuardedFile {
         self.checksums.blocks()
     }
 
+    /// Empty, past the end of the file.
+    pub(super) fn window_bytes(&self, number: usize) -> &[u8] {
+        self.bytes.chunks(WINDOW_BYTES).nth(number).unwrap_or_default()
+    }
+
     pub(super) fn blocks_of_window(&self, window: usize) -> Range<usize> {
         let blocks = blocks_of(window * WINDOW_BYTES..(window + 1) * WINDOW_BYTES);
         blocks.start.min(self.blocks())..blocks.end.min(self.blocks())
@@ -131,7 +136,7 @@ impl GuardedFile {
     pub fn verify_cached(&self) -> bool {
         let epoch = self.epoch(self.guard.page_ins());
         let mut is_whole = true;
-        for window in windows(0..self.blocks()) {
+        for (_, window) in by_window(&(0..self.blocks())) {
             is_whole &= self.verify_if_cached(window);
         }
         if is_whole {
@@ -140,14 +145,14 @@ impl GuardedFile {
         is_whole
     }
 
-    /// Makes that pass, unless the whole file is known to be sound.
+    /// Calls [`Self::verify_cached`], unless the whole file is known to be sound.
     fn verify_cached_if_doubted(&self) {
         if !self.is_verified(self.epoch(self.guard.page_ins())) {
             self.verify_cached();
         }
     }
 
-    /// Makes that pass once the jobs of this epoch have spent as much as it costs on looking up marks.
+    /// The same, once the jobs of this epoch have spent as long on looking up marks as that call would take.
     pub fn verify_cached_if_due(&self) {
         if self.marks.have_cost_a_pass() {
             self.verify_cached_if_doubted();
@@ -158,8 +163,9 @@ impl GuardedFile {
     /// through the mapping it would be a signal.
     pub fn verify_before_use(&self) -> io::Result<()> {
         self.verify_cached_if_doubted();
-        let mut absent = windows(0..self.blocks()).filter(|window| !self.is_cached(self.bytes_of(window)));
-        absent.try_for_each(|window| self.verify_on_device(window))
+        by_window(&(0..self.blocks()))
+            .filter(|(_, window)| !self.is_cached(self.bytes_of(window)))
+            .try_for_each(|(_, window)| self.verify_on_device(window))
     }
 
     /// For a window that may have been evicted since it was used. It is not brought in again.
@@ -250,7 +256,15 @@ impl GuardedFile {
     }
 }
 
-fn windows(blocks: Range<usize>) -> impl Iterator<Item = Range<usize>> {
-    const STEP: usize = WINDOW_BYTES / BLOCK_BYTES;
-    blocks.clone().step_by(STEP).map(move |start| start..blocks.end.min(start + STEP))
+/// The windows of a run of blocks, each with its part of the run.
+#[inline]
+pub(super) fn by_window(run: &Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> {
+    const BLOCKS: usize = WINDOW_BYTES / BLOCK_BYTES;
+    (run.start / BLOCKS..run.end.div_ceil(BLOCKS))
+        .map(|number| (number, run.start.max(number * BLOCKS)..run.end.min((number + 1) * BLOCKS)))
+}
+
+/// Each file with the number of each of its windows.
+pub(super) fn windows_of(files: &[Arc<GuardedFile>]) -> impl Iterator<Item = (&GuardedFile, usize)> + Clone {
+    files.iter().flat_map(|file| (0..file.windows.len()).map(move |number| (&**file, number)))
 }

@@ -9,14 +9,18 @@
 //! Whatever a job shares before its end, such as a cache entry, must follow a call of [`verify_reads`]. Then any
 //! job that uses it finds the damage recorded too.
 //!
-//! A read outside any job, as on a helper thread, is verified on the spot. That is safe, but slower.
+//! [`fitting`] decides what is kept in memory, by [`locking`] or [`restoring`]. [`paging`] and [`pass`] read the rest.
+//!
+//! A read outside any job, as on a thread that a job has started, is verified on the spot. That is safe, but slower.
 
 mod checksums;
 mod file;
+mod fitting;
+mod locking;
 mod marks;
 mod paging;
 mod pass;
-mod pins;
+
 mod reads;
 mod restoring;
 
@@ -27,17 +31,18 @@ use std::sync::{
 
 pub(crate) use checksums::{BLOCK_BYTES, SECTION as CHECKSUMS};
 pub use file::GuardedFile;
+use fitting::Fitting;
 pub(crate) use paging::read_uncached;
 use parking_lot::Mutex;
-use pins::Pins;
 pub use reads::{checked, checked_apart, checked_in_order, undecodable, verify_reads};
 use tidemark_env::Disk;
 
-/// Each block that is paged in adds one to the unrest, up to the most, and each check takes one away. Above the
-/// least, data counts as being paged in. So a stray page now and then changes nothing.
-const LEAST_UNREST: u64 = 256;
-const MOST_UNREST: u64 = 1024;
-/// Above every count of page-ins, so that epochs of the two counts never meet.
+/// Each page-in adds one to the count of recent ones, and each check takes one away. Above this, data counts as being
+/// paged in. So a stray page now and then changes nothing.
+const PAGING_ABOVE: u64 = 256;
+/// The count goes no higher, so that it soon falls once the paging ends.
+const MOST_RECENT_PAGE_INS: u64 = 1024;
+/// Added to epochs that come from [`Disk::all_reads`], so that none equals one that comes from [`Disk::page_ins`].
 const CRUDE_EPOCHS: u64 = 1 << 54;
 const NEVER: u64 = u64::MAX;
 
@@ -52,8 +57,8 @@ pub struct Guard {
     is_memory_short: AtomicBool,
     /// The files whose pages can be locked.
     opened: Mutex<Vec<Weak<GuardedFile>>>,
-    /// Held through a round of locking.
-    pins: Mutex<Pins>,
+    /// Held through [`Self::fit_to_memory`].
+    fitting: Mutex<Fitting>,
     busy: Busy,
 }
 
@@ -62,7 +67,7 @@ pub struct Guard {
 #[repr(align(128))]
 struct Busy {
     last_page_ins: AtomicU64,
-    unrest: AtomicU64,
+    recent_page_ins: AtomicU64,
     /// Checks that found a file in doubt.
     checks: AtomicU32,
     verified_bytes: AtomicU64,
@@ -71,8 +76,8 @@ struct Busy {
 impl Guard {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         let busy = Busy { last_page_ins: disk.page_ins().unwrap_or(0).into(), ..Busy::default() };
-        let (damaged, tick, is_paging, opened_files, is_memory_short, opened, pins) = Default::default();
-        Self { disk, damaged, tick, is_paging, opened_files, is_memory_short, opened, pins, busy }
+        let (damaged, tick, is_paging, opened_files, is_memory_short, opened, fitting) = Default::default();
+        Self { disk, damaged, tick, is_paging, opened_files, is_memory_short, opened, fitting, busy }
     }
 
     /// The path of the first such file.
@@ -100,7 +105,7 @@ impl Guard {
         self.is_memory_short.load(Relaxed)
     }
 
-    /// Brings the files' watches up to date too, which makes it all that their epochs need.
+    /// The count from which each file works out its epoch. It also brings the files' watches up to date.
     fn page_ins(&self) -> Option<u64> {
         self.disk.foreign_writes();
         let page_ins = self.disk.page_ins();
@@ -110,17 +115,17 @@ impl Guard {
         page_ins.or_else(|| Some(CRUDE_EPOCHS + self.disk.all_reads()?))
     }
 
-    /// Works out how to read. Every read looks at the result, so that is written only when it changes.
+    /// Updates `is_paging` and `tick`. Every read looks at those, so they are written only when they change.
     fn follow(&self, page_ins: u64) {
-        let Busy { last_page_ins, unrest, .. } = &self.busy;
+        let Busy { last_page_ins, recent_page_ins, .. } = &self.busy;
         let new = page_ins.saturating_sub(last_page_ins.load(Relaxed));
-        if new == 0 && unrest.load(Relaxed) == 0 {
+        if new == 0 && recent_page_ins.load(Relaxed) == 0 {
             return;
         }
         last_page_ins.fetch_max(page_ins, Relaxed);
-        let level = (unrest.load(Relaxed) + new).saturating_sub(1).min(MOST_UNREST);
-        unrest.store(level, Relaxed);
-        let (is_paging, tick) = (level > LEAST_UNREST, (page_ins / paging::TICK_PAGE_INS) as u8);
+        let level = (recent_page_ins.load(Relaxed) + new).saturating_sub(1).min(MOST_RECENT_PAGE_INS);
+        recent_page_ins.store(level, Relaxed);
+        let (is_paging, tick) = (level > PAGING_ABOVE, (page_ins / paging::TICK_PAGE_INS) as u8);
         if (is_paging, tick) != (self.is_paging(), self.tick.load(Relaxed)) {
             self.is_paging.store(is_paging, Relaxed);
             self.tick.store(tick, Relaxed);

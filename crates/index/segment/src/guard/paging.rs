@@ -63,9 +63,7 @@ impl GuardedFile {
 
     fn read_ahead_unless_recent(&self, part: &[u8]) {
         let Range { start, end } = self.range_of(part);
-        if (start / WINDOW_BYTES..end.div_ceil(WINDOW_BYTES))
-            .all(|window| self.is_locked_at(window * WINDOW_BYTES))
-        {
+        if (start / WINDOW_BYTES..end.div_ceil(WINDOW_BYTES)).all(|window| self.is_locked(window)) {
             return;
         }
         let mut age = self.use_page(start);
@@ -95,7 +93,7 @@ impl GuardedFile {
 
     pub(super) fn evict(&self, part: Range<usize>) {
         if let Some(file) = &self.uncached {
-            // SAFETY: a disk that has such files maps them.
+            // SAFETY: only a real disk opens files for reads past the cache, and its bytes are a mapping of the file.
             unsafe { file.evict(part.start, &self.bytes()[part]) };
         }
     }
@@ -116,7 +114,7 @@ impl GuardedFile {
         if self.uncached.is_none() || part.is_empty() || !self.guard.is_memory_short() {
             self.read_ahead(part);
             return false;
-        } else if self.is_locked_at(range.start) || self.is_cached(range.clone()) {
+        } else if self.is_locked(range.start / WINDOW_BYTES) || self.is_cached(range.clone()) {
             return false;
         }
         self.count_use(&blocks_of(range.clone()), 1);

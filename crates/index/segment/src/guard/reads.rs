@@ -11,9 +11,9 @@ use fixedbitset::FixedBitSet;
 use super::{
     BLOCK_BYTES, Guard, GuardedFile,
     file::blocks_of,
+    locking::CHECKS_A_SAMPLE,
     paging::{PAGE_BYTES, WINDOW_BYTES},
     pass::Pass,
-    pins::CHECKS_A_SAMPLE,
 };
 
 /// A long job verifies after this many reads. That bounds its notes, and finds a bad page while it is still in

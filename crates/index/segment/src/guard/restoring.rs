@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use super::{GuardedFile, paging::WINDOW_BYTES};
+use super::{GuardedFile, file::windows_of, paging::WINDOW_BYTES};
 
 /// Looking at this many windows takes about a millisecond, and 20 GB get their turn in several seconds.
 const WINDOWS_A_ROUND: usize = 256;
@@ -15,7 +15,7 @@ const RESTORED_A_ROUND: usize = 8;
 
 /// Goes on from the window `next`, counted through all the files.
 pub(super) fn restore_some(files: &[Arc<GuardedFile>], next: &mut usize) {
-    let all = files.iter().flat_map(|file| (0..file.windows.len()).map(move |number| (file, number)));
+    let all = windows_of(files);
     if *next >= all.clone().count() {
         *next = 0;
     }

@@ -9,7 +9,7 @@ use std::{
     cmp::Reverse,
     ops::Range,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{
             AtomicBool, AtomicU64,
             Ordering::{Relaxed, SeqCst},
@@ -19,17 +19,19 @@ use std::{
 
 use tidemark_env::disk::{lock_in_memory, unlock_in_memory};
 
-use super::{BLOCK_BYTES, Guard, GuardedFile, NEVER, paging::WINDOW_BYTES, restoring::restore_some};
+use super::{
+    Guard, GuardedFile, NEVER,
+    file::{by_window, windows_of},
+    paging::WINDOW_BYTES,
+};
 
-/// The share of the room for caching that may be locked. The kernel keeps single popular pages in the rest.
-const LOCKED_PERCENT: u64 = 60;
-/// No more is locked than spares this share of the cost.
+/// Windows are locked only until they have this share of all the uses.
 const SPARED_PERCENT: u64 = 97;
 /// The most windows that one round reads in, so that it keeps the disk for a fraction of a second.
 const NEW_IN_A_ROUND: usize = 128;
 /// The uses of one check in this many are counted, since threads would contend for the counts.
 pub(super) const CHECKS_A_SAMPLE: u32 = 7;
-/// The checks from one round to the next, at least.
+/// A round of locking follows the last only after this many checks, unless too much is locked.
 const ROUND_CHECKS: u32 = 128;
 /// A use of a window may be a read of the disk, which takes as much CPU as verifying this many blocks.
 const USE_BLOCKS: u64 = 256;
@@ -49,25 +51,17 @@ impl Default for Window {
     }
 }
 
+/// What one round of locking leaves for the next.
 #[derive(Default)]
-pub(super) struct Pins {
-    last_round: u32,
+pub(super) struct Rounds {
+    checks_at_last: u32,
     has_warned: bool,
-    next_restored: usize,
-}
-
-/// The windows of a run of blocks, each with its part of the run.
-#[inline]
-fn by_window(run: &Range<usize>) -> impl Iterator<Item = (usize, Range<usize>)> {
-    const BLOCKS: usize = WINDOW_BYTES / BLOCK_BYTES;
-    (run.start / BLOCKS..run.end.div_ceil(BLOCKS))
-        .map(|number| (number, run.start.max(number * BLOCKS)..run.end.min((number + 1) * BLOCKS)))
 }
 
 impl GuardedFile {
     #[inline]
-    pub(super) fn is_locked_at(&self, offset: usize) -> bool {
-        self.windows[offset / WINDOW_BYTES].is_locked.load(Relaxed)
+    pub(super) fn is_locked(&self, window: usize) -> bool {
+        self.windows[window].is_locked.load(Relaxed)
     }
 
     /// Whether a window has been locked since it was verified, and no other program has used the file.
@@ -104,11 +98,7 @@ impl GuardedFile {
         }
     }
 
-    pub(super) fn window_bytes(&self, number: usize) -> &[u8] {
-        self.bytes().chunks(WINDOW_BYTES).nth(number).unwrap_or_default()
-    }
-
-    /// Locks a window if it is not, and verifies it if it has not been since another program used the file.
+    /// Locks a window if it is not locked. Verifies it too, unless that has been done since another program used the file.
     fn lock(&self, number: usize) -> std::io::Result<()> {
         let window = &self.windows[number];
         if !window.is_locked.load(Relaxed) {
@@ -135,61 +125,62 @@ impl GuardedFile {
 }
 
 impl Guard {
-    /// Tells it how large all the files are, and keeps all or the most used of them in memory. Call it about twice a
-    /// second. A quarter of the files is texts and positions that few searches read, and the kernel can be left to evict those.
-    pub fn fit_to_memory(&self, bytes: u64) {
-        let Some(mut pins) = self.pins.try_lock() else { return };
-        self.opened.lock().retain(|file| file.strong_count() > 0);
-        let files = Vec::from_iter(self.opened.lock().iter().filter_map(Weak::upgrade));
-        let windows =
-            || files.iter().flat_map(|file| (0..file.windows.len()).map(move |number| (file, number)));
-        let is_locked =
-            |&(file, number): &(&Arc<GuardedFile>, usize)| file.is_locked_at(number * WINDOW_BYTES);
-        let locked_bytes = (windows().filter(is_locked).count() * WINDOW_BYTES) as u64;
-        let room = self.disk.cache_room().saturating_add(locked_bytes);
-        self.is_memory_short.store(bytes / 4 * 3 > room, Relaxed);
-        if !self.is_memory_short() {
-            windows().filter(is_locked).for_each(|(file, number)| file.unlock(number));
-            // Merges need room too, and near the limit the kernel's evictions are wanted.
-            if bytes / 4 * 5 < room {
-                restore_some(&files, &mut pins.next_restored);
-            }
-            return;
-        }
-        let budget = room / 100 * LOCKED_PERCENT;
+    /// Unlocks the windows that are no longer among the most used, and locks those that are, up to `budget` bytes.
+    pub(super) fn lock_most_used(&self, files: &[Arc<GuardedFile>], budget: u64, rounds: &mut Rounds) {
         let checks = self.busy.checks.load(Relaxed);
-        if checks.wrapping_sub(pins.last_round) < ROUND_CHECKS && locked_bytes <= budget {
+        if checks.wrapping_sub(rounds.checks_at_last) < ROUND_CHECKS && locked_bytes(files) <= budget {
             return;
         }
-        pins.last_round = checks;
+        rounds.checks_at_last = checks;
 
-        let mut ranked = Vec::from_iter(windows().map(|window| {
-            let uses = &window.0.windows[window.1].uses;
-            let count = uses.fetch_sub(uses.load(Relaxed).div_ceil(MEMORY_ROUNDS), Relaxed);
-            // A window keeps its place against others that are used about as much.
-            (count << u32::from(is_locked(&window)), window)
-        }));
-        ranked.sort_unstable_by_key(|&(count, _)| Reverse(count));
-        let mut left = ranked.iter().map(|&(count, _)| count).sum::<u64>() / 100 * SPARED_PERCENT;
-        let used = ranked.iter().take_while(|&&(count, _)| {
-            let is_needed = left > 0;
-            left = left.saturating_sub(count);
-            is_needed
-        });
-        let used = used.count();
-        let (wanted, others) = ranked.split_at(used.min(budget as usize / WINDOW_BYTES));
+        let ranked = rank_by_use(files);
+        let (wanted, others) = ranked.split_at(worth_locking(&ranked).min(budget as usize / WINDOW_BYTES));
         others.iter().for_each(|&(_, (file, number))| file.unlock(number));
         let mut new = 0;
-        for (_, window) in wanted {
-            new += usize::from(!is_locked(window));
-            if (new <= NEW_IN_A_ROUND || is_locked(window))
-                && let Err(error) = window.0.lock(window.1)
+        for &(_, (file, number)) in wanted {
+            new += usize::from(!file.is_locked(number));
+            if (new <= NEW_IN_A_ROUND || file.is_locked(number))
+                && let Err(error) = file.lock(number)
             {
-                if !std::mem::replace(&mut pins.has_warned, true) {
+                if !std::mem::replace(&mut rounds.has_warned, true) {
                     tracing::warn!(%error, "the files do not fit in memory, so searches would be quicker with no limit on locked memory (ulimit -l)");
                 }
                 new = NEW_IN_A_ROUND;
             }
         }
     }
+}
+
+pub(super) fn locked_bytes(files: &[Arc<GuardedFile>]) -> u64 {
+    (windows_of(files).filter(|&(file, number)| file.is_locked(number)).count() * WINDOW_BYTES) as u64
+}
+
+pub(super) fn unlock_all(files: &[Arc<GuardedFile>]) {
+    windows_of(files).for_each(|(file, number)| file.unlock(number));
+}
+
+/// A count of uses, and the window of a file that had them.
+type Ranked<'a> = (u64, (&'a GuardedFile, usize));
+
+/// All the windows, the most used first. It also lets their counts fade.
+fn rank_by_use(files: &[Arc<GuardedFile>]) -> Vec<Ranked<'_>> {
+    let mut ranked = Vec::from_iter(windows_of(files).map(|(file, number)| {
+        let uses = &file.windows[number].uses;
+        let count = uses.fetch_sub(uses.load(Relaxed).div_ceil(MEMORY_ROUNDS), Relaxed);
+        // A locked window counts double, so it keeps its place against others that are used about as much.
+        (count << u32::from(file.is_locked(number)), (file, number))
+    }));
+    ranked.sort_unstable_by_key(|&(count, _)| Reverse(count));
+    ranked
+}
+
+/// How many of the first windows have [`SPARED_PERCENT`] of all the uses.
+fn worth_locking(ranked: &[Ranked<'_>]) -> usize {
+    let mut left = ranked.iter().map(|&(count, _)| count).sum::<u64>() / 100 * SPARED_PERCENT;
+    let needed = ranked.iter().take_while(|&&(count, _)| {
+        let is_needed = left > 0;
+        left = left.saturating_sub(count);
+        is_needed
+    });
+    needed.count()
 }
