@@ -51,7 +51,8 @@ const UNKNOWN_A_COMMIT: usize = 8192;
 const KEPT_EVERY_COMMITS: u64 = 12;
 /// A segment gets a copy before any search asks, if it has this many rows and one in this many of all. Making them all
 /// at the first filtered search would take seconds, in which such searches cost fifty times as much.
-const UNASKED_ROWS: (u64, u64) = (1 << 18, 16);
+const UNASKED_ROWS: u64 = 1 << 18;
+const UNASKED_ONE_IN: u64 = 16;
 /// A segment is small up to this many times the least size that gets a copy. That covers a busy checkpoint's.
 const SMALL_TIMES_LEAST: u32 = 32;
 /// Documents are looked up this many at a time, with their cache misses overlapped.
@@ -163,7 +164,7 @@ impl Store {
         let (known, dense) = (self.projector.newest(), Arc::clone(&self.dense.snapshot()));
         let least_rows = match self.projector.is_wanted.load(Relaxed) {
             true => self.config.min_projected_rows.into(),
-            false => UNASKED_ROWS.0.max(dense.documents / UNASKED_ROWS.1),
+            false => UNASKED_ROWS.max(dense.documents / UNASKED_ONE_IN),
         };
         let is_due = |segment: &&Dense| match known.find(segment) {
             Some(projection) => projection.is_stale(segment, known.keyword_through),

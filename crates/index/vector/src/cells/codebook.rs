@@ -29,9 +29,11 @@ const RULES: &str = "c.rules";
 const SECOND_BELOW: &str = "c.second";
 /// A cell has a 16-bit number.
 pub(crate) const MOST_CELLS: usize = u16::MAX as usize / BLOCK_CELLS * BLOCK_CELLS;
-/// A gateway sends at most this many cells with a query, or the second number if even the best is below the level.
-/// Such a query has found no tight cluster, and will go further. A shard that needs more ranks the cells itself.
-const HINT_CELLS: (usize, usize, u8) = (256, 1024, 136);
+/// A gateway sends at most this many cells with a query. A shard that needs more ranks the cells itself.
+const HINT_CELLS: usize = 256;
+/// A query whose best cell is below this level has found no tight cluster. It will go further, and gets a wider hint.
+const TIGHT_LEVEL: u8 = 136;
+const WIDE_HINT_CELLS: usize = 1024;
 
 /// The rules by which a generation's rows are filed and searched. They never change, so old commits answer as before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -221,7 +223,7 @@ impl Codebook {
     pub fn probes(&self, query: &Vectors) -> Probes {
         let (ruler, levels) = self.levels(query);
         let none = Probes::none(self.generation(), ruler, &levels);
-        let most = if none.top < HINT_CELLS.2 { HINT_CELLS.1 } else { HINT_CELLS.0 };
+        let most = if none.top < TIGHT_LEVEL { WIDE_HINT_CELLS } else { HINT_CELLS };
         none.listing(&levels, most)
     }
 

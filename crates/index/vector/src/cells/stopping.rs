@@ -17,9 +17,11 @@ const DOUBT_CELLS: f32 = 12.0;
 const STRAYED_DOUBT_CELLS: f32 = 350.0;
 /// and at least this share of them is taken to be in cells, so that one late row is not the end of all trust.
 const LEAST_IN_CELLS: f32 = 0.125;
-/// Until so many cells have been scanned, or while rows are lacking, a round multiplies them by the second number. Later
-/// it adds two fifths. Each round waits for memory about ten times over, and shorter ones save few rows.
-const EARLY: (usize, usize) = (8, 3);
+/// A search is early until it has scanned this many cells, and while rows are lacking.
+const EARLY_CELLS: usize = 8;
+/// An early round multiplies the cells scanned by this, and a later one adds two fifths. Each round waits for memory
+/// about ten times over, and shorter ones save few rows.
+const EARLY_GROWTH: usize = 3;
 
 /// The levels of the next round, below those from `scanned` up, which have `cells` cells. Also returns how many cells
 /// will then have been scanned.
@@ -29,8 +31,8 @@ pub(crate) fn next_round(
     lacks_rows: bool,
     mut cells_at: impl FnMut(u16) -> usize,
 ) -> (Range<u16>, usize) {
-    let is_early = lacks_rows || cells < EARLY.0;
-    let goal = if is_early { EARLY.1 * cells.max(1) } else { cells + 2 * cells / 5 };
+    let is_early = lacks_rows || cells < EARLY_CELLS;
+    let goal = if is_early { EARLY_GROWTH * cells.max(1) } else { cells + 2 * cells / 5 };
     let mut levels = scanned..scanned;
     while levels.start > 0 && cells_at(levels.start - 1) == 0 {
         levels = levels.start - 1..levels.start - 1;

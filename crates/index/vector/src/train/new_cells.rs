@@ -10,9 +10,11 @@ use crate::{
     quantize::narrowed,
 };
 
-/// A cell is crowded if it has this many of the newest rows, and so many times its share.
-const CROWD: (usize, usize) = (32, 8);
-/// A crowd's rows must lie this much nearer to their new cell than to the old.
+/// A cell is crowded if it has this many of the newest rows,
+const LEAST_CROWD_ROWS: usize = 32;
+/// and this many times an average cell's.
+const CROWD_TIMES_AVERAGE: usize = 8;
+/// A crowd's rows must lie within this part of their old distance from their new cell.
 const CROWD_GAIN: f32 = 0.3;
 
 pub(super) struct NewCells<'a> {
@@ -58,7 +60,7 @@ impl<'a> NewCells<'a> {
     /// Adds a cell for each crowd of near-duplicates among the newest rows. They would otherwise all share the cells of
     /// other rows, and a search that missed those would lose its whole list.
     pub fn consider_crowds(&mut self, newest: &Sample, stop: Stop<'_>) -> Option<()> {
-        let least = CROWD.0.max(CROWD.1 * newest.len() / self.codebook.cells());
+        let least = LEAST_CROWD_ROWS.max(CROWD_TIMES_AVERAGE * newest.len() / self.codebook.cells());
         let crowds = |sample: &Sample| sample.members().into_iter().filter(move |rows| rows.len() >= least);
         // Cells may have been added since these rows were filed, so they are filed again.
         let mut crowded = Sample::new(newest.dims);

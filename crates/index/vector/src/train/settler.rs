@@ -13,11 +13,17 @@ use crate::{
     kernel::BLOCK_CELLS,
 };
 
-/// Every search scans the strays. There may be this many, or one row in this many if that is more.
-const CALM_STRAYS: (usize, usize) = (4096, 2500);
+/// How many strays there may be: `rows`, or one row in `one_in` if that is more.
+struct Allowance {
+    rows: usize,
+    one_in: usize,
+}
+
+/// Every search scans the strays, so they are kept few.
+const CALM_STRAYS: Allowance = Allowance { rows: 4096, one_in: 2500 };
 /// While new rows are unlike the centroids, there may be more. Scanning them costs far less than finding them in cells
 /// that fit them badly, and the more there are, the better the cells that they make.
-const DRIFTING_STRAYS: (usize, usize) = (65_536, 50);
+const DRIFTING_STRAYS: Allowance = Allowance { rows: 65_536, one_in: 50 };
 /// During a move, one row in this many may be a stray besides.
 const MOVING_STRAYS: usize = 200;
 /// A backlog of strays is settled in about this many steps.
@@ -26,11 +32,13 @@ const NEWEST_ROWS: usize = 1024;
 /// Bounds the rows that new cells are trained on, and so the time that it takes: a few seconds.
 const SAMPLE_BYTES: usize = 12 << 20;
 const ROWS_A_CELL: usize = 16;
-/// A row gains by a new cell if it lies this much nearer to that than to the old.
+/// A row gains by a new cell if its distance falls to this part of what it was.
 const GAIN: f32 = 0.8;
-/// A cell is added if this many rows gain by it, as fewer would be chance. They must also be one in so many of a
-/// partition's share of the candidates: every put and search pays for a cell, and fewer could not spoil a list.
-const LEAST_GAINING: (usize, usize) = (4, 6);
+/// A cell is added if this many rows gain by it, as fewer would be chance.
+const LEAST_GAINING: usize = 4;
+/// They must also be one in this many of a partition's share of the candidates: every put and search pays for a cell,
+/// and fewer could not spoil a list.
+const GAINING_ONE_IN: usize = 6;
 
 pub struct Settler {
     dims: usize,
@@ -59,7 +67,7 @@ impl Settler {
         let rules = codebook.rules()?;
         // A move makes strays of a small subject's rows one by one, and they need room to gather.
         let moving = assignment.moved().map_or(0, |_| documents / MOVING_STRAYS);
-        let limit = |(least, one_in): (usize, usize)| least.max(documents / one_in) + moving;
+        let limit = |Allowance { rows, one_in }| rows.max(documents / one_in) + moving;
         let count = corpus.strays(0, &mut Sample::new(self.dims));
         if count <= limit(CALM_STRAYS) {
             return None;
@@ -76,7 +84,7 @@ impl Settler {
         corpus.strays(SAMPLE_BYTES / width, &mut strays);
         strays.assign(codebook.centroids(), stop)?;
         let mut fits = strays.fits(codebook.centroids());
-        let least_gaining = LEAST_GAINING.0.max(Leaders::promised(corpus.slots()).0 / LEAST_GAINING.1);
+        let least_gaining = LEAST_GAINING.max(Leaders::promised(corpus.slots()).0 / GAINING_ONE_IN);
         let mut cells = NewCells::new(codebook);
         let tried = (strays.len() / ROWS_A_CELL).min(cells.room()) / BLOCK_CELLS * BLOCK_CELLS;
         if tried > 0 {

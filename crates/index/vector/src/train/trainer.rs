@@ -46,13 +46,16 @@ const URGENT_STEP: usize = 8;
 const LOAD_PATIENCE: Duration = Duration::from_secs(45);
 /// A first codebook's tolerance, until its first audit.
 const FIRST_TOLERANCE: f32 = 0.04;
-/// Rows that fit worse than this share of the trained ones are strays. In a small index the share is larger,
-/// up to this many rows' worth, since there few rows fit well and a new subject does not stand out.
-const DOUBTED: (f64, f64) = (0.04, 65_536.0);
+/// Rows that fit worse than this share of the trained ones are strays.
+const DOUBTED_SHARE: f64 = 0.04;
+/// In a small index the share is larger, up to this many rows' worth, since there few rows fit well and a new subject
+/// does not stand out.
+const DOUBTED_ROWS: f64 = 65_536.0;
 /// This share of the rows get a second cell. The rest fit their first best, and are seldom missed there.
 const SECOND_SHARE: f64 = 0.85;
 /// A codebook is trained again once this many times its own cells have been added, or after this many amendments.
-const MOST_ADDED: (usize, u32) = (2, 2048);
+const MOST_ADDED_TIMES: usize = 2;
+const MOST_AMENDMENTS: u32 = 2048;
 /// An audit lowers the tolerance when any kind of query falls this far below its target.
 const ALARM_SHORTFALL: f32 = 0.004;
 /// The newest rows are watched closely once they lie this much further from their centroids than trained ones.
@@ -64,9 +67,11 @@ const LOOK_PAUSE: Duration = Duration::from_secs(2);
 /// An audit reads every row. The next waits a second for this many bytes of them, so audits take 5% of a core at most,
 const AUDITED_BYTES_A_SECOND: f64 = 16e6;
 /// and it waits this many times as long, and this long at least, unless the newest rows show a slight drift.
-const CALM_PAUSE: (u32, Duration) = (8, Duration::from_secs(120));
+const CALM_PAUSE_TIMES: u32 = 8;
+const SHORTEST_CALM_PAUSE: Duration = Duration::from_secs(120);
 /// Training for drift waits this long after the last, doubling while the drift goes on.
-const RETRAINING_PAUSE: (Duration, Duration) = (Duration::from_secs(20), Duration::from_secs(3600));
+const FIRST_RETRAINING_PAUSE: Duration = Duration::from_secs(20);
+const LONGEST_RETRAINING_PAUSE: Duration = Duration::from_secs(3600);
 
 pub struct Trainer {
     dims: usize,
@@ -102,7 +107,7 @@ impl Trainer {
             unmeasured: true,
             drifted: false,
             trained_at: None,
-            retraining_pause: RETRAINING_PAUSE.0,
+            retraining_pause: FIRST_RETRAINING_PAUSE,
         }
     }
 
@@ -140,10 +145,10 @@ impl Trainer {
             return self.retrain(corpus, generation, FIRST_TOLERANCE, now, stop);
         };
         let rested = self.trained_at.is_none_or(|then| now >= then + self.retraining_pause);
-        let is_patched = codebook.cells() > (1 + MOST_ADDED.0) * rules.trained_cells.max(cells)
-            || generation.amendments() > MOST_ADDED.1;
+        let is_patched = codebook.cells() > (1 + MOST_ADDED_TIMES) * rules.trained_cells.max(cells)
+            || generation.amendments() > MOST_AMENDMENTS;
         if (self.drifted || is_patched) && rested {
-            self.retraining_pause = (2 * self.retraining_pause).min(RETRAINING_PAUSE.1);
+            self.retraining_pause = (2 * self.retraining_pause).min(LONGEST_RETRAINING_PAUSE);
             return self.retrain(corpus, generation, rules.tolerance, now, stop);
         }
         let is_last_due = cells == most_cells && cells > rules.trained_cells;
@@ -262,7 +267,7 @@ impl Trainer {
                 return None;
             }
             fresh.assign(codebook.centroids(), stop)?;
-            if now < then + CALM_PAUSE.1.max(pause * CALM_PAUSE.0)
+            if now < then + SHORTEST_CALM_PAUSE.max(pause * CALM_PAUSE_TIMES)
                 && !fresh.has_drifted(codebook, SLIGHT_DRIFT)
             {
                 return None;
@@ -274,7 +279,7 @@ impl Trainer {
         sources.assign(codebook.centroids(), stop)?;
         self.drifted = sources.has_drifted(codebook, DRIFT);
         if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
-            self.retraining_pause = RETRAINING_PAUSE.0;
+            self.retraining_pause = FIRST_RETRAINING_PAUSE;
         }
         sources.extend(&fresh, 0..fresh.len());
         if sources.is_empty() {
@@ -346,7 +351,7 @@ fn install(
     let fit = mean(fits.iter().copied());
     let rules = Rules {
         tolerance,
-        least_fit: quantile(&mut fits, DOUBTED.0.max(DOUBTED.1 / documents as f64)),
+        least_fit: quantile(&mut fits, DOUBTED_SHARE.max(DOUBTED_ROWS / documents as f64)),
         second_below: quantile(&mut fits, SECOND_SHARE),
         trained_cells: cells,
     };

@@ -24,7 +24,8 @@ const LIST_DEPTH: usize = 3;
 const LEAST_MEASURED: usize = 16;
 /// A partition of under this many rows needs this much more recall, which costs it little. Many of its cells were added
 /// for the very rows that are measured, and fit those of other partitions less well.
-const SMALL: (u64, f32) = (400_000, 0.008);
+const SMALL_ROWS: u64 = 400_000;
+const SMALL_RECALL_MARGIN: f32 = 0.008;
 /// A cell is crowded if it has this many times the mean number of rows.
 const CROWDED: f64 = 3.0;
 
@@ -128,7 +129,7 @@ impl Trial {
             best.extend(query.new_documents(codebook, measured * 6 / 5, length, random));
         }
 
-        let margin = if corpus.documents() < SMALL.0 { SMALL.1 } else { 0.0 };
+        let margin = if corpus.documents() < SMALL_ROWS { SMALL_RECALL_MARGIN } else { 0.0 };
         let mut classes: Vec<_> = KINDS
             .into_iter()
             .flat_map(|kind| FILTERS.map(|_| (kind.target_recall(sources.dims) + margin, Vec::new())))
