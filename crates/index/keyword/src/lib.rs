@@ -8,6 +8,7 @@ mod bound;
 mod content;
 mod encoding;
 mod groups;
+mod head;
 mod postings;
 mod search;
 mod segment;

@@ -2,6 +2,8 @@
 
 use tidemark_text::{Word, Words};
 
+use crate::head::{first_bytes, head_of};
+
 /// A word of up to 12 bytes stands for itself. A longer one is 88 bits of its hash and a byte that UTF-8 never
 /// has; among 100 million such words, the odds that any two share a key are 2e-11. The default is no word's.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -23,9 +25,7 @@ impl WordKey {
         if word.len() > Self::EXACT_BYTES {
             return Self::from_bits(xxhash_rust::xxh3::xxh3_128(word) | u128::from(NOT_A_WORD));
         }
-        let mut bytes = [0; 16];
-        bytes[..word.len()].copy_from_slice(word);
-        Self::from_bits(u128::from_le_bytes(bytes))
+        Self::from_bits(head_of(word))
     }
 
     /// The key of the word that takes the first `length` bytes of `padded`, which has 16 at least.
@@ -33,7 +33,7 @@ impl WordKey {
     pub fn of_padded(padded: &[u8], length: usize) -> Self {
         match padded.first_chunk() {
             Some(&head) if length <= Self::EXACT_BYTES => {
-                Self::from_bits(u128::from_le_bytes(head) & ((1 << (8 * length)) - 1))
+                Self::from_bits(first_bytes(u128::from_le_bytes(head), length))
             }
             _ => Self::of(&padded[..length]),
         }

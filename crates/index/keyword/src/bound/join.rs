@@ -33,19 +33,19 @@ thread_local! {
 #[derive(Default)]
 pub(super) struct Joiner {
     pub found: Found,
-    marks: Marks,
+    row_bits: RowBits,
 }
 
 /// The rows as bits, for a list with fewer postings than there are rows. They are set when first needed.
 #[derive(Default)]
-struct Marks {
+struct RowBits {
     bits: Vec<Block>,
     /// For every word that has a row, the rows before it.
     before: Vec<u32>,
     are_set: bool,
 }
 
-impl Marks {
+impl RowBits {
     #[inline(always)]
     fn set(&mut self, rows: &[u32]) {
         if !std::mem::replace(&mut self.are_set, true) {
@@ -67,32 +67,32 @@ impl Joiner {
     pub fn new(sources: &[Source<'_>]) -> Self {
         let most_rows = sources.iter().map(|source| source.segment.rows()).max().unwrap_or(0);
         let (mut joiner, words) = (SPARE.take().unwrap_or_default(), most_rows.div_ceil(64) as usize);
-        if joiner.marks.bits.len() < words {
-            joiner.marks = Marks { bits: vec![0; words], before: vec![0; words], are_set: false };
+        if joiner.row_bits.bits.len() < words {
+            joiner.row_bits = RowBits { bits: vec![0; words], before: vec![0; words], are_set: false };
         }
         joiner
     }
 
     /// Leaves it for the thread's next search. One that was stopped may have left bits set, and must not call this.
     pub fn put_back(mut self) {
-        assert!(!self.marks.are_set);
+        assert!(!self.row_bits.are_set);
         if self.found.places.capacity() > MOST_SPARE {
             self.found = Found::default();
         }
-        SPARE.set(Some(self).filter(|joiner| joiner.marks.bits.len() <= MOST_SPARE));
+        SPARE.set(Some(self).filter(|joiner| joiner.row_bits.bits.len() <= MOST_SPARE));
     }
 
     /// Bits that are clear, and must be left so.
     pub fn spare_bits(&mut self) -> &mut [Block] {
-        assert!(!self.marks.are_set);
-        &mut self.marks.bits
+        assert!(!self.row_bits.are_set);
+        &mut self.row_bits.bits
     }
 
     /// Must follow the joins of some rows, before any of other rows.
     #[inline(always)]
     pub fn end_rows(&mut self, rows: &[u32]) {
-        if std::mem::take(&mut self.marks.are_set) {
-            rows.iter().for_each(|&row| self.marks.bits[row as usize / 64] = 0);
+        if std::mem::take(&mut self.row_bits.are_set) {
+            rows.iter().for_each(|&row| self.row_bits.bits[row as usize / 64] = 0);
         }
     }
 
@@ -103,19 +103,19 @@ impl Joiner {
         let mut seeks = Seeks::default();
         for &term in terms {
             for (list, blocks) in lists.blocks(term) {
-                if rows.len() <= lists.all[list].count() * if self.marks.are_set { 1 } else { 4 } {
+                if rows.len() <= lists.all[list].count() * if self.row_bits.are_set { 1 } else { 4 } {
                     seeks.add(list as u32, blocks, rows, 0);
                 } else {
-                    self.marks.set(rows);
+                    self.row_bits.set(rows);
                     self.scan(blocks);
                     self.found.end_list(list as u32);
                 }
             }
             for stray in lists.terms[term].strays.clone() {
-                self.marks.set(rows);
+                self.row_bits.set(rows);
                 let row = lists.strays[stray].row;
-                if has(&self.marks.bits, row) {
-                    self.found.places.push(self.marks.place_of(row));
+                if has(&self.row_bits.bits, row) {
+                    self.found.places.push(self.row_bits.place_of(row));
                     self.found.postings.push(stray as u32);
                 }
             }
@@ -133,10 +133,10 @@ impl Joiner {
             let (count, mut end) = (blocks.unpack(block, &mut rows), 0_u8);
             for (at, &row) in rows[..count].iter().enumerate() {
                 kept[usize::from(end)] = at as u8;
-                end += u8::from(has(&self.marks.bits, row));
+                end += u8::from(has(&self.row_bits.bits, row));
             }
             for &at in &kept[..usize::from(end)] {
-                self.found.places.push(self.marks.place_of(rows[usize::from(at) % BLOCK]));
+                self.found.places.push(self.row_bits.place_of(rows[usize::from(at) % BLOCK]));
                 self.found.postings.push((block * BLOCK) as u32 + u32::from(at));
             }
         }
@@ -147,10 +147,10 @@ impl Joiner {
     pub fn join_dense(&mut self, list: usize, bitmap: &Bitmap<'_>, rows: &[u32]) {
         let Found { places, postings, .. } = &mut self.found;
         if rows.len() * COMBINED_ONE_IN > 64 * bitmap.words.len() {
-            self.marks.set(rows);
-            for (first, (&own, word)) in (0..).step_by(64).zip(self.marks.bits.iter().zip(bitmap.words)) {
+            self.row_bits.set(rows);
+            for (first, (&own, word)) in (0..).step_by(64).zip(self.row_bits.bits.iter().zip(bitmap.words)) {
                 for row in ones(own as u64 & word.get()).map(|bit| first + bit) {
-                    places.push(self.marks.place_of(row));
+                    places.push(self.row_bits.place_of(row));
                     postings.push(bitmap.rank(row) as u32);
                 }
             }

@@ -7,7 +7,10 @@ use foldhash::HashMap;
 use tidemark_text::Word;
 
 use super::dictionary::Spelling;
-use crate::word_key::WordKey;
+use crate::{
+    head::{head_of, length_of},
+    word_key::WordKey,
+};
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
@@ -106,7 +109,7 @@ impl Vocabulary {
     #[inline(always)]
     pub fn spelling<'a>(&'a self, key: &'a [u8; Spelling::PADDED_BYTES]) -> Spelling<'a> {
         match WordKey::from_bits(u128::from_le_bytes(*key)).head() {
-            Ok(head) => Spelling { padded: key, length: 16 - head.leading_zeros() as usize / 8 },
+            Ok(head) => Spelling { padded: key, length: length_of(head) },
             Err(place) => {
                 let word = self.long_words[place as usize].as_bytes();
                 Spelling { padded: word, length: word.len() }
@@ -122,10 +125,8 @@ impl Vocabulary {
         let parts = |key: &WordKey| match key.head() {
             Ok(head) => (head.swap_bytes(), &[][..]),
             Err(place) => {
-                let (word, mut head) = (self.long_words[place as usize].as_bytes(), [0; 16]);
-                let (first, rest) = word.split_at(word.len().min(16));
-                head[..first.len()].copy_from_slice(first);
-                (u128::from_be_bytes(head), rest)
+                let word = self.long_words[place as usize].as_bytes();
+                (head_of(word).swap_bytes(), &word[word.len().min(16)..])
             }
         };
         let packed =

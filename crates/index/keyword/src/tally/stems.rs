@@ -7,7 +7,10 @@ use std::{cmp::Reverse, hint::select_unpredictable, sync::Arc};
 
 use foldhash::HashMap;
 
-use crate::KeywordSegment;
+use crate::{
+    KeywordSegment,
+    head::{first_bytes, head_of, length_of},
+};
 
 /// A stem's place among all, in the order of their spellings. 0 is none.
 pub(super) type StemId = u16;
@@ -18,23 +21,6 @@ const LENGTHS: std::ops::RangeInclusive<usize> = 2..=14;
 const STEM_ONE_IN: u64 = 1024;
 const MOST_STEMS: usize = 1 << 15;
 const ID_SHIFT: usize = 8 * *LENGTHS.end();
-
-/// Up to 16 bytes of a word, little-endian and padded with zeros.
-fn head_of(word: &[u8]) -> u128 {
-    let mut head = [0; 16];
-    head.iter_mut().zip(word).for_each(|(own, &byte)| *own = byte);
-    u128::from_le_bytes(head)
-}
-
-#[inline(always)]
-fn length_of(head: u128) -> usize {
-    16 - head.leading_zeros() as usize / 8
-}
-
-#[inline(always)]
-fn first_bytes(head: u128, count: usize) -> u128 {
-    head & ((1 << (8 * count)) - 1)
-}
 
 /// Every beginning of a stem is a stem too, its *parent* if it is one byte shorter.
 pub(super) struct Stems {
