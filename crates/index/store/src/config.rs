@@ -32,8 +32,8 @@ pub struct StoreConfig {
     /// An index of up to this many documents is scarce, and searches look each of them up: a few milliseconds.
     /// Every replica must have the same value, as it can change how many are reported left out.
     pub scarce_documents: usize,
-    /// How many threads opening may use. A long step of a dense move uses half as many. With 1, it starts none.
-    pub opening_threads: usize,
+    /// Opening may use this many threads, and a long step of a dense move half as many. With 1, the store starts none.
+    pub most_threads: usize,
 }
 
 impl StoreConfig {
@@ -50,7 +50,7 @@ impl StoreConfig {
             max_garbage_percent: 10,
             min_projected_rows: 4096,
             scarce_documents: 16_384,
-            opening_threads: 1,
+            most_threads: 1,
         }
     }
 

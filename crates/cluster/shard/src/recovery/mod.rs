@@ -51,8 +51,8 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         custody.switch_to(slots).await?;
         let config = StoreConfig::new(slots, settings.dense_dims.into(), settings.token_dims.into());
         // The shard has nothing else to do, so opening takes the cores that searches will have.
-        let opening_threads = shard.env.load(Lane::Search).threads;
-        let config = StoreConfig { opening_threads, ..config.staggered(shard.env.random()) };
+        let most_threads = shard.env.load(Lane::Search).threads;
+        let config = StoreConfig { most_threads, ..config.staggered(shard.env.random()) };
         let disk = shard.env.disk();
         let ended = match shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await {
             Ok(store) if lender.is_none() && refill::spares_the_log(shard, &store, partition).await => {

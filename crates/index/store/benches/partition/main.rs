@@ -279,7 +279,7 @@ fn main() {
     let (env, corpus) =
         (Env::real(folder).unwrap(), Corpus::open(shape, options.opinions.as_deref()).unwrap());
     let config = StoreConfig::new(options.slots(), corpus.shape().dense_dims, corpus.shape().token_dims);
-    let config = StoreConfig { opening_threads: options.opening_threads, ..config };
+    let config = StoreConfig { most_threads: options.opening_threads, ..config };
     let started = Instant::now();
     let bench = Bench {
         store: Store::open(env.disk(), config).unwrap(),

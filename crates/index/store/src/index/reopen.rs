@@ -51,7 +51,7 @@ enum AnySegment {
 /// Verifies every file, and fills the empty table of `shared`.
 pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     let Shared { disk, config, documents, .. } = shared;
-    let threads = config.opening_threads;
+    let threads = config.most_threads;
     let manifests = PerIndex::try_from_fn(|index| read_manifest(&**disk, index, config))?;
 
     let names =

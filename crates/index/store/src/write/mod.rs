@@ -58,17 +58,7 @@ impl Store {
                 Arc::make_mut(&mut assignments).follow(first, directives, self.config.shape.dense_dims);
             for step in &moves {
                 let mut puts = rows_to_move(&snapshot, &self.documents.table, step);
-                let part = puts
-                    .len()
-                    .div_ceil(self.config.opening_threads.div_ceil(2).max(1))
-                    .max(SHARED_MOVE_BYTES / self.config.shape.dense_dims);
-                thread::scope(|scope| {
-                    let (mut parts, file) =
-                        (puts.chunks_mut(part), |puts| file(&assignments, first, Some(step), puts));
-                    let own = parts.next();
-                    parts.for_each(|part| _ = scope.spawn(move || file(part)));
-                    own.into_iter().for_each(file);
-                });
+                self.share_among_threads(&mut puts, |part| file(&assignments, first, Some(step), part));
                 moved.extend(puts.into_iter().filter(|put| step.changes(&put.content)));
             }
         }
@@ -86,6 +76,18 @@ impl Store {
             .collect();
         let steps: Vec<_> = run.iter().zip(&puts).map(|((record, _), puts)| Step { record, puts }).collect();
         self.dense.apply(&steps, Some(assignments));
+    }
+
+    /// Does `work` on each part of a move's puts: the first on this thread, and any others on threads of their own.
+    fn share_among_threads(&self, puts: &mut [Put], work: impl Fn(&mut [Put]) + Sync) {
+        let threads = self.config.most_threads.div_ceil(2).max(1);
+        let least_puts = SHARED_MOVE_BYTES / self.config.shape.dense_dims;
+        let mut parts = puts.chunks_mut(puts.len().div_ceil(threads).max(least_puts));
+        thread::scope(|scope| {
+            let (own, work) = (parts.next(), &work);
+            parts.for_each(|part| _ = scope.spawn(move || work(part)));
+            own.into_iter().for_each(work);
+        });
     }
 }
 

@@ -177,7 +177,7 @@ pub fn eager_config() -> StoreConfig {
         max_garbage_percent: 0,
         min_projected_rows: 1,
         scarce_documents: 3,
-        opening_threads: 2,
+        most_threads: 2,
         ..StoreConfig::new(SlotRange::ALL, DENSE_DIMS, TOKEN_DIMS)
     }
 }
