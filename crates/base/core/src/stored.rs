@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Deserializer};
 
-/// For the last field of a checksummed value in postcard. A value that ends before that field gets its default.
+/// Reads the last field of a value in postcard, or gives its default if the value ends before it.
+///
+/// Any other failure gives the default too. So the value must have a checksum, and a change to the field's type needs a
+/// new format version.
 pub fn or_default<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(from: D) -> Result<T, D::Error> {
     Ok(T::deserialize(from).unwrap_or_default())
 }

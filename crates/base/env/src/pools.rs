@@ -96,7 +96,7 @@ struct PoolState {
     started: usize,
     running: usize,
     busy: Duration,
-    /// Only of the lanes that apply writes.
+    /// Only the lanes that apply writes have one.
     share: Option<Share>,
     closed: bool,
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 const HEADROOM: f64 = 1.5;
 /// About how far back "usual" goes. It is several times the length of a burst.
 const REMEMBERED: Duration = Duration::from_secs(60);
-/// The least and the greatest part of the cores. Three indexes together leave searches more than half.
+/// The least and the greatest share, as parts of the cores. Three indexes together leave searches more than half.
 const LEAST: f64 = 0.05;
 const MOST: f64 = 0.15;
 /// A lane may run this far ahead of its share. Steady writes come in lumps, and a rest after each merge would

@@ -8,7 +8,7 @@ use crate::{Call, Link, log::Hold};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Erasures {
-    /// It covers all that earlier ones did, so it takes the place of any that was running.
+    /// An erasure covers all that earlier ones did, so it takes the place of any that was running.
     pub latest: Option<Erasure>,
     /// The goal of the last one that finished. A node must reach it before it serves.
     pub required: Option<Goal>,
@@ -23,7 +23,7 @@ pub struct Erasure {
     pub began_ms: u64,
     /// It erases the revisions that these commits' deletes cover.
     pub seals: Commits,
-    /// A command's does. One that the cluster began leaves what holds keep.
+    /// True if an operator asked for it. One that the cluster began by itself leaves what holds keep.
     pub ends_holds: bool,
     pub ended_holds: Vec<Hold>,
     pub phase: Phase,
@@ -54,7 +54,7 @@ impl Phase {
 /// What every node must rid its files of: the batches up to `cut`, and the sealed rows that they made.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Goal {
-    /// Every erasure's is later than the last one's.
+    /// At these commits no index holds a sealed revision. Each erasure's cut is later than the last one's.
     pub cut: Commits,
     /// By these commits, those before `cut` have expired and the holds that had to end have ended.
     pub settled: Commits,

@@ -112,6 +112,7 @@ impl<'a> ForcedRecovery<'a> {
                 }
             }
         }
+        // The map's group comes last in `GroupId::ALL`.
         if let Some((group, node, force)) = orders.pop_if(|(group, ..)| *group == GroupId::Map) {
             insist(rpc, &node, group, force, deadline).await?;
         }

@@ -20,14 +20,14 @@ pub struct Bands {
 #[derive(Clone, Copy)]
 pub struct Overlap {
     pub band: usize,
-    /// Those of the whole band.
+    /// The rows of the whole band.
     pub rows: usize,
     /// All its terms meet the condition.
     pub is_whole: bool,
 }
 
 impl FieldsSegment {
-    /// By the field's place.
+    /// Each field's bands, in the order of the fields.
     pub fn bands(&self) -> impl Iterator<Item = Bands> {
         self.fields().map(|field| {
             let (all, mut bounds) = (field.span(&(0..field.term_count())).len(), vec![0]);
@@ -73,7 +73,7 @@ impl Bands {
         self.bounds[band]..self.bounds[band + 1]
     }
 
-    /// Takes a test of this field, as does the next.
+    /// The bands that have some of the terms of a test, which must be of this field.
     pub fn overlapping(&self, test: &FieldTest<'_>) -> Vec<Overlap> {
         let (mut found, mut next) = (Vec::new(), 0);
         for terms in &test.terms {
@@ -89,7 +89,7 @@ impl Bands {
         found
     }
 
-    /// Ascending.
+    /// A band's rows, ascending. The test must be of this field.
     pub fn rows(&self, band: usize, test: &FieldTest<'_>) -> Vec<u32> {
         test.field.rows_of(&[self.terms(band)]).ones().map(|row| row as u32).collect()
     }

@@ -23,7 +23,7 @@ use crate::segment::{Field, Layout};
 const CUTS: usize = 32;
 /// Reading a bit for every row takes as long as setting the bits of one row in this many.
 const ROWS_PER_SET: usize = 256;
-/// The same for the rows of one code. They are in order, so their bits can be set a few at a time in the nearest cache.
+/// As [`ROWS_PER_SET`], for the rows of one code. They are in order, so their bits can be set a few at a time in the nearest cache.
 const ROWS_PER_SET_IN_ORDER: usize = 96;
 
 /// A code, and the rows that have it or that are below it.

@@ -21,7 +21,7 @@ const TESTED_AT_ONCE: usize = 256;
 const MOST_NOTED_ROWS: usize = 2048;
 /// About how long a pass over a bit for every row takes, for each row. A [`Recipe`] counts its cost in these.
 const PASS_NANOS: f32 = 0.005;
-/// The same for testing a listed row against a column.
+/// About how long it takes to test a listed row against a column.
 const TEST_NANOS: f32 = 4.0;
 const COLUMN_SWEEP_PASSES: f32 = 20.0;
 /// A column of up to this many rows is read whole as quickly as its index is consulted, so it gets none.
@@ -127,7 +127,7 @@ impl Matcher<'_> {
         self.at_most
     }
 
-    /// That of listing the narrowest condition's rows and testing those, and that of finding every condition's as a set.
+    /// The costs of two ways to list the rows: testing those of the narrowest condition, and intersecting every condition's set.
     fn listing_costs(&self) -> (f32, f32) {
         let Some((first, others)) = self.tests.split_first() else { return (0.0, 0.0) };
         let tested = self.at_most as f32 / self.rows.max(1) as f32 * others.len() as f32;

@@ -185,11 +185,14 @@ trait Code: Copy {
     fn get(self) -> u16;
 
     /// # Safety
-    /// The processor must have AVX2, as for the next.
+    /// The processor must have AVX2.
     #[cfg(target_arch = "x86_64")]
     unsafe fn in_range(codes: &[Self; PIECE_ROWS], range: CodeRange) -> u32;
 
     /// Nothing, if SIMD does not help.
+    ///
+    /// # Safety
+    /// The processor must have AVX2.
     #[cfg(target_arch = "x86_64")]
     unsafe fn in_set(_codes: &[Self; PIECE_ROWS], _set: &FixedBitSet) -> Option<u32> {
         None
@@ -211,7 +214,7 @@ impl Code for u8 {
     #[cfg(target_arch = "x86_64")]
     #[inline(always)]
     unsafe fn in_set(codes: &[Self; 32], set: &FixedBitSet) -> Option<u32> {
-        // SAFETY: the same.
+        // SAFETY: the caller vouches for AVX2.
         Some(unsafe { x86::narrow_in_set(codes, set.as_slice().first_chunk()?) })
     }
 }

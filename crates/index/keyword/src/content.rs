@@ -27,7 +27,7 @@ const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
 /// A longer text pays for tables of its own, which suit any language.
 const SHORT_TEXT_BYTES: usize = 4 << 10;
-/// So does one with more rare bytes than one in this many. Opinions have about one in a hundred.
+/// A text also goes without the dictionary if over one byte in this many is rare. Opinions have about one in a hundred.
 const RARE_ONE_IN: usize = 12;
 
 thread_local! {
@@ -52,7 +52,7 @@ impl Unpacker {
 
     fn new() -> Self {
         let bytes = [DICTIONARY, &[0; Self::ROOM_BYTES]].concat();
-        // SAFETY: these bytes are never changed or moved, and outlive the dictionary.
+        // SAFETY: this part of `bytes` is never written, the vector never grows, and `dictionary` is dropped before it.
         let copy = unsafe { std::slice::from_raw_parts(bytes.as_ptr(), DICTIONARY.len()) };
         Self { context: DCtx::create(), dictionary: DDict::create_by_reference(copy), bytes }
     }

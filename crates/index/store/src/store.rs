@@ -244,10 +244,8 @@ impl Store {
             (Index::Keyword, Tier::Disk | Tier::NewFiles) => {
                 let merged = self.keyword.merge_on_disk(self.bytes(), |merged| {
                     let segments = self.keyword.snapshot().segments.clone();
-                    merged
-                        .format
-                        .fields
-                        .warm_like(&Vec::from_iter(segments.iter().map(|it| &it.format.fields)));
+                    let in_use = Vec::from_iter(segments.iter().map(|segment| &segment.format.fields));
+                    merged.format.fields.warm_like(&in_use);
                 });
                 Ok(merged? | self.maintain_tally())
             }

@@ -188,7 +188,8 @@ pub struct Clock {
 
 impl Clock {
     pub fn new(plan: &Plan) -> Self {
-        // If the thread is put aside between the two readings, the clock is ahead by that long. So the tightest counts.
+        // If the thread is put aside between the two readings, the clock is ahead by that long. So of three tries,
+        // the one whose readings are closest counts.
         let read = || {
             let (set_at, wall) = (Instant::now(), since_epoch());
             (set_at.elapsed(), set_at, wall)

@@ -30,7 +30,7 @@ const REPORTING_ORDER: &str = "/sys/module/page_reporting/parameters/page_report
 pub struct SparePages {
     /// Where holes are made. Nothing, on a machine that has no need of them.
     folder: Option<PathBuf>,
-    /// Each with its part that is still cached.
+    /// The nameless files, each with its part that is still cached.
     holes: Mutex<VecDeque<(Arc<File>, Range<u64>)>>,
 }
 

@@ -174,7 +174,7 @@ impl Worker {
 /// A running job's hold on its core.
 pub(crate) struct Core<'a> {
     worker: &'a Worker,
-    /// Of every turn.
+    /// How long each turn lasts while others wait.
     length: Duration,
     turn: Cell<Turn>,
     place: Cell<Option<Place>>,

@@ -21,7 +21,7 @@ const FUSION_K: f64 = 60.0;
 /// over 8 partitions asks again.
 const DEPTH_MARGIN: f64 = 3.5;
 
-/// The same for the hits that come with them. About one page in twenty lacks one, and fetches it.
+/// Standard deviations of margin for the hits that come with the candidates. About one page in twenty lacks one, and fetches it.
 const HITS_MARGIN: f64 = 1.8;
 
 /// How many candidates to ask of each partition at first.

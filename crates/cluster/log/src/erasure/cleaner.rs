@@ -28,7 +28,7 @@ use crate::{
     store::{BatchStore, batch_folder},
 };
 
-/// Has the cut of the last erasure that this disk has been through. It only spares the archive from being emptied again.
+/// This file has the cut of the last erasure that this disk has been through. It only spares the archive from being emptied again.
 const FILE: &str = "erased";
 const VERSION: u32 = 1;
 
@@ -116,7 +116,7 @@ impl Cleaner {
         let has_batches = expiries.values().any(Option::is_some);
         let target = expiries.map(|expiry| expiry.unwrap_or_default());
         self.expiries.send_if_modified(|known| std::mem::replace(known, target) != target && has_batches);
-        // Until then, repair could fetch a batch again.
+        // Until the commits through the cut have been trimmed, repair could fetch one of their batches again.
         if has_batches || self.caretakers.iter().any(|(index, caretaker)| caretaker.trimmed() < cut[index]) {
             return Ok(Cleanness::Waiting(
                 "it keeps batches until two live replicas of every partition have saved them, and 30 s more"

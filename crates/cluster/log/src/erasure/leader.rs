@@ -31,9 +31,9 @@ pub const DEFAULT_ERASURE_INTERVAL: Duration = Duration::from_secs(12 * 3600);
 
 const PAUSE: Duration = Duration::from_millis(500);
 const CALL_TIME: Duration = Duration::from_secs(10);
-/// A pass over a large partition's rows, at a low priority.
+/// Allows for a pass over a large partition's rows, at a low priority.
 const SURVEY_TIME: Duration = Duration::from_secs(30);
-/// For each index, in one reply: 2.4 MB.
+/// The most deletes for each index in one reply to a survey. They take 2.4 MB.
 const SURVEYED_DELETES: u32 = 100_000;
 /// One in this many of a partition's replicas rewrites its files at a time, and at least one.
 const REPLICAS_A_TURN: usize = 3;
@@ -126,7 +126,8 @@ impl Leader {
                 let forced = if erasure.ends_holds { erasure.seals } else { earlier };
                 Phase::Cleaning(Goal { cut, forced, settled: self.client.commit_nothing(soon()).await? })
             }
-            // Twice, since a node that was found clean may then have copied from one that was asked later.
+            // It takes two clean calls in a row, since a node that was found clean may then have copied from one that was
+            // asked later.
             Phase::Cleaning(goal) => match self.call_roll(goal, roll, true).await {
                 ..2 => return Ok(()),
                 _ => Phase::Finished(goal, Timestamp::default()),

@@ -100,7 +100,7 @@ pub struct State {
     seal_rules: SealRules,
     /// Only the keyword index's are used.
     terms: ReadTerms,
-    /// Likewise.
+    /// Only the keyword index's are used. Older snapshots end before this field, so it must stay the last.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     erasures: Erasures,
 }

@@ -24,7 +24,8 @@ pub struct Entry {
 struct FileUse {
     bytes: u64,
     batches: u64,
-    /// Of all the batches that it has had, released ones too. Zero if it has bytes that are of no sound batch.
+    /// The earliest expiry of any batch that it has had, released ones too. It is zero if the file has damaged bytes,
+    /// which may be of any batch.
     first_expiry: Option<Commit>,
     last_expiry: Commit,
 }

@@ -150,7 +150,7 @@ impl MapClient {
         *self.0.vitals.lock() = Some(vitals);
     }
 
-    /// Every node's, or none if the map's leader does not answer.
+    /// Every node's vitals, or none if the map's leader does not answer.
     pub async fn all_vitals(&self, deadline: Instant) -> BTreeMap<Address, Vitals> {
         let Some(leader) = self.0.leader.lock().clone() else { return BTreeMap::new() };
         self.0.rpc.call(&leader, &GetVitals, deadline).await.unwrap_or_default()

@@ -104,9 +104,8 @@ impl<'a> Custody<'a> {
     async fn replicas_that_replace_a_copy(&self) -> usize {
         let space = self.shard.on_disk(|disk| disk.space()).await;
         let is_full = space.is_ok_and(|space| upkeep::room(space, 0) != Room::Holds);
-        (usize::from(self.shard.map().settings.replicas)
-            - usize::from(is_full || self.shard.erasure.has_turn()))
-        .max(1)
+        let is_urgent = is_full || self.shard.erasure.has_turn();
+        (usize::from(self.shard.map().settings.replicas) - usize::from(is_urgent)).max(1)
     }
 }
 

@@ -37,7 +37,7 @@ pub(super) struct Hits {
 }
 
 impl Hits {
-    /// For about so many rows.
+    /// Makes room for the hits of about so many candidates.
     pub fn new(segment: &KeywordSegment, candidates: usize) -> Self {
         let shift = (segment.rows() as usize / (BUCKETS_A_ROW * candidates).max(1)).max(1).ilog2();
         Self {
@@ -49,7 +49,7 @@ impl Hits {
         }
     }
 
-    /// Returns whether so many more may be added.
+    /// Returns whether so many more may be added. If not, all the hits are dropped.
     pub fn make_room(&mut self, more: usize) -> bool {
         self.have_overflowed |= self.all.len() + more > self.room;
         if self.have_overflowed {

@@ -26,7 +26,7 @@ const COMBINED_ONE_IN: usize = 32;
 const MOST_SPARE: usize = 1 << 17;
 
 thread_local! {
-    /// The last search's, so that the next need not grow and clear buffers of its own.
+    /// The last search's joiner, so that the next need not grow and clear buffers of its own.
     static SPARE: Cell<Option<Joiner>> = const { Cell::new(None) };
 }
 

@@ -43,7 +43,7 @@ pub(super) struct TermLists {
     /// Places in [`Lists::strays`], in no order.
     pub strays: Range<usize>,
     pub postings: usize,
-    /// Those of its sparse lists and strays.
+    /// How many of those are in its sparse lists and strays.
     pub sparse_postings: usize,
     pub hits: HitsOf,
 }

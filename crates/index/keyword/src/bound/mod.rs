@@ -67,7 +67,7 @@ const LEAST_SAMPLED_MATCHES: usize = 5;
 const LISTED_ONE_IN: usize = 128;
 /// A root that fewer documents have is merged into one list for the plain search, however many words it has.
 const SHORT_ROOT_ONE_IN: u64 = 12;
-/// Candidates that are tested between two allocations.
+/// When all the candidates are tested, they are listed for that this many at a time.
 const TESTED_AT_ONCE: usize = 4096;
 
 /// The rows of some segments that match a query which this search [suits](Self::suits). A row is named by its source's place.

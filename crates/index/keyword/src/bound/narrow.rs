@@ -65,7 +65,7 @@ impl Narrowing<'_, '_> {
         need.at_most(&|term| self.lists.terms[term].postings)
     }
 
-    /// Of combining all its lists with bits.
+    /// The cost of combining all of a need's lists with bits.
     fn cost(&self, need: &Need) -> usize {
         need.sum(&|term| {
             let own = &self.lists.terms[term];

@@ -10,7 +10,7 @@ use super::{
 /// The most places where a run is tried in one row.
 const MOST_TRIED: usize = 64;
 
-/// It holds for rows that have passed the sieve and have no broken word.
+/// A proof holds only for rows that have passed the sieve and have no broken word.
 pub(super) enum Proof {
     None,
     /// The condition is a single link of the sieve.

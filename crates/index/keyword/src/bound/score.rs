@@ -28,7 +28,7 @@ pub(super) struct Step {
 pub(super) struct Scorer {
     /// In the order in which a score adds them.
     pub steps: Vec<Step>,
-    /// How many the query has.
+    /// How many terms the query has.
     pub terms: usize,
     pub damping: Damping,
     tfs: Vec<u32>,

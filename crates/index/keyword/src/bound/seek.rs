@@ -202,12 +202,12 @@ mod x86 {
             let places = _mm512_add_epi32(lanes, splat(first_place + (LANES * number) as u32));
             for (all, new) in [(&mut found.places, places), (&mut found.postings, postings)] {
                 let kept = _mm512_mask_compress_epi32(new, are_there, new);
-                // SAFETY: there is room for every row, and for a register more.
+                // SAFETY: `count` has risen by at most one for each row, and room was reserved for all rows and a register more.
                 unsafe { _mm512_storeu_si512(all.as_mut_ptr().add(count).cast(), kept) };
             }
             count += are_there.count_ones() as usize;
         }
-        // SAFETY: so many have been written.
+        // SAFETY: both were of one length, and the loop has written each of their elements from there up to `count`.
         unsafe {
             found.places.set_len(count);
             found.postings.set_len(count);

@@ -179,7 +179,7 @@ impl Sweep<'_, '_> {
         }
     }
 
-    /// Writes those of the window's candidates, and counts them. There is room for 64 more.
+    /// Writes the damping of each of the window's candidates, and counts those. `dampings` must have room for 64 more.
     #[inline(always)]
     fn dampings(&self, first: u32, candidates: &[Block], dampings: &mut [f32]) -> usize {
         let (lengths, mut count) = (&self.segment.lengths, 0);

@@ -320,7 +320,7 @@ impl<'a> Stretch<'a> {
 
     #[inline(always)]
     pub fn quad(&self, place: usize) -> PackedQuad<'a> {
-        // SAFETY: that many bytes follow each start.
+        // SAFETY: `Sketch::stretch` and `Self::NONE` leave at least `MOST_QUAD_BYTES` of `bytes` after each start.
         PackedQuad(unsafe { &*self.bytes.as_ptr().add(self.starts[place % STRETCH] as usize).cast() })
     }
 }

@@ -65,7 +65,7 @@ impl Masks {
         }
     }
 
-    /// The caller must set those of the strips that may stay alive, and exactly.
+    /// The caller must then set the exact mask of every strip that may stay alive.
     #[inline(always)]
     pub fn turn_on(&mut self, window: &Window) -> &mut [Bits] {
         (self.are_on, self.are_exact) = (true, true);
@@ -73,7 +73,7 @@ impl Masks {
         &mut self.passing
     }
 
-    /// They go on for a zone past the window.
+    /// The masks, if they are on. They run on for a zone past the window.
     #[inline(always)]
     pub fn get(&self) -> Option<&[Bits]> {
         self.are_on.then_some(&self.passing)

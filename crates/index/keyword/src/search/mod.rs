@@ -55,7 +55,7 @@ use crate::{
 const MAX_SPARE_BYTES: usize = 2 << 20;
 
 thread_local! {
-    /// The last search's, so that the next need not grow and clear buffers of its own.
+    /// The last search's buffers, so that the next need not grow and clear its own.
     static SPARE: Cell<Option<Box<Buffers>>> = const { Cell::new(None) };
 }
 

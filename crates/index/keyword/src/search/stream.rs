@@ -13,10 +13,10 @@ use crate::postings::{BLOCK, Blocks, rank_in_block};
 pub(super) type Entry = u32;
 pub(super) const ROW_SHIFT: u32 = u8::BITS;
 
-/// One list's.
+/// The entries of one rare list.
 #[derive(Default)]
 pub(super) struct Stream {
-    /// The rows of whole blocks. Those of the window become entries, which [`LANES`] times `u32::MAX` follow.
+    /// The rows of whole blocks. Those in the window are turned into entries, and followed by [`LANES`] copies of `u32::MAX`.
     entries: Vec<Entry>,
     blocks: Range<usize>,
     /// The places of the window's own.

@@ -116,7 +116,7 @@ impl Survivors {
         }
     }
 
-    /// Their numbers in the segment, but for the first `known`.
+    /// The numbers in the segment of the strips that are alive, leaving out the first `known`.
     #[inline(always)]
     pub fn strips(&self, known: usize, window: &Window) -> impl Iterator<Item = usize> {
         let base = window.base_strip();

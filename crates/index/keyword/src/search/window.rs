@@ -117,7 +117,7 @@ impl Window {
         move |strip| (strip >> shift) % ZONES
     }
 
-    /// Each sketch's.
+    /// Each sketch's table for this zone.
     #[inline(always)]
     pub fn tables_of(&self, zone: &Zone) -> impl Iterator<Item = &Table> {
         self.tables.iter().map(|tables| &tables[zone.place % ZONES])

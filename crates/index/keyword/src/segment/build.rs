@@ -134,7 +134,7 @@ pub(super) fn build(contents: &[Bytes], out: &mut SectionWriter<'_>) -> io::Resu
     Column::write(TEXTS, filings.iter().map(|filing| filing.frame), out)?;
 
     let order = texts.vocabulary.sorted();
-    // While sorting has the words in the cache.
+    // The keys are gathered now, while the sort has left them in the cache.
     let keys = texts.vocabulary.keys(&order);
     let (occurrences, ends) = texts.invert(&filings, &order);
     let mut writer = DictionaryWriter::new(&lengths, out)?;

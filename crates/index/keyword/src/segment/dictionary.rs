@@ -24,7 +24,8 @@ use crate::{
 };
 
 const LISTS: &str = "k.words";
-/// The same section in files of 2dc3b9e, which have no short records. No program that reads only those takes the other.
+/// The same section in files of 2dc3b9e, which have no short records. The name differs so that 2dc3b9e refuses a later
+/// file, which it would misread.
 const EARLIER_LISTS: &str = "k.lists";
 const ORDER: &str = "k.order";
 const SLOTS: &str = "k.slots";
@@ -216,7 +217,7 @@ impl Dictionary {
 
 pub(crate) struct Entries<'a> {
     dictionary: &'a Dictionary,
-    /// Of those that are yet to come.
+    /// Where the entries are that are yet to come.
     order: &'a [U40],
 }
 

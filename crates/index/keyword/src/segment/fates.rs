@@ -110,7 +110,7 @@ impl Fates {
         }
     }
 
-    /// Apart, or the compiler reads the table for every row.
+    /// If this were inlined, the compiler would read the table for every row.
     #[cold]
     #[inline(never)]
     fn of_broken(&self, row: u32) -> Fate {

@@ -61,6 +61,7 @@ impl<F: IndexFormat> IndexStore<F> {
         };
         let blanks = blanks(&segment, &mut (0..segment.rows()).filter(is_only_held));
         if !blanks.rows.is_empty() || self.has_sealed_garbage(&segment, cut, &retention)? {
+            // Like any merge that frees space, it leaves an eighth of the free space for checkpoints.
             if self.disk.space().map_err(StoreError::io(files::FOLDER))?.free_bytes / 8 * 7 < segment.bytes {
                 return Ok(Erasing::NeedsRoom(segment.bytes / 7 * 8));
             }

@@ -30,7 +30,8 @@ pub struct Manifest {
     pub segments: Vec<u64>,
     pub assignments: Vec<(Commit, Assignment)>,
     pub codebooks: Vec<Generation>,
-    /// The cut of the last erasure that the files have been through.
+    /// The cut of the last erasure that the files have been through. Older manifests end before this field, so it must
+    /// stay the last.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     pub erased: Commit,
 }

@@ -151,7 +151,7 @@ impl Store {
         self.make_copies(coming, u32::MAX);
     }
 
-    /// The same for those that take no longer than a merge in memory. They need not wait for a merge on disk to end.
+    /// Makes the missing or stale copies that take no longer than a merge in memory. They need not wait for a merge on disk to end.
     pub(crate) fn make_small_copies(&self) {
         self.make_copies(None, self.small_rows());
     }

@@ -23,12 +23,12 @@ const SET_COST: f32 = 12.0;
 pub struct Projected<'a> {
     /// No more rows than this are listed.
     pub at_most: usize,
-    /// That of listing them, if every cell is scanned.
+    /// The cost of listing them, if every cell is scanned.
     pub cost: f32,
     segment: &'a DenseSegment,
     copy: &'a FieldsCopy,
     unknown: &'a Arc<Subset>,
-    /// Those of the conditions on fields that were copied. Nothing, if no copied row passes.
+    /// The tests of the conditions on fields that were copied. Nothing, if no copied row passes.
     tests: Option<Vec<FieldTest<'a>>>,
     /// The tests are all of columns, and the filter has no other condition.
     is_whole: bool,

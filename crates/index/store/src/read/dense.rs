@@ -19,7 +19,7 @@ use crate::{Store, projection::Projected};
 
 /// Costs are counted in the time that scanning one row takes. This is that of finding one keyword row's dense row.
 const LOOK_UP_COST: usize = 10;
-/// That of testing a row that scores well by its keyword row.
+/// The cost of testing a row that scores well by its keyword row.
 const TEST_COST: usize = 120;
 /// About how many rows pass that test in a scan.
 const USUAL_PASSES: usize = 300;

@@ -143,7 +143,7 @@ impl Catalog {
         str::from_utf8(self.ids.read(self.id_span(row))).unwrap_or_else(|_| undecodable("id"))
     }
 
-    /// The mean, since ids are short and finding one's length would miss the cache.
+    /// The mean over all rows, since ids are short and finding one's length would miss the cache.
     pub fn row_bytes(&self) -> u64 {
         ((self.keys.len() + self.versions.len() + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
     }

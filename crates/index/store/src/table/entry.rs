@@ -134,13 +134,17 @@ impl Entry {
             && born.values().all(|born| born.get() == 0)
     }
 
+    /// Asks for the start of what the entry keeps on the heap, if it keeps anything there.
     pub fn prefetch_spilled(&self) {
-        // SAFETY: a box is laid out as the pointer that it holds, and the copies are only prefetched.
+        /// Reaches two cache lines.
+        const LONG_BYTES: usize = 65;
+        // SAFETY: a box is laid out as the pointer that it holds, and the lock keeps it in place while that is copied.
+        // The copy is only prefetched, so the box may be freed by then.
         let (start, bytes) = unsafe {
             match &self.0.lock().body {
                 Body::Inline(_) => return,
                 Body::Long(bytes) => {
-                    (bytes.get_ptr().cast::<*const [u8]>().read_unaligned().cast::<u8>(), 65)
+                    (bytes.get_ptr().cast::<*const [u8]>().read_unaligned().cast::<u8>(), LONG_BYTES)
                 }
                 Body::Unpacked(document) => {
                     (document.get_ptr().cast::<*const u8>().read_unaligned(), size_of::<Document>())
@@ -296,7 +300,7 @@ fn restored(born: Commit, differences: [i64; 4], like: Option<&Version>) -> Vers
     Version::from_numbers(born, std::array::from_fn(|place| base[place] + differences[place]))
 }
 
-/// Signed varints, for which there is always room.
+/// Writes signed varints into a buffer that must have room for them.
 struct Packer<'a> {
     buffer: &'a mut [u8],
     length: usize,

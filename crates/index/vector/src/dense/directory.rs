@@ -51,7 +51,7 @@ pub(super) const STRAYS: &CellSet = &[1];
 
 /// The first or the second entries of one generation, or both in a directory of some entries.
 struct Shelf {
-    /// That of its cell 0.
+    /// The place of its cell 0.
     place: Place,
     runs: Range<usize>,
     cells: RankedSet,

@@ -37,7 +37,7 @@ impl<T> Entries<T> {
 }
 
 impl Entries<Origin> {
-    /// Those of some rows of each input. Only the inputs' runs need sorting.
+    /// The entries of some rows of each input. Only the inputs' runs need sorting.
     pub fn merged(inputs: &[(&DenseSegment, &[u32])]) -> Self {
         const DROPPED: u32 = u32::MAX;
         let (mut runs, mut new_rows) = (Vec::new(), Vec::new());

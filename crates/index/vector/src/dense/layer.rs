@@ -32,7 +32,7 @@ pub(super) struct Layer<'a> {
     ruler: Ruler,
     /// Every cell from this level up is in the hint, while the search keeps within that.
     hinted_from: Option<u16>,
-    /// Those of the hint, or else of the last round that asked for them.
+    /// The cells of the hint, or else of the last round that asked for them.
     cells: ByLevel<u16>,
     /// Each cell's level. It is 0 for those that are not in the hint, while the search keeps within that.
     levels: Vec<u8>,
@@ -181,7 +181,7 @@ impl<'a> Layer<'a> {
         self.cells.at(levels)
     }
 
-    /// It is right for the cells of the last round, and gives no other cell one of that round's levels.
+    /// A level for each cell. It is right for the cells of the last round, and no other cell has one of that round's levels.
     pub fn levels(&self) -> &[u8] {
         &self.levels
     }

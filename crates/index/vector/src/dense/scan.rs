@@ -148,7 +148,7 @@ impl<'a, C: DenseCollector> Scan<'a, C> {
         self.seen.clear();
     }
 
-    /// Says whether the coming rounds are under version 3 of codebook.
+    /// Says whether the coming rounds may be screened by signs, which only a version 3 codebook allows.
     pub fn allow_signs(&mut self, is_allowed: bool) {
         self.is_of_signs = is_allowed && sign_bytes(self.query.len()) > 0;
         self.screen.take_if(|screen| screen.query.is_of_signs != self.is_of_signs);

@@ -78,7 +78,7 @@ impl DenseSegment {
         entry.checked_sub(self.rows()).map_or(entry, |second| self.owners.entry::<U32>(second as usize).get())
     }
 
-    /// That of each of these rows, if it has one.
+    /// The second entry of each of these rows, if it has one.
     pub(super) fn second_entries(&self, rows: &[u32]) -> impl Iterator<Item = Option<u32>> {
         let mut ahead = rows.iter();
         ahead.by_ref().take(AHEAD).for_each(|&row| self.prefetch_second(row));

@@ -41,7 +41,8 @@ pub(crate) struct Passed {
 /// Rows of any segments.
 #[derive(Default)]
 pub(crate) struct Blocks {
-    /// Each is of consecutive rows, and ends a whole block of rows that are wanted. So a kernel may always read that many.
+    /// Each is of consecutive rows. A short one is the end of a longer run, so a kernel may always read the [`BLOCK_ROWS`]
+    /// rows that end with it.
     pub runs: Vec<Block>,
     /// Each is of consecutive entries of `rows`.
     pub lists: Vec<Block>,

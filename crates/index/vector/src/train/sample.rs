@@ -35,8 +35,8 @@ pub trait Corpus {
     fn visit(&self, visit: &mut dyn FnMut(&DenseSegment, &[u32]) -> bool);
 }
 
-/// Whether a row is among the three quarters that may train a codebook. Other partitions' rows are unseen by training, and fit less
-/// well than seen ones. This follows from its contents, so later audits can keep the two apart as well.
+/// Whether a row is among the three quarters that may train a codebook. The rest stand for other partitions' rows, which
+/// training never sees and which fit less well. A hash of the row decides, so later audits can tell the two kinds apart.
 pub(super) fn may_train(coarse: &[u8]) -> bool {
     let mix = |hash: u64, &bytes| (hash ^ u64::from_le_bytes(bytes)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     coarse.as_chunks().0.iter().fold(0, |hash, bytes| mix(hash ^ hash >> 32, bytes)) >> 62 != 3
@@ -122,11 +122,11 @@ impl Sample {
         self.assign_on(1, centroids, stop)
     }
 
-    /// The same, on this thread and others to make so many.
+    /// The same, on so many threads, of which this is one.
     pub(super) fn assign_on(&mut self, threads: usize, centroids: &Centroids, stop: Stop<'_>) -> Option<()> {
         let rows: Vec<&[u8]> = self.plane.chunks(self.width()).collect();
         let pieces = Mutex::new(rows.chunks(ASSIGN_ROWS).zip(self.cells.chunks_mut(ASSIGN_ROWS)));
-        let next = || pieces.lock().expect("a panic ends the process").next();
+        let next = || pieces.lock().expect("taking the next piece cannot panic").next();
         let fill = |(rows, cells): (_, &mut [u16])| cells.copy_from_slice(&centroids.nearest(rows));
         thread::scope(|scope| {
             (1..threads).for_each(|_| _ = scope.spawn(|| iter::from_fn(next).for_each(fill)));

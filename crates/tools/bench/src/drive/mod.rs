@@ -57,10 +57,11 @@ pub async fn drive(
     part: Part,
 ) -> Result<Record> {
     raise_file_limit();
-    let ahead = -Clock::new(&plan).now();
+    let now = Clock::new(&plan).now();
     ensure!(
-        -ahead < LEDGER_TIME,
-        "the start is {ahead:.1} s away, which is too soon; choose a later --start-at"
+        now < LEDGER_TIME,
+        "the start is {:.1} s away, which is too soon; choose a later --start-at",
+        -now
     );
     let driver = Driver::new(Client::new(connection)?, source, plan.clone(), part)?;
     let late = driver.clock.now();

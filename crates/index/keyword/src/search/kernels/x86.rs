@@ -33,7 +33,7 @@ pub fn has_avx512() -> bool {
 #[derive(Clone, Copy)]
 pub struct Avx2;
 
-/// Likewise.
+/// It too is made only after its features have been found. They include those of [`Avx2`].
 #[derive(Clone, Copy)]
 pub struct Avx512;
 
