@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from console import browsing, running_browser
 
 PROGRAM = os.environ.get("TIDEMARK_PROGRAM", Path(__file__).parents[2] / "target/debug/tidemark")
 
@@ -31,3 +32,16 @@ def url(tmp_path_factory):
     """A real cluster, shared by one file's tests."""
     with running_cluster(tmp_path_factory.mktemp("cluster")) as url:
         yield url
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with running_browser() as browser:
+        yield browser
+
+
+@pytest.fixture
+def page(browser, url):
+    """The console, in a tab of its own."""
+    with browsing(browser, url) as page:
+        yield page

@@ -3,32 +3,43 @@
 import { byId } from "./dom.js";
 
 export const INDEXES = ["keyword", "dense", "token"];
+/** The deadline of a search. */
+export const SEARCH_MS = 20_000;
 
 export const session = () => sessionStorage.getItem("session") ?? "0.0.0";
 
-/** Throws an error with the API's `code` and `message`. */
-export async function call(path, body) {
+/** Throws an error with a `message`, and with the API's `code` if the gateway gave one. */
+export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   const key = sessionStorage.getItem("key");
-  if (key && !/^[!-~]+$/.test(key)) {
-    byId("sign-in").hidden = false;
-    throw new Error("That is not an API key. Paste it again.");
-  }
+  if (key && !/^[!-~]+$/.test(key)) throw askForKey("That is not an API key. Paste it again.");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     headers: key ? { Authorization: `Bearer ${key}` } : {},
     body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(patienceMs),
   }).catch(() => {
-    throw new Error("The gateway did not answer. Try again.");
+    throw new Error("The search service did not answer. Check your connection, and try again.");
   });
   const answer = await response.json().catch(() => null);
   if (!answer || !(response.ok || answer.error?.message)) {
-    throw new Error(`The gateway could not be reached (HTTP ${response.status}). Try again.`);
+    throw new Error(`The search service could not be reached (HTTP ${response.status}). Try again.`);
   }
-  if (response.status === 401 || (response.status === 403 && key)) byId("sign-in").hidden = false;
+  if (response.status === 401) {
+    throw askForKey(key ? "That API key is mistyped or has been revoked. Paste it again." : "Paste your API key above to go on.");
+  }
   if (!response.ok) throw Object.assign(new Error(), answer.error);
   if (answer.session) {
     const seen = answer.session.split(".");
     sessionStorage.setItem("session", session().split(".").map((own, at) => Math.max(own, seen[at])).join("."));
   }
   return answer;
+}
+
+/** Shows the key's form, and returns an error that says why. */
+export function askForKey(reason) {
+  if (byId("sign-in").hidden) {
+    byId("sign-in").hidden = false;
+    byId("sign-in").elements.key.focus();
+  }
+  return new Error(reason);
 }

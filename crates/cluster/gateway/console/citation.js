@@ -1,66 +1,87 @@
 // Citing a hit. The link holds the receipt of every page up to the hit's, so it reopens the list down to there.
 
 import { INDEXES, call } from "./api.js";
-import { duration, element, notice, showDialog, time } from "./dom.js";
+import { element, folded, notice, time } from "./dom.js";
 import { titleOf } from "./filing.js";
 import { describeFilter, describeOrder } from "./filter.js";
+import { describeFreshness } from "./freshness.js";
+import { refusal } from "./refusal.js";
 
-export function showCitation(hit, rank, pages) {
-  const { request, stages } = pages.at(-1);
+/** The `parts` of the dialog. Closing it loses nothing: the tab keeps the label, and the first page the hold. */
+export function citationView(hit, rank, pages) {
+  const [first] = pages;
+  const { request } = first;
   const link = new URLSearchParams([["rank", rank], ["pages", pages.map((page) => page.receipt).join(".")]]);
   const href = new URL(`#receipt?${link}`, location).href;
   const filter = describeFilter(request.filter);
-  const staleness = Math.max(...INDEXES.map((index) => stages[index].staleness_ms));
-  const words = [
-    `${titleOf(hit)} (${hit.id}, revision ${hit.revisions.keyword}) was result ${rank} for: ${request.text ?? "a vector"}`,
-    filter && `Filter: ${filter}`,
-    request.sort && `Order: ${describeOrder(request.sort)}`,
-    `Answered from ${time(stages.keyword.commit_time)}, at most ${duration(staleness)} behind the source.`,
-  ].filter(Boolean).join("\n");
-  const whole = element("textarea", { readOnly: true, rows: 6, ariaLabel: "Citation", value: `${words}\n${href}` });
-  const copy = async ({ target }) => {
+  const whole = element("textarea", { readOnly: true, rows: 9, ariaLabel: "Citation" });
+  const copy = element("button", { className: "primary" });
+  const label = element("input", { maxLength: 200, placeholder: "Your name and matter", size: 30 });
+  const write = () => {
+    copy.textContent = "Copy";
+    whole.value = [
+      `${titleOf(hit)} (${hit.id}, revision ${hit.revisions.keyword}) was result ${rank} for: ${request.text ?? "a vector"}`,
+      filter && `Filter: ${filter}`,
+      request.sort && `Order: ${describeOrder(request.sort)}`,
+      label.value && `Label: ${label.value}`,
+      describeFreshness(first).sentence,
+      first.hold && describeHold(first.hold),
+      href,
+    ].filter(Boolean).join("\n");
+  };
+  label.value = sessionStorage.getItem("label") ?? "";
+  label.oninput = () => {
+    sessionStorage.setItem("label", label.value);
+    write();
+  };
+  copy.onclick = async () => {
     whole.select();
     // A page that is not served over HTTPS or from this machine has no clipboard.
     const copied = await navigator.clipboard?.writeText(whole.value).then(() => true, () => false);
-    target.textContent = copied ? "Copied" : "Selected: copy it with the keyboard";
+    copy.textContent = copied ? "Copied" : "Selected: copy it with the keyboard";
   };
-  showDialog(
+  write();
+  const parts = [
     element("h2", {}, "Citation"),
+    element("div", { className: "row options" }, element("label", {}, "Label ", label)),
     whole,
-    element("p", {}, element("button", { className: "primary", onclick: copy }, "Copy"), " ", element("a", { id: "receipt", href }, "Open the link")),
+    element("p", {}, copy, " ", element("a", { id: "receipt", href }, "Open the link")),
     element("p", {}, "The link never expires. It shows these results again, less any that have been sealed."),
-    holdForm(stages),
-  );
-  whole.scrollTop = 0;
+    holdForm(first, label, write),
+  ];
+  return { parts };
 }
 
-function holdForm(stages) {
-  const label = element("input", { required: true, maxLength: 200, placeholder: "Your name and matter", size: 30 });
+const describeHold = (hold) => `Hold ${hold.id} keeps this text until ${time(hold.expires)}.`;
+
+function holdForm(page, label, onPlaced) {
   const days = element("input", { type: "number", required: true, min: 1, max: 3650, value: 30 });
-  const outcome = element("div", { role: "status" });
+  const outcome = element("div", { role: "status" }, page.hold && notice("info", describeHold(page.hold)));
   const onsubmit = async (event) => {
     event.preventDefault();
+    if (!label.value.trim()) {
+      outcome.replaceChildren(notice("error", "Write a label first, so that your operator knows what the hold is for."));
+      return label.focus();
+    }
     const { submitter } = event;
     submitter.disabled = true;
-    const at = Object.fromEntries(INDEXES.map((index) => [index, stages[index].commit]));
+    const at = Object.fromEntries(INDEXES.map((index) => [index, page.stages[index].commit]));
     try {
-      const hold = await call("v1/holds", { label: label.value, ttl_seconds: days.value * 86400, at });
-      outcome.replaceChildren(notice("info", `Hold ${hold.id} keeps this text until ${time(hold.expires)}.`));
+      page.hold = await call("v1/holds", { label: label.value, ttl_seconds: days.value * 86400, at });
+      outcome.replaceChildren(notice("info", describeHold(page.hold)));
+      onPlaced();
     } catch (error) {
       const expired = "The link works, but this search is too old to hold. To keep the text, search again and cite from there.";
-      outcome.replaceChildren(notice("error", error.code === "view_expired" ? expired : error.message));
+      outcome.replaceChildren(error.code === "view_expired" ? notice("error", expired) : refusal(error));
       submitter.disabled = false;
     }
   };
-  return element(
-    "details",
-    {},
-    element("summary", {}, "Keep the full text too"),
+  return folded(
+    "Keep the full text too",
     element("p", {}, "If a filing is edited, the link opens its new text. A hold keeps the text that was searched."),
     element(
       "form",
       { className: "row options", onsubmit },
-      element("label", {}, "Label ", label),
       element("label", {}, "Days to keep ", days),
       element("button", {}, "Place hold"),
     ),

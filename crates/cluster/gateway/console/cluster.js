@@ -1,38 +1,119 @@
-// The cluster view: each index's lag and each node's state, kept current.
+// The cluster view: whether search works, each index's lag and each node's state, kept current.
 
 import { INDEXES, call } from "./api.js";
-import { byId, duration, element, notice, table, time } from "./dom.js";
+import { byId, count, duration, element, notice, table, time } from "./dom.js";
+import { STALE_MS } from "./freshness.js";
 
 const REFRESH_MS = 1000;
+/** A gateway that has frozen must not leave the last good news on the page. */
+const PATIENCE_MS = 5000;
+/** As in the example alerts. */
+const LOW_DISK = 0.15;
+const LAGGING_MS = 10_000;
+/** Past this, a gateway sheds searches. */
+const CROWDED_MS = 90;
 
 export async function watchCluster(leaving) {
+  for (const id of ["verdict", "figures"]) byId(id).replaceChildren();
   while (!leaving.aborted) {
-    const parts = await call("v1/status").then(describe, (error) => [notice("error", error.message)]);
-    byId("cluster").replaceChildren(...parts);
+    const [status, trial] = await Promise.allSettled([call("v1/status", undefined, PATIENCE_MS), trySearch()]);
+    if (leaving.aborted) return;
+    const said = verdict(status, trial);
+    if (said.textContent !== byId("verdict").textContent) byId("verdict").replaceChildren(said);
+    const isCopying = !getSelection().isCollapsed && byId("figures").contains(getSelection().anchorNode);
+    if (!isCopying || !status.value) byId("figures").replaceChildren(...(status.value ? figures(status.value) : []));
     await new Promise((resume) => setTimeout(resume, REFRESH_MS));
   }
 }
 
-const badge = (good, text) => element("span", { className: good ? "good" : "bad" }, text);
+/** Returns a real search's answer, or nothing if the key may not search and the gateway is ready. */
+async function trySearch() {
+  await call("readyz", undefined, PATIENCE_MS);
+  return call("v1/search", { text: "tidemark", keyword_only: true, limit: 1 }, PATIENCE_MS).catch((error) => {
+    if (error.code !== "forbidden") throw error;
+  });
+}
 
-function describe({ indexes, nodes }) {
-  const indexRow = (name) => {
-    const index = indexes[name];
-    const puts = badge(!index.throttled, index.throttled ? "throttled" : "taken");
-    const commits = [index.saved_commit, index.readable_commit];
-    return [name, index.documents.toLocaleString(), ...commits, duration(index.lag_ms), time(index.source_time), puts, index.leader];
-  };
-  const nodeRow = (node) => {
-    const drain = node.drained ? ", drained" : node.draining ? ", draining" : "";
-    const state = badge(node.state === "ready", node.state.replace("_", " ") + drain);
-    return [node.address, node.role, node.partition, node.zone, state];
-  };
-  const troubleFirst = (a, b) =>
-    (a.state === "ready") - (b.state === "ready") || a.role.localeCompare(b.role) || a.partition - b.partition;
+function verdict(status, trial) {
+  if (status.reason && !status.reason.code) return notice("error", status.reason.message);
+  const failure = trial.reason ?? status.reason;
+  if (failure) return notice("error", element("strong", {}, "Search is not working."), ` The cause: ${failure.message}`);
+  const troubles = [...troublesOf(status.value, trial.value)];
+  if (!troubles.length) return notice("success", element("strong", {}, "Search is working."));
+  const list = element("ul", {}, ...troubles.map((trouble) => element("li", {}, trouble)));
+  return notice("warning", element("strong", {}, "Search is working, but:"), list);
+}
+
+const isLowOnDisk = (node) => node.disk_free_bytes < LOW_DISK * node.disk_total_bytes;
+
+function* troublesOf({ indexes, nodes, zone_shortfalls }, answer) {
+  for (const name of INDEXES) {
+    const staleness = answer?.stages[name].staleness_ms;
+    if (staleness > STALE_MS) yield `The ${name} index is ${duration(staleness)} behind, and so are all results.`;
+    if (indexes[name].throttled) yield `The ${name} index is refusing new filings, for lag or for a full disk.`;
+  }
+  const kinds = [
+    ["down", (node) => node.state === "down"],
+    ["catching up", (node) => node.state === "catching_up"],
+    ["short of disk", isLowOnDisk],
+  ];
+  for (const [kind, isSo] of kinds) {
+    const found = nodes.filter(isSo);
+    if (found.length) yield found.length === 1 ? `${found[0].address} is ${kind}.` : `${found.length} nodes are ${kind}.`;
+  }
+  for (const { partition, zones, wanted } of zone_shortfalls) {
+    yield `${partition === null ? "The voters are" : `Partition ${partition} is`} ready in ${zones} of ${wanted} zones.`;
+  }
+}
+
+const toned = (className, text) => element("span", { className }, text);
+const delay = (ms, most) => (ms === null ? null : toned(ms > most ? "bad" : "", duration(ms)));
+const gigabytes = (bytes) => `${(bytes / 1e9).toLocaleString("en", { maximumFractionDigits: 1 })} GB`;
+
+function indexRow(name, index) {
+  const [slowest] = index.writers.toSorted((a, b) => a.complete_through.localeCompare(b.complete_through));
+  return [
+    name,
+    count(index.documents),
+    index.saved_commit,
+    index.readable_commit,
+    delay(index.lag_ms, LAGGING_MS),
+    time(index.source_time),
+    slowest?.name,
+    index.throttled ? toned("bad", "throttled") : "taken",
+    index.leader ?? toned("bad", "none"),
+  ];
+}
+
+function nodeRow(node) {
+  const drain = node.drained ? ", drained" : node.draining ? ", draining" : "";
+  const room = node.disk_total_bytes && `${gigabytes(node.disk_free_bytes)} of ${gigabytes(node.disk_total_bytes)}`;
+  return [
+    node.address,
+    node.voter ? `${node.role}, voter` : node.role,
+    node.partition,
+    node.zone,
+    toned(node.state === "ready" ? "good" : "bad", node.state.replace("_", " ") + drain),
+    delay(node.lag_ms, LAGGING_MS),
+    delay(node.queue_wait_ms, CROWDED_MS),
+    room && toned(isLowOnDisk(node) ? "bad" : "", room),
+    node.warnings && toned("doubtful", count(node.warnings)),
+  ];
+}
+
+function figures({ indexes, nodes }) {
+  const trouble = (node) => (node.state !== "ready" ? 2 : Number(isLowOnDisk(node) || node.lag_ms > LAGGING_MS));
+  const troubleFirst = (a, b) => trouble(b) - trouble(a) || a.role.localeCompare(b.role) || a.partition - b.partition;
   return [
     element("h2", {}, "Indexes"),
-    table(["Index", "Documents", "Saved commit", "Readable commit", "Lag", "Source time", "Puts", "Leader"], INDEXES.map(indexRow)),
+    table(
+      ["Index", "Documents", "Saved commit", "Readable commit", "Lag", "Source time", "Slowest writer", "Puts", "Leader"],
+      INDEXES.map((name) => indexRow(name, indexes[name])),
+    ),
     element("h2", {}, `Nodes: ${nodes.filter((node) => node.state === "ready").length} of ${nodes.length} ready`),
-    table(["Address", "Role", "Partition", "Zone", "State"], nodes.toSorted(troubleFirst).map(nodeRow)),
+    table(
+      ["Address", "Role", "Partition", "Zone", "State", "Lag", "Queue", "Disk free", "Warnings in its log"],
+      nodes.toSorted(troubleFirst).map(nodeRow),
+    ),
   ];
 }

@@ -9,34 +9,30 @@ export function element(tag, properties, ...children) {
 }
 
 export function table(headings, rows) {
-  const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell ?? "–")));
-  return element("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells)));
+  const cell = (value, column) => {
+    const made = element("td", { className: value === null || value === undefined ? "absent" : "" }, value ?? "–");
+    made.dataset.heading = headings[column];
+    return made;
+  };
+  const top = element("tr", {}, ...headings.map((heading) => element("th", {}, heading)));
+  return element("table", {}, top, ...rows.map((values) => element("tr", {}, ...values.map(cell))));
 }
 
-/** `kind` is "info", "warning" or "error". */
-export const notice = (kind, ...children) => element("p", { className: `notice ${kind}` }, ...children);
+/** `kind` is "success", "info", "warning" or "error". */
+export const notice = (kind, ...children) => element("div", { className: `notice ${kind}` }, ...children);
 
-export function showDialog(...children) {
-  byId("dialog-body").replaceChildren(...children.filter(Boolean));
-  if (!byId("dialog").open) byId("dialog").showModal();
-  byId("dialog").scrollTop = 0;
-}
+/** Something that most readers don't need, behind a `summary` to click on. */
+export const folded = (summary, ...children) => element("details", {}, element("summary", {}, summary), ...children);
 
+export const count = (number) => number.toLocaleString("en");
+
+/** Rounded up, so that an age is never understated. */
 export function duration(ms) {
-  const [size, unit] = [[864e5, "days"], [36e5, "h"], [6e4, "min"], [1e3, "s"]].find(([size]) => ms >= size) ?? [];
-  return size ? `${(ms / size).toFixed(1)} ${unit}` : `${ms} ms`;
+  const units = [[864e5, "day"], [36e5, "hour"], [6e4, "minute"], [1e3, "second"]];
+  const [size, unit] = units.find(([size]) => ms >= size) ?? [];
+  if (!size) return `${ms} ms`;
+  return (Math.ceil((ms / size) * 10) / 10).toLocaleString("en", { style: "unit", unit, unitDisplay: "long" });
 }
 
-export const time = (text) => text && `${text.slice(0, 10)} ${text.slice(11, 19)} UTC`;
-
-/** A snippet's text, with its highlights marked. They count code points, which a JavaScript string does not. */
-export function* marked({ text, highlights }) {
-  const points = [...text];
-  let done = 0;
-  for (const [start, end] of highlights) {
-    yield points.slice(done, start).join("");
-    yield element("mark", {}, points.slice(start, end).join(""));
-    done = end;
-  }
-  yield points.slice(done).join("");
-}
+/** `when` is RFC 3339, or milliseconds. */
+export const time = (when) => when && `${new Date(when).toISOString().slice(0, 19).replace("T", " ")} UTC`;

@@ -1,35 +1,54 @@
 // One filing's full text.
 
 import { call } from "./api.js";
-import { element, marked, notice, showDialog } from "./dom.js";
+import { element, notice } from "./dom.js";
+import { highlighted, marked, placesOf } from "./marks.js";
 
 export const titleOf = (hit) => String(hit.fields.title ?? hit.id);
 
-/**
- * Shows the revision that the search ranked, or if that commit is not kept, the current one. Returns false if there
- * is no text to show.
- */
-export async function showFiling(hit, commit) {
-  const read = async (at) => (await call("v1/indexes/keyword/read", { ids: [hit.id], at })).documents[0];
+/** Each hit's filing as the search ranked it, or if that commit is not kept, as it is. A sealed one has no `text`. */
+export function readFilings(hits, commit) {
+  const read = async (at) => (await call("v1/indexes/keyword/read", { ids: hits.map((hit) => hit.id), at })).documents;
   // A restored cluster has none of the old one's commits, and refuses them as invalid.
   const isGone = (error) => ["view_expired", "invalid_request"].includes(error.code);
-  const filing = await read(commit).catch((error) => (isGone(error) ? read() : Promise.reject(error)));
-  if (filing.text === undefined) return false;
-  const { title, ...fields } = filing.fields;
-  const facts = [["id", filing.id], ["revision", filing.revision], ...Object.entries(fields)];
-  const article = element("article", {}, ...withSnippetMarked(filing.text, hit.snippet));
-  showDialog(
-    element("h2", {}, titleOf(filing)),
-    filing.revision !== hit.revisions.keyword &&
-      notice("warning", `This is revision ${filing.revision}. The search ranked revision ${hit.revisions.keyword}.`),
-    element("p", { className: "facts" }, facts.map(([name, value]) => `${name}: ${value}`).join(" · ")),
-    article,
-  );
-  if (filing.revision === hit.revisions.keyword) article.querySelector("mark")?.scrollIntoView({ block: "center" });
-  return true;
+  return read(commit).catch((error) => (isGone(error) ? read() : Promise.reject(error)));
 }
 
-function withSnippetMarked(text, snippet) {
-  const start = snippet ? text.indexOf(snippet.text) : -1;
-  return start < 0 ? [text] : [text.slice(0, start), ...marked(snippet), text.slice(start + snippet.text.length)];
+/** The `parts` of a dialog that shows the filing, and `jump`, which then scrolls it to the hit's snippet. */
+export function filingView(filing, hit, terms) {
+  const { title, ...fields } = filing.fields;
+  const facts = [["id", filing.id], ["revision", filing.revision], ...Object.entries(fields)];
+  const isRanked = filing.revision === hit.revisions.keyword;
+  const start = hit.snippet ? filing.text.indexOf(hit.snippet.text) : -1;
+  const nodes = marked(filing.text, [...(start < 0 ? [] : highlighted(hit.snippet, start)), ...placesOf(terms, filing.text)]);
+  const article = element("article", {}, ...nodes);
+
+  const marks = [...article.children];
+  let current = -1;
+  const position = element("small", { role: "status" });
+  const goTo = (place) => {
+    marks[current]?.classList.remove("current");
+    current = (place + marks.length) % marks.length;
+    marks[current].className = "current";
+    marks[current].scrollIntoView({ block: "center" });
+    position.textContent = `${current + 1} of ${marks.length}`;
+  };
+  const step = (label, by) => element("button", { onclick: () => goTo(current + by) }, label);
+
+  // The jump scrolls the heading away.
+  const name = element("strong", { ariaHidden: true }, titleOf(filing));
+
+  let passed = 0;
+  const inSnippet = nodes.find((node) => (passed += (node.textContent ?? node).length) > start && node.tagName);
+  return {
+    parts: [
+      marks.length > 0 && element("div", { className: "stepper" }, step("Previous", -1), step("Next match", 1), position, name),
+      element("h2", {}, titleOf(filing)),
+      !isRanked && notice("warning", `This is revision ${filing.revision}. The search ranked revision ${hit.revisions.keyword}.`),
+      element("p", { className: "facts" }, facts.map(([name, value]) => `${name}: ${value}`).join(" · ")),
+      article,
+    ],
+    // The warning about another revision must not be scrolled away.
+    jump: () => isRanked && marks.length && goTo(Math.max(0, marks.indexOf(inSnippet))),
+  };
 }

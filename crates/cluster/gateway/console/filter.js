@@ -1,6 +1,12 @@
 // Turns the search form into a filter. What can't be applied is an error, and is never dropped.
 
-export const courtsOf = (params) => (params.get("court") ?? "").split(/[,;]/).map((court) => court.trim()).filter(Boolean);
+/** The courts in a list as people type it. Quotes keep a name that has a comma whole. */
+export const splitCourts = (text) =>
+  [...text.matchAll(/\s*"([^"]+)"|[^,;]+/g)].map(([bare, quoted]) => (quoted ?? bare).trim()).filter(Boolean);
+
+export const joinCourts = (courts) => courts.map((court) => (/[,;]/.test(court) ? `"${court}"` : court)).join(", ");
+
+export const courtsOf = (params) => splitCourts(params.get("court") ?? "");
 
 /** Fields compare by case, which people don't keep to when they type a court. */
 export const spellings = (court) => [...new Set([court, court.toLowerCase(), court.toUpperCase()])];
@@ -27,17 +33,23 @@ export function filterOf(params) {
   return Object.fromEntries(filter);
 }
 
+const withoutOtherCases = (values) =>
+  values.filter((value, place) => !values.slice(0, place).some((earlier) => spellings(earlier).includes(value)));
+
 /** A request's filter, for people to read. */
 export function describeFilter(filter = {}) {
   const words = { gt: "after", gte: "from", lt: "before", lte: "to" };
   const describe = (condition) => {
     if (typeof condition !== "object") return `is ${condition}`;
-    if (Array.isArray(condition)) return `is ${[...new Set(condition.map(String))].join(" or ")}`;
-    return Object.entries(condition).map(([bound, value]) => `${words[bound]} ${value}`).join(" ");
+    if (Array.isArray(condition)) return `is ${withoutOtherCases(condition.map(String)).join(" or ")}`;
+    return Object.entries(condition).filter(([, value]) => value !== undefined).map(([bound, value]) => `${words[bound]} ${value}`).join(" ");
   };
   return Object.entries(filter).map(([name, condition]) => `${name} ${describe(condition)}`).join("; ");
 }
 
 /** A search's `sort` in words, or nothing. */
-export const describeOrder = (sort = {}) =>
-  Object.entries(sort).map(([field, direction]) => `${field}, ${direction === "desc" ? "descending" : "ascending"}`).join();
+export function describeOrder(sort = {}) {
+  const [field, direction] = Object.entries(sort)[0] ?? [];
+  if (field === "filed") return direction === "desc" ? "newest first" : "oldest first";
+  return field && `by ${field}, ${direction === "desc" ? "descending" : "ascending"}`;
+}

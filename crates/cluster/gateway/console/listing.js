@@ -1,52 +1,87 @@
-// The list of hits on the page, with the receipt of each of its pages.
+// A list of hits, with the receipt of each of its pages. It has its own nodes, so it stays whole while another shows.
 //
 // The page can't know of a seal until it asks. So it opens a hit's receipt before it shows or cites the filing, and
 // all its receipts whenever the reader comes back to it. A hit that they withhold leaves the list, and the others
 // keep their numbers.
 
-import { INDEXES, call } from "./api.js";
-import { showCitation } from "./citation.js";
-import { byId, duration, element, marked, notice, showDialog, table, time } from "./dom.js";
-import { showFiling, titleOf } from "./filing.js";
+import { call } from "./api.js";
+import { citationView } from "./citation.js";
+import { showDialog } from "./dialog.js";
+import { byId, element, notice } from "./dom.js";
+import { filingView, readFilings, titleOf } from "./filing.js";
+import { freshnessView } from "./freshness.js";
+import { highlighted, marked, passageWith, placesOf, termsOf } from "./marks.js";
+import { refusal } from "./refusal.js";
 
 const OTHER_FIELDS_SHOWN = 4;
-/** Past this, staleness is a warning and not only a figure. */
-const STALE_MS = 60_000;
+/** Longer than any one case's name. Some titles list hundreds of joined cases. */
+const TITLE_CHARACTERS = 400;
+const FIELD_CHARACTERS = 100;
+const FURTHER_PASSAGES = 2;
+/** A search that joins terms so needs each of them, however far apart they stand. */
+const JOINS_TERMS = /\sAND\s|\s&&?\s|["“”]\s|\s["“”]/i;
+const SEALED = "This filing has been sealed.";
 
 export const openReceipt = (receipt) => call("v1/receipts/open", { receipt });
 
+const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
+
 export class Listing {
+  root = byId("listing").content.firstElementChild.cloneNode(true);
   /** Each has its `receipt`, `request`, `stages`, the number of hits `before` it, and its `items` by rank. */
   pages = [];
   /** How many hits the pages had, the withheld ones too. */
   length = 0;
+  /** Where the reader was on leaving it. */
+  scrollY = 0;
+  #freshness;
 
-  constructor() {
-    for (const id of ["notices", "hits", "stages", "end"]) byId(id).replaceChildren();
-    byId("more").hidden = true;
+  part(id) {
+    return this.root.querySelector(`#${id}`);
   }
 
+  clear() {
+    for (const id of ["notices", "freshness", "counts", "hits", "end"]) this.part(id).replaceChildren();
+    this.pages = [];
+    this.length = 0;
+  }
+
+  /** Returns the new items. */
   add(receipt, { request, hits, stages, withheld = [] }) {
-    const page = { receipt, request, stages, before: this.length, items: new Map() };
+    const page = { receipt, request, stages, terms: termsOf(request), before: this.length, items: new Map() };
     const ranks = Array.from({ length: hits.length + withheld.length }, (_, place) => place + 1);
     for (const [place, rank] of ranks.filter((rank) => !withheld.includes(rank)).entries()) {
       page.items.set(rank, this.#item(hits[place], rank, page));
     }
     this.pages.push(page);
     this.length += ranks.length;
-    byId("hits").append(...page.items.values());
-    return [...page.items.values()];
+    const items = [...page.items.values()];
+    this.part("hits").append(...items);
+    // Without them the list is still right.
+    this.#addPassages(page, hits, items).catch(() => {});
+    return items;
+  }
+
+  showFreshness(answeredAt) {
+    this.#freshness = freshnessView(this.pages[0], answeredAt);
+    this.part("freshness").replaceChildren(...this.#freshness.parts);
+  }
+
+  refreshAge() {
+    this.#freshness?.refresh();
   }
 
   /** Takes the hits that have been sealed off the page. */
   async dropSealed(pages = this.pages) {
-    for (const page of pages) {
-      for (const rank of (await openReceipt(page.receipt)).withheld) {
+    const opened = await Promise.all(pages.map((page) => openReceipt(page.receipt)));
+    for (const [place, { withheld }] of opened.entries()) {
+      const page = pages[place];
+      for (const rank of withheld) {
         const item = page.items.get(rank);
         if (!item) continue;
-        if (item.isConnected) {
-          byId("dialog").close();
-          byId("notices").append(notice("warning", `Result ${item.value} has been sealed, and is not shown.`));
+        if (item.isConnected && byId("dialog").open) showDialog(null, notice("warning", `Result ${item.value} has been sealed.`));
+        if (this.root.contains(item)) {
+          this.part("notices").append(notice("warning", `Result ${item.value} has been sealed, and is not shown.`));
         }
         item.remove();
         page.items.delete(rank);
@@ -54,60 +89,68 @@ export class Listing {
     }
   }
 
-  #item(hit, rank, page) {
-    const unlessSealed = (show) => async () => {
-      try {
-        await this.dropSealed([page]);
-        if (page.items.has(rank)) await show();
-        else showDialog(notice("warning", "This filing has been sealed."));
-      } catch (error) {
-        showDialog(notice("error", error.message));
+  /** Under each snippet that lacks one of the search's terms, shows a passage that has it. */
+  async #addPassages(page, hits, items) {
+    const { request, terms } = page;
+    if (request.syntax === "plain" || !JOINS_TERMS.test(request.text ?? "")) return;
+    const lacking = (text) => terms.filter((term) => !placesOf([term], text).length);
+    const wanting = hits.filter((hit) => hit.snippet && lacking(hit.snippet.text).length);
+    if (!wanting.length) return;
+    const filings = await readFilings(wanting, page.stages.keyword.commit);
+    for (const [place, hit] of wanting.entries()) {
+      if (filings[place].revision !== hit.revisions.keyword) continue;
+      const shown = [hit.snippet.text];
+      for (const term of terms) {
+        const isWanted = shown.length <= FURTHER_PASSAGES && !shown.some((text) => placesOf([term], text).length);
+        const passage = isWanted && passageWith(term, filings[place].text ?? "");
+        if (!passage) continue;
+        shown.push(passage);
+        items[hits.indexOf(hit)].querySelector(".snippet").append(" … ", ...marked(passage, placesOf(terms, passage)));
       }
-    };
+    }
+    if (filings.some((filing) => filing.text === undefined)) await this.dropSealed([page]);
+  }
+
+  #item(hit, rank, page) {
+    const unlessSealed = (view) =>
+      async function show() {
+        // The dialog gives the focus back to this. On a button, Space would then press it and not scroll.
+        item.focus({ preventScroll: true });
+        const { parts, jump } = await view().catch((error) => ({ parts: [refusal(error)] }));
+        // The reader may have gone elsewhere meanwhile.
+        if (!root.checkVisibility()) return;
+        showDialog(show, ...parts);
+        jump?.();
+      };
+    const isSealed = () => this.dropSealed([page]).then(() => !page.items.has(rank));
+    const warning = (text) => ({ parts: [notice("warning", text)] });
     const open = async () => {
-      if (await showFiling(hit, page.stages.keyword.commit)) return;
-      await this.dropSealed([page]);
-      showDialog(notice("warning", page.items.has(rank) ? "This cluster does not have the filing's text." : "This filing has been sealed."));
+      if (await isSealed()) return warning(SEALED);
+      const [filing] = await readFilings([hit], page.stages.keyword.commit);
+      if (filing.text !== undefined) return filingView(filing, hit, page.terms);
+      return warning((await isSealed()) ? SEALED : "This cluster does not have the filing's text.");
     };
-    const cite = () => showCitation(hit, page.before + rank, this.pages.slice(0, this.pages.indexOf(page) + 1));
-    const facts = Object.entries(hit.fields).filter(([name]) => name !== "title").slice(0, OTHER_FIELDS_SHOWN);
-    return element(
+    const { root, pages } = this;
+    const cite = async () =>
+      (await isSealed()) ? warning(SEALED) : citationView(hit, page.before + rank, pages.slice(0, pages.indexOf(page) + 1));
+
+    const fields = Object.entries(hit.fields).filter(([name]) => name !== "title").slice(0, OTHER_FIELDS_SHOWN);
+    const facts = [hit.id, ...fields.map(([name, value]) => shortened(`${name}: ${value}`, FIELD_CHARACTERS))];
+    const item = element(
       "li",
-      { value: page.before + rank },
-      element("button", { className: "title", onclick: unlessSealed(open) }, titleOf(hit)),
-      element("p", { className: "facts" }, [hit.id, ...facts.map(([name, value]) => `${name}: ${value}`)].join(" · ")),
-      hit.snippet && element("p", { className: "snippet" }, ...marked(hit.snippet)),
+      { value: page.before + rank, tabIndex: -1 },
+      element("button", { className: "title", onclick: unlessSealed(open) }, shortened(titleOf(hit), TITLE_CHARACTERS)),
+      element("p", { className: "facts" }, facts.join(" · ")),
+      hit.snippet && element("p", { className: "snippet" }, ...marked(hit.snippet.text, highlighted(hit.snippet))),
       element("button", { onclick: unlessSealed(cite) }, "Cite"),
     );
+    item.dataset.id = hit.id;
+    return item;
   }
 }
 
 export function markCited(item) {
   item.className = "cited";
+  item.focus({ preventScroll: true });
   item.scrollIntoView({ block: "center" });
-}
-
-export function showStages(stages) {
-  const row = (index) => [index, stages[index].commit, duration(stages[index].staleness_ms), stages[index].left_out];
-  byId("stages").replaceChildren(
-    element("h2", {}, `Answered from ${time(stages.keyword.commit_time)}`),
-    table(["Stage", "Commit", "Age", "Left out"], INDEXES.map(row)),
-    element("small", {}, "Age is how far each index could have been behind its source when this was answered."),
-  );
-}
-
-/** What the reader must know about filings that the list may lack. */
-export function* warnings(stages) {
-  const all = INDEXES.map((index) => stages[index]);
-  if (all.some((stage) => stage.staleness_ms > STALE_MS)) {
-    const [oldest] = all.flatMap((stage) => [stage.commit_time, stage.source_time, stage.missing_since]).filter(Boolean).sort();
-    yield notice("warning", `These results are complete only up to ${time(oldest)}. Later filings may be missing.`);
-  }
-  const lacking = INDEXES.filter((index) => stages[index].left_out);
-  if (lacking.length) {
-    // Two indexes may lack the same filings, so their counts can't be added.
-    const count = Math.max(...all.map((stage) => stage.left_out));
-    const [filings, them] = count === 1 ? ["1 filing that could rank here was", "it"] : [`${count} filings that could rank here were`, "them"];
-    yield notice("warning", `At least ${filings} left out, because the ${lacking.join(" or ")} index had not received ${them}.`);
-  }
 }

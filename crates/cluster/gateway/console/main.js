@@ -1,39 +1,64 @@
 // Shows the view that the address names. A search is all in the address, so a link repeats it.
 
 import { watchCluster } from "./cluster.js";
+import { followHistory } from "./dialog.js";
 import { byId, notice } from "./dom.js";
 import { Listing } from "./listing.js";
 import { DAMAGED, showReceipt } from "./receipt.js";
 import { fillForm, showSearch } from "./search.js";
 
+const LISTS_KEPT = 20;
+const AGE_REFRESH_MS = 5000;
+
+/** The lists that Back and Forward return to, by their address, the least recently shown first. */
+const listings = new Map();
+/** The address's hash when it was last routed, and its list if it has one. */
+let shown = {};
 let leavingCluster = new AbortController();
-/** The list that the page holds: its `hash`, `listing` and `leaving`. It is kept while another view is shown. */
-let listed;
 
 /** If the gateway can't be asked, the next click on a hit asks again, and says so. */
-const dropSealed = () => listed?.listing.dropSealed().catch(() => {});
+const dropSealed = () => shown.listing?.dropSealed().catch(() => {});
 
 function route({ afresh = false } = {}) {
+  const { hash } = location;
+  if (shown.listing) shown.listing.scrollY = scrollY;
+  shown = { hash };
   leavingCluster.abort();
   leavingCluster = new AbortController();
-  const [, name, query] = location.hash.match(/^#?([^?]*)\??(.*)$/);
+  const [, name, query] = hash.match(/^#?([^?]*)\??(.*)$/);
   const params = new URLSearchParams(query);
   const view = name === "cluster" ? "cluster" : "search";
-  for (const section of ["search", "cluster"]) byId(section).hidden = section !== view;
+  for (const tab of ["search", "cluster"]) {
+    byId(`${tab}-view`).hidden = tab !== view;
+    byId(`${tab}-tab`).ariaCurrent = tab === view ? "page" : null;
+  }
   byId("dialog").close();
+  byId("results").replaceChildren();
+  scrollTo(0, 0);
   if (view === "cluster") return watchCluster(leavingCluster.signal);
 
   fillForm(name === "search" ? params : new URLSearchParams());
-  byId("search-tab").hash = location.hash || "#search";
-  byId("results").hidden = ["", "search"].includes(name) && !params.has("q");
-  if (byId("results").hidden) return byId("query").elements.q.focus();
-  if (!afresh && listed?.hash === location.hash && listed.listing.length) return dropSealed();
+  byId("search-tab").hash = hash || "#search";
+  if (["", "search"].includes(name) && !params.has("q")) return byId("query").elements.q.focus();
 
-  listed?.leaving.abort();
-  listed = { hash: location.hash, listing: new Listing(), leaving: new AbortController() };
+  const isKept = !afresh && listings.get(hash)?.length > 0;
+  const listing = (shown.listing = isKept ? listings.get(hash) : new Listing());
+  listings.delete(hash);
+  listings.set(hash, listing);
+  if (listings.size > LISTS_KEPT) listings.delete(listings.keys().next().value);
+  byId("results").append(listing.root);
+  // Off the search box, so that Space scrolls and a phone's keyboard closes.
+  byId("results").focus({ preventScroll: true });
+  if (isKept) {
+    listing.refreshAge();
+    scrollTo(0, listing.scrollY);
+    // A hit may have been sealed while the list was away.
+    listing.root.classList.add("checking");
+    return dropSealed().then(() => listing.root.classList.remove("checking"));
+  }
   const show = new Map([["search", showSearch], ["receipt", showReceipt]]).get(name);
-  if (show) show(listed.listing, params, listed.leaving.signal);
-  else byId("notices").append(notice("error", DAMAGED));
+  if (show) show(listing, params);
+  else listing.part("notices").append(notice("error", DAMAGED));
 }
 
 byId("query").addEventListener("submit", (event) => {
@@ -52,10 +77,14 @@ byId("sign-in").addEventListener("submit", (event) => {
   route({ afresh: true });
 });
 
-// What a closed dialog showed may be sealed later.
-byId("dialog").addEventListener("close", ({ target }) => target.open || byId("dialog-body").replaceChildren());
+addEventListener("popstate", () => {
+  if (location.hash !== shown.hash) route();
+  followHistory();
+});
 document.addEventListener("visibilitychange", () => document.hidden || dropSealed());
+setInterval(() => shown.listing?.refreshAge(), AGE_REFRESH_MS);
+history.scrollRestoration = "manual";
 // A session belongs to one cluster, and a reload is what people try when theirs has been replaced.
 sessionStorage.removeItem("session");
-addEventListener("hashchange", () => route());
+followHistory();
 route();

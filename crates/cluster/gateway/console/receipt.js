@@ -1,40 +1,39 @@
 // The view that a citation's link opens.
 
-import { byId, notice, time } from "./dom.js";
+import { notice } from "./dom.js";
 import { describeFilter, describeOrder } from "./filter.js";
-import { markCited, openReceipt, showStages, warnings } from "./listing.js";
+import { markCited, openReceipt } from "./listing.js";
+import { refusal } from "./refusal.js";
 
 export const DAMAGED = "This link is damaged: it has been cut short or changed. Copy it again, whole.";
 
-export async function showReceipt(listing, params, leaving) {
-  const refuse = (message) => byId("notices").replaceChildren(notice("error", message));
+export async function showReceipt(listing, params) {
+  const say = (kind, message) => listing.part("notices").append(notice(kind, message));
   const [rank, receipts] = [Number(params.get("rank")), params.get("pages")?.split(".")];
-  if (!receipts || !Number.isInteger(rank) || rank < 1) return refuse(DAMAGED);
+  if (!receipts || !Number.isInteger(rank) || rank < 1) return say("error", DAMAGED);
   const pages = [];
   try {
     for (const receipt of receipts) pages.push(await openReceipt(receipt));
   } catch (error) {
     const isDamaged = error.code === "invalid_request" && error.message.includes("damaged");
-    return leaving.aborted || refuse(isDamaged ? DAMAGED : error.message);
+    return isDamaged ? say("error", DAMAGED) : listing.part("notices").append(refusal(error));
   }
-  if (leaving.aborted) return;
   // The cited hit is on the last page, unless the link was cut between two receipts.
   const sizes = pages.map((page) => page.hits.length + page.withheld.length);
   const total = sizes.reduce((sum, size) => sum + size);
-  if (rank > total || rank <= total - sizes.at(-1)) return refuse(DAMAGED);
+  if (rank > total || rank <= total - sizes.at(-1)) return say("error", DAMAGED);
 
   const items = pages.flatMap((page, place) => listing.add(receipts[place], page));
-  const { request, stages } = pages[0];
+  const { request } = pages[0];
   const filter = describeFilter(request.filter);
-  const order = request.sort ? ` in order of ${describeOrder(request.sort)},` : "";
-  const search = `“${request.text ?? "a vector"}”${filter && `, where ${filter},`}${order}`;
-  showStages(stages);
-  byId("notices").append(notice("info", `These were the first results for ${search} as of ${time(stages.keyword.commit_time)}.`), ...warnings(stages));
+  const search = [`“${request.text ?? "a vector"}”`, filter && `where ${filter}`, describeOrder(request.sort)];
+  say("info", `These were the first results for ${search.filter(Boolean).join(", ")}.`);
+  listing.showFreshness();
 
   const withheld = pages.flatMap((page, place) => page.withheld.map((rank) => listing.pages[place].before + rank));
   const others = withheld.filter((other) => other !== rank);
-  if (others.length) byId("notices").append(notice("warning", `Results withheld, as they are or may be sealed: ${others.join(", ")}.`));
+  if (others.length) say("warning", `Results withheld, as they are or may be sealed: ${others.join(", ")}.`);
   const cited = items.find((item) => item.value === rank);
   if (cited) markCited(cited);
-  else byId("notices").append(notice("warning", `The cited filing, result ${rank}, is withheld: it has been sealed, or may have been.`));
+  else say("warning", `The cited filing, result ${rank}, is withheld: it has been sealed, or may have been.`);
 }

@@ -1,70 +1,201 @@
 // The search view: the form's search, page by page.
 
-import { INDEXES, call, session } from "./api.js";
-import { byId, duration, element, notice, table, time } from "./dom.js";
-import { courtsOf, filterOf, spellings } from "./filter.js";
-import { markCited, showStages, warnings } from "./listing.js";
+import { INDEXES, SEARCH_MS, call, session } from "./api.js";
+import { showCourts } from "./courts.js";
+import { byId, count, element, notice, table, time } from "./dom.js";
+import { courtsOf, filterOf, joinCourts, spellings } from "./filter.js";
+import { markCited } from "./listing.js";
 import { DAMAGED } from "./receipt.js";
+import { UNAVAILABLE, forOperator, placeOfMistake, refusal, searchLink } from "./refusal.js";
 
+const PAGE = 10;
+const LARGEST_PAGE = 100;
+const CANDIDATES = 100;
 const MAX_CANDIDATES = 2000;
+/** A search waits out an outage until its deadline. After this long, the page asks whether there is one. */
+const SLOW_MS = 1500;
 
 export function fillForm(params) {
-  for (const input of byId("query").elements) {
+  const named = [...byId("query").elements].filter((input) => input.name);
+  for (const input of named) {
     if (input.type === "checkbox") input.checked = params.has(input.name);
-    else if (input.name) input.value = params.get(input.name) ?? "";
+    else input.value = params.get(input.name) ?? "";
   }
+  // No option applies unseen.
+  byId("further").open ||= named.some((input) => byId("further").contains(input) && params.has(input.name));
+  showCourts(false);
 }
 
-export async function showSearch(listing, params, leaving) {
-  let request, page;
+export const showSearch = (listing, params) => new Search(listing, params).start();
 
-  /** Returns the new items, or nothing if the reader has left. */
-  const addPage = async (pin) => {
-    byId("hits").ariaBusy = "true";
-    try {
-      page = await call("v1/search", { ...request, ...pin });
-    } finally {
-      byId("hits").ariaBusy = "false";
-    }
-    if (leaving.aborted) return;
-    const items = listing.add(page.receipt, { ...page, request });
-    byId("more").hidden = !page.cursor;
-    byId("end").replaceChildren(...ending(page, params));
-    return items;
-  };
+class Search {
+  #listing;
+  #params;
+  #request;
+  /** The newest page's answer. */
+  #last;
 
-  byId("more").onclick = async () => {
-    byId("more").disabled = true;
+  constructor(listing, params) {
+    this.#listing = listing;
+    this.#params = params;
+    listing.part("more").onclick = () => this.#more();
+  }
+
+  async start() {
+    const notices = this.#listing.part("notices");
     try {
-      (await addPage({ cursor: page.cursor }))?.[0]?.querySelector("button").focus();
+      this.#request = requestOf(this.#params);
+      const items = this.#addFirst(await this.#askFirst(notices));
+      await (this.#params.has("at") ? this.#findCited(items) : this.#noteEmptyCourts());
     } catch (error) {
-      if (!leaving.aborted) byId("end").replaceChildren(notice("error", explain(error, params)));
+      notices.append(this.#refusal(error));
+      if (notices.checkVisibility()) pointAtMistake(error);
     }
-    byId("more").disabled = false;
-  };
+  }
 
-  try {
-    request = requestOf(params);
-    let items = await addPage({ ...firstPin(params), ...(params.has("count") && { total: true, facets: ["court"] }) });
-    if (!items) return;
-    showStages(page.stages);
-    if (params.has("count")) showCounts(page);
-    byId("notices").append(...warnings(page.stages));
-    if (!params.has("at")) return await noteEmptyCourts(request, page, params, leaving);
+  /** Tells of an outage in `place` while it waits. */
+  async #ask(place, options) {
+    const outage = notice("error");
+    const timer = setTimeout(() => {
+      call("readyz").catch((error) => {
+        if (hits.ariaBusy !== "true") return;
+        outage.append(UNAVAILABLE, forOperator(error));
+        place.append(outage);
+      });
+    }, SLOW_MS);
+    const hits = this.#listing.part("hits");
+    hits.ariaBusy = "true";
+    try {
+      return await call("v1/search", { ...this.#request, ...options });
+    } finally {
+      clearTimeout(timer);
+      outage.remove();
+      hits.ariaBusy = "false";
+    }
+  }
 
-    // A link that names its commits runs its search again, under a hold. Seals since can change that ranking.
-    const when = time(page.oldest_commit_time);
-    byId("notices").prepend(notice("info", `This repeats a search as of ${when}. Seals since then can change its results.`));
-    while (items && params.has("cited")) {
-      const cited = items[page.hits.findIndex((hit) => hit.id === params.get("cited"))];
+  #askFirst(place) {
+    const staleness = { session: session(), max_staleness_ms: Number(this.#params.get("limit")) || undefined };
+    const counts = this.#params.has("count") && { total: true, facets: ["court"] };
+    return this.#ask(place, { ...(!this.#request.at && staleness), ...counts });
+  }
+
+  #addFirst(answer, answeredAt = Date.now()) {
+    this.#listing.clear();
+    const items = this.#add(answer);
+    this.#listing.showFreshness(this.#request.at ? undefined : answeredAt);
+    if (this.#params.has("count")) this.#showCounts(answer);
+    return items;
+  }
+
+  #add(answer) {
+    this.#last = answer;
+    const items = this.#listing.add(answer.receipt, { ...answer, request: this.#request });
+    this.#listing.part("more").hidden = !answer.cursor;
+    this.#listing.part("end").replaceChildren(...this.#ending());
+    return items;
+  }
+
+  async #more() {
+    const [more, end] = ["more", "end"].map((id) => this.#listing.part(id));
+    if (this.#listing.part("hits").ariaBusy === "true") return;
+    end.replaceChildren();
+    try {
+      const answer = await this.#ask(end, { cursor: this.#last.cursor }).catch((error) => {
+        if (error.code !== "view_expired" || this.#request.at) throw error;
+      });
+      if (answer) this.#add(answer)[0]?.focus();
+      else await this.#searchAgain();
+    } catch (error) {
+      end.replaceChildren(this.#refusal(error));
+      more.scrollIntoView({ block: "nearest" });
+    }
+  }
+
+  /**
+   * Once the commits have expired, the next page can only come from newer ones. A list never mixes two rankings, so
+   * this replaces it with the new search, down to a page past the reader's place.
+   */
+  async #searchAgain() {
+    const [listing, end] = [this.#listing, this.#listing.part("end")];
+    const answers = [await this.#askFirst(end)];
+    const [answeredAt, place] = [Date.now(), listing.length];
+    for (let length = answers[0].hits.length; length < place + PAGE && answers.at(-1).cursor; ) {
+      // Pages double, since a citation's link holds the whole of its hit's page.
+      const limit = Math.min(Math.max(length, PAGE), LARGEST_PAGE, place + PAGE - length);
+      answers.push(await this.#ask(end, { cursor: answers.at(-1).cursor, limit }));
+      length += answers.at(-1).hits.length;
+    }
+
+    const seen = new Set([...listing.part("hits").children].map((item) => item.dataset.id));
+    const items = [...this.#addFirst(answers[0], answeredAt), ...answers.slice(1).flatMap((answer) => this.#add(answer))];
+    const unseen = items.filter((item) => !seen.has(item.dataset.id));
+    const above = unseen.filter((item) => item.value <= place);
+    for (const item of above) item.querySelector(".title").after(element("small", { className: "new" }, "New"));
+    const news = above.length ? `, and ${above.length === 1 ? "1 result above is" : `${above.length} results above are`} marked New` : "";
+    const note = notice("info", `The search was run again to go on. The list and its numbers are up to date${news}.`);
+    const next = unseen.find((item) => item.value > place);
+    if (next) next.before(note);
+    else end.prepend(note);
+    next?.focus({ preventScroll: true });
+    note.scrollIntoView({ block: "center" });
+    await this.#noteEmptyCourts();
+  }
+
+  /** A link that names its commits runs its search again, under a hold. Seals since can change that ranking. */
+  async #findCited(items) {
+    const notices = this.#listing.part("notices");
+    const when = time(this.#last.oldest_commit_time);
+    notices.prepend(notice("info", `This repeats a search as of ${when}. Seals since then can change its results.`));
+    for (;;) {
+      const cited = items.find((item) => item.dataset.id === this.#params.get("cited"));
       if (cited) return markCited(cited);
-      if (!page.cursor) return byId("notices").append(notice("warning", "The cited filing is not among these results."));
-      items = await addPage({ cursor: page.cursor });
+      if (!this.#last.cursor) return notices.append(notice("warning", "The cited filing is not among these results."));
+      items = this.#add(await this.#ask(notices, { cursor: this.#last.cursor }));
     }
-  } catch (error) {
-    if (leaving.aborted) return;
-    if (error.stages) showStages(error.stages);
-    byId("notices").replaceChildren(notice("error", explain(error, params)));
+  }
+
+  /** A misspelt court matches nothing, which the hits of the other courts would hide. */
+  async #noteEmptyCourts() {
+    const { hits } = this.#last;
+    for (const court of courtsOf(this.#params)) {
+      const names = spellings(court);
+      if (hits.some((hit) => [hit.fields.court].flat().some((name) => names.includes(name)))) continue;
+      const alone = { ...this.#request, filter: { ...this.#request.filter, court: names }, limit: 1, snippets: false, receipt: false };
+      if (this.#listing.length && (await call("v1/search", alone)).hits.length) continue;
+      const choose = element("button", { onclick: () => showCourts() }, "List the courts");
+      this.#listing.part("notices").append(notice("warning", `No result is from the court “${court}”. Check its spelling. `, choose));
+    }
+  }
+
+  #showCounts({ total, facets, facets_cut }) {
+    this.#listing.part("notices").append(notice("info", total === 1 ? "1 filing matches." : `${count(total)} filings match.`));
+    const courts = Object.entries(facets.court).sort(([, a], [, b]) => b - a);
+    if (!courts.length) return;
+    const row = ([court, filings]) => [searchLink(this.#params, { court: joinCourts([court]) }, court), count(filings)];
+    this.#listing.part("counts").append(
+      element("h2", {}, facets_cut.length ? "The 1,000 courts with most matches" : "Matches by court"),
+      table(["Court", "Filings"], courts.map(row)),
+    );
+  }
+
+  /** What follows the last page. */
+  *#ending() {
+    const [params, { cursor, cut_at }] = [this.#params, this.#last];
+    if (cursor) return;
+    if (cut_at) {
+      const deeper = searchLink(params, { deep: "on" }, `list up to ${count(MAX_CANDIDATES)}`);
+      const remedy = cut_at < MAX_CANDIDATES && !params.has("at") ? [", or ", deeper] : [];
+      yield notice("warning", `The list was cut at ${cut_at} candidates, and more filings may match. Narrow the search`, ...remedy, ".");
+    } else if (!this.#listing.length) {
+      const isFiltered = ["court", "from", "to", "field"].some((name) => params.has(name));
+      yield notice("info", isFiltered ? "No filing matches the search and its filters." : "No filing matches.");
+    }
+  }
+
+  #refusal(error) {
+    if (error.code !== "view_expired" || !this.#params.has("at")) return refusal(error, this.#params);
+    return notice("error", "This link's hold has ended, so its search can't be repeated.");
   }
 }
 
@@ -73,64 +204,27 @@ function requestOf(params) {
     text: params.get("q"),
     filter: filterOf(params),
     syntax: params.has("plain") ? "plain" : undefined,
-    candidates: params.has("deep") ? MAX_CANDIDATES : undefined,
+    candidates: params.has("deep") ? MAX_CANDIDATES : CANDIDATES,
     sort: params.get("order") ? { filed: params.get("order") } : undefined,
+    at: params.has("at") ? commitsOf(params) : undefined,
     snippets: true,
     receipt: true,
-    timeout_ms: 20000,
+    timeout_ms: SEARCH_MS,
   };
 }
 
-function showCounts({ total, facets, facets_cut }) {
-  byId("notices").append(notice("info", total === 1 ? "1 filing matches." : `${total.toLocaleString("en")} filings match.`));
-  const courts = Object.entries(facets.court).sort(([, a], [, b]) => b - a);
-  if (!courts.length) return;
-  byId("stages").append(
-    element("h2", {}, facets_cut.length ? "The 1,000 courts with most matches" : "Matches by court"),
-    table(["Court", "Filings"], courts.map(([court, count]) => [court, count.toLocaleString("en")])),
-  );
-}
-
-function firstPin(params) {
-  if (!params.has("at")) return { session: session(), max_staleness_ms: Number(params.get("limit")) || undefined };
+function commitsOf(params) {
   const isWhole = /^\d+\.\d+\.\d+$/.test(params.get("at")) && params.get("cited") && params.get("rank");
   if (!isWhole) throw new Error(DAMAGED);
   const commits = params.get("at").split(".");
-  return { at: Object.fromEntries(INDEXES.map((index, place) => [index, Number(commits[place])])) };
+  return Object.fromEntries(INDEXES.map((index, place) => [index, Number(commits[place])]));
 }
 
-/** A misspelt court matches nothing, which the hits of the other courts would hide. */
-async function noteEmptyCourts(request, page, params, leaving) {
-  for (const court of page.hits.length ? courtsOf(params) : []) {
-    const names = spellings(court);
-    if (page.hits.some((hit) => [hit.fields.court].flat().some((name) => names.includes(name)))) continue;
-    const alone = { ...request, filter: { ...request.filter, court: names }, limit: 1, snippets: false, receipt: false };
-    const { hits } = await call("v1/search", alone);
-    if (leaving.aborted) return;
-    if (!hits.length) byId("notices").append(notice("warning", `No result is from the court “${court}”. Check its spelling.`));
-  }
-}
-
-/** What follows the last page. */
-function* ending(page, params) {
-  if (page.cursor) return;
-  if (page.cut_at) {
-    const deeper = element("a", { href: `#search?${params}&deep=on` }, `list up to ${MAX_CANDIDATES.toLocaleString("en")}`);
-    const remedy = page.cut_at < MAX_CANDIDATES && !params.has("at") ? [", or ", deeper] : [];
-    yield notice("warning", `The list was cut at ${page.cut_at} candidates, and more filings may match. Narrow the search`, ...remedy, ".");
-  } else if (!byId("hits").children.length) {
-    const isFiltered = ["court", "from", "to", "field"].some((name) => params.has(name));
-    yield notice("info", isFiltered ? "No filing matches the search and its filters." : "No filing matches.");
-  }
-}
-
-function explain(error, params) {
-  if (error.code === "too_stale") {
-    const behind = duration(Math.max(...INDEXES.map((index) => error.stages[index].staleness_ms)));
-    return `The results would be ${behind} behind the source, which is over your limit. Try later, or set “No staler than” to “any”.`;
-  }
-  if (error.code === "unavailable") return `Search is not available at the moment. Try again shortly.\n\nFor your operator: ${error.message}`;
-  if (error.code !== "view_expired") return error.message;
-  if (params.has("at")) return "This link's hold has ended, so its search can't be repeated.";
-  return "These results are too old to continue, though they can still be cited. Search again for more.";
+/** Puts the caret where a malformed query goes wrong. */
+function pointAtMistake(error) {
+  const [place, box] = [placeOfMistake(error), byId("query").elements.q];
+  if (place === undefined) return;
+  const caret = [...box.value].slice(0, place).join("").length;
+  box.focus();
+  box.setSelectionRange(caret, caret);
 }

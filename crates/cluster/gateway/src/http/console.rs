@@ -23,12 +23,17 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("api.js", "text/javascript"),
     asset!("citation.js", "text/javascript"),
     asset!("cluster.js", "text/javascript"),
+    asset!("courts.js", "text/javascript"),
+    asset!("dialog.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
     asset!("filing.js", "text/javascript"),
     asset!("filter.js", "text/javascript"),
+    asset!("freshness.js", "text/javascript"),
     asset!("listing.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
+    asset!("marks.js", "text/javascript"),
     asset!("receipt.js", "text/javascript"),
+    asset!("refusal.js", "text/javascript"),
     asset!("search.js", "text/javascript"),
 ];
 

@@ -1,0 +1,53 @@
+// The list of courts to choose from. It ticks and edits the form's Courts box, which alone decides the filter.
+
+import { SEARCH_MS, call } from "./api.js";
+import { byId, count, element, notice } from "./dom.js";
+import { joinCourts, spellings, splitCourts } from "./filter.js";
+import { refusal } from "./refusal.js";
+
+const box = byId("query").elements.court;
+
+/** Counts all the cluster's filings by court. That is a pass over all of them, so it is done only when asked for. */
+async function countByCourt() {
+  const { dense_dims, models } = await call("v1/status");
+  // Facets with no text count everything, but a search must then have a vector. Any will do.
+  const vector = Array.from({ length: dense_dims }, (_, place) => Number(place === 0));
+  const search = { vector, models: models ? { dense: models.dense.name } : undefined, limit: 1, candidates: 1 };
+  return call("v1/search", { ...search, facets: ["court"], timeout_ms: SEARCH_MS });
+}
+
+function choice([court, filings]) {
+  const onchange = ({ target }) => {
+    const others = splitCourts(box.value).filter((typed) => !spellings(typed).includes(court));
+    box.value = joinCourts(target.checked ? [...others, court] : others);
+  };
+  const tick = element("input", { type: "checkbox", value: court, onchange });
+  return element("label", {}, tick, ` ${court} `, element("small", {}, `(${count(filings)})`));
+}
+
+function tickTyped() {
+  const typed = splitCourts(box.value).flatMap(spellings);
+  for (const tick of byId("courts").querySelectorAll("input")) tick.checked = typed.includes(tick.value);
+}
+
+export async function showCourts(isShown = true) {
+  const list = byId("courts");
+  list.hidden = !isShown;
+  byId("choose-courts").ariaExpanded = isShown;
+  if (isShown && !list.querySelector("input")) {
+    list.replaceChildren(element("small", {}, "Listing the courts…"));
+    try {
+      const { facets, facets_cut } = await countByCourt();
+      const courts = Object.entries(facets.court).sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+      list.replaceChildren(...courts.map(choice));
+      if (!courts.length) list.append(notice("info", "No filing names its court."));
+      if (facets_cut.length) list.prepend(notice("info", "These are the 1,000 courts with most filings. Type any other."));
+    } catch (error) {
+      list.replaceChildren(refusal(error));
+    }
+  }
+  tickTyped();
+}
+
+byId("choose-courts").addEventListener("click", () => showCourts(byId("courts").hidden));
+box.addEventListener("input", tickTyped);

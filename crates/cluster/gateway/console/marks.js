@@ -1,0 +1,81 @@
+// Marks a search's words in a filing.
+//
+// The cluster marks one passage, the snippet. For the rest of the text the page looks for the query's words, roots
+// and phrases itself, wherever they stand. That only guides the eye, and never decides what matches.
+
+import { element } from "./dom.js";
+
+const UNMARKED = new Set(
+  `a an and are as at be but by can do does for from has how if in is it not of on or that the to v was what when which
+   who with`.split(/\s+/),
+);
+const WORD = /[\p{L}\p{N}]+/gu;
+const IN_WORD = String.raw`[[\p{L}\p{N}]--[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}\p{sc=Thai}]]`;
+/** Between two letters there may be a hyphen at a line's end. */
+const BREAK = String.raw`(?:\u00ad\s*|-\r?\n\s*)?`;
+/** Between two words there may be a page mark. */
+const GAP = String.raw`[^\p{L}\p{N}]{0,20}(?:\*\d+[^\p{L}\p{N}]{1,20})?`;
+/** Bounds the page's work on a very long filing. */
+const MOST_MARKS = 5000;
+/** The characters on each side of a further passage's match. */
+const CONTEXT = 90;
+
+/** Takes accents off. Each letter keeps its place. */
+const fold = (text) => text.replace(/[\u00c0-\u024f]/g, (letter) => letter.normalize("NFD")[0]);
+
+/** A pattern for each word, root and phrase of a search. What it excludes is not in its hits, so that may stay. */
+export function termsOf({ text, syntax }) {
+  const isPlain = syntax === "plain";
+  const query = fold(text ?? "").replace(/['’]s\b/g, "");
+  const items = isPlain ? query.match(WORD) : query.match(/["“”][^"“”]*["“”]|[^\s"“”]+/g);
+  const patterns = (items ?? []).flatMap((item) => {
+    const words = item.toLowerCase().match(WORD) ?? [];
+    const isConnector = /^[/+](\d+|s|p)$/i.test(item);
+    if (!words.length || isConnector || (words.length === 1 && UNMARKED.has(words[0]))) return [];
+    const letters = words.map((word) => [...word].join(BREAK)).join(GAP);
+    const ending = /[!*]["“”)]*$/.test(item) ? `${IN_WORD}*` : `(?!${IN_WORD})`;
+    return [`(?<!${IN_WORD})${letters}${ending}`];
+  });
+  return [...new Set(patterns)].map((pattern) => new RegExp(pattern, "giv"));
+}
+
+/** The places of `terms` in `text`, as `[start, end]`. */
+export function placesOf(terms, text) {
+  const folded = fold(text);
+  const places = [];
+  for (const term of terms) {
+    const most = places.length + MOST_MARKS / terms.length;
+    for (const found of folded.matchAll(term)) {
+      if (places.push([found.index, found.index + found[0].length]) >= most) break;
+    }
+  }
+  return places;
+}
+
+/** The places of a snippet's highlights. They count code points, which a JavaScript string does not. */
+export function highlighted({ text, highlights }, offset = 0) {
+  const points = [...text];
+  return highlights.map((ends) => ends.map((end) => offset + points.slice(0, end).join("").length));
+}
+
+/** `text` as nodes, with `places` marked. Of those that overlap, the first and longest is. */
+export function marked(text, places) {
+  const nodes = [];
+  let done = 0;
+  for (const [start, end] of places.toSorted((a, b) => a[0] - b[0] || b[1] - a[1])) {
+    if (start < done) continue;
+    nodes.push(text.slice(done, start), element("mark", {}, text.slice(start, end)));
+    done = end;
+  }
+  return [...nodes, text.slice(done)];
+}
+
+/** The words around the first place of `term`, or nothing. */
+export function passageWith(term, text) {
+  const start = fold(text).search(term);
+  if (start < 0) return;
+  const before = text.slice(Math.max(0, start - CONTEXT), start);
+  const after = text.slice(start, start + 2 * CONTEXT);
+  const whole = (part, cutWord, size) => (part.length === size ? part.replace(cutWord, "") : part);
+  return (whole(before, /^\S*\s/, CONTEXT) + whole(after, /\s\S*$/, 2 * CONTEXT)).toWellFormed();
+}

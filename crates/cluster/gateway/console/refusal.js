@@ -1,0 +1,55 @@
+// Turns the API's refusals, which are written for programmers, into sentences that a reader can act on.
+
+import { askForKey } from "./api.js";
+import { duration, element, folded, notice } from "./dom.js";
+import { commitsView, stalenessOf } from "./freshness.js";
+
+export const UNAVAILABLE = "Search is not available at the moment. Try again shortly, and tell your operator if it lasts.";
+/** The place, the words there and the cause, in the refusal of a malformed query. */
+const MALFORMED = /^`text`: at character (\d+) of the query \((?:`(.*)`|its end)\): (.*?)(?:\. To search for the words alone.*)?$/s;
+
+export const forOperator = (error) => folded("For your operator", error.message);
+
+/** A link to the search of `params`, with some of them changed. Null takes one away. */
+export function searchLink(params, changes, text) {
+  const changed = Object.entries({ ...Object.fromEntries(params), ...changes }).filter(([, value]) => value !== null);
+  return element("a", { href: `#search?${new URLSearchParams(changed)}` }, text);
+}
+
+/** Where a malformed query goes wrong, in code points from 0, or nothing. */
+export function placeOfMistake(error) {
+  const character = error.message.match(MALFORMED)?.[1];
+  return character && character - 1;
+}
+
+/** `params` are those of the search that was refused, if it was one. */
+export const refusal = (error, params) => notice("error", ...explain(error, params));
+
+function explain(error, params) {
+  const [malformed, , words, cause] = error.message.match(MALFORMED) ?? [];
+  if (malformed) {
+    const sentence = `This search can't be read at ${words ? `“${words}”` : "its end"}: ${cause.replace("`filter`", "“Other field”")}.`;
+    if (error.code === "too_large") return [sentence];
+    return [`${sentence} Correct it, or `, searchLink(params, { plain: "on" }, "search for the words alone"), "."];
+  }
+  switch (error.code) {
+    case "too_stale":
+      return [
+        `The results would be ${duration(stalenessOf(error.stages))} out of date, which is more than you allowed. Try later, or `,
+        searchLink(params, { limit: null }, "show them anyway"),
+        ".",
+        folded("For your operator", error.message, commitsView(error.stages)),
+      ];
+    case "unavailable":
+      return [UNAVAILABLE, forOperator(error)];
+    case "overloaded":
+      return ["The search service is too busy at the moment. Try again in a few seconds.", forOperator(error)];
+    case "hold_budget":
+      return ["There is no room for another hold. Ask your operator to end some.", forOperator(error)];
+    case "forbidden":
+      if (!sessionStorage.getItem("key")) return [error.message];
+      return [askForKey("This API key may not search. Paste one that may, or ask your operator for one.").message];
+    default:
+      return [error.message];
+  }
+}
