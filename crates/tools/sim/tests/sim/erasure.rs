@@ -3,15 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use tidemark_api::{
-    Erasure, ErasurePhase, ErasureState, ErrorCode, Hold, HoldRequest, Op, ReadRequest, ReceiptRequest,
-    SearchRequest, SearchResponse, Wait, WriteRequest,
+    Erasure, ErasureNode, ErasurePhase, ErasureState, ErrorCode, Hold, HoldRequest, Op, ReadRequest,
+    ReceiptRequest, SearchRequest, SearchResponse, Wait, WriteRequest,
 };
 use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Load, Secret, Shape, block_on, filings, simulate, within};
 use tidemark_wire::{Address, map::Role};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::{FILINGS, assert_repeats, count_held, loaded, replicas, seconds};
 
@@ -268,6 +268,37 @@ fn a_drained_shard_that_still_runs_gives_up_its_files() {
         seal(&client, Index::Keyword, SECRET).await;
         assert!(!traces(&cluster, &drained).is_empty());
         begin(&client).await;
+        finished(&client).await;
+        SECRET.ensure_gone(&cluster).unwrap();
+    });
+}
+
+#[test]
+fn a_shard_that_lacked_room_to_rewrite_holds_nothing_up_once_it_has_copied_clean_files() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { retention: seconds(5), ..small() }).await;
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        // Its turn to rewrite comes last.
+        let shard = replicas(&cluster, 0).await.into_iter().max().unwrap();
+        let disk = cluster.bed.disk(&shard);
+        let until = async |holds: fn(&ErasureNode) -> bool| {
+            while !latest(&client).await.nodes.iter().any(|node| node.address == *shard && holds(node)) {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        begin(&client).await;
+        timeout(seconds(100), until(|node| node.state == ErasureState::Rewriting)).await.unwrap();
+        disk.fill();
+        let lacks_room = until(|node| node.cause.as_ref().is_some_and(|cause| cause.contains("free bytes")));
+        timeout(seconds(30), lacks_room).await.unwrap();
+
+        let damaged = disk.snapshot().into_keys().find(|path| path.ends_with(".segment")).unwrap();
+        disk.flip_bit(&damaged, 0).unwrap();
+        within(seconds(60), async || if cluster.is_ready(&shard) { Err("it serves") } else { Ok(()) })
+            .await
+            .unwrap();
+        disk.unfill();
         finished(&client).await;
         SECRET.ensure_gone(&cluster).unwrap();
     });
