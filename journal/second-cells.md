@@ -92,7 +92,7 @@ many rows as the large one, in as many rounds, and together they took about twic
 
 | Seen | Cause | Done |
 | --- | --- | --- |
-| A top-10 overlap of 0.93 under a dump | The checker broke ties of token scores by document number, and the product by key. Near-duplicates tie. On the same answers, aimed searches had 13% fewer hits by the first order | The checker follows the contract. That run has 0.982 |
+| A top-10 overlap of 0.93 under a dump | The checker broke ties of token scores by document number, and the product by key. Near-duplicates tie. On the same answers, aimed searches had 13% fewer hits by the first order | The checker breaks ties by key too. That run has 0.982 |
 | 0.88 to 0.97 for phrases under a mass seal | Near-duplicates share their cells, so a search finds all of them or none. A few in a hundred lost most of their list, and one of those decides a mean of eight. Over 600 checks of each kind, phrases have 0.982 | A crowd among the newest rows gets a cell of its own |
 | 0.92 over eight searches for fresh filings | We found no fault. A few words of a filing are among the hardest queries, and single ones have 0.83. Over 600 checks they have 0.986 | Nothing |
 | 0.956 at 384 dimensions | Audits left out the rows that had trained the codebook, and a search among fewer rows misses less. In a simulation among all rows, a document less its centroid is exactly as hard as real queries | Audits search all rows, and count only the unseen. Recall is 0.973, for 1.4 times the cost |

@@ -34,7 +34,7 @@ A bonus for the phrase would break the score bounds that the search skips rows b
 phrase is absent only lowers scores, so every bound holds and a citation alone scores as it does in quotes. The price is
 that a short filing with the query's other words can still outrank a long one that has the citation.
 
-The contract says both that a citation ranks above its scattered parts and that scores are exact BM25. Three ways to make
+We promise both that a citation ranks above its scattered parts and that scores are exact BM25. Three ways to make
 the first absolute were weighed, and none was built. A bonus, or a discount on the other filings, gives scores that are not BM25.
 Requiring the citation of keyword hits keeps the scores, but drops filings that have only the other words, where any one
 plain word is to be enough. So the parts earn nothing, and the other words keep their exact worth.

@@ -274,7 +274,7 @@ impl Judge<'_> {
             |document| self.token_score(Version { document, revision: self.held(Index::Token, document) });
         let mut ranking: Vec<(f64, u64)> =
             united.into_iter().map(|document| (score(document), document)).collect();
-        // Near-duplicates have the same token vectors, so ties are common, and the contract orders them by key.
+        // Near-duplicates have the same token vectors, so ties are common, and the cluster orders them by key.
         let key = |document| DocKey::of(&document_id(document));
         ranking.sort_by(|a, b| b.0.total_cmp(&a.0).then_with(|| key(a.1).cmp(&key(b.1))));
         let found = documents(&pages[0].hits);
