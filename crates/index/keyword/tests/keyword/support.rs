@@ -159,14 +159,20 @@ impl<'a> Searcher<'a> {
                 filter: rows.as_ref().map(|rows| rows as _),
             })
             .collect();
-        let mut best = Best { searcher: self, limit, hits: Vec::new(), offered: HashSet::new() };
-        if query.condition().is_none() && Matches::suits(&sources, query, statistics) {
-            Matches::new(&sources, query, statistics, &mut || Ok(())).unwrap().rank(None, &mut best).unwrap();
-        } else {
-            search_with(instructions, &sources, query, statistics, &mut best).unwrap();
-        }
+        let [mut best, mut swept] =
+            [(); 2].map(|()| Best { searcher: self, limit, hits: Vec::new(), offered: HashSet::new() });
+        search_with(instructions, &sources, query, statistics, &mut best).unwrap();
         self.last_offers.set(best.offered.len());
         keep_best(&mut best.hits, limit);
+        // Replicas may choose either way for a short root, by their segments, so both must give the same bits.
+        if query.condition().is_none() && Matches::suits(&sources, query, statistics) {
+            Matches::new(&sources, query, statistics, &mut || Ok(()))
+                .unwrap()
+                .rank(None, &mut swept)
+                .unwrap();
+            keep_best(&mut swept.hits, limit);
+            assert_eq!(swept.hits, best.hits);
+        }
         best.hits
     }
 }

@@ -190,14 +190,15 @@ fn a_newer_programs_directives_are_refused_and_not_ignored() {
     ));
 }
 
-#[test]
-fn later_seals_only_remove_hits_and_the_list_stays_full_and_good() {
+/// Checks that seals only remove hits and leave the list full. Returns how many of 200 first answers were inexact, and
+/// the mean recall after the seals.
+fn seal_ever_more(tolerance: f32) -> (usize, f64) {
     let random = &mut StdRng::seed_from_u64(4);
     let topics = Topics::new(random, DIMS, 60);
     let mut partition = Partition::new(DIMS);
     partition.add(&topics.vectors(random, DOCUMENTS, 0.8), true);
     partition.apply(&install(&partition, 1, 256));
-    partition.apply(&tolerate(1, 0.4));
+    partition.apply(&tolerate(1, tolerance));
     partition.apply(&move_to(1, 256));
 
     let (mut inexact, mut recalls) = (0, Vec::new());
@@ -232,8 +233,19 @@ fn later_seals_only_remove_hits_and_the_list_stays_full_and_good() {
         let left = partition.search(Search { sealed: Some(&sealed), ..search });
         assert_eq!(left.len(), sealed.count_zeroes(..).min(depth));
     }
-    let mean = recalls.iter().sum::<f64>() / recalls.len() as f64;
+    (inexact, recalls.iter().sum::<f64>() / recalls.len() as f64)
+}
+
+#[test]
+fn later_seals_only_remove_hits_and_the_list_stays_full_and_good() {
+    let (inexact, mean) = seal_ever_more(0.4);
     assert!(inexact > 30 && mean >= 0.95, "{inexact} were inexact, and recall after sealing is {mean}");
+}
+
+#[test]
+fn later_seals_only_remove_hits_from_a_search_that_stops_far_too_soon() {
+    let (inexact, _) = seal_ever_more(0.9);
+    assert!(inexact > 30, "{inexact} were inexact");
 }
 
 #[test]
