@@ -155,5 +155,7 @@ mod tests {
     #[test]
     fn refusals_end_within_a_second_of_the_overload() {
         assert_eq!(serve(|tick| if tick < 4000 { 12 } else { 3 }).0, 0);
+        let after_half_a_second = serve(|tick| if tick < 4500 { 12 } else { 3 }).0;
+        assert!(after_half_a_second < 300, "{after_half_a_second} of 3,000 were refused");
     }
 }
