@@ -8,6 +8,7 @@ import pytest
 from console import browsing, running_browser
 
 PROGRAM = os.environ.get("TIDEMARK_PROGRAM", Path(__file__).parents[2] / "target/debug/tidemark")
+MODEL = str((Path(__file__).parents[2] / "crates/tools/encoder/tests/models/sentence").resolve())
 
 
 def free_address():

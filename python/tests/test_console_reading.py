@@ -1,9 +1,10 @@
 """Finding one's way in the console: history, marks, the list of courts, the keyboard and small screens."""
 
 import re
+import subprocess
 
 import pytest
-from conftest import running_cluster
+from conftest import MODEL, PROGRAM, running_cluster
 from console import (
     browsing,
     cases,
@@ -150,6 +151,16 @@ def test_courts_are_chosen_from_a_list_and_a_filter_that_cannot_match_gets_a_hin
     page.get_by_label("to", exact=True).fill("1850-01-01")
     search(page, "laches")
     expect(page.locator(".error")).to_contain_text("“Filed from” is later than “to”")
+
+
+def test_courts_are_listed_on_a_cluster_with_models_too(browser, tmp_path):
+    filing = tmp_path / "filing.jsonl"
+    filing.write_text('{"id": "a", "text": "water rights", "fields": {"court": "ca9"}}')
+    options = ["--models", MODEL, "--partitions", "1", "--replicas", "1"]
+    with running_cluster(tmp_path / "cluster", *options) as url, browsing(browser, url) as page:
+        subprocess.run([PROGRAM, "import", filing, "--url", url], check=True)
+        page.get_by_role("button", name="Choose").click()
+        expect(page.locator("#courts")).to_have_text("ca9 (1)")
 
 
 def test_a_citation_has_its_filters_label_and_freshness_and_survives_escape(url, page):

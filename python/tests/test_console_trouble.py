@@ -208,6 +208,7 @@ def test_the_cluster_tab_keeps_current_and_shows_each_nodes_disk_and_warnings(pa
     expect(saved).not_to_have_text(saved.inner_text())
     expect(page.locator("[data-heading='Disk free']")).to_have_text([re.compile("GB of .* GB")] * 4)
     expect(page.locator("[data-heading^='Warnings']")).to_have_text([re.compile(r"^\d+$")] * 4)
+    expect(page.locator("[data-heading='Search delay']:not(.absent)")).to_have_text(re.compile(r"^\d"))
     picture(page, "cluster")
 
     def with_a_full_disk(route):
@@ -233,6 +234,14 @@ def test_an_outage_is_told_while_the_search_waits_and_on_the_cluster_tab(cluster
         expect(page.locator(".error")).to_contain_text("Search is not available at the moment.")
         assert "/v1/" not in page.locator(".error").inner_text()
         picture(page, "outage")
+
+        def hurry(route):
+            route.continue_(post_data=route.request.post_data_json | {"timeout_ms": 200})
+
+        page.route("**/v1/search", hurry, times=1)
+        search(page, "lease")
+        expect(page.locator("#hits")).to_have_attribute("aria-busy", "false")
+        expect(page.locator(".error")).to_contain_text("Search is not available at the moment.")
         page.get_by_role("link", name="Cluster").click()
         expect(page.locator("#verdict .error")).to_contain_text("Search is not working.")
         expect(page.locator("[data-heading='State']").first).to_have_text("down")

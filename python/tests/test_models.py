@@ -1,12 +1,8 @@
-from pathlib import Path
-
 import numpy as np
 import pytest
-from conftest import running_cluster
+from conftest import MODEL, running_cluster
 
 from tidemark import ApiError, Client, Put
-
-MODEL = str((Path(__file__).parents[2] / "crates/tools/encoder/tests/models/sentence").resolve())
 
 
 def test_a_cluster_with_models_encodes_text_and_takes_only_their_vectors(tmp_path):

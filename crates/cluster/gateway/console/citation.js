@@ -14,7 +14,7 @@ export function citationView(hit, rank, pages) {
   const link = new URLSearchParams([["rank", rank], ["pages", pages.map((page) => page.receipt).join(".")]]);
   const href = new URL(`#receipt?${link}`, location).href;
   const filter = describeFilter(request.filter);
-  const whole = element("textarea", { readOnly: true, rows: 9, ariaLabel: "Citation" });
+  const whole = element("textarea", { readOnly: true, rows: 7, ariaLabel: "Citation" });
   const copy = element("button", { className: "primary" });
   const label = element("input", { maxLength: 200, placeholder: "Your name and matter", size: 30 });
   const write = () => {

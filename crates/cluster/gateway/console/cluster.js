@@ -37,7 +37,9 @@ async function trySearch() {
 function verdict(status, trial) {
   if (status.reason && !status.reason.code) return notice("error", status.reason.message);
   const failure = trial.reason ?? status.reason;
-  if (failure) return notice("error", element("strong", {}, "Search is not working."), ` The cause: ${failure.message}`);
+  // This tab is the status.
+  const cause = failure?.message.replace(/; see \/v1\/status$/, "");
+  if (failure) return notice("error", element("strong", {}, "Search is not working."), ` The cause: ${cause}.`);
   const troubles = [...troublesOf(status.value, trial.value)];
   if (!troubles.length) return notice("success", element("strong", {}, "Search is working."));
   const list = element("ul", {}, ...troubles.map((trouble) => element("li", {}, trouble)));
@@ -96,6 +98,7 @@ function nodeRow(node) {
     toned(node.state === "ready" ? "good" : "bad", node.state.replace("_", " ") + drain),
     delay(node.lag_ms, LAGGING_MS),
     delay(node.queue_wait_ms, CROWDED_MS),
+    delay(node.delay_ms && Math.ceil(node.delay_ms), CROWDED_MS),
     room && toned(isLowOnDisk(node) ? "bad" : "", room),
     node.warnings && toned("doubtful", count(node.warnings)),
   ];
@@ -112,7 +115,7 @@ function figures({ indexes, nodes }) {
     ),
     element("h2", {}, `Nodes: ${nodes.filter((node) => node.state === "ready").length} of ${nodes.length} ready`),
     table(
-      ["Address", "Role", "Partition", "Zone", "State", "Lag", "Queue", "Disk free", "Warnings in its log"],
+      ["Address", "Role", "Partition", "Zone", "State", "Lag", "Queue", "Search delay", "Disk free", "Warnings in its log"],
       nodes.toSorted(troubleFirst).map(nodeRow),
     ),
   ];

@@ -105,7 +105,9 @@ export class Listing {
         const passage = isWanted && passageWith(term, filings[place].text ?? "");
         if (!passage) continue;
         shown.push(passage);
-        items[hits.indexOf(hit)].querySelector(".snippet").append(" … ", ...marked(passage, placesOf(terms, passage)));
+        // Joined to the snippet, it would read as one quotation with an omission.
+        const apart = element("p", { className: "snippet" }, element("small", {}, "Elsewhere: "), ...marked(passage, placesOf(terms, passage)));
+        items[hits.indexOf(hit)].lastChild.before(apart);
       }
     }
     if (filings.some((filing) => filing.text === undefined)) await this.dropSealed([page]);
@@ -140,7 +142,7 @@ export class Listing {
       "li",
       { value: page.before + rank, tabIndex: -1 },
       element("button", { className: "title", onclick: unlessSealed(open) }, shortened(titleOf(hit), TITLE_CHARACTERS)),
-      element("p", { className: "facts" }, facts.join(" · ")),
+      element("p", { className: "facts" }, ...facts.flatMap((fact) => [" · ", element("span", {}, fact)]).slice(1)),
       hit.snippet && element("p", { className: "snippet" }, ...marked(hit.snippet.text, highlighted(hit.snippet))),
       element("button", { onclick: unlessSealed(cite) }, "Cite"),
     );

@@ -14,8 +14,9 @@ const IN_WORD = String.raw`[[\p{L}\p{N}]--[\p{sc=Han}\p{sc=Hiragana}\p{sc=Kataka
 /** Between two letters there may be a hyphen at a line's end. */
 const BREAK = String.raw`(?:\u00ad\s*|-\r?\n\s*)?`;
 /** Between two words there may be a page mark. */
-const GAP = String.raw`[^\p{L}\p{N}]{0,20}(?:\*\d+[^\p{L}\p{N}]{1,20})?`;
-/** Bounds the page's work on a very long filing. */
+const GAP = String.raw`[^\p{L}\p{N}]{1,20}(?:\*\d+[^\p{L}\p{N}]{1,20})?`;
+/** These bound the page's work on a very long filing. Of a pasted paragraph, the longest words are kept. */
+const MOST_TERMS = 24;
 const MOST_MARKS = 5000;
 /** The characters on each side of a further passage's match. */
 const CONTEXT = 90;
@@ -32,11 +33,14 @@ export function termsOf({ text, syntax }) {
     const words = item.toLowerCase().match(WORD) ?? [];
     const isConnector = /^[/+](\d+|s|p)$/i.test(item);
     if (!words.length || isConnector || (words.length === 1 && UNMARKED.has(words[0]))) return [];
-    const letters = words.map((word) => [...word].join(BREAK)).join(GAP);
+    // Initials may be written with nothing between them.
+    const gap = (word, place) => (place === 0 ? "" : word.length === 1 ? `(?:${GAP})?` : GAP);
+    const letters = words.map((word, place) => gap(word, place) + [...word].join(BREAK)).join("");
     const ending = /[!*]["“”)]*$/.test(item) ? `${IN_WORD}*` : `(?!${IN_WORD})`;
     return [`(?<!${IN_WORD})${letters}${ending}`];
   });
-  return [...new Set(patterns)].map((pattern) => new RegExp(pattern, "giv"));
+  const longest = [...new Set(patterns)].sort((a, b) => b.length - a.length).slice(0, MOST_TERMS);
+  return longest.map((pattern) => new RegExp(pattern, "giv"));
 }
 
 /** The places of `terms` in `text`, as `[start, end]`. */

@@ -4,6 +4,7 @@ import { INDEXES, SEARCH_MS, call, session } from "./api.js";
 import { showCourts } from "./courts.js";
 import { byId, count, element, notice, table, time } from "./dom.js";
 import { courtsOf, filterOf, joinCourts, spellings } from "./filter.js";
+import { describeFreshness } from "./freshness.js";
 import { markCited } from "./listing.js";
 import { DAMAGED } from "./receipt.js";
 import { UNAVAILABLE, forOperator, placeOfMistake, refusal, searchLink } from "./refusal.js";
@@ -12,7 +13,7 @@ const PAGE = 10;
 const LARGEST_PAGE = 100;
 const CANDIDATES = 100;
 const MAX_CANDIDATES = 2000;
-/** A search waits out an outage until its deadline. After this long, the page asks whether there is one. */
+/** A search waits out an outage until its deadline. This often meanwhile, the page asks whether there is one. */
 const SLOW_MS = 1500;
 
 export function fillForm(params) {
@@ -55,20 +56,21 @@ class Search {
 
   /** Tells of an outage in `place` while it waits. */
   async #ask(place, options) {
-    const outage = notice("error");
-    const timer = setTimeout(() => {
+    const [hits, outage] = [this.#listing.part("hits"), notice("error")];
+    let isWaiting = true;
+    const timer = setInterval(() => {
       call("readyz").catch((error) => {
-        if (hits.ariaBusy !== "true") return;
+        if (!isWaiting || outage.parentNode) return;
         outage.append(UNAVAILABLE, forOperator(error));
         place.append(outage);
       });
     }, SLOW_MS);
-    const hits = this.#listing.part("hits");
     hits.ariaBusy = "true";
     try {
       return await call("v1/search", { ...this.#request, ...options });
     } finally {
-      clearTimeout(timer);
+      isWaiting = false;
+      clearInterval(timer);
       outage.remove();
       hits.ariaBusy = "false";
     }
@@ -132,8 +134,10 @@ class Search {
     const unseen = items.filter((item) => !seen.has(item.dataset.id));
     const above = unseen.filter((item) => item.value <= place);
     for (const item of above) item.querySelector(".title").after(element("small", { className: "new" }, "New"));
-    const news = above.length ? `, and ${above.length === 1 ? "1 result above is" : `${above.length} results above are`} marked New` : "";
-    const note = notice("info", `The search was run again to go on. The list and its numbers are up to date${news}.`);
+    const news = above.length ? ` ${above.length === 1 ? "1 result above is" : `${above.length} results above are`} marked New.` : "";
+    const { sentence, isWarning } = describeFreshness(listing.pages[0]);
+    const again = `The search was run again to go on, so the numbers may have changed.${news}`;
+    const note = isWarning ? notice("warning", `${again} ${sentence}`) : notice("info", again);
     const next = unseen.find((item) => item.value > place);
     if (next) next.before(note);
     else end.prepend(note);
