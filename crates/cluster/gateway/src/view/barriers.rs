@@ -142,8 +142,8 @@ impl Barriers {
     pub fn no_barrier(&self) -> ApiError {
         let cause = self.memory.lock().failure.clone().unwrap_or_else(|| "the deadline passed".into());
         unavailable(format!(
-            "seals could not be checked with a majority of the log's voters ({cause}); try again, and see \
-             /v1/status"
+            "seals could not be checked with a majority of the log's voters ({cause}); try again, and if \
+             it lasts, start the voters that /v1/status shows as down"
         ))
     }
 

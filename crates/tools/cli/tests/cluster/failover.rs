@@ -8,6 +8,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use tidemark_client::api::NodeState;
 use tidemark_wire::map::Settings;
 use tokio::time::sleep;
 use walkdir::WalkDir;
@@ -185,4 +186,23 @@ async fn nothing_is_answered_while_the_log_is_out_of_reach() {
         cluster.search_through_faults(json!({"max_staleness_ms": 2000})).await.unwrap()["hits"],
         first["hits"]
     );
+}
+
+#[tokio::test]
+async fn without_a_majority_dead_voters_show_as_down_and_the_refusal_gives_the_remedy() {
+    let mut cluster = Cluster::start().await;
+    let mut dead = Vec::new();
+    for name in ["log-2", "log-3"] {
+        cluster.node(name).kill().await;
+        dead.push(cluster.node(name).plan.address.clone());
+    }
+    let are_down = async || {
+        let nodes = cluster.client.status().await.unwrap().nodes;
+        let down = nodes.iter().filter(|node| dead.contains(&node.address) && node.state == NodeState::Down);
+        (down.count() == dead.len()).then_some(())
+    };
+    eventually("both show as down", are_down).await;
+
+    let refused = cluster.try_search(json!({"timeout_ms": 500})).await.unwrap_err();
+    refused.assert(503, "unavailable", "start the voters that /v1/status shows as down");
 }
