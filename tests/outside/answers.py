@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from corpus import BUSY_EVERY, DENSE_DIMS, INDEXES, TOKEN_DIMS, Flags, Json, Scores, number, unpacked
 from language import Texts
+from listings import Matches
 from model import FOREVER, Seals, State, Verdict
 
 TOKEN_ERROR, BM25_ERROR = 0.02, 1e-4
@@ -71,6 +72,15 @@ class View:
         is_level = np.maximum.reduce(list(self.held.values())) == self.lowest
         wanted = matching & is_level if request.get("same_revision") else matching
         sure = wanted & (self.lowest > self.deleted) & (self.lowest > self.seals.may)
+        if "text" in request:
+            scores = self.texts.bm25(meaning, places["keyword"][self.held["keyword"] > 0])[places["keyword"]]
+        counted = scores > 0 if "text" in request else wanted
+        possible = wanted & (self.lowest > self.deleted) & (self.lowest > self.seals.must) & ~self.seals.ruled
+        matches = Matches(pool, places["keyword"], sure & counted, possible & counted)
+        yield from matches.counts(request, self.answer)
+        if "sort" in request:
+            yield from matches.order(request, self.answer)
+            return
         rule = "citation" if meaning.only_in else "filter" if meaning.condition is None else "legal_syntax"
         for hit in self.answer["hits"]:
             doc = number(hit["id"])
@@ -82,7 +92,6 @@ class View:
                 error = abs(best.sum() - (hit["scores"]["token"] or 0))
                 yield "commit.token", error <= TOKEN_ERROR * len(best), (hit, best.sum())
         if "text" in request:
-            scores = self.texts.bm25(meaning, places["keyword"][self.held["keyword"] > 0])[places["keyword"]]
             yield from self.stage("keyword", scores, scores * BM25_ERROR, sure & (scores > 0))
             yield from self.left_out(np.where(matching & (self.held["keyword"] > 0), scores, 0))
         if "vector" in request:

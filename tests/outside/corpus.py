@@ -34,11 +34,11 @@ class Change(NamedTuple):
 
 
 def name(doc: int) -> str:
-    return f"{PREFIX}{doc}"
+    return f"{PREFIX}{doc}-id"
 
 
 def number(id_: str) -> int:
-    return int(id_.removeprefix(PREFIX))
+    return int(id_.removeprefix(PREFIX).removesuffix("-id"))
 
 
 def units(rng: np.random.Generator, *shape: int) -> Scores:
@@ -99,8 +99,10 @@ class Pool:
             return {"vector": packed(self.vectors[place])}
         if index == "token":
             return {"tokens": packed(self.tokens[place])}
-        text = " ".join(self.text(place))
+        # The last word and `mark` are this revision's alone, so that traces.py can find it in a file.
+        text = " ".join([*self.text(place), f"zq{doc}r{revision}z"])
         fields = {"court": f"c{self.courts[place]}", "year": int(self.years[place])}
+        fields["mark"] = f"mark-{doc}-{revision}-end"
         return {
             "text": text.replace("U.S.", "U. S.") if place % 2 else text,
             "fields": fields | {"docket": f"26-{doc}", "busy": doc % BUSY_EVERY == 0},

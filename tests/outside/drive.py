@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 from corpus import INDEXES, PREFIX, Json, Pool
+from eraser import Eraser
 from history import Client
 from run import Run, commits, merge, pinned
 from writers import BATCH_CHANGES, WRITERS_PER_INDEX, Writer, make_rules
@@ -173,6 +174,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--think", type=float, default=0.1, help="an analyst's mean pause in seconds")
     parser.add_argument("--documents", type=int, default=60_000, help="loaded before the run")
     parser.add_argument("--changes", type=float, default=1000, help="changes a second; a fifth are appends")
+    parser.add_argument("--erase-after", type=float, help="seconds before each erasure; none by default")
     parser.add_argument("--wrong-clocks", action="store_true", help="some node's clock may differ from this")
     return parser.parse_args()
 
@@ -193,6 +195,7 @@ def main() -> None:
         partial(make_rules, run),
         *(writer.follow for writer in writers),
         *(analysts.cite, analysts.list_missing, *[analysts.work] * options.analysts),
+        *([Eraser(run, options.erase_after).work] if options.erase_after else []),
     ]
     supervise(run, jobs, options.seconds, options.patience)
     # One index alone gets this document, so that the last lists of missing ones are never empty.

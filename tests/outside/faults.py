@@ -3,18 +3,21 @@
 import argparse
 import itertools
 import json
+import multiprocessing
 import os
 import shutil
 import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
 from corpus import INDEXES
 from judge import judge
 from nodes import STATUS_SECONDS, Cluster, Layout, Node, free_addresses
+from traces import scan
 
 # Enough that a search soon reads one, and few enough that most reads before it are sound.
 ROTTEN_BITS = 40
@@ -34,10 +37,14 @@ FAULTS = (
     "clone",
     "swap",
     "renew_logs",
+    "rekey",
 )
 
 
 class Ordeal(Cluster):
+    # The last erasure that was seen finished, or 0, and the one after which the files were last searched.
+    erased, searched = 0, -1
+
     def victims(self, fault: str) -> list[Node]:
         if fault.endswith("_all"):
             return self.nodes
@@ -56,7 +63,7 @@ class Ordeal(Cluster):
         return {entry["address"]: entry["partition"] for entry in self.status()["nodes"]}
 
     def inflict(self, fault: str) -> None:
-        if fault in ("clone", "swap", "renew_logs"):
+        if fault in ("clone", "swap", "renew_logs", "rekey"):
             self.note(fault, "")
             getattr(self, fault)()
             self.recover()
@@ -165,6 +172,38 @@ class Ordeal(Cluster):
             time.sleep(self.rng.choice((0, 7)))
             self.recover(self.having("log"))
 
+    def rekey(self) -> None:
+        """Replaces the cluster key in its three steps. One node misses the second."""
+        path, draft, absent = (
+            self.folder / "cluster.pem",
+            self.folder / "new.pem",
+            self.rng.choice(self.nodes),
+        )
+        subprocess.run([self.binary, "key", "cluster", draft], check=True, capture_output=True)
+        old, new = path.read_bytes(), draft.read_bytes()
+        for keys in (old + new, new + old, new):
+            draft.write_bytes(keys)
+            draft.chmod(0o600)
+            draft.rename(path)
+            time.sleep(STATUS_SECONDS)
+            absent.kill()
+
+    def search_files(self, again: bool) -> None:
+        """Once before the first erasure ends, once after each, and again if asked. All nodes are ready."""
+        if not (erasure := self.get("erasures/latest")):
+            return
+        self.erased = erasure["number"] if erasure["phase"] == "finished" else self.erased
+        if self.erased != self.searched or (again and self.erased):
+            self.searched = self.erased
+            self.note("search of files", f"after erasure {self.erased}")
+            count = self.counts["search of files"]
+            with ProcessPoolExecutor(
+                len(self.nodes), mp_context=multiprocessing.get_context("spawn")
+            ) as pool:
+                scans = pool.map(scan, [node.folder for node in self.nodes], itertools.repeat(self.erased))
+                for node, found in zip(self.nodes, scans, strict=True):
+                    node.folder.with_suffix(f".{count}.scan").write_text(found)
+
     def rot(self, node: Node) -> None:
         """Damages an index's largest segment, and leaves the shard running to find out."""
         node.signal(signal.SIGSTOP)
@@ -211,7 +250,8 @@ def torment(cluster: Ordeal, options: argparse.Namespace) -> None:
         if options.faketime and cluster.rng.random() < 0.5:
             is_late = end - time.monotonic() < options.seconds / 5
             cluster.skew_clocks((*CLOCK_LEADS, 60, -60) if is_late else CLOCK_LEADS)
-        cluster.inflict(faults.pop())
+        cluster.inflict(fault := faults.pop())
+        cluster.search_files(again=fault.endswith("old"))
     cluster.inflict("kill_all")
 
 
@@ -245,6 +285,7 @@ def main() -> None:
         torment(cluster, options)
         driver.terminate()
         driver.wait()
+        cluster.search_files(again=True)
     finally:
         if driver:
             driver.kill()
@@ -252,7 +293,7 @@ def main() -> None:
             node.kill()
         print(json.dumps(cluster.counts, sort_keys=True))
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    raise SystemExit(not judge(history) or driver.returncode)
+    raise SystemExit(not judge(history, sorted(options.folder.glob("*.scan"))) or driver.returncode)
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 from corpus import Json
 
-FORMAT = 2
+FORMAT = 3
 # Statuses that stand for no answer: the request may have arrived, or it never left.
 LOST, UNSENT = 0, -1
 SOCKET_SECONDS = 6

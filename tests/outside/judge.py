@@ -8,17 +8,19 @@ import multiprocessing
 import os
 import statistics
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import repeats
 from answers import View, read
 from corpus import INDEXES, Json, Pool
+from erased import Erasures
 from history import load
 from language import Texts
 from model import Model, Seals, Verdict, reported
 from run import numbers
 from staleness import Staleness
+from traces import PATTERNS
 
 RETENTION_SECONDS = 60
 LEAST_RECALL = 0.95
@@ -33,7 +35,10 @@ MUST_FAIL = {"bad_write": "saved.rejects", "bad_receipt": "citable.altered", "ba
 NEEDED = (
     *("saved.read_back", "intersection.held", "commit.keyword", "commit.dense", "commit.token"),
     *("session.forward", "staleness.limit", "sealed.read", "full.keyword_best", "repeatable.identical"),
-    *("citable.hits", "sealed.receipt"),
+    *("citable.hits", "sealed.receipt", "listed.facets", "listed.order"),
+)
+NEEDED_OF_SCANS = tuple(
+    name for kind in PATTERNS for name in (f"erased.{kind}_was_there", f"erased.no_{kind}")
 )
 SHOWN_VIOLATIONS = 3
 
@@ -43,6 +48,7 @@ class Judge:
         self.records, self.numbered = records, {record["n"]: record for record in records}
         self.model, self.texts = Model(records), Texts(Pool(**header["pool"]))
         self.staleness = Staleness(self.model, None if header["wrong_clocks"] else header["wall_clock"])
+        self.erasures = Erasures(self.model, records)
         self.made_after: dict[tuple[str, int], float] = defaultdict(lambda: -math.inf)
         for record in records:
             for index, stage in reported(record).items():
@@ -62,12 +68,14 @@ class Judge:
                 yield "commit.one_time", times[index].setdefault(commit, time) == time, (index, commit)
             hits = record["answer"]["hits"] if record["kind"] == "search" and record["status"] == 200 else []
             for one, two in itertools.pairwise(hits):
-                if one["score"] == two["score"]:
+                fields = record["request"].get("sort", ())
+                if one["score"] == two["score"] and all(one["fields"][f] == two["fields"][f] for f in fields):
                     orders.add((one["id"], two["id"]))
                     yield "full.tie_order", (two["id"], one["id"]) not in orders, record["n"]
         for stamps in times.values():
             for earlier, later in itertools.pairwise(sorted(stamps.items())):
                 yield "commit.time_order", earlier[1] <= later[1], (earlier, later)
+        yield from self.erasures.finishing()
         last = {(r["final"], r["index"], r["request"]["ids"][0]): r for r in self.records if r.get("final")}
         answered = bool(last) and all(record["status"] == 200 for record in last.values())
         yield "saved.recovers", answered, "the last reads did not all get an answer"
@@ -93,10 +101,15 @@ class Judge:
                 yield from self.answer(record, Seals(self.model, record))
 
     def answer(self, record: Json, seals: Seals) -> Iterator[Verdict]:
-        yield from self.content(record, seals)
+        if any(self.model.is_unknown(index, stage["commit"]) for index, stage in reported(record).items()):
+            yield "erased.left_unjudged", True, None
+        else:
+            yield from self.content(record, seals)
+        if "spread_after" in record:
+            yield from self.erasures.spread(record, seals)
         if "repeats" in record:
             yield from repeats.repeat(self.numbered[record["repeats"]], record, seals)
-        if record["kind"] == "page" and not record["answer"]["cursor"]:
+        if record["kind"] == "page" and ("sort" in record["request"] or not record["answer"]["cursor"]):
             pages = [record]
             while pages[0]["previous"] is not None:
                 pages.insert(0, self.numbered[pages[0]["previous"]])
@@ -147,7 +160,11 @@ class Judge:
         for old in self.records:
             if old["kind"] == "hold" and old["status"] == 200 and key in (None, old["key"]):
                 hold, expires = old["answer"], old["start"] + old["request"]["ttl_seconds"]
-                if old["end"] < record["start"] and record["end"] < expires:
+                if (
+                    old["end"] < record["start"]
+                    and record["end"] < expires
+                    and not self.erasures.may_have_ended(hold, record)
+                ):
                     is_listed = hold.items() <= listed.get(hold["id"], {}).items()
                     yield "holds.listed", is_listed and old["key"] in (None, hold["owner"]), hold
 
@@ -165,7 +182,12 @@ class Judge:
             yield "citable.hits", False, error
         elif status == 410 and "hold" in record:
             hold = self.numbered[record["hold"]]
-            yield "repeatable.hold", record["end"] > hold["start"] + hold["request"]["ttl_seconds"], error
+            has_expired = record["end"] > hold["start"] + hold["request"]["ttl_seconds"]
+            yield (
+                "repeatable.hold",
+                has_expired or self.erasures.may_have_ended(hold["answer"], record),
+                error,
+            )
         elif status == 410 and isinstance(request.get("at"), dict):
             oldest = min(self.made_after[pair] for pair in request["at"].items())
             yield "repeatable.retention", record["end"] > oldest + RETENTION_SECONDS, error
@@ -203,13 +225,20 @@ def examine(number: int) -> Tally:
     return Tally().count(f"request {number}", FORKED.verdicts(FORKED.numbered[number]))
 
 
-def assess(header: Json, records: list[Json], processes: int, until: str | None = None) -> Tally:
+def examine_scan(path: Path) -> Tally:
+    return Tally().count(path.name, FORKED.erasures.traces(path))
+
+
+def assess(
+    header: Json, records: list[Json], processes: int, until: str | None = None, scans: Sequence[Path] = ()
+) -> Tally:
     """Makes every check, or stops at the first violation of the one that `until` names."""
     global FORKED
     FORKED = Judge(header, records)
     tally = Tally().count("the run", FORKED.overall())
     with multiprocessing.get_context("fork").Pool(processes) as pool:
-        for part in pool.imap_unordered(examine, FORKED.numbered, 20):
+        parts = pool.imap_unordered(examine, FORKED.numbered, 20), pool.imap_unordered(examine_scan, scans)
+        for part in itertools.chain(*parts):
             tally.add(part)
             if until in tally.violations:
                 return tally
@@ -217,7 +246,8 @@ def assess(header: Json, records: list[Json], processes: int, until: str | None 
     tally.count(
         "the run", [("full.recall", mean >= LEAST_RECALL, (name, mean)) for name, mean in means.items()]
     )
-    return tally.count("the run", [("run.made_checks", tally.checks[name], name) for name in NEEDED])
+    needed = NEEDED + (NEEDED_OF_SCANS if scans else ())
+    return tally.count("the run", [("run.made_checks", tally.checks[name], name) for name in needed])
 
 
 def outcome(record: Json) -> str:
@@ -248,10 +278,10 @@ def default_processes() -> int:
     return min(8, len(os.sched_getaffinity(0)))
 
 
-def judge(history: Path) -> bool:
+def judge(history: Path, scans: Sequence[Path]) -> bool:
     """Prints the report, and says whether the history passes."""
     header, records = load(history)
-    tally = assess(header, records, default_processes())
+    tally = assess(header, records, default_processes(), scans=scans)
     report(records, tally)
     return not tally.violations
 
@@ -259,4 +289,6 @@ def judge(history: Path) -> bool:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history", type=Path)
-    raise SystemExit(not judge(parser.parse_args().history))
+    parser.add_argument("scans", type=Path, nargs="*", help="what traces.py printed")
+    options = parser.parse_args()
+    raise SystemExit(not judge(options.history, options.scans))

@@ -79,12 +79,13 @@ class Texts:
     def bm25(self, meaning: Meaning, held: Numbers) -> Scores:
         """Each text's score. `held` has the place in the pool of each document that the index holds."""
         copies = np.bincount(held, minlength=self.pool.size)
-        mean_length = copies @ self.pool.lengths / len(held) if len(held) else 1
+        lengths = self.pool.lengths + 1  # Each text ends with its revision's own word.
+        mean_length = copies @ lengths / len(held) if len(held) else 1
         scores = np.zeros(self.pool.size)
         for term in meaning.terms:
             owners, tf = self.counts(term)
             df = copies[owners].sum()
-            damping = 1.2 * (0.25 + 0.75 * self.pool.lengths[owners] / mean_length)
+            damping = 1.2 * (0.25 + 0.75 * lengths[owners] / mean_length)
             counted = meaning.only_in[term][owners] if term in meaning.only_in else 1
             scores[owners] += (
                 counted * math.log(1 + (len(held) - df + 0.5) / (df + 0.5)) * tf / (tf + damping)

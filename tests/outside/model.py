@@ -127,6 +127,17 @@ def gather(records: list[Json]) -> list[Batch]:
     return list(batches.values())
 
 
+def deletes_by_erasures(records: list[Json]) -> Iterator[Batch]:
+    """What eraser.py read at the commits that an erasure made. They seal nothing that a client has not."""
+    for record in records:
+        if "spread_after" in record and record["status"] == 200:
+            rows, commit = record["answer"]["documents"], record["answer"]["commit"]
+            changes = [[number(id_), 0, min(deleted, FOREVER)] for id_, _, deleted, _ in rows]
+            yield Batch(
+                record["index"], {"changes": changes}, math.inf, commit=commit, after=record["spread_after"]
+            )
+
+
 class Model:
     def __init__(self, records: list[Json]) -> None:
         sightings = defaultdict(list)
@@ -151,11 +162,13 @@ class Model:
             self.batches["keyword"].append(batch)
         for batch in batches:
             batch.after = self.seen[batch.index].highest_by(batch.sent)
+        self.spread = list(deletes_by_erasures(records))
         self.acknowledged = Ledger(self.documents, batches, "acknowledged")
         self.sent = Ledger(self.documents, batches, "sent")
         self.saved, self.received, self.doubts, self.delete_commits = {}, {}, {}, {}
         for index, own in self.batches.items():
-            self.saved[index] = Ledger(self.documents, own, "commit")
+            spread = [batch for batch in self.spread if batch.index == index]
+            self.saved[index] = Ledger(self.documents, own + spread, "commit")
             self.received[index] = Ledger(self.documents, own, "sent")
             self.doubts[index] = [batch for batch in own if batch.in_doubt]
             deleting = (b for b in own if not b.in_doubt and b.changes[:, 2].any())
@@ -191,6 +204,10 @@ class Model:
                     acknowledged=max(made, first["acknowledged"][doc]),
                     commit=max(swept_by, first["commit"][doc]),
                 )
+
+    def is_unknown(self, index: str, commit: int) -> bool:
+        """Whether an erasure's deletes may be in a commit that expired before it could be read."""
+        return any(batch.index == index and batch.after < commit < batch.commit for batch in self.spread)
 
     def states(self, index: str, commit: int) -> list[State]:
         """Every state that the index may have at the commit."""

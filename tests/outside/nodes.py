@@ -154,14 +154,17 @@ class Cluster:
                 node.start()
 
     def status(self) -> Json:
+        return self.get("status") or {"nodes": [], "indexes": {}}
+
+    def get(self, path: str) -> Json:
         headers = {"Authorization": f"Bearer {(self.folder / 'admin').read_text().strip()}"}
-        request = urllib.request.Request(f"{self.rng.choice(self.urls)}/v1/status", headers=headers)
+        request = urllib.request.Request(f"{self.rng.choice(self.urls)}/v1/{path}", headers=headers)
         tls = ssl.create_default_context(cafile=self.folder / "cert.pem")
         try:
             with urllib.request.urlopen(request, timeout=5, context=tls) as response:
                 return json.load(response)
         except OSError:
-            return {"nodes": [], "indexes": {}}
+            return None
 
     def recover(self, nodes: list[Node] | None = None) -> None:
         """Waits until these nodes, or all, are ready, since the promises allow one lost disk at a time."""

@@ -135,6 +135,12 @@ LIES: dict[str, Lie] = {
     "full.tie_order": in_hits(list.reverse, "repeats"),
     "full.fusion": in_hits(lambda hits: hits[0].update(score=hits[0]["score"] + 0.001)),
     "full.recall": in_hits(lambda hits: hits.__delitem__(slice(30))),
+    "listed.total": in_answer("search", total=10**6),
+    "listed.total_exact": lambda record: record["answer"].update(total=record["answer"]["total"] + 1),
+    "listed.facets": lambda record: record["answer"]["facets"]["court"].popitem(),
+    "listed.adds_up": lambda record: record["answer"]["facets"]["year"].popitem(),
+    "listed.order": in_hits(list.reverse),
+    "listed.complete": in_hits(lambda hits: hits.pop(0)),
     "repeatable.identical": NUDGED,
     "repeatable.identical_approximate": NUDGED,
     "repeatable.bits": scaled("dense", 1 + 1e-7, "repeats"),
@@ -154,6 +160,13 @@ LIES: dict[str, Lie] = {
 }
 
 
+# Only a history with an erasure can show these.
+ERASURE_LIES: dict[str, Lie] = {
+    "erased.only_sealed": in_rows(2, 10**6),
+    "erased.finishes": in_answer("erasure", phase="cleaning"),
+}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("history", type=Path, help="about a minute of drive.py, with 2,000 documents")
@@ -161,8 +174,9 @@ def main() -> None:
     honest = assess(header, records, default_processes())
     if honest.violations:
         raise SystemExit("this history fails already; give one that passes")
-    missed = sorted(honest.checks.keys() - LIES.keys())
-    for check, lie in LIES.items():
+    lies = LIES | (ERASURE_LIES if "erased.finishes" in honest.checks else {})
+    missed = sorted(honest.checks.keys() - lies.keys())
+    for check, lie in lies.items():
         planted = copy.deepcopy(records)
         for record in planted:
             with suppress(AttributeError, LookupError, TypeError, ValueError):

@@ -29,6 +29,12 @@ def paging(whole: Json, pages: list[Json], at_first: Seals, at_last: Seals) -> I
     ranking, hits = whole["answer"]["hits"], [hit for page in pages for hit in page["answer"]["hits"]]
     if not any(maybe_sealed(hit, at_first) for hit in ranking + hits):
         expected = [hit for hit in ranking if hit in hits or not maybe_sealed(hit, at_last)]
+        if "sort" in whole["request"] and (whole["answer"]["cursor"] or pages[-1]["answer"]["cursor"]):
+            # A sorted list has no cut, so only the part that both reached can be compared.
+            hits, expected = (
+                hits[: len(expected)],
+                expected[: len(hits)] if pages[-1]["answer"]["cursor"] else expected,
+            )
         yield "repeatable.pages", hits == expected, whole["n"]
 
 

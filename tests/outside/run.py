@@ -15,6 +15,7 @@ from corpus import (
     INDEXES,
     TOKEN_DIMS,
     VOLUMES,
+    Change,
     Json,
     Pool,
     name,
@@ -25,7 +26,11 @@ from corpus import (
 from history import Client
 from source import Source
 
-FORMS = ('"{0} {1}" {2}', "{0} AND {2}", "{0} {1} NOT {2}", "{0} /3 {2}", "{0} +2 {1}", "{0}! {1}")
+FORMS = (
+    *('"{0} {1}" {2}', "{0} AND {2}", "{0} {1} NOT {2}", "{0} /3 {2}", "{0} +2 {1}"),
+    *("{0}! {1}", "{0}! {2}!", "{0}! /3 {2}", "{0}! +2 {1}", "{0}! AND {2}!", "{0} {1}! NOT {2}!"),
+)
+LISTED_FIELDS = ("court", "year")
 
 
 def numbers(session: str) -> dict[str, int]:
@@ -59,10 +64,18 @@ class Run:
         self.saved = "0.0.0"
         self.searches: deque[Json] = deque(maxlen=1500)
         self.receipts: list[Json] = []
+        # As acknowledged: each index's highest put and delete of each document, and each delete's commit.
+        self.newest: dict[str, dict[int, tuple[int, int]]] = {index: {} for index in INDEXES}
+        self.delete_commits: dict[tuple[str, int, int], int] = {}
 
-    def note_saved(self, session: str) -> None:
+    def note_saved(self, index: str, changes: list[Change], answer: Json) -> None:
         with self.lock:
-            self.saved = merge(self.saved, session)
+            self.saved = merge(self.saved, answer["session"])
+            for doc, put, delete in changes:
+                old_put, old_delete = self.newest[index].get(doc, (0, 0))
+                self.newest[index][doc] = max(put, old_put), max(delete, old_delete)
+                if delete:
+                    self.delete_commits.setdefault((index, doc, delete), answer["commit"])
 
     def insist(self, kind: str, method: str, path: str, body: Json, **notes: Json) -> Json:
         """Sends a request until it succeeds or the run gives up. Its attempts share one `batch`."""
@@ -96,6 +109,10 @@ class Run:
             tests["year"] = {"gte": year, "lte": year + random.randrange(20)}
         flags = {flag: True for flag in ("same_revision", "snippets", "receipt") if random.random() < 0.15}
         tolerance = {"tolerate_missing": random.choice((1, 2, 100))} if random.random() < 0.3 else {}
+        if random.random() < 0.25:
+            body |= {"total": True, "facets": random.sample(LISTED_FIELDS, random.randint(1, 2))}
+        if random.random() < 0.12:
+            body["sort"] = {random.choice(LISTED_FIELDS): random.choice(("asc", "desc"))}
         return body | flags | tolerance | ({"filter": tests} if tests else {})
 
     def search(self, body: Json, **notes: Json) -> Json:
@@ -137,7 +154,7 @@ def text(words: list[str]) -> str:
     if draw < 0.15:
         citation = f"{random.randint(1, VOLUMES)} U.S. {random.randint(1, VOLUMES)}"
         return citation if draw < 0.08 else f"{random.choice(words)} {citation}"
-    if draw < 0.4:
+    if draw < 0.5:
         first = random.randrange(len(words) - 2)
         return random.choice(FORMS).format(*words[first : first + 3])
     return " ".join(random.choices(words, k=random.choice((1, 2, 3, 5, 8, 20))))

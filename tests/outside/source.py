@@ -23,6 +23,8 @@ class Source:
         self.lock = threading.Lock()
         self.began = time.monotonic()
         self.revisions: dict[int, int] = {}
+        # Each document's highest revision that some index has been, or will be, told to delete.
+        self.sealed: dict[int, int] = {}
         self.busy_numbers = itertools.count(0, BUSY_EVERY)
         self.bulk_numbers = (doc for doc in itertools.count() if doc % BUSY_EVERY)
         self.busy: deque[int] = deque()
@@ -70,6 +72,8 @@ class Source:
 
     def deliver(self, indexes: Iterable[str], change: Change, delay: float = 0) -> None:
         with self.lock:
+            if change.delete > self.sealed.get(change.doc, 0):
+                self.sealed[change.doc] = change.delete
             for index in indexes:
                 for _ in range(2 if random.random() < 0.05 else 1):
                     due = time.monotonic() + delay + random.uniform(0, LAG_SECONDS)

@@ -6,6 +6,7 @@ import time
 from datetime import UTC, datetime
 
 from corpus import BUSY_EVERY, INDEXES, PREFIX, Change, Json, name
+from model import FOREVER
 from run import Run, commits, hit_ids, numbers
 
 WRITERS_PER_INDEX = 2
@@ -54,7 +55,7 @@ class Writer:
         if record["status"] == 200:
             made = datetime.fromisoformat(record["answer"]["commit_time"]).timestamp()
             self.cluster_clock = made - record["end"]
-            run.note_saved(record["answer"]["session"])
+            run.note_saved(self.index, changes, record["answer"])
         return bool(record["status"] == 200)
 
     def probe(self, changes: list[Change]) -> None:
@@ -100,6 +101,7 @@ def make_rules(run: Run) -> None:
         run.source.edit(docs[1])
         found = run.search(run.query() | {"filter": dockets, "receipt": True})
         time.sleep(random.uniform(0, 0.4))
+        run.source.sealed |= dict.fromkeys(docs, FOREVER)
         run.insist("rule", "POST", "/v1/seal-rules", {"filter": dockets}, docs=docs)
         look_for(run, docs)
         run.source.edit(docs[2])
