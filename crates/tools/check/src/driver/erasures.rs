@@ -18,27 +18,29 @@ const POLL_TIME: Duration = Duration::from_secs(1);
 impl<G: Gateway> Run<'_, G> {
     /// Polls before `work`, while it runs, and after it.
     pub(super) async fn watch_erasures<T>(&self, work: impl Future<Output = T>) -> T {
-        self.poll_erasure().await;
+        let mut last = None;
+        self.poll_erasure(&mut last).await;
         let mut work = pin!(work);
-        loop {
+        let outcome = loop {
             let poll = async {
                 sleep(POLL_TIME).await;
-                self.poll_erasure().await;
+                self.poll_erasure(&mut last).await;
             };
             if let Either::Left((outcome, _)) = select(&mut work, pin!(poll)).await {
-                self.poll_erasure().await;
-                return outcome;
+                break outcome;
             }
-        }
+        };
+        self.poll_erasure(&mut last).await;
+        outcome
     }
 
-    async fn poll_erasure(&self) {
+    async fn poll_erasure(&self, last: &mut Option<ErasurePoll>) {
         let sent = self.now();
         let answers =
             join_all(self.gateways.iter().map(|gateway| timeout(POLL_TIME, gateway.erasure()))).await;
         let Some(latest) = answers.into_iter().find_map(|answer| answer.ok()?.ok()) else { return };
         let holds = latest.iter().flat_map(|erasure| &erasure.ended_holds);
-        self.record(Entry::Erasure(ErasurePoll {
+        let poll = ErasurePoll {
             sent,
             received: self.now(),
             number: latest.as_ref().map_or(0, |erasure| erasure.number),
@@ -47,6 +49,12 @@ impl<G: Gateway> Run<'_, G> {
                 .filter(|hold| hold.label == self.options.corpus.name)
                 .map(|hold| hold.at)
                 .collect(),
-        }));
+        };
+        let may_have_deleted =
+            last.as_ref().is_some_and(|last| last.is_deleting || last.number != poll.number);
+        if may_have_deleted && !self.stopped() {
+            self.retire_receipts();
+        }
+        self.record(Entry::Erasure(last.insert(poll).clone()));
     }
 }

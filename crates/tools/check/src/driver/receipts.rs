@@ -7,8 +7,9 @@
 //!
 //! A receipt is deleted, or put if the batch has only puts, so that such batches are tested too. One that
 //! is put has first been sealed for good in another index, so it never counts as missing or shows as a hit.
+//! An erasure gives that seal to the receipt's own index, which ends its use. So new receipts are taken after each.
 
-use std::time::Duration;
+use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
 use tidemark_api::{ErrorCode, HeldDocument, Session};
 use tidemark_core::{
@@ -17,7 +18,7 @@ use tidemark_core::{
 };
 use tokio::time::sleep;
 
-use super::{Run, WRITERS_PER_INDEX};
+use super::{CALL_PATIENCE, Run, WRITERS_PER_INDEX};
 use crate::{
     Failure, Gateway,
     history::{Batch, Change, Doc, Entry, Moment},
@@ -44,6 +45,7 @@ struct Doubt {
     receipt: Receipt,
     /// A commit from before the batch was sent.
     after: Commit,
+    spoiled: bool,
 }
 
 /// One index's.
@@ -51,15 +53,21 @@ struct Doubt {
 pub struct Receipts {
     /// Sealed, and not yet used.
     spares: Vec<Doc>,
+    /// All whose seal has been sent since the last erasure. Only these may be used.
+    sealed: BTreeSet<Doc>,
     /// A paused gateway may save a batch at any later time, so these stay until they land.
     doubts: Vec<Doubt>,
     swept_through: Commit,
 }
 
 impl Receipts {
-    pub fn follow(&mut self, batch: Moment, receipt: Receipt, after: Commit) {
-        self.doubts.push(Doubt { batch, receipt, after });
+    pub fn follow(&mut self, batch: Moment, receipt: Receipt, after: Commit, spoiled: bool) {
+        self.doubts.push(Doubt { batch, receipt, after, spoiled });
     }
+}
+
+fn is_retired(held: &HeldDocument) -> bool {
+    held.deleted_revision == Some(Revision(MAX_REVISION))
 }
 
 /// The index whose receipts this one seals.
@@ -72,14 +80,28 @@ impl<G: Gateway> Run<'_, G> {
         let wanted = self.receipts[neighbour(batch.index)].borrow().spares.len() < WRITERS_PER_INDEX;
         let spare = wanted.then(|| self.new_doc());
         batch.changes.extend(spare.map(|doc| Change::Delete(doc, Revision(MAX_REVISION))));
+        self.receipts[neighbour(batch.index)].borrow_mut().sealed.extend(spare);
         spare
     }
 
+    /// Deletes the sealed receipts from every index, as an erasure may have, so that what each holds is known again.
+    pub(super) fn retire_receipts(&self) {
+        let mut deletes = Vec::new();
+        for mut receipts in self.receipts.values().map(RefCell::borrow_mut) {
+            receipts.spares.clear();
+            let retired = std::mem::take(&mut receipts.sealed).into_iter();
+            deletes.extend(retired.map(|doc| Change::Delete(doc, Revision(MAX_REVISION))));
+        }
+        Index::ALL.into_iter().for_each(|index| self.deliver_now(index, deletes.clone()));
+    }
+
     pub(super) fn keep_spare_receipts(&self, sealed_in: Index, spare: Option<Doc>) {
-        self.receipts[neighbour(sealed_in)].borrow_mut().spares.extend(spare);
+        let Receipts { spares, sealed, .. } = &mut *self.receipts[neighbour(sealed_in)].borrow_mut();
+        spares.extend(spare.filter(|doc| sealed.contains(doc)));
     }
 
     pub(super) fn add_receipt(&self, batch: &mut Batch, current: &mut Option<Receipt>) -> Receipt {
+        current.take_if(|it| it.sealed && !self.receipts[batch.index].borrow().sealed.contains(&it.doc));
         if current.is_none_or(|receipt| !receipt.sealed)
             && let Some(doc) = self.receipts[batch.index].borrow_mut().spares.pop()
         {
@@ -118,10 +140,14 @@ impl<G: Gateway> Run<'_, G> {
             let docs: Vec<_> = doubts.iter().map(|doubt| doubt.receipt.doc).collect();
             let read = self.ask_for(index, &docs, at, Session(session), None).await.call.outcome?;
             at = Some(read.commit);
-            for (doubt, _) in
-                doubts.iter().zip(&read.documents).filter(|(doubt, held)| doubt.receipt.shows_in(held))
-            {
-                let (earliest, latest) = self.find_landing(index, doubt, read.commit).await?;
+            let may_have_landed = |(doubt, held): &(&Doubt, &HeldDocument)| {
+                doubt.receipt.shows_in(held) && !(doubt.spoiled && is_retired(held))
+            };
+            for (doubt, held) in doubts.iter().zip(&read.documents).filter(may_have_landed) {
+                let (earliest, mut latest) = self.find_landing(index, doubt, read.commit).await?;
+                if is_retired(held) && self.is_retired_at(index, doubt.receipt.doc, latest).await? {
+                    latest = self.outwait(index, doubt).await?.max(latest);
+                }
                 self.record(Entry::Landed { batch: doubt.batch, index, earliest, latest });
                 receipts.borrow_mut().doubts.retain(|other| other.batch != doubt.batch);
                 landed += 1;
@@ -137,6 +163,18 @@ impl<G: Gateway> Run<'_, G> {
             }
         }
         Ok(())
+    }
+
+    /// A commit by which a batch whose receipt was deleted first has landed, or its changes have been sent again.
+    async fn outwait(&self, index: Index, doubt: &Doubt) -> Result<Commit, Failure> {
+        sleep(CALL_PATIENCE.saturating_sub(self.now().since(doubt.batch))).await;
+        let read = self.ask_for(index, &[doubt.receipt.doc], None, Session(self.newest.get()), None).await;
+        Ok(read.call.outcome?.commit)
+    }
+
+    async fn is_retired_at(&self, index: Index, doc: Doc, commit: Commit) -> Result<bool, Failure> {
+        let read = self.ask_for(index, &[doc], Some(commit), Session::default(), None).await;
+        Ok(read.call.outcome?.documents.iter().any(is_retired))
     }
 
     async fn find_landing(

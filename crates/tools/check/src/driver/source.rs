@@ -95,6 +95,16 @@ impl<G: Gateway> Run<'_, G> {
         }
     }
 
+    pub(super) fn deliver_now(&self, index: Index, changes: Vec<Change>) {
+        let (due, made) = (Instant::now(), self.cluster_time.get());
+        self.backlogs[index][0].borrow_mut().push(Delivery {
+            changes,
+            due,
+            made,
+            _undelivered: Rc::default(),
+        });
+    }
+
     fn hand_out(
         &self,
         changes: &[Change],

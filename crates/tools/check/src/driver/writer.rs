@@ -93,7 +93,7 @@ impl<G: Gateway> Run<'_, G> {
             models: None,
         };
         let docs: Vec<_> = batch.changes.iter().rev().take(8).map(|change| change.doc()).collect();
-        let name = self.now();
+        let (name, spoiled) = (self.now(), batch.spoiled);
         self.record(Entry::Sending(name, batch));
         let call = self.call(index as usize, async |gateway| gateway.write(index, request).await).await;
         let outcome = call.outcome.clone();
@@ -112,7 +112,7 @@ impl<G: Gateway> Run<'_, G> {
             }
             Err(failure) if failure.may_be_saved() => {
                 *receipt = None;
-                self.receipts[index].borrow_mut().follow(name, stamped, session.0[index]);
+                self.receipts[index].borrow_mut().follow(name, stamped, session.0[index], spoiled);
             }
             Err(_) => {}
         }

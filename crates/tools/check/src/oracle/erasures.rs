@@ -1,6 +1,6 @@
 //! Sets aside the failed checks that an erasure explains.
 //!
-//! The source sends every delete to every index, so an erasure only makes some of them land early, at a commit that no
+//! The driver sends every delete to every index that was sent the document, so an erasure only makes some of them land early, at a commit that no
 //! client is told. It may also end the run's holds. News of it can come after the answers that it affects, so their
 //! failures wait here until the history ends.
 

@@ -124,6 +124,8 @@ pub struct Record {
     deletes: BTreeMap<(Revision, Moment), (Index, Option<Landing>)>,
     /// When each revision was first sent in a put.
     puts: BTreeMap<Revision, Moment>,
+    /// The indexes that have been sent a put. An erasure gives deletes to no other.
+    was_put: PerIndex<bool>,
 }
 
 impl Record {
@@ -217,14 +219,20 @@ impl Model {
     /// When the first delete that the index lacks at this commit, of any document, was sent.
     pub fn first_awaited_delete(&self, index: Index, commit: Commit) -> Option<Moment> {
         let records = self.current.values().chain(self.others.values());
-        records.filter_map(|record| record.first_awaited_delete(index, commit)).min()
+        records
+            .filter(|record| record.was_put[index])
+            .filter_map(|record| record.first_awaited_delete(index, commit))
+            .min()
     }
 
     pub fn sending(&mut self, name: Moment, batch: &Batch) {
         for &change in batch.changes.iter().filter(|_| !batch.spoiled) {
             let record = self.record_mut(change.doc());
             match change {
-                Change::Put(_, revision, _) => _ = record.puts.entry(revision).or_insert(name),
+                Change::Put(_, revision, _) => {
+                    record.was_put[batch.index] = true;
+                    record.puts.entry(revision).or_insert(name);
+                }
                 Change::Delete(_, revision) => {
                     _ = record.deletes.insert((revision, name), (batch.index, None))
                 }

@@ -66,6 +66,10 @@ impl Gateway for Lossy {
     async fn remove_writer(&self, index: Index, name: &str) -> Result<(), Failure> {
         self.real.remove_writer(index, name).await
     }
+
+    async fn erasure(&self) -> Result<Option<Erasure>, Failure> {
+        self.real.erasure().await
+    }
 }
 
 struct History {
@@ -76,6 +80,11 @@ struct History {
 impl History {
     /// Runs until there are enough answers for every planted fault, however slow the machine is.
     async fn record(cluster: &Cluster, alone: bool) -> Self {
+        Self::record_after(cluster, alone, async {}).await
+    }
+
+    /// As [`Self::record`], but counts the answers only from the end of `event`, which happens under the load.
+    async fn record_after(cluster: &Cluster, alone: bool, event: impl Future<Output = ()>) -> Self {
         let lossy =
             |url: String| Lossy { real: (url.clone(), Client::for_url(&url).unwrap()), writes: Cell::new(0) };
         let gateways: Vec<_> = cluster.local.urls().into_iter().map(lossy).collect();
@@ -83,6 +92,8 @@ impl History {
             Options { alone, ..Options::new(1, SETTINGS.dense_dims.into(), SETTINGS.token_dims.into()) };
         let (mut entries, searches) = (Vec::new(), Cell::new(0));
         let enough = async {
+            event.await;
+            searches.set(0);
             while searches.get() < 800 {
                 sleep(Duration::from_millis(100)).await;
             }
@@ -156,6 +167,32 @@ async fn a_fault_planted_for_each_promise_is_caught() {
     sessions_and_staleness(&history);
     full(&history);
     repeatable(&history);
+}
+
+#[tokio::test]
+async fn an_erasure_raises_no_alarm_and_hides_no_later_fault() {
+    let cluster = Cluster::start().await;
+    let client = Client::for_url(&cluster.local.urls()[0]).unwrap();
+    let erase = async {
+        sleep(Duration::from_secs(3)).await;
+        client.erase().await.unwrap();
+        while client.erasure().await.unwrap().phase == ErasurePhase::Deleting {
+            sleep(Duration::from_millis(100)).await;
+        }
+        // Answers go unjudged for this long if it deleted the receipt of a write that was lost.
+        sleep(Duration::from_secs(6)).await;
+    };
+    let history = History::record_after(&cluster, true, erase).await;
+    let searches = history.entries.iter().filter_map(|entry| match entry {
+        Entry::Search(search) => Some(search.call.sent),
+        _ => None,
+    });
+    let late = searches.rev().nth(100).unwrap();
+    history.catches_in_searches(Promise::OneCommit, "keyword score", |search, answer| {
+        if search.call.sent > late {
+            scale_keyword_scores(answer, 1.01);
+        }
+    });
 }
 
 fn saved(history: &History) {
