@@ -122,6 +122,13 @@ def test_freshness_is_one_sentence_that_ages_with_the_commits_behind_it(page):
     expect(sentence).to_contain_text("(2 hours ago)")
 
 
+def test_a_filing_that_is_left_out_is_a_warning_at_once(url, page):
+    load(url, [{"id": "partial", "text": "quokka", "fields": {}}], ["keyword", "dense"])
+    search(page, "quokka")
+    expect(page.locator(".warning")).to_contain_text("at least 1 filing that could rank here is left out")
+    seal(url, "partial")
+
+
 def test_a_late_writer_and_a_missing_filing_make_one_warning(url, page, three_days_ago):
     search(page, "laches")
     warning = page.locator(".warning")
