@@ -67,6 +67,26 @@ take 2 ms longer through the tunnel than a small reply does. The gather's queue 
 A refusal is a miss, so refusing at a queue of 55 ms lost searches that would have been in time. But a queue of 90 ms that lasts makes too many late. So the queue may reach 90 ms, and is cut to 35 as refusals go on.
 Offered 15,000/s with 2 million documents, the cluster answered 8,900/s with its shards 96% busy, and p99 was 148-248 ms at the three gateways.
 
+Three times capacity is harder, as reading and refusing 27,000 requests a second slows the gateways, which then hear of their searches 70 ms late. Capacity was about 9,000/s. In time is under 185 ms inside the gateway.
+
+| The share let in | Answered a second | In time |
+| --- | --- | --- |
+| Falls to nothing 55 ms above the queue wanted. It swung four times a second, and shards were a sixth idle | 7,200 over 20 s | 6,570 |
+| **Falls to nothing at 145 ms** | 8,090 and 8,690, for 10 s each | 6,980 and 8,000 |
+| The same, with the gateway's own wait counting half as much | 8,640 and 8,830 | 7,690 and 8,400 |
+| As the last, with a queue of 50 ms and twice the memory | 8,740 and 8,480 | 8,080 and 6,660 |
+
+So 83% of capacity is answered in time, where the goal is 90%. The third row is better, but a gateway that is itself the bottleneck would then never start to shed.
+
+## Dear clients
+
+At 4,000/s with no writes, `bench contention --searches 4000 --seconds 15` gave ordinary searches a p99 of 81, 55 and 50 ms beside 16 clients of `exact` scans, paragraphs and 2,000 candidates, with none refused. The scans had 17 of
+the shards' 48 cores. The 15 s with no such clients came straight after a restart, and refused 1.5%.
+
+## Packets
+
+Ten two-core partitions of 20,000 documents, and one gateway with all of the 1,000 writes a second: 16 packets a search at 335/s, and 10.8 at 700/s. Writes alone make about 3,000 a second, so a search adds 7.2 and 6.5.
+
 ## A burst
 
 Keyword writes at five times the rate for 15 s.
@@ -82,4 +102,8 @@ Replicas also drifted apart at their machines' speeds, until the fastest had all
 ## Doomed searches
 
 When a lagging index passed the searches' limit of 5 s, each of them waited up to a second for it, and 1,759 more found no place at the client. An index that is over 3 s stale is no longer waited for.
-Each refusal also sent its own call to every partition, on the link for large replies. Those share the convoy's batches.
+Each refusal also sent its own call to every partition, on the link for large replies. Those share the convoy's batches. At 5,000/s the worst 10 s then had a p99 of 108 ms and no miss, against 528 ms and 1,780 misses.
+
+## Acknowledging writes
+
+Commits had been 40 ms apart under any stream. They are so only when a tick holds 96 KiB, which the full workload's do. At 3,750 writes/s on one machine, a keyword write's p99 went from 66 and 55 ms to 71 and 43, and its median from 35 and 31 to 24 and 23.
