@@ -12,7 +12,7 @@ second its CPU by thread name, its idle and stolen time, and its page faults.
 | --- | --- | --- |
 | A host withheld 60% of one gateway machine's CPU for two minutes | p99 went from 100 to 350 ms and writes' from 90 to 600, with every shard half idle. Both came back in the second that the stolen time ended | The client weighs gateways by their speed, and the metrics have `node_stolen_seconds` |
 | Two of a partition's three replicas merged at once | 0.8 of a core for each of two indexes, for 15 s | [One large merge at a time, at different moments](merging-by-demand.md) |
-| Cores stayed idle while searches were shed | Search threads had 4.5-5.7 of 8 cores, with 0.5-2 idle | [Threads start on the emptiest core](one-queue.md) |
+| Cores stayed idle while searches were shed | Search threads had 4.5-5.7 of 8 cores, with 0.5-2 idle | [Threads start on the emptiest core](idle-cores.md) |
 
 We had blamed the third on gateways herding to one replica. It was the guest kernel, which woke threads on busy cores.
 
