@@ -10,7 +10,8 @@ use tidemark_env::Lane;
 use attempt::Attempt;
 
 use crate::{
-    encoder, fanout::Admitted, gateway::Gateway, ranking::Plan, receipts::Issuer, services::Services,
+    encoder, error::unavailable, fanout::Admitted, gateway::Gateway, ranking::Plan, receipts::Issuer,
+    services::Services,
 };
 
 /// A longer text is parsed off the threads that serve other searches.
@@ -41,9 +42,14 @@ impl Gateway {
         };
         let request =
             encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder()).await?;
+        let era = issuer.is_some().then(|| views.era());
         let answer = views.numbered(request, |request| self.plan_and_search(request)).await?;
-        match issuer {
-            Some(issuer) => Box::pin(issuer.issue(self.env(), answer, views.era())).await,
+        match issuer.zip(era) {
+            // The answer may be from before a forced recovery, and its receipt must not claim to be from after it.
+            Some((_, era)) if era != views.era() => {
+                Err(unavailable("the cluster has just been recovered; try again"))
+            }
+            Some((issuer, era)) => Box::pin(issuer.issue(self.env(), answer, era)).await,
             None => Ok(answer),
         }
     }
