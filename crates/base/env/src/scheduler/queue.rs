@@ -53,6 +53,15 @@ pub(super) struct Turn {
     pub waited: Duration,
 }
 
+impl Turn {
+    /// Only the CPU time that the job has `used` counts. On a small machine, threads that outrank searches often take
+    /// the core for longer than a turn, and a cheap job would then be parked among the slow ones.
+    pub fn is_over(&self, length: Duration, now: Instant, used: impl FnOnce() -> Duration) -> bool {
+        let elapsed = now - self.began;
+        elapsed >= length && (elapsed >= STALL || used() >= length)
+    }
+}
+
 pub(super) enum Next<New, Parked> {
     Start(New),
     Resume(Parked),
@@ -267,6 +276,17 @@ mod tests {
             };
             std::iter::from_fn(turn).take(turns).collect()
         }
+    }
+
+    #[test]
+    fn a_job_that_lost_its_core_keeps_its_turn_unless_it_has_stalled() {
+        let mut machine = Machine::new();
+        machine.add(Kind::Search, 's', 1);
+        let (turn, _) = machine.queue.next(machine.now).unwrap();
+        let is_over = |elapsed, used| turn.is_over(TURN, machine.now + elapsed, || used);
+        assert!(!is_over(MS, MS) && is_over(TURN, TURN));
+        assert!(!is_over(TURN * 3, MS) && is_over(TURN * 3, TURN));
+        assert!(is_over(STALL, MS));
     }
 
     #[test]

@@ -19,6 +19,7 @@ use super::queue::{Kind, Next, Queue, Turn};
 use crate::{
     cores::{Cores, Place, Thread},
     lanes::{Lane, LaneLoad, lower_priority},
+    usage::thread_cpu_time,
 };
 
 /// Each parked job holds a thread and its working memory. A further one is refused when its first turn ends.
@@ -149,7 +150,8 @@ impl Worker {
         loop {
             if let Ok((turn, place, job)) = self.grants.recv_timeout(IDLE_LIMIT) {
                 let place = Cell::new(Some(place.enter()));
-                let core = Core { worker: &self, length, turn: Cell::new(turn), place };
+                let cpu_before = Cell::new(thread_cpu_time());
+                let core = Core { worker: &self, length, turn: Cell::new(turn), cpu_before, place };
                 job.expect("an idle thread is given a job")(&core);
                 drop(core.place);
                 let mut state = self.scheduler.state.lock();
@@ -177,12 +179,14 @@ pub(crate) struct Core<'a> {
     /// How long each turn lasts while others wait.
     length: Duration,
     turn: Cell<Turn>,
+    /// The thread's CPU time when the turn began.
+    cpu_before: Cell<Duration>,
     place: Cell<Option<Place>>,
 }
 
 impl Core<'_> {
     pub fn is_turn_over(&self, now: Instant) -> bool {
-        now - self.turn.get().began >= self.length
+        self.turn.get().is_over(self.length, now, || thread_cpu_time() - self.cpu_before.get())
     }
 
     /// Parks the job until its next turn, or until it `is_unwanted`. False, if no more jobs can be parked.
@@ -207,6 +211,7 @@ impl Core<'_> {
             }
         };
         self.turn.set(turn);
+        self.cpu_before.set(thread_cpu_time());
         self.place.set(Some(place.enter()));
         true
     }
