@@ -1,6 +1,6 @@
 //! With more lost than the copies cover, the cluster refuses and says why.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tidemark_api::{ErrorCode, Op, ReceiptRequest, SearchRequest};
 use tidemark_check::{Failure, Gateway};
@@ -117,6 +117,37 @@ async fn after_a_forced_recovery_a_receipt_withholds_what_may_have_been_sealed_a
         assert_withholds(client, &late, &[1, 100]).await;
         assert_withholds(client, &early, &[]).await;
         assert_withholds(client, &after, &[]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_sleeps_through_a_forced_recovery_gives_no_receipt_for_a_lost_seal() {
+    for pause_after_ms in [0, 4, 6, 8] {
+        let (cluster, client) = loaded(Shape { gateways: 2, ..Shape::default() }).await;
+        let sleeper = cluster.clients().remove(1);
+        cite_all(&sleeper).await;
+        let logs = cluster.with_role(Role::Log);
+        let kept = [vec![logs[0].clone(), client.address.clone()], cluster.with_role(Role::Shard)].concat();
+        let old_disks = Vec::from_iter(kept.iter().map(|node| cluster.bed.disk(node).snapshot()));
+        put_everywhere(&client, &[100], 2).await;
+
+        let request =
+            SearchRequest { receipt: true, limit: Some(200), timeout_ms: Some(60_000), ..filings::query(0) };
+        let (answer, ()) = tokio::join!(sleeper.search(request), async {
+            sleep(Duration::from_millis(pause_after_ms)).await;
+            cluster.bed.speed(&sleeper.address).pause();
+            write(&client, Index::Keyword, Op::delete(filings::id(100), Revision(2))).await.unwrap();
+            logs[1..].iter().for_each(|log| cluster.retire(log));
+            swap_disks(&cluster, &kept, &old_disks);
+            force_recovery(&cluster, &logs[..1]).await;
+            put_everywhere(&client, &[100], 3).await;
+            cluster.bed.speed(&sleeper.address).resume();
+        });
+        let Ok(answer) = answer else { continue };
+        let cites_it =
+            answer.hits.iter().any(|hit| hit.id == filings::id(100) && hit.revisions.keyword.0 == 2);
+        let cited = (answer.receipt.unwrap(), answer.hits.into_iter().map(|hit| hit.id).collect());
+        assert_withholds(&client, &cited, if cites_it { &[100] } else { &[] }).await;
     }
 }
 
