@@ -107,3 +107,21 @@ Each refusal also sent its own call to every partition, on the link for large re
 ## Acknowledging writes
 
 Commits had been 40 ms apart under any stream. They are so only when a tick holds 96 KiB, which the full workload's do. At 3,750 writes/s on one machine, a keyword write's p99 went from 66 and 55 ms to 71 and 43, and its median from 35 and 31 to 24 and 23.
+
+## What is left: an overload that lasts
+
+Runs of under two minutes flattered the cluster, as each began on a store that had been merged in the pause before it. They saturated at 7,900-9,000/s. Five runs of three minutes, one after another, went otherwise:
+
+| Offered | Answered a second, in windows of 10 s | CPU ms a search |
+| --- | --- | --- |
+| 8,000 | All of it at first, and 6,300 by the end | 5.0 |
+| 8,000 | 6,300-7,900 | 4.5 |
+| 7,000 | All, with p99 under 190 ms, for 100 s; then 5,700-6,900 | 5.1 |
+| 7,000 | From 5,600 down to 4,000 | 7.2 |
+| 6,000 | 3,400-4,600 | 8.5 |
+
+The shards' files grew from 20 GB to 24, past what their memory could cache, and were read from disk at up to 280 MB/s. The token files were on a memory file system, for want of disk, which made that worse. The likely cause
+is the first change above: merges had lived on the cores that the kernel left idle, and on a full machine each gets only a quarter to a half of a core. Giving them the searches' priority is the next thing to try. Over one minute it
+showed no gain on two shards, but that is too short to tell.
+
+Under a lasting overload the gateways also refuse unequal shares, one of them ten times as many searches as another, since nothing draws their means together.
