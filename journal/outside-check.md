@@ -53,3 +53,38 @@ A script outside the runs found the one loss. A copy of a shard's folder, starte
 original was down, reported checkpoints that let the log be trimmed. The original could then never catch up, with no disk lost.
 Clones had been handled for voters alone. The map's leader calls each new process back before it counts its checkpoints.
 A shard could have called its own address instead, but it cannot tell an original that is down from a router that lets no machine call itself.
+
+## Erasures, listings and a new key
+
+An erasure gives each index the deletes that only the others had, at commits that no client is told. In the keyword index that changes every BM25
+score, so the judge has to know the commit. There were three ways to handle it.
+
+| Option | Outcome |
+| --- | --- |
+| Treat the deletes as a batch of unknown outcome, like a seal rule's | Not tried. Nobody knows how the deletes are split into batches, and the judge tries every subset |
+| Leave answers unjudged while an erasure deletes | It gives up the answers most likely to be wrong |
+| Find the commits by reading with `at`, and require that each delete is one that some client sent | Chosen. It takes about ten small reads and two large ones for each commit |
+
+For traces, each revision got a word and a field value of its own. One search of a node's files then covers every sealed revision of the run, not a
+few planted ones. A search made before the first erasure ends must find them. When such a search of one shard was passed off as a later one, the judge
+reported 230 fields, 230 words and 122 ids.
+
+The first trial, on a build from before 2e121ae, found an erasure that took four minutes. All nodes had been killed while it was expiring, and two log nodes then waited
+for their batches to expire at the idle pace of 8 commits a second. I reported it as a new fault before I saw that the commit which hurries them had
+missed that build by minutes. The judge has had a check since then that the last erasure finishes, and that history fails it.
+
+### `tidemark check` beside an erasure
+
+With an erasure every 10 s, `tidemark check` reported 2,496 violations in 5,557 answers, all false. The first repair came from reading its source: every delete goes to every
+index, so an erasure can only make one early, and a failure is excused if such a delete was in flight. That was wrong. The check's receipts are sealed in one index and
+put in another, for good. So a delete was always in flight, and after an erasure every failure would have been excused. Only running the old program showed the receipts in its report.
+
+The check takes new receipts after an erasure, and deletes the old ones everywhere. Two more guesses failed in the new test, where one write in seven has an unknown outcome.
+Taking a batch whose receipt was erased as lost gave 4 false alarms, when it landed 700 ms later. Taking it as landed gave 1, for a seal that only that batch had. It counts as landed within
+6 s, which go unjudged, and its seals are sent again. The same 70 s with six erasures then had no violation, and 14 answers unjudged of 5,813.
+
+### On real machines
+
+The driver ran on a twelfth machine, and the faults were caused by hand, so its history was judged as on one machine. One shard stayed down for 30 s because the script
+restarted it before the killed process had released its port. Thirty-one examples of lists of sections, reporters' names and running headers from the query manual were
+tried once on a small cluster, without faults, and all matched as documented.

@@ -26,11 +26,13 @@ class Texts:
         self.bounds = np.searchsorted(pool.words[self.order], np.arange(len(pool.names) + 1))
         self.counts = lru_cache(200)(self._counts)
 
-    def places(self, term: str) -> Numbers:
+    def words(self, term: str) -> list[int]:
         if term.endswith("!"):
-            words = [number for name, number in self.numbers.items() if name.startswith(term[:-1])]
-        else:
-            words = [self.numbers[term]]
+            return [number for name, number in self.numbers.items() if name.startswith(term[:-1])]
+        return [self.numbers[term]]
+
+    def places(self, term: str) -> Numbers:
+        words = self.words(term)
         return np.concatenate([self.order[self.bounds[word] : self.bounds[word + 1]] for word in words])
 
     def _counts(self, term: str) -> tuple[Numbers, Numbers]:
@@ -49,7 +51,7 @@ class Texts:
         pool = self.pool
         here = places[(places + offset >= 0) & (places + offset < len(pool.words))]
         same_text = pool.owners[here] == pool.owners[here + offset]
-        return np.asarray(here[same_text & (pool.words[here + offset] == self.numbers[term])])
+        return np.asarray(here[same_text & np.isin(pool.words[here + offset], self.words(term))])
 
     def near(self, left: str, right: str, offsets: list[int]) -> Flags:
         found = [self.followed(self.places(left), right, offset) for offset in offsets]
