@@ -125,3 +125,6 @@ is the first change above: merges had lived on the cores that the kernel left id
 showed no gain on two shards, but that is too short to tell.
 
 Under a lasting overload the gateways also refuse unequal shares, one of them ten times as many searches as another, since nothing draws their means together.
+
+On a fresh load, with every file on a disk, 6,000/s for three minutes counted: p50 39 ms, p99 153, and 0.35% shed, at 4.9 ms of CPU a search. That is one run. On the same machines 2dc3b9e had a p99 of 198, 224 and 254 ms
+at 4,000, 5,000 and 6,000/s, for 40 s each, and saturated at 6,250.
