@@ -122,7 +122,15 @@ class Measurement:
         self.save(writes_applied=engine.writes_were_applied())
 
 
-def measure(kind: str, setup: Setup, exact: list[Answer], results: Path, writes: int, seconds: int) -> None:
+def measure(
+    kind: str,
+    setup: Setup,
+    exact: list[Answer],
+    results: Path,
+    writes: int,
+    seconds: int,
+    after_load: Callable[[], object],
+) -> None:
     """`kind` is a module and a class in `engines`. It is imported once pinned, to size its pools right."""
     os.sched_setaffinity(0, setup.client_cores or setup.cores)
     module, name = kind.split(".")
@@ -131,6 +139,7 @@ def measure(kind: str, setup: Setup, exact: list[Answer], results: Path, writes:
     try:
         measurement = Measurement(engine, exact, results, seconds)
         measurement.load()
+        after_load()
         measurement.check()
         rate = measurement.at_rest()
         measurement.one_at_a_time()
