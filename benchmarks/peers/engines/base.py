@@ -12,7 +12,8 @@ from dataset import Dataset, Item
 
 P99_LIMIT_MS = 200
 # A server has finished its background work once it uses under this many cores for this long.
-QUIET_CORES = 0.2
+# Tidemark's five idle processes use about 0.3.
+QUIET_CORES = 0.4
 QUIET_SECONDS = 10
 MAX_SETTLING_SECONDS = 300
 
