@@ -46,6 +46,8 @@ def start(folder: Path, cores: list[int]) -> tuple[psutil.Popen, Connections]:
         "http.port": port,
         "transport.port": free_port(),
         "discovery.type": "single-node",
+        # It would refuse writes on a disk that is 95% full, however much room that leaves.
+        "cluster.routing.allocation.disk.threshold_enabled": False,
         "path.data": str(folder / "data"),
     }
     (home / "config/opensearch.yml").write_text(json.dumps(settings))
