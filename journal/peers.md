@@ -6,7 +6,7 @@ prototypes' figures: 0.5 ms for our kernels, and 14-17 ms for the Qdrant server 
 
 ## Results
 
-The table is in [earlier-figures.md](earlier-figures.md#beside-other-engines). There have been two runs at
+The table is in [earlier-figures.md](earlier-figures.md#beside-other-engines). The first two runs were at
 1 million documents, each on a fresh virtual machine of one kind. The peers' figures show how far runs differ.
 
 | | First run, `7040927` | Second run, `297b642` |
@@ -60,3 +60,48 @@ which warned of empty partitions with the dot product.
   keyword search a fifth. Our recall is 0.987 where 0.95 would do, so fewer probes are the first thing to try.
 - Qdrant's filter links are probably why its load cost 2,785 µs a document, against a prototype's 1,109 without them.
   We did not time it both ways.
+
+## A third run, on eight cores
+
+Only an 8-core virtual machine was free for `255d95b`, so the driver gained `--in-turn`. The embedded peers load together, and then
+each engine is measured alone, with 1 million documents and trials of 8 s. Steal stayed at or under 2% in every 10 s that we read.
+
+| | Tidemark | Qdrant Edge | LanceDB, HNSW | OpenSearch, keyword only |
+| --- | --- | --- | --- | --- |
+| CPU ms per search at rest: median (range of 3) | 1.73 (1.68-1.73) | 12.7 (11.5-13.4) | 39.0 (33.8-40.8) | 2.94 (2.84-3.24) |
+| The same in the second run, on another machine | 1.77 | 6.78 | 31.4 | 2.30 |
+| One at a time, plain | 6.9 | 13.0 | 29.0 | 4.7 |
+| Under 1,500 writes/s, writes included | 3.11 | 31.5 | Not run | 5.19 |
+| Dense recall: plain; filtered | 0.969; 0.994 | 0.957; 0.956 | 0.950; 0.959 | |
+
+Tidemark's search costs 1/7.4 of Qdrant's here, which meets 1/5 and misses 1/10. **The ratio moved because Qdrant was dearer, while our
+figure stayed level.** Every peer was dearer on this machine, and so was Tidemark one search at a time, so the machine may hide a gain of ours. But Qdrant rose most,
+and we did not find out why. It read nothing from disk in those trials. Its files were on a disk and not on tmpfs, and its graph was built anew. Against its earlier figure, ours would be 1/3.9.
+
+The lead also depends on load: Tidemark took 2.8 ms at 1,000 searches a second, and half of Qdrant's CPU one at a time. Under writes, a third of
+Qdrant's core goes to the writes and it passed only 21 searches a second, so that row overstates what a search costs it.
+
+What went wrong:
+
+- OpenSearch made its index read-only, as the disk was 95% full with 11 GB free. The driver turns that check off. OpenSearch ran again
+  straight after the others, which took the time of LanceDB's trials under writes. Its reference answers were computed during LanceDB's last trials.
+- An idle Tidemark used about 0.3 core, more than the 0.2 that the driver took for settled. The limit is 0.4. A minute after the codebook had settled it was
+  still near that, so we confined it to one core for a few seconds to end the wait. Its load time of 110 s is therefore rough.
+- The machine gave cached pages back, and Tidemark and LanceDB read up to 23 and 9 MB/s from disk during their trials.
+- Tidemark's last check found no wrong answer, but only 34 of 36 freshly written neighbours, which is under 0.95. A short run on real text found 37 of 39. Neither was traced.
+- LanceDB's IVF index was left out for time. It had cost twice its graph.
+
+## Against 2dc3b9e on the same day
+
+On a like machine the two builds took turns at `tidemark bench kinds`, each on its own store of 4 million documents in two partitions, with a new seed.
+One program sent both the same searches. The figures are CPU ms in statistics and the three stages, on an idle cluster.
+
+| | `255d95b` | 2dc3b9e | Ratio of medians | Required |
+| --- | --- | --- | --- | --- |
+| Real text, the mix | 2.61, 3.02, 2.88 | 10.59, 11.45, 10.26 | 1/3.7 | 1/6 |
+| Connectors and roots | 3.21, 3.59, 3.49 | 28.9, 31.0, 32.1 | 1/8.9 | 1/6 |
+| Quoted passages | 0.59, 0.66, 0.58 | 3.05, 3.09, 3.50 | 1/5.2 | 1/6 |
+| The stand-in | 2.13, 2.01, 2.21, 2.12, 2.43 | 2.97, 2.77, 2.86, 3.06, 3.11 | 1/1.4 | 1/2 |
+
+Only connectors meet their aim. Steal was under 2.5% for real text, and reached 8-16% in four of the stand-in's ten runs. Much of what is left does not grow with the
+corpus: plain words cost 1.8 ms at 1 million documents and 2.8 at 4 million.
