@@ -1,6 +1,6 @@
-# Runs on one-core machines
+# Runs on many machines
 
-These were the first runs on many machines. [growth.md](growth.md) has what they taught.
+The first runs were on one-core machines, and [growth.md](growth.md) has what they taught. [The last section](#two-core-machines) has later ones.
 
 The machines were AMD EPYC virtual machines with 4 GiB for each core, whose speeds differ by up to two times. Their
 traffic passes through a tunnel on the same cores. Shards had **one core**, log nodes two, and most gateways two. Keys
@@ -80,3 +80,46 @@ no violation. Each fault came on top of the last.
 | The keyword leader loses power | p99 was over 200 ms for one second | Keyword paused for 1.2 s |
 | 12 shards and a gateway are cut off | The same | No pause |
 | The cut heals, and the 11 lost nodes start again | p99 was over 200 ms for 6 s, and for 2 more a little later; 1.5% were shed in 10 s | Acknowledged in up to 1.3 s (p99) |
+
+## Two-core machines
+
+Version 0.1.0 answered 36,000 searches/s with a p99 of 163 ms, in one short run on 379 machines with 768 cores: 5 log nodes, 54 gateways, and 320 two-core shards in ten
+partitions. That is 47 for each core, and the aim for the next version was 100.
+
+The runs below had 48 virtual machines with 102 cores, in ten partitions of four replicas, and the same workload. [sizing.md](../docs/sizing.md#many-machines) describes them. The load, the cut of
+two shards and the first round of faults were at `060a9fd`, with five gateways. The rest were at `255d95b`, with eight. **It holds 29 searches/s for each core.**
+
+Version 0.1.0 was then loaded on the same machines, in 213 s, with eight gateways. In steps of 30 s it shed 4% at 2,400 searches/s, the lowest rate tried, and answered 2,650/s at most. So it holds under 24 for each core here,
+and its 47 belongs to the larger cluster. The last row below is a mean over those overloaded steps.
+
+| CPU µs a search | Dense | Keyword | Token | Fetch | Shards' rest | Gateway |
+| --- | --- | --- | --- | --- | --- | --- |
+| Two partitions on 8-core shards, at 4,000-8,000/s | 1,472 | 1,644 | 246 | 77 | 380 | 462 |
+| Ten on two-core shards, at 3,000/s | 3,819 | 3,447 | 431 | 226 | 1,184 | 743 |
+| The same on 0.1.0 | 4,029 | 4,767 | 606 | 159 | 1,764 | 871 |
+
+- **A fifth of the documents costs nearly half as much.** No one function explains it: the keyword kernels are 18% of the search threads' time, the dense screen 11%, scoring dense rows 7% and allocation 7%.
+  A small partition still scores 100 dense candidates and follows 24, of which about ten are wanted. Recall was 0.987, so there is some to spend.
+- **Writes take a fifth of each shard** before any search: 42 µs a copy, against an aim of 20. Applying is 12, merges 15, checkpoints 3, and the network and the rest 12.
+- **The slowest partition sets the limit.** At saturation its replicas were about 10% idle, one of them with a fifth of its time taken by the host, and the others' 20-40%.
+- **Five two-core gateways were too few.** They answered 3,800/s at most, with a median of 250-400 ms. With three more on the log nodes' idle cores it was 4,600/s and 130 ms.
+- **Memory that can't be paged out misses the aim of 500 B a document.** It was 690 after the load and an overload, 520-540 after a restart, and 580 five minutes later. Our guess was that the kernel
+  fills the allocator's freed pieces with huge pages again, but turning those off saved only about 6%.
+- **A turn was measured by the wall clock**, so on two cores a cheap search that lost its core for 3 ms was parked among the slow ones. A temporary build at 4,200/s switched every 10 s to counting the job's own CPU time. It then shed
+  11-1,659 searches in a window, against 1,001-3,422, and the slowest took 412-672 ms, against 725-1,434. That is `254f5a3`, which came after every other figure here.
+
+Both rounds of faults ran at 2,500 searches/s, and `tidemark check --shared` found no violation in 5,440 and 5,615 answers. The aim is that p99 is back under 200 ms within 5 s. **The return failed it both times.**
+
+| Seconds with p99 over 200 ms | Five gateways | Eight |
+| --- | --- | --- |
+| Two shards are killed | None for 15 s, then 4 | None |
+| The keyword leader is killed | 1, and one more 12 s later | None |
+| Three shards and a gateway are cut off | 4 of the first 5, and 3 later | None |
+| All return | The first 6, and 4 more within 20 s | 4 of the first 5, and 3 more within 14 s |
+| Ten shards are emptied | 65 of 80 | 129 of 130 |
+
+An emptied shard copied at 30-60 MB/s, and the log nodes sent no more than before. In the first round the load ended after 80 s; eight were ready after 100-114 s, and two were not after 146. In the second, five were ready after
+119-132 s, and the rest not when the run ended at 134. A shard that is restarted in the middle of a copy begins it again.
+
+During both cuts, some searches with a staleness limit of 5 s were refused (1,845 and 682), though the benchmark's own writes lagged by under 4 s. So it judged those refusals needless. Those that we read name a document
+that had been missing for 5 s. It may be one that `check` was writing through the gateway that was cut off, but that was not confirmed.
