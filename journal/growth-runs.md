@@ -90,7 +90,7 @@ The runs below had 48 virtual machines with 102 cores, in ten partitions of four
 two shards and the first round of faults were at `060a9fd`, with five gateways. The rest were at `255d95b`, with eight. **It holds 29 searches/s for each core.**
 
 Version 0.1.0 was then loaded on the same machines, in 213 s, with eight gateways. In steps of 30 s it shed 4% at 2,400 searches/s, the lowest rate tried, and answered 2,650/s at most. So it holds under 24 for each core here,
-and its 47 belongs to the larger cluster. The last row below is a mean over those overloaded steps.
+and its 47 belongs to the larger cluster. The hosts took more during that run: 5% of the shards' CPU and 12% of the small gateways', against 1% and 2%. The last row below is a mean over those overloaded steps.
 
 | CPU µs a search | Dense | Keyword | Token | Fetch | Shards' rest | Gateway |
 | --- | --- | --- | --- | --- | --- | --- |
