@@ -27,3 +27,9 @@ A phrase costs a reading of positions for each row that has its words. Twenty mi
 
 The store's random histories disturb most of their documents, which favours looking up every match. A second test keeps
 the exceptions few. It fails if any one of the three kinds of suspect is left out.
+
+## After many deletes
+
+The same count took 143 ms on an earlier store, and 580-630 ms on 255d95b after 25 minutes of the workload's writes, against a goal of 200. Every document with a
+tombstone is a suspect, although nearly all of them are dead in the keyword index or were put again. Unpacking their entries is half of the profile, and the table 69%.
+A suspect need only be a document whose tombstone covers a revision that some index still holds at a readable commit. That narrower set is not built.

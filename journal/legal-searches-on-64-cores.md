@@ -42,7 +42,7 @@ whose hosts took up to half of a machine's CPU at times. CPU is in ms a search.
 | 70f71fa | [Busy cores](idle-cores.md), [a cheaper sweep](keyword-sweep-costs.md), locked pages | 5.1 | 4.7 | 11.6 | 3,100/s | Under 3,000/s |
 | 674d902 | A new load, so few strays; [the dense stage's small costs](dense-long-tail.md) | 4.9 | 3.1 | 10.0 | 3,750/s | 3,000/s |
 | 67d78c6 | Pages read back, not locked; whole-program optimisation | 4.4 | 2.6 | 9.0 | 4,500/s | 3,600/s |
-| 255d95b | Gentler shedding, and a settled store | 4.1-4.2 | 2.3-2.4 | 7.7-8.2 | Not tried | 3,800 and 4,100/s |
+| 255d95b | Gentler shedding, and a settled store | 4.1-4.7 | 2.3-2.7 | 7.7-9.1 | Not tried | 3,800-4,100/s, in two runs of four |
 
 The rows mix several changes each. The entries that they link to have what each gained by itself.
 
@@ -64,6 +64,7 @@ At 6,000 a second the shards have about 6.3 ms for a search, and take 7.0-7.5 at
 | Step | Why | It might give |
 | --- | --- | --- |
 | Keep merges going under a lasting overload | After 15 minutes over capacity, the stand-in's stores were paged from disk and capacity had halved. Starved merges are the suspect, but the corpus also grew by a sixth | A fault's end |
+| Find why the stand-in sheds after five minutes at 6,000/s | Its mean cost stayed at 4.7 ms, so large merges on full disks are the suspect. Not traced | Runs that last |
 | Give partitions equal capacity, not an equal count | At 3,800/s one partition's shards had 0.6-1 core idle, and the other's 2 | 10% |
 | Cheaper merges | Writes take 1.5 of a shard's 8 cores, and merging by demand raised their part | 5-10% |
 | Keyword: filter masks, a finer scale for paragraphs, lists of word pairs | The sweep is within 1.4 times of its roofline, but is under a third of the stage. Pairs need 25-60 bytes a document, and disk has no room | 15% of the stage |
