@@ -88,3 +88,8 @@ Taking a batch whose receipt was erased as lost gave 4 false alarms, when it lan
 The driver ran on a twelfth machine, and the faults were caused by hand, so its history was judged as on one machine. One shard stayed down for 30 s because the script
 restarted it before the killed process had released its port. Thirty-one examples of lists of sections, reporters' names and running headers from the query manual were
 tried once on a small cluster, without faults, and all matched as documented.
+
+## After the last fixes
+
+Three changes to the nodes followed 255d95b: turns measured in CPU time, a receipt's era, and one error's wording. The check ran once more on a development
+build with those, for 400 s on one machine (`--seed 48 --erase-after 20 --documents 20000 --changes 200`). It found no violation in 5.2 million checks over 34 faults.
