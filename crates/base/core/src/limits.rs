@@ -11,6 +11,8 @@ pub const MAX_DOCUMENT_TOKENS: usize = 4096;
 pub const MAX_BATCH_OPS: usize = 10_000;
 pub const MAX_BATCH_BYTES: usize = 64 << 20;
 pub const MAX_QUERY_WORDS: usize = 1024;
+/// 256 for each word. The rules for citations may look at a word, or at the signs before it, once for every other word.
+pub const MAX_QUERY_TEXT_BYTES: usize = 256 * MAX_QUERY_WORDS;
 pub const MAX_QUERY_TOKENS: usize = 256;
 /// Each is looked up in every segment of every partition.
 pub const MAX_FILTER_VALUES: usize = 10_000;

@@ -10,6 +10,7 @@ mod encoder;
 mod error;
 mod fanout;
 mod gateway;
+mod heavy;
 pub mod http;
 mod ingest;
 pub mod keys;

@@ -25,17 +25,9 @@ pub fn routes() -> Router<Arc<Service>> {
     post, path = "/v1/erasures", responses((status = 200, description = "It has begun", body = api::Erasure))
 )]
 async fn erase(State(service): Shared, request: Request) -> Answer {
-    let (key, body) = service.body(request, Role::Admin).await?;
-    // An option such as `dry_run` must never be ignored here.
-    if !body.is_empty() {
-        let NoOptions {} = service.parse(body).await?;
-    }
+    let key = service.allow(&request, &[Role::Admin])?;
     done(&service.gateway.erase().instrument(caller(&key)).await?)
 }
-
-#[derive(serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-struct NoOptions {}
 
 /// Reports on the latest erasure, and on each node.
 #[utoipa::path(

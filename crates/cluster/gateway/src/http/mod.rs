@@ -10,6 +10,7 @@ mod seals;
 mod server;
 mod service;
 mod slow_searches;
+mod unread;
 
 pub use access::Access;
 pub use routes::router;

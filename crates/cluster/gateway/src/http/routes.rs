@@ -14,7 +14,6 @@ use bytes::Bytes;
 use serde_json::json;
 use tidemark_api::{self as api, ApiError, ErrorBody};
 use tidemark_core::{Index, UnknownIndex};
-use tidemark_env::Lane;
 use tidemark_wire::{log::RESTORED_BACKUP, map::NodeAction};
 use tracing::Instrument;
 use utoipa::{
@@ -202,11 +201,7 @@ impl Service {
         let has_limit = read.max_staleness_ms.is_some();
         let response = as_shown_to(key, self.gateway.read(index, read).await?);
         // A staleness limit holds when the answer is sent, so such an answer waits for no thread.
-        Ok(if has_limit {
-            to_json(&response)
-        } else {
-            self.gateway.env().run(Lane::Heavy, move || to_json(&response)).await
-        })
+        if has_limit { Ok(to_json(&response)) } else { self.off_thread(move || to_json(&response)).await }
     }
 }
 

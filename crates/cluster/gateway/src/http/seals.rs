@@ -10,7 +10,6 @@ use axum::{
 use serde_json::json;
 use tidemark_api as api;
 use tidemark_core::Index;
-use tidemark_env::Lane;
 use tracing::Instrument;
 
 use super::service::{Answer, Service, Shared, caller, done, to_json};
@@ -65,7 +64,7 @@ async fn export_seals(
 ) -> Answer {
     service.allow(&request, &[Role::Admin])?;
     let page = service.gateway.export_seals(query).await?;
-    service.answer(service.gateway.env().run(Lane::Heavy, move || to_json(&page)).await)
+    service.answer(service.off_thread(move || to_json(&page)).await?)
 }
 
 /// Saves deletes that another cluster listed.

@@ -14,7 +14,6 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_api::{ApiError, ErrorBody, ErrorCode, parse_request};
 use tidemark_core::{PerIndex, limits::MAX_BATCH_BYTES};
-use tidemark_env::Lane;
 use tokio::{sync::Semaphore, time::Instant};
 
 use tracing::Span;
@@ -23,11 +22,14 @@ use super::{
     access::Access,
     body::{Budget, refuse},
     slow_searches::SlowSearches,
+    unread,
 };
 use crate::{
     error::overloaded,
     gateway::Gateway,
+    heavy::off_thread,
     keys::{Key, Role},
+    view::READ_TIMEOUT,
 };
 
 /// Each may gather up to 128 MiB before it can be counted against a budget.
@@ -119,8 +121,16 @@ impl Service {
     pub async fn parse<T: DeserializeOwned + Send + 'static>(&self, body: Bytes) -> Result<T, ApiError> {
         match body.len() {
             ..=INLINE_BYTES => parse_request(&body),
-            _ => self.gateway.env().run(Lane::Heavy, move || parse_request(&body)).await,
+            _ => self.off_thread(move || parse_request(&body)).await?,
         }
+    }
+
+    /// For work that no `timeout_ms` covers.
+    pub async fn off_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ApiError> {
+        off_thread(self.gateway.env(), Instant::now() + READ_TIMEOUT, work).await
     }
 
     pub fn answer(&self, json: Vec<u8>) -> Answer {
@@ -161,7 +171,10 @@ pub async fn around(State(service): State<Arc<Service>>, request: Request, next:
     let admitted = (service.access.check_source(request.headers(), request.uri()))
         .and_then(|()| service.requests.try_acquire().map_err(|_| overloaded("too many requests are open")));
     let mut response = match admitted {
-        Ok(_permit) => next.run(request).await,
+        Ok(_permit) => match unread::check(route, request, &service.other_bodies).await {
+            Ok(request) => next.run(request).await,
+            Err(error) => Refused(error).into_response(),
+        },
         Err(error) => Refused(error).into_response(),
     };
     if response.status().is_client_error() && response.extensions().get::<ErrorCode>().is_none() {

@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tidemark_api::{ApiError, ErrorCode, Hit, SearchRequest, SearchResponse, Stages};
-use tidemark_env::{Env, Lane};
+use tidemark_env::Env;
 use tidemark_wire::receipts::ReceiptKey;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::{
     envelope::{self, Envelope},
     ring::Ring,
 };
-use crate::error::{overloaded, unavailable};
+use crate::{error::unavailable, heavy::off_thread};
 
 /// A larger answer is made into a receipt off the threads that serve other searches.
 const INLINE_BYTES: usize = 64 << 10;
@@ -78,15 +78,6 @@ impl Issuer {
             }
         }
     }
-}
-
-pub async fn off_thread<T: Send + 'static>(
-    env: &Env,
-    deadline: Instant,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Result<T, ApiError> {
-    let done = timeout_at(deadline, env.run(Lane::Heavy, work)).await;
-    done.map_err(|_| overloaded("the gateway has more receipts to make and open than it can in time"))
 }
 
 /// A receipt's contents, and the key that opened it.

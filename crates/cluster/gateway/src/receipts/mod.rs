@@ -7,5 +7,5 @@ mod contents;
 mod envelope;
 mod ring;
 
-pub use contents::{Contents, Issuer, off_thread, read};
+pub use contents::{Contents, Issuer, read};
 pub use ring::Ring;

@@ -9,7 +9,8 @@ use tokio::time::timeout_at;
 use crate::{
     error::overloaded,
     gateway::Gateway,
-    receipts::{Contents, off_thread, read},
+    heavy::off_thread,
+    receipts::{Contents, read},
     services::Services,
     view::{READ_TIMEOUT, Wanted},
 };

@@ -1,6 +1,6 @@
 //! Why a query was refused, and where.
 
-use tidemark_core::limits::MAX_QUERY_WORDS;
+use tidemark_core::limits::{MAX_QUERY_TEXT_BYTES, MAX_QUERY_WORDS};
 
 /// Parsing and matching recurse once for each level.
 pub(super) const MAX_DEPTH: usize = 32;
@@ -53,6 +53,8 @@ pub enum Problem {
     TooDeep,
     #[error("a query may have at most {MAX_QUERY_WORDS} words")]
     TooManyWords,
+    #[error("a query may have at most {MAX_QUERY_TEXT_BYTES} bytes, for its {MAX_QUERY_WORDS} words")]
+    TooLong,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,7 +80,11 @@ impl QueryError {
     pub fn is_too_large(&self) -> bool {
         matches!(
             self.problem,
-            Problem::TooManyWords | Problem::TooManyRoots | Problem::TooManyConnectors | Problem::TooDeep
+            Problem::TooManyWords
+                | Problem::TooLong
+                | Problem::TooManyRoots
+                | Problem::TooManyConnectors
+                | Problem::TooDeep
         )
     }
 
@@ -91,7 +97,7 @@ impl QueryError {
 
     fn advice(&self) -> &'static str {
         match self.problem {
-            Problem::TooManyWords => "",
+            Problem::TooManyWords | Problem::TooLong => "",
             _ => ". To search for the words alone, set \"syntax\" to \"plain\"",
         }
     }

@@ -19,6 +19,8 @@ use crate::Mark;
 const MAX_TOKENS: usize = 16 * MAX_QUERY_WORDS;
 /// How far to look for the end of a parenthesis inside a word. It keeps `a(a(a(…` from taking square time.
 const MAX_INNER_BYTES: usize = 256;
+/// How far to look back for a space. It does the same for `(.)(.)(.)…`.
+const MAX_STRETCH_BYTES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Token {
@@ -58,6 +60,13 @@ struct Lexer<'a> {
 
 pub(super) fn is_quote(character: char) -> bool {
     matches!(character, '"' | '“' | '”' | '„' | '‟' | '«' | '»' | '＂')
+}
+
+/// The last stretch of `text` that has no space in it.
+pub(super) fn last_stretch(text: &str) -> &str {
+    let text = text.trim_end();
+    let near = &text[text.ceil_char_boundary(text.len().saturating_sub(MAX_STRETCH_BYTES))..];
+    near.split_whitespace().next_back().unwrap_or_default()
 }
 
 pub(super) fn tokenize(text: &str) -> Result<(Vec<(usize, Token)>, Terms), QueryError> {
@@ -209,12 +218,7 @@ impl<'a> Lexer<'a> {
             let is_broken = words.get(index + 1).is_some_and(|next| next.marks.has(Mark::Rejoined));
             let word = &mut words[index];
             // A star before digits is a page mark, as in *692.
-            let is_in_link = || {
-                self.text[..word.place.start]
-                    .split_whitespace()
-                    .next_back()
-                    .is_some_and(|chunk| chunk.contains('/'))
-            };
+            let is_in_link = || last_stretch(&self.text[..word.place.start]).contains('/');
             let is_wild = word.gap.ends_with('*')
                 || (index > 0 && matches!(word.gap, "?" | "??" | "!") && !is_in_link());
             if is_wild && word.text.starts_with(char::is_alphabetic) && !word.is_unspaced() {

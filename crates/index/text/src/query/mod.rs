@@ -12,6 +12,7 @@ mod terms;
 use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
+use tidemark_core::limits::MAX_QUERY_TEXT_BYTES;
 
 pub use error::{Problem, QueryError};
 
@@ -113,6 +114,10 @@ pub struct Query {
 impl Query {
     /// A text without any word gives a query that matches nothing.
     pub fn parse(text: &str, syntax: Syntax) -> Result<Self, QueryError> {
+        if text.len() > MAX_QUERY_TEXT_BYTES {
+            let at = text.floor_char_boundary(MAX_QUERY_TEXT_BYTES);
+            return Err(QueryError::new(text, at, Problem::TooLong));
+        }
         match syntax {
             Syntax::Legal => parser::parse_legal(text),
             Syntax::Plain => parser::parse_plain(text),

@@ -6,7 +6,7 @@
 
 use super::{
     Connector, Problem, Reach,
-    lexer::{Token, is_quote},
+    lexer::{Token, is_quote, last_stretch},
 };
 use crate::Unit;
 
@@ -55,7 +55,7 @@ pub(super) struct Context<'a> {
 
 impl<'a> Context<'a> {
     fn previous(self) -> &'a str {
-        self.before.split_whitespace().next_back().unwrap_or_default()
+        last_stretch(self.before)
     }
 
     fn next(self) -> &'a str {
@@ -96,7 +96,7 @@ pub(super) fn read(context: Context<'_>) -> Result<Option<(Token, usize)>, Probl
         "OR" | "|" | "||" => Token::Or,
         "NOT" => Token::Not,
         "%" if !context.previous().ends_with(|last: char| last.is_ascii_digit()) => Token::ButNot,
-        "%" if context.next() == "of" || context.next().is_empty() && after.trim().is_empty() => {
+        "%" if context.next() == "of" || context.next().is_empty() && after.trim_start().is_empty() => {
             return Ok(None);
         }
         "%" => return Err(Problem::UnclearExclusion),
@@ -189,7 +189,7 @@ fn foreign(context: Context<'_>) -> Option<Problem> {
         }
     };
     // Their operators that are also ordinary words count as such only in capitals, after a word that is not.
-    let stands_out = context.previous().contains(char::is_lowercase) && !after.trim().is_empty();
+    let stands_out = context.previous().contains(char::is_lowercase) && !after.trim_start().is_empty();
     let has_distance = chunk == "WITHIN" && context.next().starts_with(|first: char| first.is_ascii_digit());
     if stands_out && matches!(chunk, "EXCEPT" | "EXCLUDE") {
         return Some(Problem::UnclearExclusion);

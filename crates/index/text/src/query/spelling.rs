@@ -129,8 +129,8 @@ fn docket_spellings(parts: &[Written<'_>]) -> Vec<String> {
     let fused = joined(parts).replace(' ', "");
     let Some([year, kind, number]) = citation::split_docket(&fused) else { return Vec::new() };
     let number = number.trim_start_matches('0');
-    let padded =
-        (number.len().max(1)..=DOCKET_DIGITS.max(number.len())).map(|width| format!("{number:0>width$}"));
+    let zeros = usize::from(number.is_empty())..=DOCKET_DIGITS.saturating_sub(number.len());
+    let padded = zeros.map(|zeros| "0".repeat(zeros) + number);
     padded.flat_map(|number| [format!("{year} {kind} {number}"), format!("{year}{kind}{number}")]).collect()
 }
 

@@ -1,6 +1,7 @@
 //! Bad input gets a 4xx that names the cause, and saves nothing.
 
 use serde_json::{Value, json};
+use tidemark_client::{Method, Request};
 
 use crate::harness::*;
 
@@ -70,4 +71,41 @@ async fn a_bad_search_is_told_why() {
         "not_found",
         "sparse",
     );
+}
+
+#[tokio::test]
+async fn an_option_that_a_call_would_not_read_is_refused() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&ranked(0..2)).await;
+    let schema = cluster.get("/openapi.json").await.unwrap();
+    let paths = schema["paths"].as_object().unwrap().iter().filter(|(path, _)| path.starts_with("/v1/"));
+    for (path, operations) in paths {
+        let path = path.replace("{index}", "dense").replace(['{', '}'], "");
+        for (method, operation) in operations.as_object().unwrap() {
+            let method: Method = method.to_uppercase().parse().unwrap();
+            let in_address = Request::new(method.clone(), format!("{path}?dry_run=true"));
+            let in_body = Request { method, ..Request::post(&path, &json!({"dry_run": true})) };
+            let requests = [Some(in_address), operation["requestBody"].is_null().then_some(in_body)];
+            for request in requests.into_iter().flatten() {
+                cluster.send(request).await.unwrap_err().assert(400, "invalid_request", "dry_run");
+            }
+        }
+    }
+    assert!(cluster.get("/v1/erasures/latest").await.is_err(), "no erasure has begun");
+
+    let document = format!("/v1/documents/filing-0?session={}", session.as_str().unwrap());
+    assert_eq!(cluster.get(&document).await.unwrap()["id"], "filing-0");
+    cluster.get("/readyz?probe=1").await.unwrap();
+    cluster.post("/v1/erasures?", json!({})).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_huge_query_is_answered_or_refused_and_the_gateway_lives() {
+    let cluster = Cluster::start().await;
+    let session = cluster.load(&ranked(0..2)).await;
+    for text in [format!("immunity 25cv{}", "1".repeat(70_000)), "(.)".repeat(80_000) + " immunity"] {
+        assert_eq!(ids(&cluster.search(json!({"text": text, "session": session})).await), names(0..2));
+    }
+    let refused = cluster.try_search(json!({"text": "(.)".repeat(2_000_000)})).await.unwrap_err();
+    refused.assert(413, "too_large", "262144 bytes");
 }

@@ -168,7 +168,7 @@ impl Gateway {
         self.send(Request::new(Method::DELETE, path)).await
     }
 
-    async fn send(&self, request: Request) -> Result<Value, Refused> {
+    pub async fn send(&self, request: Request) -> Result<Value, Refused> {
         match self.client.send(&Request { timeout: PATIENCE, repeatable: false, ..request }).await {
             Ok(body) => Ok(serde_json::from_slice(&body).unwrap_or_default()),
             Err(Error::Refused { status, error, .. }) => Err(Refused { status, error: json!(error) }),

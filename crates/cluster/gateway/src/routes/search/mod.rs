@@ -5,12 +5,18 @@ mod exhaustive;
 
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, SearchRequest, SearchResponse};
-use tidemark_env::Lane;
+use tokio::time::Instant;
 
 use attempt::Attempt;
 
 use crate::{
-    encoder, error::unavailable, fanout::Admitted, gateway::Gateway, ranking::Plan, receipts::Issuer,
+    encoder,
+    error::unavailable,
+    fanout::Admitted,
+    gateway::Gateway,
+    heavy::off_thread,
+    ranking::{Plan, check_timeout},
+    receipts::Issuer,
     services::Services,
 };
 
@@ -58,7 +64,11 @@ impl Gateway {
         let Services { cluster, settings, shards, views, .. } = self.services()?;
         let plan = &if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, cluster) = (settings.clone(), *cluster);
-            Box::pin(self.env().run(Lane::Heavy, move || Plan::new(request, &settings, cluster))).await?
+            let deadline = Instant::now() + check_timeout(&request)?;
+            let planned = off_thread(self.env(), deadline, move || Plan::new(request, &settings, cluster));
+            let mut plan = Box::pin(planned).await??;
+            plan.wanted.deadline = deadline;
+            plan
         } else {
             Plan::new(request, settings, *cluster)?
         };
