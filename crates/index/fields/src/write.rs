@@ -55,7 +55,7 @@ impl FieldsSegment {
         Self::rearrange(inputs, origins.iter().copied().map(Some), |_| true, out)
     }
 
-    /// Writes the `wanted` fields of rows taken from `inputs`, none twice. A row with no origin has no fields.
+    /// Writes the `wanted` fields of rows taken from `inputs`, each any number of times. A row with no origin has no fields.
     pub fn rearrange(
         inputs: &[&Self],
         origins: impl ExactSizeIterator<Item = Option<Origin>>,
@@ -130,8 +130,32 @@ impl Gathered {
 struct Taken {
     /// Each with its new row.
     rows: Vec<(u32, u32)>,
-    /// By old row, up to the last that is taken. Only a field that is stored by term needs this.
-    new_rows: OnceCell<Vec<u32>>,
+    /// Only a field that is stored by term needs this.
+    new_rows: OnceCell<NewRows>,
+}
+
+/// Finds all the new rows of an old row.
+struct NewRows {
+    /// By old row, up to the last that is taken: the place of the first of its links.
+    first: Vec<u32>,
+    /// A new row, and the place of the next link of the same old row.
+    links: Vec<(u32, u32)>,
+}
+
+impl NewRows {
+    fn new(taken: &[(u32, u32)]) -> Self {
+        let mut first = vec![DROPPED; taken.iter().map(|&(row, _)| row as usize + 1).max().unwrap_or(0)];
+        let link = |(place, &(row, new_row)): (u32, &(u32, u32))| {
+            (new_row, std::mem::replace(&mut first[row as usize], place))
+        };
+        let links = (0..).zip(taken).map(link).collect();
+        Self { first, links }
+    }
+
+    fn of(&self, row: u32) -> impl Iterator<Item = u32> {
+        let first = self.first.get(row as usize).and_then(|&place| self.links.get(place as usize));
+        std::iter::successors(first, |&&(_, next)| self.links.get(next as usize)).map(|&(new_row, _)| new_row)
+    }
 }
 
 impl Taken {
@@ -147,15 +171,11 @@ impl Taken {
                 values.extend(rows.map(|(row, new)| (new, codes[row].get().into())).filter(present));
             }
             Layout::Lists(lists) => {
-                let new_rows = self.new_rows.get_or_init(|| {
-                    let mut new_rows = vec![DROPPED; rows.clone().map(|(row, _)| row + 1).max().unwrap_or(0)];
-                    rows.for_each(|(row, new_row)| new_rows[row] = new_row);
-                    new_rows
-                });
+                let new_rows = self.new_rows.get_or_init(|| NewRows::new(&self.rows));
                 for term in 0..field.term_count() {
                     let listed = lists[field.span(&(term..term + 1))].iter();
-                    let moved = listed.filter_map(|row| new_rows.get(row.get() as usize));
-                    values.extend(moved.filter(|&&new| new != DROPPED).map(|&new| (new, term as u32)));
+                    let moved = listed.flat_map(|row| new_rows.of(row.get()));
+                    values.extend(moved.map(|new| (new, term as u32)));
                 }
             }
         }

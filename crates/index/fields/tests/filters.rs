@@ -123,7 +123,11 @@ proptest! {
             .collect();
         let kept: Vec<Value> = origins.iter().map(|o| parts[o.segment as usize][o.row as usize].clone()).collect();
         let merged = written(|out| FieldsSegment::merge(&segments.iter().collect::<Vec<_>>(), &origins, out)).0;
+        let twice = origins.iter().copied().map(Some).chain([None]).chain(origins.iter().copied().map(Some));
+        let twice = Vec::from_iter(twice).into_iter();
+        let doubled = written(|out| FieldsSegment::rearrange(&Vec::from_iter(&segments), twice, |_| true, out)).0;
         for filter in &filters {
+            assert_agrees(&doubled, &[&kept[..], &[json!({})], &kept[..]].concat(), filter);
             assert_agrees(&segments[0], &parts[0], filter);
             assert_agrees(&merged, &kept, filter);
         }

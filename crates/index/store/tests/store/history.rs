@@ -20,6 +20,8 @@ pub const WORDS: [&str; 8] = ["court", "appeal", "motion", "breach", "waiver", "
 pub struct Filing {
     pub text: String,
     pub court: u32,
+    /// The JSON of a field named `f`.
+    pub other_field: Option<String>,
     pub vector: Vec<f32>,
     pub tokens: Vec<f32>,
 }
@@ -38,13 +40,15 @@ impl Filing {
         Self {
             text: words.join(" "),
             court: random.random_range(0..4),
+            other_field: None,
             vector: coarse_vector(random, DENSE_DIMS),
             tokens: coarse_vector(random, tokens),
         }
     }
 
     pub fn fields(&self) -> String {
-        format!("{{\"court\":{}}}", self.court)
+        let other = self.other_field.as_ref().map(|json| format!(",\"f\":{json}")).unwrap_or_default();
+        format!("{{\"court\":{}{other}}}", self.court)
     }
 
     fn content(&self, index: Index) -> Bytes {

@@ -5,6 +5,7 @@ mod crowds;
 mod exhaustive;
 mod filtered;
 mod history;
+mod layouts;
 mod model;
 mod queries;
 mod random;
