@@ -3,7 +3,7 @@
 use std::ops::Not;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, PerIndex, Revision, Timestamp, limits::MAX_REVISION};
+use tidemark_core::{Commit, PerIndex, Revision, Timestamp, sealing::Others};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{ByIndex, Fields, SearchFilter, Session, Stage, Stages};
@@ -134,8 +134,8 @@ pub struct ListedDocument {
 }
 
 impl ListedDocument {
-    /// How far a seal for ever goes. A filing that has stopped matching keeps its later revisions.
-    pub fn last_revision_to_seal(&self) -> Revision {
-        if self.replaced { self.revision } else { Revision(MAX_REVISION) }
+    /// A revision that is listed is above every delete, and is the newest unless it was replaced.
+    pub fn others(&self) -> Others {
+        if self.replaced { Others::MayBeLater } else { Others::UpTo(Revision(0)) }
     }
 }

@@ -11,6 +11,25 @@ use crate::{ListedDocument, SearchFilter};
 #[serde(deny_unknown_fields)]
 pub struct SealRuleRequest {
     pub filter: SearchFilter,
+    #[serde(default)]
+    pub sweep: Sweep,
+    /// The rule's, from an earlier answer. The request then makes no rule, and fails if that one was lifted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub created: Option<Timestamp>,
+}
+
+/// What becomes of the filings that match already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Sweep {
+    /// Those that match in their newest revision are sealed for ever.
+    #[default]
+    Forever,
+    /// Each is sealed through the revision that matches. For a rule from a cluster that may have later revisions.
+    Matching,
+    /// They are left to a later request.
+    None,
 }
 
 /// Seals every filing that the keyword index receives and that matches.

@@ -10,6 +10,7 @@ mod models;
 mod read_terms;
 pub mod record;
 mod rounding;
+pub mod sealing;
 pub mod spelling;
 pub mod stored;
 mod time;

@@ -2,7 +2,10 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidemark_core::record::Delete;
+use tidemark_core::{
+    record::Delete,
+    sealing::{Others, last_revision_to_seal},
+};
 use tidemark_log::{Screen, Submission};
 use tidemark_wire::seals::{Rule, RuleChange, RuleId};
 
@@ -67,5 +70,8 @@ pub(crate) fn screen(book: &Screen, submission: &mut Submission) {
     let matching = submission.puts.extract_if(.., |put| {
         tidemark_keyword::fields_of(&put.content).is_ok_and(|fields| book.seals(fields))
     });
-    submission.deletes.extend(matching.map(|put| Delete { key: put.key, revision: put.revision }));
+    submission.deletes.extend(matching.map(|put| Delete {
+        key: put.key,
+        revision: last_revision_to_seal(put.revision, Others::MayBeLater),
+    }));
 }

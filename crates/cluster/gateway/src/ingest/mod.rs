@@ -11,3 +11,4 @@ pub use batch::{Batch, Prepared};
 pub use prepare::Target;
 pub use queue::SUBMIT_TIMEOUT;
 pub use save::Ingest;
+pub use screen::lifted_meanwhile;

@@ -52,8 +52,17 @@ impl Ingest {
         submission: Submission,
         deletes: DeleteList,
     ) -> Result<CommitStamp, Unsaved> {
-        let audit = Audit::of_deletes(index, &deletes);
-        let outcome = self.queues[index].submit(submission).await;
+        self.audited(index, &deletes, self.queues[index].submit(submission)).await
+    }
+
+    pub(super) async fn audited(
+        &self,
+        index: Index,
+        deletes: &DeleteList,
+        save: impl Future<Output = Result<CommitStamp, Unsaved>>,
+    ) -> Result<CommitStamp, Unsaved> {
+        let audit = Audit::of_deletes(index, deletes);
+        let outcome = save.await;
         audit.end(match &outcome {
             Ok(stamp) => format!("commit {}", self.views.numbering().outer(stamp.commit)),
             Err(Unsaved::RulesChanged) => "not saved, as the seal rules changed".into(),

@@ -1,4 +1,4 @@
-//! Saves a keyword batch under the seal rules: a put that matches one becomes a delete.
+//! Saves keyword batches and sweeps under the seal rules. A put that matches one becomes a delete.
 //!
 //! The gateway uses the rules that it last read. If they are out of date the sequencer rejects the order, and the
 //! batch is tested again. So a write makes no extra call, unless the rules have changed or one matches.
@@ -7,18 +7,23 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tidemark_api::ApiError;
 use tidemark_core::{
-    CommitStamp, DocKey, Index, Revision,
-    limits::MAX_REVISION,
+    CommitStamp, DocKey, Index, Revision, Timestamp,
     record::{Delete, Put},
+    sealing::{Others, last_revision_to_seal},
 };
 use tidemark_log::{Screen, Submission};
+use tidemark_wire::{seals::RuleId, shard::GetStandings};
 use tokio::time::Instant;
 
 use super::{
     queue::{SUBMIT_TIMEOUT, Unsaved},
     save::Ingest,
 };
-use crate::{audit::DeleteList, error::unavailable, view::Wanted};
+use crate::{
+    audit::DeleteList,
+    error::{not_found, unavailable},
+    view::Wanted,
+};
 
 /// Fewer tests than this take less time than handing them to another thread.
 const INLINE_TESTS: usize = 64;
@@ -30,6 +35,10 @@ fn split(book: &Screen, puts: Vec<Put>) -> (Vec<Put>, Vec<Put>) {
     puts.into_iter().partition(|put| {
         book.seals(tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it"))
     })
+}
+
+pub fn lifted_meanwhile() -> ApiError {
+    not_found("the rule was lifted meanwhile, so this request sealed nothing")
 }
 
 impl Ingest {
@@ -54,6 +63,31 @@ impl Ingest {
         }
     }
 
+    /// Saves a sweep's deletes, unless its rule has been lifted. They bypass the queue, so they never wait for puts.
+    pub async fn save_under_rule(
+        &self,
+        id: RuleId,
+        created: Timestamp,
+        deletes: Vec<Delete>,
+        listed: DeleteList,
+    ) -> Result<(), ApiError> {
+        let deadline = Instant::now() + SUBMIT_TIMEOUT;
+        loop {
+            let book = self.seal_rules(deadline).await?;
+            book.rules.get(&id).filter(|rule| rule.created == created).ok_or_else(lifted_meanwhile)?;
+            let submission = Submission {
+                deletes: deletes.clone(),
+                screened: Some(book.version),
+                ..Submission::default()
+            };
+            let submit = async { Ok(self.log.submit(Index::Keyword, submission, deadline).await?) };
+            match self.audited(Index::Keyword, &listed, submit).await {
+                Err(Unsaved::RulesChanged) if Instant::now() < deadline => {}
+                outcome => return Ok(outcome.map(drop)?),
+            }
+        }
+    }
+
     async fn screen(
         &self,
         book: Arc<Screen>,
@@ -70,34 +104,38 @@ impl Ingest {
         if matching.is_empty() {
             return Ok(());
         }
-        // Writes may come late or twice. A revision from before the filing stopped matching must not seal those after.
-        let mut newest = self.held_revisions(matching.iter().map(|put| put.key).collect()).await?;
-        for put in &submission.puts {
-            newest.entry(put.key).and_modify(|newest| *newest = put.revision.max(*newest));
+        let mut highest = self.highest_revisions(matching.iter().map(|put| put.key).collect()).await?;
+        let puts = submission.puts.iter().map(|put| (put.key, put.revision));
+        for (key, revision) in puts.chain(submission.deletes.iter().map(|it| (it.key, it.revision))) {
+            highest.entry(key).and_modify(|highest| *highest = revision.max(*highest));
         }
         for put in matching {
-            let revision =
-                if newest[&put.key] > put.revision { put.revision } else { Revision(MAX_REVISION) };
+            let revision = last_revision_to_seal(put.revision, Others::UpTo(highest[&put.key]));
             listed.push(&put.id, revision);
             submission.deletes.push(Delete { key: put.key, revision });
         }
         Ok(())
     }
 
-    /// The revision of each document that the keyword index has acknowledged, or 0.
-    async fn held_revisions(&self, keys: Vec<DocKey>) -> Result<BTreeMap<DocKey, Revision>, ApiError> {
+    /// Each document's highest revision that the keyword index holds or any index has deleted, or 0.
+    async fn highest_revisions(&self, keys: Vec<DocKey>) -> Result<BTreeMap<DocKey, Revision>, ApiError> {
         let look_up = async {
             let (mut wanted, keys) = (Wanted::within(LOOK_UP_TIMEOUT), &keys);
             wanted.session.keyword = self.views.acknowledged().await?.keyword;
-            self.views.pinned(&wanted, |pin| async move { pin.read(Index::Keyword, None, keys).await }).await
+            let standings = self.views.pinned(&wanted, |pin| async move {
+                let view = pin.view().await?;
+                pin.ask_by_key(keys.iter().copied(), |keys| GetStandings { view, keys }).await
+            });
+            standings.await
         };
-        let held = look_up.await.map_err(|error| {
+        let standings = look_up.await.map_err(|error| {
             unavailable(format!(
                 "a put matches a seal rule, and its filing could not be looked up: {}. Nothing was saved; send \
                  the batch again, and its deletes alone at once",
                 error.message
             ))
         })?;
-        Ok(keys.into_iter().zip(held.iter().map(|held| held.revision.unwrap_or_default())).collect())
+        let highest = standings.iter().map(|it| it.held.keyword.unwrap_or_default().max(it.sealed));
+        Ok(keys.into_iter().zip(highest).collect())
     }
 }

@@ -6,10 +6,15 @@
 use std::sync::Arc;
 
 use tidemark_api::{
-    ApiError, ListRequest, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchFilter,
+    ApiError, ErrorCode, ListRequest, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse,
+    SearchFilter, Sweep,
 };
-use tidemark_core::{DocKey, Index, record::Delete};
-use tidemark_log::{LogClient, LogError, Submission};
+use tidemark_core::{
+    DocKey, Filter,
+    record::Delete,
+    sealing::{Others, last_revision_to_seal},
+};
+use tidemark_log::{LogClient, LogError};
 use tidemark_wire::{
     log::Rejection,
     seals::{Rule, RuleChange, RuleId},
@@ -18,9 +23,9 @@ use tokio::time::Instant;
 
 use crate::{
     audit::{Audit, DeleteList},
-    error::{from_log, not_found},
+    error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::SUBMIT_TIMEOUT,
+    ingest::{Ingest, SUBMIT_TIMEOUT, lifted_meanwhile},
     ranking::checked_filter,
     services::Services,
 };
@@ -32,10 +37,6 @@ fn described(id: RuleId, rule: &Rule) -> SealRule {
 
 fn as_json(filter: &SearchFilter) -> String {
     serde_json::to_string(filter).expect("a filter is plain data")
-}
-
-fn lifted_meanwhile() -> ApiError {
-    not_found("the rule was lifted while it was being made")
 }
 
 impl Gateway {
@@ -55,35 +56,43 @@ impl Gateway {
             return Err(ApiError::invalid("an empty filter would seal every filing"));
         }
         let id = RuleId::of(&filter);
-        let mut book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
-        let is_new = !book.rules.contains_key(&id);
-        let subject = format!("{id} {}", as_json(&SearchFilter(filter.clone())));
-        // Also for a rule that the leader has: only an acknowledgement says that the sweep's barrier will cover it.
-        let add = change_rules(log, RuleChange::Add { filter: Arc::new(filter.clone()), created: None });
-        if is_new {
-            Audit::begin("add seal rule", subject).around(add, |()| "done".into()).await?;
-            book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
-        } else {
-            add.await?;
+        // The leader may have a rule that the sweep's barrier would not cover yet. An acknowledgement rules that out.
+        match request.created {
+            Some(created) => ingest.save_under_rule(id, created, Vec::new(), DeleteList::default()).await?,
+            None => make_rule(log, ingest, filter).await?,
         }
-        let rule = book.rules.get(&id).ok_or_else(lifted_meanwhile)?;
+        let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
+        let is_meant = |rule: &&Rule| request.created.is_none_or(|created| created == rule.created);
+        let rule = book.rules.get(&id).filter(is_meant).ok_or_else(lifted_meanwhile)?;
+        if request.sweep == Sweep::None {
+            return Ok(SealRuleResponse { rule: described(id, rule), documents: Vec::new() });
+        }
+        self.sweep_page(id, rule, request.sweep).await.map_err(|error| match error.code {
+            ErrorCode::NotFound => error,
+            // The rule is saved, so this must not look like a refusal.
+            _ => {
+                unavailable(format!("the rule is in force, but its sweep did not finish: {}", error.message))
+            }
+        })
+    }
 
-        let page =
-            self.list(ListRequest { filter: SearchFilter(filter), past_revisions: true, cursor: None });
-        let page = page.await?;
+    async fn sweep_page(&self, id: RuleId, rule: &Rule, sweep: Sweep) -> Result<SealRuleResponse, ApiError> {
+        let Services { log, ingest, .. } = self.services()?;
+        let filter = SearchFilter((*rule.filter).clone());
+        let page = self.list(ListRequest { filter, past_revisions: true, cursor: None }).await?;
         let (mut listed, mut deletes) = (DeleteList::default(), Vec::new());
         for document in &page.documents {
-            let revision = document.last_revision_to_seal();
+            let others = if sweep == Sweep::Forever { document.others() } else { Others::MayBeLater };
+            let revision = last_revision_to_seal(document.revision, others);
             listed.push(&document.id, revision);
             deletes.push(Delete { key: DocKey::of(&document.id), revision });
         }
-        if !deletes.is_empty() {
-            let submission = Submission { deletes, ..Submission::default() };
-            ingest.save(Index::Keyword, submission, listed).await?;
-        }
+        ingest.save_under_rule(id, rule.created, deletes, listed).await?;
         let swept = page.cursor.is_none();
         if swept && !rule.swept {
-            change_rules(log, RuleChange::MarkSwept { rule: id, created: rule.created }).await?;
+            let mark = change_rules(log, RuleChange::MarkSwept { rule: id, created: rule.created }).await;
+            // A rule that is gone by now was lifted after its sweep, which the caller must hear of.
+            mark.or_else(|error| if error.code == ErrorCode::NotFound { Ok(()) } else { Err(error) })?;
         }
         Ok(SealRuleResponse { rule: SealRule { swept, ..described(id, rule) }, documents: page.documents })
     }
@@ -102,12 +111,21 @@ impl Gateway {
     }
 }
 
+async fn make_rule(log: &LogClient, ingest: &Ingest, filter: Filter) -> Result<(), ApiError> {
+    let id = RuleId::of(&filter);
+    let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
+    let subject = format!("{id} {}", as_json(&SearchFilter(filter.clone())));
+    let add = change_rules(log, RuleChange::Add { filter: Arc::new(filter), created: None });
+    if book.rules.contains_key(&id) {
+        return add.await;
+    }
+    Audit::begin("add seal rule", subject).around(add, |()| "done".into()).await
+}
+
 async fn change_rules(log: &LogClient, change: RuleChange) -> Result<(), ApiError> {
-    let is_lift = matches!(change, RuleChange::Lift(_));
     match log.change_seal_rules(change, Instant::now() + SUBMIT_TIMEOUT).await {
         Ok(_) => Ok(()),
-        Err(LogError::Rejected(Rejection::NotFound)) if is_lift => Err(no_such_rule()),
-        Err(LogError::Rejected(Rejection::NotFound)) => Err(lifted_meanwhile()),
+        Err(LogError::Rejected(Rejection::NotFound)) => Err(no_such_rule()),
         Err(error) => Err(from_log(error)),
     }
 }

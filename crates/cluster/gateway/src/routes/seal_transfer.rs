@@ -1,6 +1,6 @@
 //! Carrying seals from one cluster to another. They are named by key, so any number of partitions can take them.
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
 use tidemark_core::{Commits, DocKey, Index, PerIndex, limits::MAX_BATCH_OPS};
@@ -9,7 +9,7 @@ use tidemark_wire::shard::{Inventory, Stocked};
 
 use crate::{
     audit::DeleteList,
-    error::check_at_most,
+    error::{check_at_most, unavailable},
     gateway::Gateway,
     ranking::Cursors,
     services::Services,
@@ -72,6 +72,12 @@ impl Gateway {
                 ingest.save(index, Submission { deletes, ..Submission::default() }, listed)
             },
         );
-        try_join_all(saves).await.map(drop).map_err(Into::into)
+        // One index may refuse what the others have saved, so no failure may look like a refusal.
+        join_all(saves).await.into_iter().try_for_each(|saved| saved.map(drop)).map_err(|unsaved| {
+            let cause = ApiError::from(unsaved).message;
+            unavailable(format!(
+                "some of the seals may be saved; send them all again. One index said: {cause}"
+            ))
+        })
     }
 }

@@ -12,12 +12,13 @@ use tidemark_client::{
     Client, ClientOptions, Error,
     api::{
         HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, SealRule, SealRuleRequest, SearchFilter,
-        WriteRequest,
+        Sweep, WriteRequest,
     },
 };
 use tidemark_core::{
     Commit, Index, PerIndex, Revision,
     limits::{MAX_BATCH_OPS, MAX_READ_IDS, MAX_REVISION},
+    sealing::last_revision_to_seal,
 };
 use tokio::time::timeout;
 
@@ -91,7 +92,8 @@ struct Document {
 
 impl Document {
     fn listed(listed: ListedDocument, through: Revision) -> Self {
-        let (revision, through) = (Some(listed.revision), through.min(listed.last_revision_to_seal()));
+        let through = through.min(last_revision_to_seal(listed.revision, listed.others()));
+        let revision = Some(listed.revision);
         Self { id: listed.id, revision, through, still_shown: revision.filter(|&it| it > through) }
     }
 }
@@ -119,7 +121,11 @@ pub async fn run(args: Args) -> Result<()> {
         }
         if report.leaves_rule {
             let mut swept = Vec::new();
-            let rule = add_rule(&client, args.filter.filter(), |page| swept.extend(page)).await;
+            let rule = async {
+                let rule = make_rule(&client, args.filter.filter()).await?;
+                sweep(&client, rule, Sweep::Forever, |page| swept.extend(page)).await
+            };
+            let rule = rule.await;
             report.rule = Some(rule.context("the seal did not finish, so don't rely on it; run it again")?);
             report.add(swept);
         }
@@ -149,13 +155,20 @@ pub async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> Result<T,
     call().await
 }
 
-/// Makes a rule, and sweeps until all that came before it is sealed. `on_page` gets what was.
-pub async fn add_rule(
+/// Leaves the sweep to calls that name the rule, since those may be repeated for long, and must end if it is lifted.
+pub async fn make_rule(client: &Client, filter: SearchFilter) -> Result<SealRule, Error> {
+    let request = SealRuleRequest { filter, sweep: Sweep::None, created: None };
+    Ok(patiently(async || client.add_seal_rule(&request).await).await?.rule)
+}
+
+/// Sweeps until all that came before the rule is sealed. `on_page` gets what was.
+pub async fn sweep(
     client: &Client,
-    filter: SearchFilter,
+    rule: SealRule,
+    sweep: Sweep,
     mut on_page: impl FnMut(Vec<ListedDocument>),
 ) -> Result<SealRule, Error> {
-    let request = SealRuleRequest { filter };
+    let request = SealRuleRequest { filter: rule.filter, sweep, created: Some(rule.created) };
     loop {
         let answer = patiently(async || client.add_seal_rule(&request).await).await?;
         on_page(answer.documents);

@@ -3,8 +3,9 @@
 //! A seal that went missing would show a filing, so a file is used only if it is whole.
 
 use std::{
+    env,
     fs::File,
-    io::{BufRead, BufReader, BufWriter, Write},
+    io::{BufRead, BufReader, BufWriter, Seek, Write},
     path::{Path, PathBuf},
 };
 
@@ -81,10 +82,9 @@ impl Writer {
     }
 }
 
-pub fn entries(path: &Path) -> Result<impl Iterator<Item = Result<Entry>>> {
-    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+fn entries(file: File, path: &Path) -> impl Iterator<Item = Result<Entry>> {
     let lines = BufReader::new(file).lines().zip(1..);
-    Ok(lines.filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty())).map(
+    lines.filter(|(line, _)| !line.as_ref().is_ok_and(|line| line.trim().is_empty())).map(
         move |(line, number): (_, u64)| {
             let parse = |line: String| {
                 let json = line.trim_start_matches('\u{feff}');
@@ -94,12 +94,25 @@ pub fn entries(path: &Path) -> Result<impl Iterator<Item = Result<Entry>>> {
                 format!("line {number} of {} is not as `tidemark seals export` writes it", path.display())
             })
         },
-    ))
+    )
 }
 
-/// Reads the whole file, and fails unless it is as it was written.
-pub fn check(path: &Path) -> Result<Totals> {
-    let (mut entries, mut found, name) = (entries(path)?, Totals::default(), path.display());
+/// Reads the whole file, and fails unless it is as it was written. It may be a pipe, or change, so it is read once,
+/// and the entries come from a copy that has no name.
+pub fn read(path: &Path) -> Result<(Totals, impl Iterator<Item = Result<Entry>>)> {
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut copy = BufWriter::new(tempfile::tempfile().with_context(no_copy)?);
+    let totals = check(file, path, &mut copy)?;
+    copy.rewind().with_context(no_copy)?;
+    Ok((totals, entries(copy.into_inner()?, path)))
+}
+
+fn no_copy() -> String {
+    format!("cannot keep a copy of the seals in {}; set TMPDIR to another folder", env::temp_dir().display())
+}
+
+fn check(file: File, path: &Path, copy: &mut impl Write) -> Result<Totals> {
+    let (mut entries, mut found, name) = (entries(file, path), Totals::default(), path.display());
     match entries.next().transpose()? {
         Some(Entry::TidemarkSeals(VERSION)) => {}
         Some(Entry::TidemarkSeals(other)) => bail!("{name} has format {other}; run a newer Tidemark"),
@@ -111,7 +124,7 @@ pub fn check(path: &Path) -> Result<Totals> {
             ensure!(entries.next().is_none(), "{name} goes on after its end; import joined files one by one");
             return Ok(found);
         }
-        found.add(&entry);
+        writeln!(copy, "{}", found.add(&entry)).with_context(no_copy)?;
     }
     bail!("{name} was cut short: it lacks its last line")
 }

@@ -7,13 +7,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tidemark_client::{
     Client,
-    api::{SealImport, SealRule, SealRuleList},
+    api::{SealImport, SealRule, SealRuleList, Sweep},
 };
 use tidemark_core::limits::MAX_BATCH_OPS;
 
 use super::{
     output::{count, table},
-    seal::{add_rule, patiently},
+    seal::{make_rule, patiently, sweep},
     seal_file::{self, Entry, Totals},
 };
 
@@ -54,9 +54,8 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
             format.print(&totals.context("nothing was exported")?, did("Exported"))
         }
         Command::Import { file } => {
-            let totals = seal_file::check(&file).context("nothing was imported")?;
-            let imported = import(&client, seal_file::entries(&file)?).await;
-            imported.context("the import did not finish; run it again")?;
+            let (totals, entries) = seal_file::read(&file).context("nothing was imported")?;
+            import(&client, entries).await.context("the import did not finish; run it again")?;
             format.print(&totals, did("Imported"))
         }
     }
@@ -77,7 +76,8 @@ async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> 
     }
 }
 
-/// The rules come last, so that their sweeps find only what the seals have left.
+/// The rules come last, so that their sweeps find only what the seals have left. The seals have what the old cluster
+/// sealed for ever. It may show a later revision of anything else that matches here.
 async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<()> {
     let (mut filters, mut batch) = (Vec::new(), SealImport { seals: Vec::new() });
     for entry in entries {
@@ -92,8 +92,11 @@ async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -
         }
     }
     patiently(async || client.import_seals(&batch).await).await?;
-    let rules = stream::iter(filters).map(|filter| add_rule(client, filter, |_| {}));
-    Ok(rules.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect().await?)
+    // A sweep starts over whenever the rules change, so all are made first.
+    let rules = stream::iter(filters).map(|filter| make_rule(client, filter));
+    let rules: Vec<_> = rules.buffer_unordered(RULES_AT_ONCE).try_collect().await?;
+    let sweeps = stream::iter(rules).map(|rule| sweep(client, rule, Sweep::Matching, drop));
+    Ok(sweeps.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect().await?)
 }
 
 fn json(value: &impl Serialize) -> String {

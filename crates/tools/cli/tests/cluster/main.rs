@@ -27,6 +27,7 @@ mod replays;
 mod restart;
 mod retention;
 mod scores;
+mod seal_rules;
 mod seals;
 mod staleness;
 mod upgrades;

@@ -10,7 +10,7 @@ use crate::{
     harness::*,
 };
 
-const FOREVER: u64 = (1 << 53) - 1;
+pub const FOREVER: u64 = (1 << 53) - 1;
 
 pub fn in_docket(rank: usize, revision: u64, docket: &str) -> Filing {
     Filing { revision, text: "immunity".into(), fields: json!({"docket": docket}), ..Filing::ranked(rank) }
@@ -21,7 +21,7 @@ pub async fn shown(gateway: &Gateway) -> Vec<String> {
     ids(&gateway.search(json!({"session": gateway.load(&[]).await, "limit": 1000})).await)
 }
 
-async fn deleted_revision(gateway: &Gateway, rank: usize) -> Value {
+pub async fn deleted_revision(gateway: &Gateway, rank: usize) -> Value {
     let read = json!({"ids": [name(rank)], "session": gateway.load(&[]).await});
     gateway.read("keyword", read).await["documents"][0]["deleted_revision"].take()
 }

@@ -1,0 +1,114 @@
+//! How far a rule seals, and that it seals nothing once it is lifted.
+
+use std::{fs, process::Stdio};
+
+use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
+use tokio::{io::AsyncWriteExt, process::Command};
+
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+    seals::{FOREVER, deleted_revision, in_docket, shown},
+};
+
+const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
+
+#[tokio::test]
+async fn only_a_filings_newest_revision_seals_it_for_ever() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    cluster.load(&[0, 1, 2].map(|rank| in_docket(rank, 2, "open"))).await;
+    cluster.load(&[in_docket(3, 1, "open"), in_docket(4, 1, "open")]).await;
+    desk.run(&cluster, "seal --where docket=sealed --forever").await.unwrap();
+    cluster.write("keyword", deletes([0], 2)).await;
+    cluster.write("token", deletes([1], 2)).await;
+
+    // The first four may each be a late copy: below a delete in this index or another, or equal to what is held.
+    let late = [(0, 1), (1, 2), (3, 1), (5, 1), (4, 2)];
+    let mut ops = late.map(|(rank, revision)| in_docket(rank, revision, "sealed").put("keyword")).to_vec();
+    ops.push(deletes([5], 2)[0].take());
+    cluster.write("keyword", ops).await;
+    cluster.load(&[0, 1, 3, 4, 5].map(|rank| in_docket(rank, 3, "open"))).await;
+    assert_eq!(shown(&cluster).await, names([0, 1, 2, 3, 5]));
+    assert_eq!(deleted_revision(&cluster, 4).await, FOREVER);
+}
+
+/// The file of a cluster that has one rule, and has sealed the filing of rank 9.
+async fn export(desk: &Desk) -> Vec<u8> {
+    let source = Cluster::start_with(SMALL, |_| {}).await;
+    source.write("keyword", deletes([9], 1)).await;
+    desk.run(&source, "seal --where docket=sealed --forever").await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+    fs::read(desk.path().join("seals.jsonl")).unwrap()
+}
+
+#[tokio::test]
+async fn an_imported_rule_leaves_the_revisions_that_have_yet_to_arrive() {
+    let (target, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    export(&desk).await;
+    target.load(&[in_docket(0, 1, "sealed"), in_docket(1, 1, "sealed")]).await;
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    assert_eq!(shown(&target).await, names([]));
+
+    target.load(&[in_docket(0, 1, "sealed")]).await;
+    target.load(&[in_docket(0, 2, "open"), in_docket(1, 2, "sealed")]).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
+
+#[tokio::test]
+async fn seals_are_imported_from_a_pipe() {
+    let (target, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let file = export(&desk).await;
+    let mut import = Command::new(PROGRAM);
+    import.args(["seals", "import", "/dev/stdin", "--url", &target.url]).kill_on_drop(true);
+    let mut import = import.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    import.stdin.take().unwrap().write_all(&file).await.unwrap();
+    assert!(import.wait().await.unwrap().success());
+
+    target.load(&[in_docket(0, 1, "open"), in_docket(1, 1, "sealed"), in_docket(9, 1, "open")]).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
+
+async fn lift_the_first_rule(gateway: &Gateway) {
+    let first =
+        async || gateway.get("/v1/seal-rules").await.ok()?["rules"][0]["id"].as_str().map(String::from);
+    let id = eventually("the rule is made", first).await;
+    gateway.delete(&format!("/v1/seal-rules/{id}")).await.unwrap();
+}
+
+async fn rules(gateway: &Gateway) -> Value {
+    gateway.get("/v1/seal-rules").await.unwrap()["rules"].take()
+}
+
+#[tokio::test]
+async fn a_rule_that_is_lifted_while_its_sweep_waits_seals_nothing() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.load(&[in_docket(0, 1, "wide"), in_docket(1, 1, "wide")]).await;
+    cluster.node("shard-1").kill().await;
+    let [maker, lifter] = [0, 1].map(|place| Gateway::new(cluster.gateways[place].url.clone()));
+    let make = maker.post("/v1/seal-rules", json!({"filter": {"docket": "wide"}}));
+    let lift = async {
+        lift_the_first_rule(&lifter).await;
+        cluster.start_stopped().await;
+    };
+    // It is 503 if the shard took longer to return than the sweep waits.
+    let refused = tokio::join!(make, lift).0.unwrap_err();
+    assert!([404, 503].contains(&refused.status), "{refused:?}");
+    assert_eq!(shown(&cluster).await, names(0..2));
+}
+
+#[tokio::test]
+async fn a_sweep_that_goes_on_does_not_make_a_lifted_rule_again() {
+    let (cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    cluster.load(&[in_docket(0, 1, "wide")]).await;
+    let filter = json!({"docket": "wide"});
+    let made = cluster.post("/v1/seal-rules", json!({"filter": filter, "sweep": "none"})).await.unwrap();
+    assert_eq!((&made["rule"]["swept"], &made["documents"]), (&json!(false), &json!([])));
+    lift_the_first_rule(&cluster).await;
+
+    let go_on = json!({"filter": filter, "created": made["rule"]["created"]});
+    cluster.post("/v1/seal-rules", go_on).await.unwrap_err().assert(404, "not_found", "lifted");
+    assert_eq!((rules(&cluster).await, shown(&cluster).await), (json!([]), names([0])));
+    let said = desk.run(&cluster, "seal --where docket=wide --forever").await.unwrap();
+    assert_says(&said, &["Sealed 1 filing for ever"]);
+}
