@@ -1,12 +1,12 @@
 //! The place where a backup's files lie. Each file is written whole, with a version, its name and a checksum.
 
 use std::{
-    fmt,
-    fs::{DirBuilder, File},
-    io,
-    os::unix::fs::DirBuilderExt,
-    path::Path as FolderPath,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    fmt, io,
+    path::{Path as FolderPath, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -19,15 +19,19 @@ use object_store::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_env::state_file::{self, StateFileError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
-    contents::FILES_AT_ONCE,
+    contents::{FILES_AT_ONCE, MANIFEST},
     error::{Error, Result},
+    folder::{self, Folder},
 };
 
 /// Also covers the encoding of the puts' contents.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// With none of these, the S3 client would spend minutes asking a metadata address that may not exist.
 const CREDENTIAL_SOURCES: [AmazonS3ConfigKey; 5] = [
@@ -48,21 +52,24 @@ const REQUEST_TIME: Duration = Duration::from_secs(30);
 /// The slowest link that is waited for, in bytes a second. All the files on their way share it.
 const SLOWEST_LINK: u64 = 50_000;
 
+#[derive(Clone)]
 pub struct Archive {
     location: String,
-    store: Box<dyn ObjectStore>,
+    store: Arc<dyn ObjectStore>,
+    /// Writes to a folder go here, since the store would make a missing one anew.
+    folder: Option<Folder>,
     patience: Duration,
     /// Until then, a failure more likely means a wrong setting than an outage, and is reported at once.
-    has_answered: AtomicBool,
+    has_answered: Arc<AtomicBool>,
 }
 
 impl Archive {
-    /// `location` is a folder or `s3://BUCKET/PREFIX`. S3 is set up by the usual `AWS_` variables, and may be
+    /// `location` is a folder or `s3://BUCKET/PREFIX`. S3 is set up by the usual `AWS_` variables. Either may be
     /// out of service for as long as `patience`.
     pub fn open(location: &str, patience: Duration) -> Result<Self> {
-        let store: Box<dyn ObjectStore> = match location.split_once("://") {
+        let store: Arc<dyn ObjectStore> = match location.split_once("://") {
             None if !FolderPath::new(location).is_dir() => return Err(Error::Location(location.into())),
-            None => Box::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(true)),
+            None => Arc::new(LocalFileSystem::new_with_prefix(location)?),
             Some(("s3", rest)) => {
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
                 let prefix = Path::parse(prefix).ok().filter(|_| !bucket.is_empty());
@@ -75,33 +82,72 @@ impl Archive {
                     return Err(Error::NoCredentials);
                 }
                 let retries = RetryConfig { max_retries: CLIENT_RETRIES, ..RetryConfig::default() };
-                Box::new(PrefixStore::new(builder.with_retry(retries).build()?, prefix))
+                Arc::new(PrefixStore::new(builder.with_retry(retries).build()?, prefix))
             }
             Some(_) => return Err(Error::Location(location.into())),
         };
-        let patience = if location.contains("://") { patience } else { Duration::ZERO };
-        Ok(Self {
-            location: location.trim_end_matches('/').into(),
-            store,
-            patience,
-            has_answered: false.into(),
-        })
+        let location = location.trim_end_matches('/').into();
+        Ok(Self { location, store, folder: None, patience, has_answered: Arc::default() })
     }
 
     /// Like [`Self::open`], but makes a missing folder, which only its owner can read.
     pub fn create(location: &str, patience: Duration) -> Result<Self> {
         if !location.contains("://") {
-            make_folder(FolderPath::new(location)).map_err(|error| Error::Folder(location.into(), error))?;
+            folder::make_root(FolderPath::new(location))
+                .map_err(|error| Error::Folder(location.into(), error))?;
         }
         Self::open(location, patience)
     }
 
+    /// Precedes the writes of a new backup.
+    pub(crate) fn begin_backup(&mut self, id: &str) -> Result<()> {
+        self.folder = self.folder_of(id, id);
+        let Some(Folder { home, .. }) = &self.folder else { return Ok(()) };
+        folder::make_subfolder(home).map_err(|error| Error::Folder(home.display().to_string(), error))
+    }
+
+    /// Precedes the writes to a backup that has its manifest.
+    pub(crate) fn continue_backup(&mut self, id: &str) {
+        self.folder = self.folder_of(id, MANIFEST);
+    }
+
+    fn folder_of(&self, id: &str, witness: &str) -> Option<Folder> {
+        let root = self.is_folder().then(|| PathBuf::from(format!("{}/", self.location)))?;
+        Some(Folder { home: root.join(id), witness: root.join(witness), root })
+    }
+
+    fn is_folder(&self) -> bool {
+        !self.location.contains("://")
+    }
+
     /// Replaces the file in one step, durably.
     pub(crate) async fn write<T: Serialize>(&self, name: &str, value: &T) -> Result<()> {
-        let bytes = PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value)));
-        let time = transfer_time(bytes.content_length() as u64);
+        let bytes = state_file::encode(FORMAT_VERSION, &(name, value));
+        if let Some(folder) = &self.folder {
+            return self.write_to_folder(folder, name, bytes.into()).await;
+        }
+        let (time, bytes) = (transfer_time(bytes.len() as u64), PutPayload::from(bytes));
         self.patiently(async || within(time, self.store.put(&name.into(), bytes.clone())).await).await?;
         Ok(())
+    }
+
+    /// Waits for a folder that is away.
+    async fn write_to_folder(&self, folder: &Folder, name: &str, bytes: Arc<[u8]>) -> Result<()> {
+        let (began, shown) = (Instant::now(), format!("{self}/{name}"));
+        loop {
+            let (time, file) = (transfer_time(bytes.len() as u64), name.to_owned());
+            let (folder, bytes) = (folder.clone(), bytes.clone());
+            let write = timeout(time, spawn_blocking(move || folder.write(&file, &bytes))).await;
+            let written = write.map_err(io::Error::from).and_then(|ended| ended?);
+            match written {
+                Ok(()) => return Ok(()),
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(Error::Unwritable(shown, error));
+                }
+                Err(_) if began.elapsed() >= self.patience => return Err(Error::Away(self.to_string())),
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
     }
 
     pub(crate) async fn read<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
@@ -142,14 +188,15 @@ impl Archive {
         // One slow attempt may outlast the patience, so that counts from the first failure.
         let mut failing_since = None;
         loop {
-            match call().await {
-                Err(object_store::Error::Generic { .. })
-                    if self.has_answered.load(Relaxed)
-                        && failing_since.get_or_insert_with(Instant::now).elapsed() < self.patience => {}
-                outcome => {
-                    self.has_answered.store(true, Relaxed);
-                    return outcome;
-                }
+            let outcome = call().await;
+            // S3 also refuses for passing causes, such as a conflicting write or a request that was signed too long ago.
+            let may_pass = match &outcome {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => false,
+                Err(_) => !self.is_folder() && self.has_answered.load(Relaxed),
+            };
+            if !may_pass || failing_since.get_or_insert_with(Instant::now).elapsed() >= self.patience {
+                self.has_answered.store(true, Relaxed);
+                return outcome;
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -168,14 +215,6 @@ async fn within<T>(
     let late =
         || object_store::Error::Generic { store: "backup", source: format!("no answer in {time:?}").into() };
     timeout(time, call).await.unwrap_or_else(|_| Err(late()))
-}
-
-/// The store syncs what lies below the folder, but not the names that lead to it.
-fn make_folder(folder: &FolderPath) -> io::Result<()> {
-    let folder = std::path::absolute(folder)?;
-    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-    folder.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
 impl fmt::Display for Archive {
@@ -199,10 +238,11 @@ mod tests {
         let config =
             ThrottleConfig { wait_put_per_call: Duration::from_secs(101), ..ThrottleConfig::default() };
         let archive = Archive {
-            location: "slow".into(),
-            store: Box::new(ThrottledStore::new(InMemory::new(), config)),
+            location: "s3://slow".into(),
+            folder: None,
+            store: Arc::new(ThrottledStore::new(InMemory::new(), config)),
             patience: Duration::from_secs(60),
-            has_answered: true.into(),
+            has_answered: Arc::new(true.into()),
         };
         let large = "x".repeat(4 << 20);
         archive.write("large", &large).await.unwrap();

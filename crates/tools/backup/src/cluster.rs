@@ -3,8 +3,9 @@
 
 use std::{fmt::Display, sync::Arc, time::Duration};
 
-use tidemark_consensus::Barrier;
-use tidemark_core::{Commit, CommitStamp, Index, PerIndex, SlotRange};
+use futures::future::try_join_all;
+use tidemark_consensus::{Barrier, Passed};
+use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, SlotRange, View};
 use tidemark_env::Env;
 use tidemark_log::{LogClient, LogError, Screen};
 use tidemark_rpc::{CallError, LinkError, Rpc};
@@ -124,10 +125,10 @@ impl Cluster {
         Ok(self.barrier.pass_now(deadline).await.map_err(Failure::passing)?.stamps)
     }
 
-    /// What clients see added to every commit number.
-    pub(crate) async fn commit_offset(&self) -> Result<u64> {
+    /// All that a barrier reports.
+    pub(crate) async fn passed(&self) -> Result<Arc<Passed>> {
         let pass = async |deadline| self.barrier.pass_now(deadline).await.map_err(Failure::passing);
-        Ok(self.retry("learn the commit numbers", pass).await?.terms.commit_offset)
+        self.retry("reach the log's voters", pass).await
     }
 
     pub(crate) async fn seal_rules(&self) -> Result<Arc<Screen>> {
@@ -158,18 +159,54 @@ impl Cluster {
         at: &PerIndex<CommitStamp>,
         call: C,
     ) -> Result<C::Reply> {
+        let request = self.addressed(partition, at, call);
+        self.on_replicas("read", partition, async |replica, deadline| {
+            self.call(replica, &request, deadline).await
+        })
+        .await
+    }
+
+    /// Asks any replica of a partition about its newest view, once that has reached `least`. It needs no hold.
+    pub(crate) async fn ask_newest<C: ShardCall>(
+        &self,
+        partition: u16,
+        least: Commits,
+        call: impl Fn(View) -> C,
+    ) -> Result<C::Reply> {
+        self.on_replicas("read", partition, async |replica, deadline| {
+            let applied = self.progress(partition, replica, behind(least)).await?.applied;
+            let at = applied.map(|stamp| stamp.commit);
+            self.call(replica, &self.addressed(partition, &applied, call(View { at, seals: at })), deadline)
+                .await
+        })
+        .await
+    }
+
+    fn addressed<C: ShardCall>(&self, partition: u16, at: &PerIndex<CommitStamp>, call: C) -> Addressed<C> {
         let history = at.map(|stamp| (stamp.commit, stamp.hash));
         let call = shard::encode(&Guarded { history, fence: Commit::ZERO, call });
-        let request = Addressed::<C>::new(self.slots(partition), vec![call]);
-        let ask = async |replica: &Address, deadline| -> Result<C::Reply, CallError> {
-            let answer = self.rpc.call(replica, &request, deadline).await?.answers.pop();
+        Addressed::new(self.slots(partition), vec![call])
+    }
+
+    async fn call<C: ShardCall>(
+        &self,
+        replica: &Address,
+        request: &Addressed<C>,
+        deadline: Instant,
+    ) -> Result<C::Reply, Failure> {
+        let reply = async {
+            let answer = self.rpc.call(replica, request, deadline).await?.answers.pop();
             let reply = answer.ok_or(LinkError::Malformed)?.1?;
             Ok(shard::decode(&reply).ok_or(LinkError::Malformed)?)
         };
-        self.on_replicas("read", partition, async |replica, deadline| {
-            ask(replica, deadline).await.map_err(|error| Failure::of_call(replica, error))
-        })
-        .await
+        reply.await.map_err(|error| Failure::of_call(replica, error))
+    }
+
+    /// Each partition's progress, once it has applied all that has been acknowledged.
+    pub(crate) async fn current_progress(&self) -> Result<Vec<Progress>> {
+        let newest = self.newest().await?.map(|stamp| stamp.commit);
+        try_join_all((0..self.settings.partitions).map(|partition| self.wait_for(partition, behind(newest))))
+            .await
     }
 
     /// Waits until a replica of the partition is ready, and `obstacle` finds nothing in its progress.
@@ -179,15 +216,24 @@ impl Cluster {
         obstacle: impl Fn(&Progress) -> Option<&'static str>,
     ) -> Result<Progress> {
         self.on_replicas("wait for", partition, async |replica, _| {
-            let call = self.rpc.call(replica, &GetProgress, Instant::now() + GLANCE_TIME);
-            let progress = call.await.map_err(|error| Failure::of_call(replica, error))?;
-            let is_ready = progress.ready && progress.slots == Some(self.slots(partition));
-            match if is_ready { obstacle(&progress) } else { Some("it is catching up") } {
-                Some(obstacle) => Err(Failure::passing(format_args!("{replica}: {obstacle}"))),
-                None => Ok(progress),
-            }
+            self.progress(partition, replica, &obstacle).await
         })
         .await
+    }
+
+    async fn progress(
+        &self,
+        partition: u16,
+        replica: &Address,
+        obstacle: impl Fn(&Progress) -> Option<&'static str>,
+    ) -> Result<Progress, Failure> {
+        let call = self.rpc.call(replica, &GetProgress, Instant::now() + GLANCE_TIME);
+        let progress = call.await.map_err(|error| Failure::of_call(replica, error))?;
+        let is_ready = progress.ready && progress.slots == Some(self.slots(partition));
+        match if is_ready { obstacle(&progress) } else { Some("it is catching up") } {
+            Some(obstacle) => Err(Failure::passing(format_args!("{replica}: {obstacle}"))),
+            None => Ok(progress),
+        }
     }
 
     fn slots(&self, partition: u16) -> SlotRange {
@@ -210,6 +256,12 @@ impl Cluster {
             attempt(&ready[place].address, deadline).await
         })
         .await
+    }
+}
+
+fn behind(least: Commits) -> impl Fn(&Progress) -> Option<&'static str> {
+    move |progress| {
+        (!progress.applied.map(|stamp| stamp.commit).reaches(&least)).then_some("it is behind the log")
     }
 }
 

@@ -4,14 +4,17 @@
 //! replaces. Each names only files that were saved before it. All other files are written once, under a name
 //! with a random part, so neither a crash nor a second writer can spoil what those two describe.
 
+use std::collections::BTreeSet;
+
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidemark_core::{
     Commit, CommitStamp, Commits, Index, PerIndex, Timestamp,
     record::{Delete, Put},
+    stored::or_default,
 };
-use tidemark_wire::{log::Awaited, map::Settings, receipts::ReceiptKey};
+use tidemark_wire::{log::Awaited, map::Settings, receipts::ReceiptKey, seals::RuleId};
 
 use crate::{
     Archive,
@@ -19,7 +22,7 @@ use crate::{
     rules::RulesFile,
 };
 
-const MANIFEST: &str = "manifest";
+pub const MANIFEST: &str = "manifest";
 
 /// Files of about 4 MiB that are on their way at once. This bounds memory.
 pub const FILES_AT_ONCE: usize = 12;
@@ -35,7 +38,7 @@ pub struct Manifest {
 }
 
 /// Every delete up to some commits: the tombstones at the manifest's, and what a follower has added.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seals {
     pub through: PerIndex<CommitStamp>,
     pub(crate) deletes: Vec<Series>,
@@ -49,6 +52,15 @@ pub struct Seals {
     pub(crate) receipt_keys: Vec<ReceiptKey>,
     /// The indexes' writers when the backup was made. Format 1 does not have them.
     pub(crate) writers: Option<PerIndex<Awaited>>,
+    /// The times from which the indexes' staleness counted then. Format 2 ends before this field.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) complete_through: Option<PerIndex<Timestamp>>,
+    /// The cluster's when its rules were last read. Every forced recovery raises it.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) era: u64,
+    /// Those of the rules that the cluster has lacked since a forced recovery.
+    #[serde(deserialize_with = "or_default")]
+    pub lost_rules: BTreeSet<RuleId>,
 }
 
 #[derive(Deserialize)]
@@ -61,15 +73,7 @@ struct SealsOfFormat1 {
 
 impl From<SealsOfFormat1> for Seals {
     fn from(SealsOfFormat1 { through, deletes, recent, .. }: SealsOfFormat1) -> Self {
-        Self {
-            through,
-            deletes,
-            recent,
-            rules: None,
-            commit_offset: 0,
-            receipt_keys: Vec::new(),
-            writers: None,
-        }
+        Self { through, deletes, recent, ..Self::default() }
     }
 }
 
@@ -96,6 +100,21 @@ impl Series {
         self.files += 1;
         self.rows += rows.len() as u64;
         Ok(())
+    }
+
+    /// Ends a series of deletes before its first missing file, and says whether there was one.
+    pub async fn cut_at_missing(&mut self, archive: &Archive) -> Result<bool> {
+        let names = Vec::from_iter((0..self.files).map(|file| self.name(file)));
+        let reads = stream::iter(&names).map(|name| archive.read::<Vec<Delete>>(name));
+        let (mut reads, mut files, mut rows) = (reads.buffered(FILES_AT_ONCE), 0, 0);
+        while let Some(read) = reads.next().await {
+            if let Err(Error::Missing(_)) = read {
+                (self.files, self.rows) = (files, rows);
+                return Ok(true);
+            }
+            (files, rows) = (files + 1, rows + read?.len() as u64);
+        }
+        Ok(false)
     }
 }
 
@@ -132,6 +151,7 @@ impl Seals {
     }
 }
 
+#[derive(Clone)]
 pub struct Backup {
     pub(crate) archive: Archive,
     pub manifest: Manifest,
@@ -139,10 +159,11 @@ pub struct Backup {
 }
 
 impl Backup {
-    pub async fn open(archive: Archive) -> Result<Self> {
+    pub async fn open(mut archive: Archive) -> Result<Self> {
         let manifest =
             Self::manifest(&archive).await?.ok_or_else(|| Error::NoManifest(archive.to_string()))?;
         let seals = archive.read_either::<SealsOfFormat1, _>(&seals_name(&manifest)).await?;
+        archive.continue_backup(&manifest.id);
         Ok(Self { archive, manifest, seals })
     }
 
@@ -170,8 +191,10 @@ impl Backup {
     }
 
     /// Makes the backup whole.
-    pub(crate) async fn save_manifest(&self) -> Result<()> {
-        self.archive.write(MANIFEST, &self.manifest).await
+    pub(crate) async fn save_manifest(&mut self) -> Result<()> {
+        self.archive.write(MANIFEST, &self.manifest).await?;
+        self.archive.continue_backup(&self.manifest.id);
+        Ok(())
     }
 
     /// Sets a progress bar up for a pass over all rows.

@@ -27,7 +27,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(120);
 const RELEASE_TIME: Duration = Duration::from_secs(5);
 
 /// Backs up the newest commits, which cover every write that has been acknowledged.
-pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar) -> Result<Backup> {
+pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &ProgressBar) -> Result<Backup> {
     check_unused(&archive).await?;
     progress.set_message("copying");
     progress.set_length(0);
@@ -35,9 +35,14 @@ pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar)
         progress.inc_length(cluster.wait_for(partition, |_| None).await?.documents.values().sum());
     }
     let id = cluster.unique_name();
+    archive.begin_backup(&id)?;
+    // A writer may be removed between the commits to copy and any later look.
+    let earlier_writers = cluster.writers().await?;
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
-    let Copied { at, puts, deletes } = copier.run().await?;
-    let commit_offset = cluster.commit_offset().await?;
+    let (Copied { at, puts, deletes }, mut age) = copier.run(async |at| cluster.age(at).await).await?;
+    age.await_also(earlier_writers);
+    age.await_also(cluster.writers().await?);
+    let commit_offset = cluster.passed().await?.terms.commit_offset;
     let receipt_keys = cluster.receipt_keys(&[]).await?;
     let mut backup = Backup {
         archive,
@@ -45,11 +50,11 @@ pub async fn create(cluster: &Cluster, archive: Archive, progress: &ProgressBar)
         seals: Seals {
             through: at,
             deletes,
-            recent: PerIndex::default(),
-            rules: None,
             commit_offset,
             receipt_keys,
-            writers: Some(cluster.writers().await?),
+            writers: Some(age.awaited),
+            complete_through: Some(age.complete_through),
+            ..Seals::default()
         },
     };
     backup.copy_rules(cluster).await?;
@@ -80,19 +85,25 @@ pub(crate) struct Copied {
 }
 
 impl Copier<'_> {
-    pub async fn run(&self) -> Result<Copied> {
+    /// `first` runs as soon as the commits are held.
+    pub async fn run<T>(
+        &self,
+        first: impl AsyncFnOnce(&PerIndex<CommitStamp>) -> Result<T>,
+    ) -> Result<(Copied, T)> {
         let (at, hold) = self.hold(None).await?;
         let hold = RefCell::new(hold);
         let parts = (0..self.cluster.settings.partitions)
             .flat_map(|partition| Index::ALL.map(|index| (partition, index)));
         let copies = stream::iter(parts).map(|(partition, index)| self.copy(partition, index, &at));
+        let work =
+            async { Ok((first(&at).await?, copies.buffer_unordered(FILES_AT_ONCE).try_collect().await?)) };
         let outcome = tokio::select! {
-            copied = copies.buffer_unordered(FILES_AT_ONCE).try_collect() => copied,
+            copied = work => copied,
             Err(error) = self.keep_holding(at, &hold) => Err(error),
         };
         self.release(hold.take()).await;
-        let (puts, deletes) = outcome?;
-        Ok(Copied { at, puts, deletes })
+        let (found, (puts, deletes)) = outcome?;
+        Ok((Copied { at, puts, deletes }, found))
     }
 
     /// Holds `at`, or else the newest commits. Returns them with the hold's id.

@@ -12,6 +12,10 @@ pub enum Error {
     Location(String),
     #[error("cannot make the folder {0}: {1}")]
     Folder(String, io::Error),
+    #[error("the backup is no longer in {0}: was its volume unmounted, or the folder moved or removed?")]
+    Away(String),
+    #[error("cannot write {0}: {1}")]
+    Unwritable(String, io::Error),
     #[error(
         "S3 needs credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_METADATA_ENDPOINT to \
          use the machine's role"
@@ -41,6 +45,10 @@ pub enum Error {
     NotEmpty,
     #[error("the cluster holds part of backup {0}; finish that restore, or use a new cluster")]
     OtherRestore(String),
+    #[error(
+        "the old cluster's last seals could not be read, so the restore is unfinished; run it again: {0}"
+    )]
+    LastSeals(Box<Error>),
     #[error("no follower has that id; `tidemark backup followers` lists them")]
     NoSuchFollower,
 }

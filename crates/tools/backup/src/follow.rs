@@ -43,6 +43,7 @@ impl<'a> Follower<'a> {
         // A backup of format 1 has none.
         backup.seals.receipt_keys = cluster.receipt_keys(&[]).await?;
         let mut follower = Self { cluster, backup, own_series: PerIndex::default() };
+        follower.mend().await?;
         follower.catch_up().await?;
         Ok(follower)
     }
@@ -63,6 +64,25 @@ impl<'a> Follower<'a> {
             rounds.tick().await;
             self.catch_up().await?;
         }
+    }
+
+    /// Copies again what the backup lacks of earlier followers' files.
+    async fn mend(&mut self) -> Result<()> {
+        let lacks_rules = matches!(self.backup.rules().await, Err(Error::Missing(_)));
+        let (later, mut lacks_deletes) = (self.later_folder(), false);
+        let Backup { archive, seals, .. } = &mut self.backup;
+        for series in seals.deletes.iter_mut().filter(|series| series.prefix.starts_with(&later)) {
+            lacks_deletes |= series.cut_at_missing(archive).await?;
+        }
+        // Every file is missing while the volume is away.
+        Backup::manifest(archive).await?.ok_or_else(|| Error::Away(archive.to_string()))?;
+        if lacks_rules {
+            seals.rules = None;
+        }
+        if lacks_deletes {
+            self.copy_tombstones().await?;
+        }
+        Ok(())
     }
 
     async fn catch_up(&mut self) -> Result<()> {
@@ -127,14 +147,18 @@ impl<'a> Follower<'a> {
     async fn copy_tombstones(&mut self) -> Result<()> {
         let (cluster, archive, progress) = (self.cluster, &self.backup.archive, &ProgressBar::hidden());
         let copier = Copier { cluster, archive, folder: self.new_folder(), with_puts: false, progress };
-        let Copied { at, deletes, .. } = copier.run().await?;
+        let (Copied { at, deletes, .. }, ()) = copier.run(async |_| Ok(())).await?;
         self.backup.seals.deletes.extend(deletes.into_iter().filter(|series| series.files > 0));
         self.backup.seals.through = at;
         Ok(())
     }
 
+    fn later_folder(&self) -> String {
+        format!("{}/later", self.backup.manifest.id)
+    }
+
     fn new_folder(&self) -> String {
-        format!("{}/later/{}", self.backup.manifest.id, self.cluster.unique_name())
+        format!("{}/{}", self.later_folder(), self.cluster.unique_name())
     }
 
     /// Tells the log what is saved, which is how a follower that has stopped is noticed.

@@ -4,15 +4,16 @@
 //! of partitions. A follower then adds the deletes and seal rules that come later, so that a restore revives no sealed
 //! filing. `docs/backup.md` has the commands and the files.
 
+mod age;
 mod archive;
 mod cluster;
 mod contents;
 mod copy;
 mod error;
+mod folder;
 mod follow;
 mod restore;
 mod rules;
-mod writers;
 
 pub use archive::Archive;
 pub use cluster::Cluster;
@@ -20,4 +21,4 @@ pub use contents::{Backup, Manifest, Seals};
 pub use copy::create;
 pub use error::Error;
 pub use follow::{Follower, followers, remove_follower};
-pub use restore::{Restore, restore_later_seals};
+pub use restore::Restore;

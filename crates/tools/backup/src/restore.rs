@@ -17,7 +17,7 @@ use tidemark_wire::{
 };
 
 use crate::{
-    Backup, Cluster,
+    Backup, Cluster, Follower,
     cluster::Failure,
     contents::FILES_AT_ONCE,
     error::{Error, Result},
@@ -34,24 +34,19 @@ const LEAST_OFFSET_STEP: u64 = 10_000_000_000;
 /// Commit numbers must stay exact in JSON, below 2^53. The time of day reaches this in 2223.
 const MAX_OFFSET_BY_CLOCK: u64 = 8_000_000_000_000_000;
 
-/// Adds a backup's deletes and rules to the cluster that it was restored into, after it has gained some.
-pub async fn restore_later_seals(cluster: &Cluster, backup: &Backup) -> Result<()> {
-    Restore { cluster, backup, seals_missing: false }.send_deletes(&ProgressBar::hidden()).await?;
-    backup.restore_rules(cluster, false).await
-}
-
 /// A backup, and a cluster that has been found fit to take it.
 pub struct Restore<'a> {
     cluster: &'a Cluster,
     backup: &'a Backup,
     seals_missing: bool,
+    old_cluster: Option<&'a Cluster>,
 }
 
 impl<'a> Restore<'a> {
     /// Checks the cluster and every file, and changes nothing.
     pub async fn prepare(cluster: &'a Cluster, backup: &'a Backup, progress: &ProgressBar) -> Result<Self> {
         check_vectors(&backup.manifest.settings, &cluster.settings)?;
-        let restore = Self { cluster, backup, seals_missing: false };
+        let restore = Self { cluster, backup, seals_missing: false, old_cluster: None };
         restore.check_vacant().await?;
         backup.verify(progress).await?;
         // That may have taken hours.
@@ -64,8 +59,13 @@ impl<'a> Restore<'a> {
         Self { seals_missing, ..self }
     }
 
-    /// Returns once everything is readable.
-    pub async fn run(self, progress: &ProgressBar) -> Result<()> {
+    /// Names the backup's cluster, whose seals are then read once more after the puts.
+    pub fn with_seals_from(self, old_cluster: Option<&'a Cluster>) -> Self {
+        Self { old_cluster, ..self }
+    }
+
+    /// Returns, once everything is readable, the time that the restored seals reach.
+    pub async fn run(self, progress: &ProgressBar) -> Result<Timestamp> {
         self.offset_commits().await?;
         let writer = format!("{WRITER_PREFIX}{}", self.backup.manifest.id);
         let mark = Submission { watermarks: vec![(writer.clone(), Timestamp(0))], ..Submission::default() };
@@ -73,19 +73,33 @@ impl<'a> Restore<'a> {
         self.backup.mark_restored(self.cluster).await?;
 
         self.backup.begin("restoring", progress);
-        self.send_deletes(progress).await?;
-        self.backup.restore_rules(self.cluster, true).await?;
+        self.send_seals(self.backup, progress).await?;
         let puts = self.backup.puts();
         puts.try_for_each_concurrent(FILES_AT_ONCE, |(index, puts)| self.put(index, puts, progress)).await?;
+        let reach = self.send_last_seals().await?;
         self.inherit_receipt_keys().await?;
+        self.cluster.current_progress().await?;
 
+        // Only these marks let a second run in, so they go when no work is left.
         let log = &self.cluster.log;
         for index in Index::ALL {
             let remove =
                 async |deadline| Failure::unless_gone(log.remove_writer(index, &writer, deadline).await);
             self.cluster.retry("end the restore", remove).await?;
         }
-        self.current_progress().await.map(drop)
+        self.cluster.current_progress().await?;
+        Ok(reach)
+    }
+
+    /// Adds what the old cluster has sealed during the restore, and returns the time that the seals then reach.
+    async fn send_last_seals(&self) -> Result<Timestamp> {
+        let Some(old_cluster) = self.old_cluster else { return Ok(self.backup.seals.reach()) };
+        let follower = Follower::start(old_cluster, self.backup.clone()).await;
+        let backup = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
+        if backup.seals.contents() != self.backup.seals.contents() {
+            self.send_seals(&backup, &ProgressBar::hidden()).await?;
+        }
+        Ok(backup.seals.reach())
     }
 
     /// From here on the old cluster's receipts open, so its seals must be in place.
@@ -107,14 +121,15 @@ impl<'a> Restore<'a> {
         self.cluster.retry("number the commits", send).await.map(drop)
     }
 
-    async fn send_deletes(&self, progress: &ProgressBar) -> Result<()> {
+    async fn send_seals(&self, backup: &Backup, progress: &ProgressBar) -> Result<()> {
         let send = |(index, deletes): (Index, Vec<_>)| async move {
             let rows = deletes.len() as u64;
             self.submit(index, Submission { deletes, ..Submission::default() }).await?;
             progress.inc(rows);
             Ok(())
         };
-        self.backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send).await
+        backup.deletes().try_for_each_concurrent(FILES_AT_ONCE, send).await?;
+        backup.restore_rules(self.cluster).await
     }
 
     /// Deletes are no obstacle: an operator may add the seals that the backup lacks before restoring it.
@@ -129,19 +144,9 @@ impl<'a> Restore<'a> {
                 }
             }
         }
-        let partitions = self.current_progress().await?;
+        let partitions = self.cluster.current_progress().await?;
         let is_empty = partitions.iter().flat_map(|it| it.documents.values()).all(|&count| count == 0);
         if is_empty || is_rerun { Ok(()) } else { Err(Error::NotEmpty) }
-    }
-
-    /// Each partition's progress, once it has applied all that has been acknowledged.
-    async fn current_progress(&self) -> Result<Vec<Progress>> {
-        let newest = self.cluster.newest().await?.map(|stamp| stamp.commit);
-        let behind = |progress: &Progress| {
-            (!progress.applied.map(|stamp| stamp.commit).reaches(&newest)).then_some("it is behind the log")
-        };
-        let partitions = 0..self.cluster.settings.partitions;
-        try_join_all(partitions.map(|partition| self.cluster.wait_for(partition, behind))).await
     }
 
     /// Waits for the shards that take the puts, which keeps the restore to their pace and their disks' room.

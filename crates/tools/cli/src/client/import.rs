@@ -16,7 +16,7 @@ use tidemark_client::{
 use tidemark_core::{Index, PerIndex};
 use tidemark_import::{Encode, Import, Input, Outcome, Survey};
 
-use super::output::{Format, count, table};
+use super::output::{Format, count, table, unless_reader_has_gone};
 use crate::models::{self, ModelFolders};
 
 pub const NO_VECTORS_ADVICE: &str = "\
@@ -74,7 +74,7 @@ struct Report {
 
 pub async fn run(args: Args) -> Result<()> {
     if args.dry_run {
-        return print_filings(&args.input);
+        return unless_reader_has_gone(print_filings(&args.input));
     }
     let (started, client) = (Instant::now(), Client::new(&args.client)?);
     let status = client.status().await?;

@@ -22,9 +22,17 @@ impl Format {
     }
 }
 
-/// Unlike `println!`, returns an error if standard output has closed.
+/// A reader that has gone, such as `head`, changes neither what a command does nor its exit status.
 pub fn print(text: impl Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{text}")?)
+    unless_reader_has_gone(writeln!(io::stdout(), "{text}").map_err(Into::into))
+}
+
+/// For the outcome of a step that only prints.
+pub fn unless_reader_has_gone(printed: Result<()>) -> Result<()> {
+    match printed {
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => Ok(()),
+        printed => printed,
+    }
 }
 
 /// Asks whether to go on, if a person is there to answer.

@@ -3,12 +3,15 @@
 use anyhow::Result;
 use tidemark_client::{
     Client,
-    api::{MissingDocument, MissingResponse, WaiverRequest},
+    api::{ErrorCode, MissingDocument, MissingResponse, WaiverRequest},
 };
 use tidemark_core::{Index, Timestamp};
 use tidemark_wire::log::RESTORED_BACKUP;
 
-use super::output::{or_dash, print, table};
+use super::{
+    output::{or_dash, print, table},
+    seal::patiently,
+};
 
 pub type Args = super::Subcommands<Command>;
 
@@ -52,9 +55,11 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Command::Unwaive { index } => Ok(client.lift_waiver(index).await?),
         Command::AcceptBackup => {
-            for (index, status) in client.status().await?.indexes.iter() {
-                if status.writers.iter().any(|writer| writer.name == RESTORED_BACKUP) {
-                    client.remove_writer(index, RESTORED_BACKUP).await?;
+            // The status leaves out the writers of an index that has no leader, so every index is told.
+            for index in Index::ALL {
+                match patiently(async || client.remove_writer(index, RESTORED_BACKUP).await).await {
+                    Err(error) if error.code() == Some(ErrorCode::NotFound) => {}
+                    removed => removed?,
                 }
             }
             print("No backup's age counts as staleness.")

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use tidemark_backup::{Archive, Backup, Cluster, Follower, Restore, restore_later_seals};
+use tidemark_backup::{Archive, Backup, Cluster, Follower, Restore};
 use tidemark_wire::Address;
 
 use super::link::{CallerArgs, LinkArgs, address};
@@ -131,29 +131,13 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     );
     let (cluster, progress) = (connect(&args.caller).await?, progress());
     let restore = Restore::prepare(&cluster, &backup, &progress).await?;
-    restore.with_seals_missing(args.accept_missing_seals).run(&progress).await?;
+    let restore = restore.with_seals_missing(args.accept_missing_seals).with_seals_from(old_cluster.as_ref());
+    let reach = restore.run(&progress).await?;
     drop(progress);
-    if let Some(old_cluster) = &old_cluster {
-        let (restored, reach) = (backup.seals.contents(), backup.seals.reach());
-        let catch_up = async {
-            let backup = Follower::start(old_cluster, backup).await?.into_backup();
-            if backup.seals.contents() != restored {
-                restore_later_seals(&cluster, &backup).await?;
-            }
-            anyhow::Ok(backup)
-        };
-        backup = catch_up.await.with_context(|| {
-            format!(
-                "the backup is restored, but seals after {reach} may be missing. Bring them over with \
-                 `tidemark seals export` and `tidemark seals import`"
-            )
-        })?;
-    }
     print(format_args!(
-        "Restored. Any filing that was sealed after {} must be sealed again.\nSearches count as no fresher than \
+        "Restored. Any filing that was sealed after {reach} must be sealed again.\nSearches count as no fresher than \
          the backup until the writers have delivered again and sent watermarks, or you run `tidemark staleness \
-         accept-backup`.",
-        backup.seals.reach()
+         accept-backup`."
     ))
 }
 
@@ -210,8 +194,16 @@ fn contents(Backup { manifest, seals, .. }: &Backup) -> String {
 }
 
 fn reach(backup: &Backup) -> String {
+    let lost = Vec::from_iter(backup.seals.lost_rules.iter().map(ToString::to_string));
+    let warning = match &lost[..] {
+        [] => String::new(),
+        ids => format!(
+            " It keeps seal rules that the cluster has lacked since a forced recovery: {}. Make them again there.",
+            ids.join(", ")
+        ),
+    };
     format!(
-        "Its seals reach commits {}, at {} ({} ago).",
+        "Its seals reach commits {}, at {} ({} ago).{warning}",
         backup.seals.as_clients_saw(&backup.seals.through),
         backup.seals.reach(),
         humantime::format_duration(Duration::from_secs(age(backup).as_secs()))

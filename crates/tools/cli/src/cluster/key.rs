@@ -1,6 +1,11 @@
 //! `tidemark key`.
 
-use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, path::PathBuf};
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result};
 use tidemark_gateway::keys;
@@ -40,7 +45,13 @@ pub fn run(command: Command) -> Result<()> {
                 .with_context(|| format!("cannot make {}", file.display()))?;
             print(format_args!("Wrote {}. Copy it to every node, and keep it secret.", file.display()))
         }
-        Command::Api { file, name, roles } => print(keys::create(&file, &name, &roles)?),
+        Command::Api { file, name, roles } => {
+            let printed = writeln!(io::stdout(), "{}", keys::create(&file, &name, &roles)?);
+            if printed.is_err() {
+                keys::revoke(&file, &name)?;
+            }
+            printed.context("the key's secret could not be printed, so the key was not kept")
+        }
         Command::Revoke { file, name } => Ok(keys::revoke(&file, &name)?),
     }
 }

@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use axum::http::Method;
 use serde_json::json;
+use tidemark_core::Index;
 
-use super::{Place, settled};
+use super::{Place, bucket::Bucket, settled};
 use crate::{harness::*, staleness::staleness_command};
 
 async fn send_watermark(gateway: &Gateway, index: &str, writer: &str) {
@@ -39,4 +41,59 @@ async fn a_backups_age_counts_until_its_writers_are_back_or_an_admin_accepts_it(
     assert_eq!(as_old_as_the_backup().await, [false, false, true]);
     staleness_command(&target, "accept-backup").await.unwrap();
     assert_eq!(as_old_as_the_backup().await, [false; 3]);
+}
+
+async fn restore(place: &Place, source: &Cluster) -> Cluster {
+    let target = Cluster::start().await;
+    place.run(&format!("restore --seals-from={}", source.local.layout.seeds()), Some(&target)).await.unwrap();
+    target
+}
+
+async fn staleness_ms(cluster: &Cluster, index: &str) -> u64 {
+    let answer = cluster.search(json!({"session": settled(cluster).await})).await;
+    answer["stages"][index]["staleness_ms"].as_u64().unwrap()
+}
+
+#[tokio::test]
+async fn a_restored_index_is_no_fresher_than_it_was_for_a_missing_filing_or_a_writers_clock() {
+    let (source, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    source.load_into(&["keyword", "dense"], &ranked(0..1)).await;
+    let now = source.write("dense", json!([])).await["commit_time"].take();
+    let behind = json!({"ops": [], "writer": "fast", "complete_through": now, "clock_lead_ms": 300_000});
+    source.try_write("dense", behind).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+
+    let target = restore(&place, &source).await;
+    // No watermark speaks for a filing that is missing.
+    send_watermark(&target, "token", "new").await;
+    for index in ["dense", "token"] {
+        let (old, new) = (staleness_ms(&source, index).await, staleness_ms(&target, index).await);
+        assert!(new + 2000 > old, "{index}: {old} ms became {new} ms");
+    }
+}
+
+#[tokio::test]
+async fn a_writer_that_is_removed_during_the_copy_is_awaited() {
+    let (source, bucket) = tokio::join!(Cluster::start(), Bucket::start());
+    source.load(&ranked(0..20)).await;
+    let now = source.client.write(Index::Dense, &Vec::new().into()).await.unwrap().commit_time;
+    let behind = now.minus_millis(3_600_000);
+    source
+        .try_write("dense", json!({"ops": [], "writer": "backfill", "complete_through": behind}))
+        .await
+        .unwrap();
+    send_watermark(&source, "dense", "live").await;
+
+    bucket.close_gate(Method::PUT, "puts-000000", 0);
+    let remove = async {
+        bucket.wait_at_gate().await;
+        source.delete("/v1/indexes/dense/writers/backfill").await.unwrap();
+        bucket.open_gate();
+    };
+    tokio::join!(bucket.place.run("backup create", Some(&source)), remove).0.unwrap();
+    let target = restore(&bucket.place, &source).await;
+    send_watermark(&target, "dense", "live").await;
+    assert!(staleness_ms(&target, "dense").await >= 3_600_000);
 }

@@ -1,6 +1,9 @@
 //! Backups and restores, by the commands that an operator uses.
 
 mod age;
+mod bucket;
+mod closed_output;
+mod meanwhile;
 mod outages;
 mod refusals;
 mod s3;

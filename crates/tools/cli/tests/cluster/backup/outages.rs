@@ -1,64 +1,82 @@
-//! A store that fails for a while, or that two backups race for.
+//! A store that fails or is away for a while, or that two backups race for.
 
-use std::{
-    collections::HashMap,
-    sync::{Arc, Mutex},
-};
+use std::{fs, process::Stdio, time::Duration};
 
-use axum::{
-    Router,
-    body::Bytes,
-    http::{Method, StatusCode, Uri},
-};
-use tokio::net::TcpListener;
+use axum::http::StatusCode;
 
 use super::{
     Place,
+    bucket::Bucket,
     refusals::{backed_up, refused},
+    settled,
 };
-
-#[derive(Default)]
-struct Bucket {
-    objects: HashMap<String, Bytes>,
-    /// How many writes of the manifest are still to fail.
-    failures: usize,
-    /// Makes the manifest appear only after the next read of it.
-    hides_manifest: bool,
-}
-
-impl Bucket {
-    fn answer(&mut self, method: &Method, path: &str, body: Bytes) -> Result<Bytes, StatusCode> {
-        let is_manifest = path.ends_with("/manifest");
-        if method == Method::GET {
-            let is_hidden = is_manifest && std::mem::take(&mut self.hides_manifest);
-            return self.objects.get(path).filter(|_| !is_hidden).cloned().ok_or(StatusCode::NOT_FOUND);
-        }
-        if is_manifest && self.failures > 0 {
-            self.failures -= 1;
-            return Err(StatusCode::SERVICE_UNAVAILABLE);
-        }
-        self.objects.insert(path.into(), body);
-        Ok(Bytes::new())
-    }
-}
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+};
 
 #[tokio::test]
 async fn a_backup_sits_out_an_outage_and_never_replaces_another() {
+    let bucket = Bucket::start().await;
     // More than the S3 client retries by default.
-    let bucket = Arc::new(Mutex::new(Bucket { failures: 12, ..Bucket::default() }));
-    let served = bucket.clone();
-    let router = Router::new().fallback(async move |method: Method, uri: Uri, body: Bytes| {
-        ([("etag", "\"0\"")], served.lock().unwrap().answer(&method, uri.path(), body))
-    });
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let place = Place::s3(&listener.local_addr().unwrap().to_string());
-    tokio::spawn(axum::serve(listener, router).into_future());
+    bucket.state().refusals = vec![("/manifest", StatusCode::SERVICE_UNAVAILABLE); 12];
+    let source = backed_up(&bucket.place).await;
+    assert_eq!(bucket.state().refusals, []);
+    let first = bucket.place.run("backup verify", None).await.unwrap();
 
+    bucket.state().hides_manifest = true;
+    refused(bucket.place.run("backup create", Some(&source)).await, "already holds a backup");
+    assert_eq!(bucket.place.run("backup verify", None).await.unwrap().lines().next(), first.lines().next());
+}
+
+#[tokio::test]
+async fn a_follower_sits_out_every_kind_of_refusal() {
+    let bucket = Bucket::start().await;
+    let source = backed_up(&bucket.place).await;
+    bucket.state().refusals = [409, 403, 401].map(|code| ("/seals", code.try_into().unwrap())).into();
+    bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
+    assert_eq!(bucket.state().refusals, []);
+}
+
+#[tokio::test]
+async fn a_follower_waits_for_a_folder_that_is_away() {
+    let (volumes, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let [here, away] = ["here", "away"].map(|name| volumes.path().join(name));
+    let place = Place::folder(&here);
     let source = backed_up(&place).await;
-    assert_eq!(bucket.lock().unwrap().failures, 0);
-    let first = place.run("backup verify", None).await.unwrap();
+    let _follower = place.command("backup follow", Some(&source)).stdout(Stdio::null()).spawn().unwrap();
+    place.wait_for_seals(&settled(&source).await).await;
 
-    bucket.lock().unwrap().hides_manifest = true;
-    refused(place.run("backup create", Some(&source)).await, "already holds a backup");
-    assert_eq!(place.run("backup verify", None).await.unwrap().lines().next(), first.lines().next());
+    fs::rename(&here, &away).unwrap();
+    desk.run(&source, "seal --where rank=7 --forever").await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(!here.exists(), "the follower made its folder anew");
+    fs::rename(&away, &here).unwrap();
+    place.wait_for_seals(&settled(&source).await).await;
+    assert_says(&place.run("backup verify", None).await.unwrap(), &["1 seal rule"]);
+}
+
+/// As a follower of 0.2.0 left it, if the folder was away.
+#[tokio::test]
+async fn a_follower_mends_a_backup_that_lacks_files_of_an_earlier_one() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let place = Place::folder(folder.path());
+    let source = backed_up(&place).await;
+    desk.run(&source, "seal --where rank=7 --forever").await.unwrap();
+    source.write("dense", deletes(100..5100, 1)).await;
+    place.run("backup follow --once", Some(&source)).await.unwrap();
+    for path in files_under(folder.path()).into_keys() {
+        if path.iter().any(|part| part == "later" || part == "rules") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    refused(place.run("backup verify", None).await, "incomplete");
+    place.run("backup follow --once", Some(&source)).await.unwrap();
+    assert_says(&place.run("backup verify", None).await.unwrap(), &["1 seal rule"]);
+
+    let target = Cluster::start().await;
+    let from = format!("restore --seals-from={}", source.local.layout.seeds());
+    place.run(&from, Some(&target)).await.unwrap();
+    let read = serde_json::json!({"ids": [name(5099)], "session": settled(&target).await});
+    assert_eq!(target.read("dense", read).await["documents"][0]["deleted_revision"], 1);
 }

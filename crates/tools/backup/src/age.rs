@@ -1,0 +1,93 @@
+//! How fresh a backup's indexes were and who wrote to them, so that a restored index never claims to be fresher.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use tidemark_core::{CommitStamp, Index, PerIndex, Timestamp};
+use tidemark_wire::{
+    log::{Awaited, RESTORED_BACKUP},
+    shard::{GapsWanted, Prepare},
+};
+
+use crate::{Backup, Cluster, error::Result};
+
+/// What a restored cluster must know of its backup's commits.
+pub(crate) struct Age {
+    /// The time from which each index's staleness counted.
+    pub complete_through: PerIndex<Timestamp>,
+    pub awaited: PerIndex<Awaited>,
+}
+
+impl Age {
+    /// Adds the writers of another moment.
+    pub fn await_also(&mut self, mut writers: PerIndex<Awaited>) {
+        for index in Index::ALL {
+            match (&mut self.awaited[index], &mut writers[index]) {
+                (Awaited::Writers(names), Awaited::Writers(more)) => names.append(more),
+                (awaited, _) => *awaited = Awaited::Admin,
+            }
+        }
+    }
+}
+
+impl Cluster {
+    /// Whom a cluster that is restored from this one must hear from.
+    pub(crate) async fn writers(&self) -> Result<PerIndex<Awaited>> {
+        let mut all = PerIndex::from_fn(|_| Awaited::Admin);
+        for index in Index::ALL {
+            let status = self.sequencer(index).await?;
+            let mut names = status.awaited;
+            let awaits_nobody = names.is_empty();
+            names.extend(status.writers.into_iter().map(|(name, _)| name));
+            // This cluster may itself be a restored one that still waits for an admin.
+            if !(names.remove(RESTORED_BACKUP) && awaits_nobody) {
+                all[index] = Awaited::Writers(names);
+            }
+        }
+        Ok(all)
+    }
+
+    /// The age of commits that have just been put under a hold, from all that a search's staleness counts.
+    pub(crate) async fn age(&self, at: &PerIndex<CommitStamp>) -> Result<Age> {
+        let mut awaited = self.writers().await?;
+        let allowances = &self.passed().await?.allowances;
+        let gaps = GapsWanted { waivers: allowances.map(|it| it.waiver), ..GapsWanted::default() };
+        let prepare = Prepare { at: at.map(|stamp| stamp.commit), query: None, gaps: Some(gaps) };
+        let shares = (0..self.settings.partitions).map(|partition| self.ask(partition, at, prepare.clone()));
+        let shares = try_join_all(shares).await?;
+
+        let complete_through = PerIndex::from_fn(|index| {
+            let stamp = at[index];
+            let vouched =
+                stamp.source_time.map(|time| time.minus_millis(allowances[index].lead_ms(stamp.commit)));
+            let missing_since = shares.iter().flat_map(|share| &share.gaps[index]).map(|gap| gap.since).min();
+            // A restored filing is missing only since the restore, and the writers' return will not bring this one.
+            if missing_since.is_some_and(|since| vouched.is_none_or(|vouched| since < vouched)) {
+                awaited[index] = Awaited::Admin;
+            }
+            let oldest = vouched.into_iter().chain(missing_since).fold(stamp.time, Timestamp::min);
+            // Another index's clock stamped a missing filing's time.
+            let lost_ms = allowances.values().map(|it| it.lost_since_ms(oldest)).max().unwrap_or(0);
+            oldest.minus_millis(lost_ms)
+        });
+        Ok(Age { complete_through, awaited })
+    }
+}
+
+impl Backup {
+    /// Makes each index of `cluster` count as no fresher than this backup, until its writers are back.
+    pub(crate) async fn mark_restored(&self, cluster: &Cluster) -> Result<()> {
+        let at = self.manifest.at;
+        let awaited = self.seals.writers.clone().unwrap_or_else(|| {
+            at.map(|stamp| stamp.source_time.map_or(Awaited::Writers(BTreeSet::new()), |_| Awaited::Admin))
+        });
+        let by_stamps = at.map(|stamp| stamp.source_time.map_or(stamp.time, |source| source.min(stamp.time)));
+        for (index, &through) in self.seals.complete_through.unwrap_or(by_stamps).iter() {
+            let mark = async |deadline| {
+                Ok(cluster.log.mark_restored(index, through, awaited[index].clone(), deadline).await?)
+            };
+            cluster.retry("note the backup's age", mark).await?;
+        }
+        Ok(())
+    }
+}

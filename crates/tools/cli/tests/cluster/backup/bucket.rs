@@ -1,0 +1,96 @@
+//! Stands in for S3, and can refuse or hold up a request, which stops a command at a chosen step.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use axum::{
+    Router,
+    body::Bytes,
+    http::{Method, StatusCode, Uri},
+};
+use tokio::{net::TcpListener, time::sleep};
+
+use super::Place;
+use crate::harness::eventually;
+
+#[derive(Default)]
+pub struct State {
+    objects: HashMap<String, Bytes>,
+    /// The answers to the next writes of a file whose name ends so.
+    pub refusals: Vec<(&'static str, StatusCode)>,
+    /// Makes the manifest appear only after the next read of it.
+    pub hides_manifest: bool,
+    gate: Option<Gate>,
+}
+
+struct Gate {
+    method: Method,
+    ending: &'static str,
+    passes: usize,
+    is_reached: bool,
+}
+
+impl State {
+    fn must_wait(&mut self, method: &Method, path: &str) -> bool {
+        let is_meant = |gate: &&mut Gate| gate.method == method && path.ends_with(gate.ending);
+        let Some(gate) = self.gate.as_mut().filter(is_meant) else { return false };
+        gate.is_reached = gate.passes == 0;
+        gate.passes = gate.passes.saturating_sub(1);
+        gate.is_reached
+    }
+
+    fn answer(&mut self, method: &Method, path: &str, body: Bytes) -> Result<Bytes, StatusCode> {
+        if method == Method::GET {
+            let is_hidden = path.ends_with("/manifest") && std::mem::take(&mut self.hides_manifest);
+            return self.objects.get(path).filter(|_| !is_hidden).cloned().ok_or(StatusCode::NOT_FOUND);
+        }
+        if let Some((_, status)) = self.refusals.pop_if(|(ending, _)| path.ends_with(*ending)) {
+            return Err(status);
+        }
+        self.objects.insert(path.into(), body);
+        Ok(Bytes::new())
+    }
+}
+
+pub struct Bucket {
+    pub place: Place,
+    state: Arc<Mutex<State>>,
+}
+
+impl Bucket {
+    pub async fn start() -> Self {
+        let state = Arc::new(Mutex::new(State::default()));
+        let served = state.clone();
+        let router = Router::new().fallback(async move |method: Method, uri: Uri, body: Bytes| {
+            while served.lock().unwrap().must_wait(&method, uri.path()) {
+                sleep(Duration::from_millis(10)).await;
+            }
+            ([("etag", "\"0\"")], served.lock().unwrap().answer(&method, uri.path(), body))
+        });
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let place = Place::s3(&listener.local_addr().unwrap().to_string());
+        tokio::spawn(axum::serve(listener, router).into_future());
+        Self { place, state }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    /// Lets `passes` such requests through, and holds up the others until [`Self::open_gate`].
+    pub fn close_gate(&self, method: Method, ending: &'static str, passes: usize) {
+        self.state().gate = Some(Gate { method, ending, passes, is_reached: false });
+    }
+
+    pub async fn wait_at_gate(&self) {
+        let is_reached = async || self.state().gate.as_ref().unwrap().is_reached.then_some(());
+        eventually("the command reaches the gate", is_reached).await;
+    }
+
+    pub fn open_gate(&self) {
+        self.state().gate = None;
+    }
+}

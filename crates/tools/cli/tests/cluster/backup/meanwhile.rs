@@ -1,0 +1,81 @@
+//! What happens in either cluster while a restore runs.
+
+use std::process::Stdio;
+
+use axum::http::Method;
+use serde_json::json;
+use tidemark_wire::map::Settings;
+use tokio::process::Child;
+
+use super::bucket::Bucket;
+use crate::{
+    analyst::Desk,
+    harness::*,
+    seals::{in_docket, shown},
+};
+
+const SMALL: Settings = Settings { partitions: 1, replicas: 1, retention_ms: 1000, ..SETTINGS };
+
+/// A move of three filings, of which the first is in the docket `old`.
+struct Move {
+    bucket: Bucket,
+    source: Cluster,
+    target: Cluster,
+}
+
+impl Move {
+    async fn prepare() -> Self {
+        let (bucket, source, target) =
+            tokio::join!(Bucket::start(), Cluster::start_with(SMALL, |_| {}), Cluster::start());
+        source.load(&[in_docket(0, 1, "old"), in_docket(1, 1, "open"), in_docket(2, 1, "open")]).await;
+        bucket.place.run("backup create", Some(&source)).await.unwrap();
+        Self { bucket, source, target }
+    }
+
+    fn restore(&self) -> Child {
+        let words = format!("restore --seals-from={}", self.source.local.layout.seeds());
+        self.bucket.place.command(&words, Some(&self.target)).stdout(Stdio::null()).spawn().unwrap()
+    }
+
+    /// Returns when the restore has begun, and is about to read a file of puts, which it has checked already.
+    async fn restore_until(&self, puts: &'static str) -> Child {
+        self.bucket.close_gate(Method::GET, puts, 1);
+        let restore = self.restore();
+        self.bucket.wait_at_gate().await;
+        restore
+    }
+
+    async fn finish(&self, mut restore: Child) {
+        self.bucket.open_gate();
+        assert!(restore.wait().await.unwrap().success());
+    }
+}
+
+#[tokio::test]
+async fn a_rule_that_the_old_cluster_takes_meanwhile_seals_the_restored_revisions() {
+    let (job, desk) = (Move::prepare().await, Desk::new());
+    let session = job.source.load(&[in_docket(0, 2, "open")]).await;
+    job.source.outlive(&commits(&job.source.search(json!({"session": session})).await)).await;
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    job.target.load(&[in_docket(3, 1, "old")]).await;
+    assert_eq!(desk.json(&job.source, "seal --where docket=old --forever").await["documents"], json!([]));
+    job.finish(restore).await;
+
+    assert_eq!(shown(&job.target).await, names([1, 2]));
+    assert_eq!(desk.json(&job.target, "seals rules").await["rules"][0]["swept"], true);
+    job.target.load(&[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&job.target).await, names(0..3));
+}
+
+#[tokio::test]
+async fn a_restore_that_is_killed_while_it_fetches_the_last_seals_can_be_run_again() {
+    let job = Move::prepare().await;
+    let mut restore = job.restore_until("dense/0/puts-000000").await;
+    job.source.write("keyword", deletes([1], 1)).await;
+    job.bucket.close_gate(Method::PUT, "/seals", 0);
+    job.bucket.wait_at_gate().await;
+    restore.kill().await.unwrap();
+
+    job.finish(job.restore()).await;
+    assert_eq!(shown(&job.target).await, names([0, 2]));
+}
