@@ -1,17 +1,39 @@
-//! What a gateway must know of the keyword sequencer's state before it serves a read. Every barrier carries it.
+//! What a gateway must know of the sequencers' state before it serves a read. Every barrier carries it.
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Commit;
+use crate::{Commit, Index, PerIndex};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
     /// What clients see added to every commit number: 0 unless the cluster was restored.
     pub commit_offset: u64,
     pub fence: Fence,
-    /// Rises with every forced recovery. It is not stored: the barrier adds up the indexes' counts of them.
-    #[serde(skip)]
+    /// Rises with every forced recovery. The barrier adds up the indexes' counts of them.
     pub era: u64,
+    /// The numbers that forced recoveries have lost or skipped.
+    pub lost: Vec<(Index, Range<Commit>)>,
+    /// A forced recovery has yet to skip the lost commits' numbers, so the newest commit says nothing.
+    pub is_interrupted: bool,
+}
+
+impl ReadTerms {
+    /// Joins what the three sequencers report.
+    pub fn of_all(each: PerIndex<&Self>, era: u64) -> Self {
+        Self {
+            commit_offset: each.keyword.commit_offset,
+            fence: each.keyword.fence,
+            era,
+            lost: each.values().flat_map(|terms| terms.lost.clone()).collect(),
+            is_interrupted: each.values().any(|terms| terms.is_interrupted),
+        }
+    }
+
+    pub fn is_lost(&self, index: Index, commit: Commit) -> bool {
+        self.lost.iter().any(|(own, commits)| *own == index && commits.contains(&commit))
+    }
 }
 
 /// Follows each listing of past revisions, which is how a seal by filter finds what to delete.

@@ -25,7 +25,7 @@ pub struct Record {
 pub enum HeldChange {
     #[default]
     Same,
-    /// The whole set, as format 1 records it.
+    /// The whole set, as format 1 records it, and the first commit after a forced recovery.
     All(Vec<Commit>),
     Some {
         added: Vec<Commit>,
@@ -61,6 +61,19 @@ impl HeldChange {
 }
 
 impl Record {
+    /// Whether its number lets it come next after `last`. Only the first commit after a forced recovery skips any.
+    pub fn may_follow(&self, last: Commit) -> bool {
+        match self.held {
+            HeldChange::All(_) => self.stamp.commit > last,
+            _ => self.stamp.commit == last.next(),
+        }
+    }
+
+    /// Whether it is the very next commit of the history that ends in `last`.
+    pub fn continues(&self, last: CommitStamp) -> bool {
+        self.stamp.commit == last.commit.next() && self.previous_hash == last.hash
+    }
+
     /// The size of its batches, for all partitions together.
     pub fn batch_bytes(&self) -> u64 {
         self.batches.iter().map(|batch| u64::from(batch.bytes)).sum()

@@ -9,6 +9,7 @@ pub mod erasure;
 pub mod log;
 pub mod map;
 pub mod receipts;
+pub mod recovery;
 pub mod replica;
 pub mod seals;
 pub mod shard;

@@ -113,6 +113,18 @@ pub enum Action {
     /// See [`tidemark_core::Fence`].
     PlaceFence,
     Erase(crate::erasure::Step),
+    /// Notes a forced recovery among these log nodes. It has a tick of its own, which makes no commit.
+    Interrupt(BTreeSet<Address>),
+    /// Ends an interruption. It has a tick of its own, which makes this commit.
+    Resume {
+        commit: Commit,
+        lost_batches: BTreeSet<BatchId>,
+    },
+    /// Makes this the partition's basis, unless it has one for the same recovery.
+    OfferBasis {
+        partition: u16,
+        basis: Box<crate::recovery::Basis>,
+    },
 }
 
 /// The writer that stands for the backup which an index was restored from. Only an admin may remove it.
@@ -204,7 +216,7 @@ impl Call for GetRecords {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Records {
-    /// Consecutive, from the commit after the one named. A large reply stops early.
+    /// In order, from the first commit after the one named. A large reply stops early.
     pub records: Vec<Arc<Record>>,
     /// The newest commit that the voter has.
     pub newest: Commit,

@@ -103,7 +103,7 @@ impl<'a> ForcedRecovery<'a> {
                 let term =
                     answers.values().filter_map(|held| Some(held.ballot.as_ref()?.term)).max().unwrap_or(0);
                 let ballot = Ballot { term: term + 1, node_id: Name(best.clone()) };
-                orders.push((group, best.clone(), Force { lineage, ballot }));
+                orders.push((group, best.clone(), Force { lineage, ballot, survivors: survivors.clone() }));
             }
             if let GroupId::Sequencer(index) = group {
                 loss.before_era += lineage.era;

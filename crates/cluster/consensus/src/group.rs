@@ -32,6 +32,11 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
     /// Must be quick, depend on nothing but its arguments, and make at most one commit.
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
+    /// The command that a forced recovery appends to the surviving log, before any leader can add to it.
+    fn after_forced_recovery(_group: GroupId, _survivors: &BTreeSet<Address>) -> Option<Self::Command> {
+        None
+    }
+
     /// A sequencer's newest commit, which barriers report.
     fn stamp(&self) -> CommitStamp {
         CommitStamp::default()

@@ -202,6 +202,7 @@ pub(crate) struct ChangeVoters {
 pub(crate) struct Force {
     pub lineage: Lineage,
     pub ballot: Ballot,
+    pub survivors: BTreeSet<Address>,
 }
 
 /// One voter's part of a barrier, for all three indexes.

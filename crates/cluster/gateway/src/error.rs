@@ -27,6 +27,21 @@ pub fn no_such_commit(index: Index, wanted: Commit, newest: Commit) -> ApiError 
     ))
 }
 
+pub fn lost_view(index: Index, commit: Commit) -> ApiError {
+    let message = format!(
+        "{index} commit {commit} was lost in a forced recovery. Ask again without `at` or `cursor`, or open the \
+         answer's receipt"
+    );
+    ApiError::new(ErrorCode::ViewExpired, message)
+}
+
+pub fn lost_session(index: Index, commit: Commit) -> ApiError {
+    ApiError::invalid(format!(
+        "the session names {index} commit {commit} which was lost in a forced recovery, so its last writes may be \
+         gone. Send those again, and start a new session"
+    ))
+}
+
 fn expired(cause: impl Display) -> ApiError {
     let message = format!(
         "{cause}. Ask again without `at` or `cursor`; a hold keeps commits for longer, unless an erasure of \

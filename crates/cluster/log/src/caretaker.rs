@@ -93,7 +93,13 @@ impl Caretaker {
     async fn take_in(&self, reply: Result<Records, Refusal>) -> bool {
         match reply {
             Ok(reply) if self.ledger.lock().leads_to(&reply.records[0]) => {
-                reply.records.iter().for_each(|record| self.ledger.lock().note(record, Instant::now()));
+                for record in &reply.records {
+                    let has_skipped = record.stamp.commit > self.ledger.lock().followed().next();
+                    if has_skipped && self.give_up_lost_batches().await.is_err() {
+                        return false;
+                    }
+                    self.ledger.lock().note(record, Instant::now());
+                }
                 self.archive_through(reply.trimmed).await;
                 let mut ledger = self.ledger.lock();
                 self.store.release(ledger.trim(reply.trimmed));
@@ -113,6 +119,13 @@ impl Caretaker {
             Err(_) => {}
         }
         false
+    }
+
+    /// Stops looking for the batches that a forced recovery has lost, without which the node would never be ready.
+    async fn give_up_lost_batches(&self) -> Result<(), Refusal> {
+        let recoveries = self.client.recoveries(self.index, 0, Instant::now() + CALL_TIME).await?;
+        self.ledger.lock().give_up(|id| recoveries.has_lost(id));
+        Ok(())
     }
 
     /// Archives those of the records about to be trimmed that some replica has yet to checkpoint.

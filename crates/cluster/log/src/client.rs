@@ -7,6 +7,7 @@ mod holds;
 mod leader;
 mod peers;
 mod records;
+mod recovery;
 mod screen;
 mod seal_rules;
 mod submit;

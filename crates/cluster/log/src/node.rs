@@ -15,6 +15,7 @@ use tidemark_wire::{
         FetchBatches, GetArchived, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit,
     },
     map::{ClusterMap, Report},
+    recovery::GetRecoveries,
     seals::GetRules,
 };
 use tokio::{sync::watch, time::sleep};
@@ -137,6 +138,7 @@ impl LogNode {
                 index,
                 voter: self.voter.clone(),
                 group: opened[index].group.clone(),
+                client: client.clone(),
                 queue: queues[index].take().expect("each index has a queue"),
                 map: map.clone(),
                 trim_point: self.map.trim_point(),
@@ -238,6 +240,12 @@ fn route_data(
         sequencers,
         |_: &GetRules| Index::Keyword,
         |it, call| async move { it.seal_rules(call.known_edition).await },
+    );
+    route(
+        router,
+        sequencers,
+        |call: &GetRecoveries| call.index,
+        |it, call| async move { it.recoveries(call.partition).await },
     );
     route(router, sequencers, |_: &GetErasures| Index::Keyword, |it, _| async move { it.erasures().await });
     route(

@@ -2,10 +2,12 @@
 
 mod commit_clock;
 mod driver;
+mod resumption;
 mod slack;
 mod state;
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -13,12 +15,13 @@ use std::{
     time::Duration,
 };
 
-use tidemark_consensus::{FormatError, Group, StateMachine};
+use tidemark_consensus::{FormatError, Group, GroupId, StateMachine};
 use tidemark_core::{Allowances, Commit, CommitStamp, Index, ReadTerms, Timestamp};
 use tidemark_wire::{
     Address, Refusal,
     erasure::Erasures,
     log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus},
+    recovery::Recoveries,
     seals::{RuleBook, RuleChange},
 };
 use tokio::{
@@ -49,12 +52,30 @@ impl StateMachine for State {
     type Command = Tick;
     type Output = Ticked;
 
+    /// Format 3 only adds kinds of orders, and fields at the state's end.
+    const FORMAT: u8 = 3;
+
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Tick, FormatError> {
-        if format == 1 { Ok(format1::tick(bytes)?) } else { Err(FormatError::Unknown(format)) }
+        match format {
+            1 => Ok(format1::tick(bytes)?),
+            2 => Ok(postcard::from_bytes(bytes)?),
+            _ => Err(FormatError::Unknown(format)),
+        }
     }
 
     fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
-        if format == 1 { Ok(format1::state(bytes)?) } else { Err(FormatError::Unknown(format)) }
+        match format {
+            1 => Ok(format1::state(bytes)?),
+            2 => Ok(postcard::from_bytes(bytes)?),
+            _ => Err(FormatError::Unknown(format)),
+        }
+    }
+
+    fn after_forced_recovery(group: GroupId, survivors: &BTreeSet<Address>) -> Option<Tick> {
+        match group {
+            GroupId::Sequencer(index) => Some(Tick::interruption(index, survivors.clone())),
+            GroupId::Map => None,
+        }
     }
 
     fn apply(&mut self, tick: Tick) -> Ticked {
@@ -203,7 +224,17 @@ impl Sequencer {
         Ok(self.group.read(|state| state.erasures().clone()))
     }
 
+    /// Reflects every order that has been acknowledged.
+    pub async fn recoveries(&self, partition: u16) -> Result<Recoveries, Refusal> {
+        self.check_leading()?;
+        self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
+        Ok(self.group.read(|state| state.recoveries(partition)))
+    }
+
     fn check_leading(&self) -> Result<(), Refusal> {
+        if self.group.read(|state| state.survivors().is_some()) {
+            return Err(Refusal::NotReady(format!("the {} index is in a forced recovery", self.index)));
+        }
         let status = self.group.status();
         let status = status.borrow();
         status.leading.map(drop).ok_or_else(|| Refusal::NotLeader { leader: status.leader.clone() })

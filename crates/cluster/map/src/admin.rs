@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use tidemark_consensus::ForcedRecovery;
-use tidemark_core::{SLOTS, limits::MAX_DIMS};
+use tidemark_consensus::{Barrier, ForcedRecovery};
+use tidemark_core::{Index, SLOTS, limits::MAX_DIMS};
 use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
@@ -34,6 +34,8 @@ pub enum AdminError {
     /// The change may or may not have been made. Asking again is safe.
     #[error("the log nodes did not answer; {address}: {cause}")]
     Unavailable { address: Address, cause: CallError },
+    #[error("the {0} index is still looking for its batches; it resumes once every survivor has answered")]
+    NotResumed(Index),
     #[error(transparent)]
     Consensus(#[from] tidemark_consensus::AdminError),
 }
@@ -130,7 +132,12 @@ pub async fn force_recovery(
         own.losses.add(loss);
         receipt_keys(env, rpc, survivors, vec![own], deadline).await?;
     }
-    Ok(recovery.finish(deadline).await?)
+    recovery.finish(deadline).await?;
+    // No barrier passes until every index has resumed.
+    match Barrier::start(rpc.clone(), survivors.to_vec()).pass_now(deadline).await {
+        Ok(_) => Ok(()),
+        Err(error) => Err(AdminError::NotResumed(error.index)),
+    }
 }
 
 pub(crate) async fn ask_leader<C: Call>(

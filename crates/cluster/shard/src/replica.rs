@@ -45,9 +45,16 @@ pub(crate) enum Ended {
     Store(#[from] StoreError),
     #[error("the shard was given another partition")]
     Reassigned,
+    #[error("the log has had a forced recovery, which the shard must now pass")]
+    Recovered,
+    #[error("the shard has passed a forced recovery, and opens its files again")]
+    Rejoined,
+    #[error("after a forced recovery, the partition goes on from a peer's files, which the shard will copy")]
+    Superseded,
     #[error(
-        "{0} commit {1} here differs from the log's, so more disks were lost than the copies cover; restore \
-         a backup, or empty this shard's folder to accept the log's history"
+        "{0} commit {1} here differs from the log's, so more disks were lost than the copies cover. Put the \
+         log nodes' newest disks back, or restore a backup into a new cluster. Unless another replica of the \
+         partition is ready, keep this shard's folder: it may be the last copy"
     )]
     Diverged(Index, Commit),
 }

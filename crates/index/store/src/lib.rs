@@ -35,7 +35,7 @@ mod write;
 
 pub use config::{Shape, StoreConfig};
 pub use error::StoreError;
-pub use index::Erasing;
+pub use index::{Erasing, FOLDER};
 pub use shelf::{Folders, Shelf};
 pub use store::{Layout, Store, Tier};
 pub use write::{Built, Decided};

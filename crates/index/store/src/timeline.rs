@@ -9,7 +9,7 @@ use crate::retention::Retention;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timeline {
-    /// Consecutive commits; never empty.
+    /// Ascending, and never empty. Numbers are skipped only after a forced recovery.
     recent: VecDeque<CommitStamp>,
     /// Held commits from before `recent`.
     held: BTreeMap<Commit, CommitStamp>,
@@ -27,9 +27,9 @@ impl Timeline {
     }
 
     pub fn get(&self, commit: Commit) -> Option<CommitStamp> {
-        match commit.0.checked_sub(self.recent[0].commit.0) {
-            Some(place) => self.recent.get(usize::try_from(place).ok()?).copied(),
-            None => self.held.get(&commit).copied(),
+        match self.recent.binary_search_by_key(&commit, |stamp| stamp.commit) {
+            Ok(place) => Some(self.recent[place]),
+            Err(_) => self.held.get(&commit).copied(),
         }
     }
 

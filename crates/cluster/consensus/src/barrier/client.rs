@@ -111,7 +111,8 @@ impl Barrier {
     ) -> Result<Passed, BarrierError> {
         let claims = || answers.values().flat_map(|answer| &answer.claims);
         let counts = |(node, known): &(&Address, &Knowledge)| {
-            claims().all(|(address, claim)| address != *node || *claim <= known.claim)
+            !known.terms.is_interrupted
+                && claims().all(|(address, claim)| address != *node || *claim <= known.claim)
         };
         let settled = PerIndex::try_from_fn(|index| {
             let known =
@@ -125,7 +126,7 @@ impl Barrier {
         Ok(Passed {
             stamps: settled.map(|(_, known)| known.stamp),
             allowances: PerIndex::from_fn(|index| answers[settled[index].0].allowances[index].clone()),
-            terms: ReadTerms { era, ..settled.keyword.1.terms },
+            terms: ReadTerms::of_all(PerIndex::from_fn(|index| &settled[index].1.terms), era),
             ceiling: settled.map(|(_, known)| known.ceiling),
             sources: settled.map(|(source, _)| Address::clone(source)),
             leaders: settled.map(|(_, known)| known.leader.clone()),

@@ -28,7 +28,7 @@ pub struct Passed {
     pub stamps: PerIndex<CommitStamp>,
     /// As of those stamps.
     pub allowances: PerIndex<Arc<Allowances>>,
-    /// As of the keyword stamp.
+    /// As of those stamps.
     pub terms: ReadTerms,
     /// No commit above these existed at `started`, acknowledged or not.
     pub ceiling: Commits,

@@ -18,7 +18,7 @@ use crate::{
     claims::Claim,
     messages::{Force, Found, Lineage},
     network::Network,
-    raft::{self, Ballot, Entry, HEARTBEAT, LEASE, LogId, Metrics, Name, Raft, Types, Vote},
+    raft::{self, Ballot, Encoded, Entry, HEARTBEAT, LEASE, LogId, Metrics, Name, Raft, Types, Vote},
     recovery::{self, Bounds},
     roster::Roster,
     storage::{Change, Head},
@@ -240,10 +240,10 @@ impl Replica {
         // Every founder must write the very same entry.
         let Some(first) = voters.first().filter(|_| self.lineage().is_none()) else { return Ok(()) };
         let log_id = LogId::new(Ballot { term: 0, node_id: Name(first.clone()) }, 0);
-        self.begin_lineage(Lineage { era: 0, cluster }, log_id, Roster::of(voters)).await
+        self.begin_lineage(Lineage { era: 0, cluster }, log_id, Roster::of(voters), None).await
     }
 
-    async fn force(&self, Force { lineage, ballot }: Force) -> io::Result<()> {
+    async fn force(&self, Force { lineage, ballot, survivors }: Force) -> io::Result<()> {
         let own = self.holding();
         if !own.lineage.is_some_and(|own| lineage.supersedes(own)) {
             return Ok(());
@@ -255,18 +255,30 @@ impl Replica {
             self.storage.log.save(None, |head| head.purged = own.last).await?;
         }
         self.state.lock().committed = None;
-        self.begin_lineage(lineage, log_id, Roster::of([self.me.clone()].into())).await
+        let command = self.storage.machine.after_forced_recovery(self.group, &survivors);
+        self.begin_lineage(lineage, log_id, Roster::of([self.me.clone()].into()), command).await
     }
 
-    /// Writes a roster that counts as committed on an operator's word.
-    async fn begin_lineage(&self, lineage: Lineage, log_id: LogId, roster: Roster) -> io::Result<()> {
-        let entry = Entry { log_id: log_id.clone(), payload: EntryPayload::Membership((&roster).into()) };
+    /// Writes any command and then a roster, which count as committed on an operator's word.
+    async fn begin_lineage(
+        &self,
+        lineage: Lineage,
+        mut log_id: LogId,
+        roster: Roster,
+        command: Option<Encoded>,
+    ) -> io::Result<()> {
+        let mut entries = Vec::new();
+        if let Some(command) = command {
+            entries.push(Entry { log_id: log_id.clone(), payload: EntryPayload::Normal(command) });
+            log_id.index += 1;
+        }
+        entries.push(Entry { log_id: log_id.clone(), payload: EntryPayload::Membership((&roster).into()) });
         let edit = |head: &mut Head| {
             (head.lineage, head.whole) = (Some(lineage), true);
             head.vote = Some(Vote::new(log_id.leader_id.term, log_id.leader_id.node_id.clone()));
             head.committed = Some(log_id);
         };
-        self.storage.log.save(Some(Change::Append(vec![entry])), edit).await
+        self.storage.log.save(Some(Change::Append(entries)), edit).await
     }
 
     async fn give_way_to(&self, lineage: Lineage) -> io::Result<()> {

@@ -188,7 +188,7 @@ impl Replica {
             applied: applied.log_id.next_index(),
             roster: applied.roster.clone(),
             stamp: applied.stamp,
-            terms: applied.terms,
+            terms: applied.terms.clone(),
             ceiling: Commit(applied.stamp.commit.0 + unapplied),
             leader: status.leader.clone(),
         };

@@ -1,6 +1,7 @@
 //! A group's state machine as openraft sees it: held in memory, and saved only as snapshots.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{
         Arc,
@@ -17,11 +18,12 @@ use openraft::{
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{Allowances, CommitStamp, ReadTerms, Timestamp};
 use tidemark_env::{Env, Lane, state_file};
+use tidemark_wire::Address;
 use tokio::sync::watch;
 
 use super::{FORMAT_VERSION, writer::persist};
 use crate::{
-    FormatError, StateMachine, format,
+    FormatError, GroupId, StateMachine, format,
     raft::{Encoded, LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
     roster::Roster,
 };
@@ -34,6 +36,7 @@ pub(crate) trait Application: Send + Sync {
     fn stamp(&self) -> (CommitStamp, Allowances);
     fn terms(&self) -> ReadTerms;
     fn time_of(&self, command: &Encoded) -> Result<Timestamp, FormatError>;
+    fn after_forced_recovery(&self, group: GroupId, survivors: &BTreeSet<Address>) -> Option<Encoded>;
     /// Copies the state now, to be encoded later.
     fn freeze(&self) -> Frozen;
     fn restore(&self, snapshot: &[u8]) -> Result<(), FormatError>;
@@ -57,6 +60,10 @@ impl<M: StateMachine> Application for RwLock<M> {
 
     fn time_of(&self, command: &Encoded) -> Result<Timestamp, FormatError> {
         Ok(M::time_of(&format::decode::<M, _>(&command.0, M::read_older_command)?))
+    }
+
+    fn after_forced_recovery(&self, group: GroupId, survivors: &BTreeSet<Address>) -> Option<Encoded> {
+        M::after_forced_recovery(group, survivors).map(|command| format::encode::<M>(&command))
     }
 
     fn freeze(&self) -> Frozen {
@@ -132,6 +139,10 @@ impl Machine {
     /// `None` if the command cannot be read.
     pub fn time_of(&self, command: &Encoded) -> Option<Timestamp> {
         self.0.application.time_of(command).ok()
+    }
+
+    pub fn after_forced_recovery(&self, group: GroupId, survivors: &BTreeSet<Address>) -> Option<Encoded> {
+        self.0.application.after_forced_recovery(group, survivors)
     }
 
     /// The number of entries applied.

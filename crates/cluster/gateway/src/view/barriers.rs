@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::{Barrier, Passed};
-use tidemark_core::{CommitStamp, Commits, PerIndex, ReadTerms, Timestamp, Waiver};
+use tidemark_core::{CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp, Waiver};
 use tidemark_env::Env;
 use tidemark_wire::Address;
 use tokio::{
@@ -17,8 +17,9 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+use super::wanted::Wanted;
 use crate::{
-    error::{no_such_commit, unavailable},
+    error::{lost_session, lost_view, no_such_commit, unavailable},
     staleness::{Diverged, History, Now, Sighting},
 };
 
@@ -55,6 +56,18 @@ struct Memory {
 impl Seen {
     pub fn commits(&self) -> Commits {
         self.newest.map(|stamp| stamp.commit)
+    }
+
+    /// Refuses a request that names a commit which a forced recovery has lost.
+    pub fn check_kept(&self, wanted: &Wanted) -> Result<(), ApiError> {
+        for index in Index::ALL {
+            if let Some(at) = wanted.at[index].filter(|&at| self.terms.is_lost(index, at)) {
+                return Err(lost_view(index, at));
+            } else if self.terms.is_lost(index, wanted.session[index]) {
+                return Err(lost_session(index, wanted.session[index]));
+            }
+        }
+        Ok(())
     }
 
     /// Refuses commits that certainly did not exist when the barrier began.
@@ -104,7 +117,7 @@ impl Barriers {
             number,
             started,
             newest,
-            terms: passed.terms,
+            terms: passed.terms.clone(),
             leaders: passed.leaders.clone(),
             waivers: memory.history.waivers(),
             ceiling,

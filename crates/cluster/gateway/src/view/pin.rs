@@ -68,6 +68,11 @@ impl<'a> Pin<'a> {
     pub async fn view(&self) -> Result<View, Failure> {
         let seen = self.barriers.pass(self.seat.wave.number, self.wanted.deadline).await?;
         let seen = self.passed.get_or_init(|| seen);
+        seen.check_kept(self.wanted)?;
+        // Replicas differ in what they hold at a lost commit.
+        if self.at.iter().any(|(index, &commit)| seen.terms.is_lost(index, commit)) {
+            return Err(unavailable("the shards have yet to pass a forced recovery; see /v1/status").into());
+        }
         let named = self.at.merge(self.wanted.seals);
         // What the watermark names exists, though perhaps only since the barrier began.
         let watermark = self.seat.wave.survey.watermark;

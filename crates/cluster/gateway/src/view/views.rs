@@ -113,6 +113,7 @@ impl Views {
     async fn pin<'a>(&'a self, wanted: &'a Wanted) -> Result<Pin<'a>, ApiError> {
         loop {
             self.barriers.check_history()?;
+            self.barriers.seen().map_or(Ok(()), |seen| seen.check_kept(wanted))?;
             // Read before the wave begins, so these commits exist before its barrier.
             let (answered, rose) = *self.answered.lock();
             let seat = self.waves.join().await;

@@ -32,7 +32,7 @@ pub struct Ledger {
     /// Of the record at `followed`, unless that was skipped.
     hash: Option<u64>,
     batches: BTreeMap<BatchId, BatchRef>,
-    /// Consecutive, up to `followed`.
+    /// In order, up to `followed`.
     records: VecDeque<Arc<Record>>,
     /// Batches to look for in the store, oldest first, each with the time from which it counts as missing.
     unchecked: VecDeque<(Instant, Ordered)>,
@@ -87,6 +87,11 @@ impl Ledger {
     pub fn skip_to(&mut self, oldest: Commit) -> Vec<BatchId> {
         (self.followed, self.hash) = (Commit(oldest.0 - 1), None);
         self.trim(self.followed)
+    }
+
+    pub fn give_up(&mut self, is_lost: impl Fn(BatchId) -> bool) {
+        self.batches.retain(|&id, _| !is_lost(id));
+        self.missing.retain(|&(_, id)| !is_lost(id));
     }
 
     pub fn contains(&self, id: BatchId) -> bool {

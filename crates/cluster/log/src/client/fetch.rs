@@ -22,7 +22,7 @@ use super::{
 use crate::store::REPLY_BYTES;
 
 /// Keeps a request to 64 KiB.
-const MAX_CALL_BATCHES: usize = 4096;
+pub(super) const MAX_CALL_BATCHES: usize = 4096;
 
 /// Checks a slice and makes it into what the caller wants.
 type Reader<T> = fn(&Slice, BatchId, SlotRange) -> Result<T, BatchError>;
@@ -171,7 +171,7 @@ impl LogClient {
         deadline
     }
 
-    async fn fetch<T: Send + 'static>(
+    pub(super) async fn fetch<T: Send + 'static>(
         &self,
         node: &Address,
         request: FetchBatches,

@@ -20,7 +20,7 @@ const RECORD_PATIENCE: Duration = Duration::from_millis(70);
 const ROUND: Duration = Duration::from_millis(500);
 
 impl LogClient {
-    /// Waits for the records after `after`, and returns at least one. They are consecutive and sound, but the
+    /// Waits for the records after `after`, and returns at least one. They are in order and sound, but the
     /// caller must check that the first follows from its own history.
     ///
     /// `Expired` means that their batches have been trimmed.
@@ -111,11 +111,12 @@ impl LogClient {
     }
 }
 
-/// Whether there are any, and they are undamaged and follow one another from the commit after `after`.
+/// Whether there are any, and they are undamaged and follow one another from the first commit after `after`.
 pub(super) fn are_sound(records: &[Arc<Record>], after: Commit) -> bool {
-    !records.is_empty()
-        && records.iter().zip(1..).all(|(record, distance)| {
-            record.stamp.commit.0 == after.0 + distance && record.stamp.hash == record.digest()
-        })
-        && records.windows(2).all(|pair| pair[0].stamp.hash == pair[1].previous_hash)
+    let is_linked = |pair: &[Arc<Record>]| {
+        pair[1].may_follow(pair[0].stamp.commit) && pair[1].previous_hash == pair[0].stamp.hash
+    };
+    records.first().is_some_and(|first| first.may_follow(after))
+        && records.iter().all(|record| record.stamp.hash == record.digest())
+        && records.windows(2).all(is_linked)
 }

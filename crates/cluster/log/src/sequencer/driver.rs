@@ -28,9 +28,11 @@ use tokio::{
 use super::{
     Waiting,
     commit_clock::CommitClock,
+    resumption,
     slack::Slack,
-    state::{Outcome, Readings, Rules, State, Tick},
+    state::{Outcome, Readings, Rules, State, Tick, sole_order},
 };
+use crate::LogClient;
 
 /// Each commit costs every shard a call and some indexing, so commits are never closer than this.
 const SHORTEST_GAP: Duration = Duration::from_millis(20);
@@ -76,6 +78,7 @@ pub struct Driver {
     pub index: Index,
     pub voter: Voter,
     pub group: Group<State>,
+    pub client: LogClient,
     pub queue: mpsc::UnboundedReceiver<Waiting>,
     pub map: watch::Receiver<Arc<ClusterMap>>,
     pub trim_point: watch::Receiver<TrimPoint>,
@@ -96,11 +99,21 @@ impl Driver {
         loop {
             sleep_until(proposed + gap).await;
             let first = timeout_at(proposed + IDLE_GAP, self.queue.recv()).await.ok().flatten();
-            let (waiting, clocks) = (self.fill_tick(first), self.voter_clocks().await);
-            let Some(clocks) = clocks else {
+            let mut waiting = self.fill_tick(first);
+            let resumption = self.resumption().await;
+            let Some(clocks) = self.voter_clocks().await else {
                 self.refuse_until_leading(waiting, &mut watched).await;
                 continue;
             };
+
+            // The lead may have come only just now.
+            if resumption.is_none() && self.group.read(|state| state.survivors().is_some()) {
+                refuse(waiting, &Refusal::NotLeader { leader: None });
+                continue;
+            }
+            if resumption.is_some() {
+                refuse(std::mem::take(&mut waiting), &Refusal::NotLeader { leader: None });
+            }
 
             (proposed, gap) = (Instant::now(), gap_after(&waiting));
             let newest = self.group.read(State::newest);
@@ -125,7 +138,10 @@ impl Driver {
                 since,
                 retention_ms: self.map.borrow().settings.retention_ms,
                 trim,
-                orders: waiting.iter().map(|waiting| waiting.order.clone()).collect(),
+                orders: match resumption {
+                    Some(action) => sole_order(action),
+                    None => waiting.iter().map(|waiting| waiting.order.clone()).collect(),
+                },
                 leads: waiting.iter().flat_map(|waiting| waiting.leads.clone()).collect(),
                 readings: Readings {
                     monotonic_ms: (proposed - started).as_millis() as u64,
@@ -182,6 +198,16 @@ impl Driver {
             }
         }
         taken
+    }
+
+    /// The order that must come next, if this node leads an index that a forced recovery has interrupted.
+    async fn resumption(&self) -> Option<Action> {
+        let mut status = self.group.status();
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| status.leading.is_none()) => None,
+            order = resumption::order(&self.client, &self.group, self.index, self.env.now()) => order,
+        }
     }
 
     /// `None` if this node does not lead.

@@ -5,6 +5,7 @@ mod erasures;
 pub mod format1;
 mod history;
 mod holds;
+mod recoveries;
 mod restored;
 mod retention;
 mod seal_rules;
@@ -17,7 +18,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
     Allowances, Commit, CommitStamp, Fence, Index, ReadTerms, Timestamp,
-    record::{Delete, Record},
+    record::{BatchId, BatchRef, Delete, HeldChange, Record},
 };
 use tidemark_wire::{
     Address, Refusal,
@@ -25,16 +26,18 @@ use tidemark_wire::{
     log::{
         Action, Hold, Kept, Leads, Order, Owner, RESTORED_BACKUP, Records, Rejection, SequencerStatus, Write,
     },
+    recovery::Recoveries,
     seals::RuleBook,
 };
 
 use self::{
-    clocks::Clocks, history::History, holds::Holds, restored::Restored, retention::Retention,
-    seal_rules::SealRules,
+    clocks::Clocks, history::History, holds::Holds, recoveries::RecoveryBook, restored::Restored,
+    retention::Retention, seal_rules::SealRules,
 };
 pub use self::{
     clocks::Readings,
     history::{Trim, one_reply},
+    recoveries::sole_order,
 };
 
 /// How many commits ahead an order may expire: 30 s at the fastest pace. Its outcome is kept that long.
@@ -58,7 +61,7 @@ pub enum Rules {
     Format2,
 }
 
-/// What the leader proposes. Each tick makes exactly one commit.
+/// What the leader proposes. Each tick but an interruption makes exactly one commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tick {
     pub rules: Rules,
@@ -98,21 +101,32 @@ pub struct State {
     /// No record depends on it.
     clocks: Clocks,
     seal_rules: SealRules,
-    /// Only the keyword index's are used.
-    terms: ReadTerms,
-    /// Only the keyword index's are used. Older snapshots end before this field, so it must stay the last.
+    /// Only the keyword index's is used, as with the next two.
+    commit_offset: u64,
+    fence: Fence,
+    /// Older snapshots end before this field or the next, so new ones go last.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     erasures: Erasures,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    recoveries: RecoveryBook,
 }
 
 impl State {
     pub fn tick(&mut self, mut tick: Tick) -> Ticked {
         let previous = self.newest;
+        let resumed = match tick.orders.first().map(|order| &order.action) {
+            Some(Action::Interrupt(survivors)) => {
+                self.recoveries.interrupted = Some(survivors.clone());
+                return Ticked { stamp: previous, outcomes: Vec::new() };
+            }
+            Some(Action::Resume { commit, lost_batches }) => self.resume(tick.index, *commit, lost_batches),
+            _ => None,
+        };
         let since = tick.since.filter(|(last, _)| *last == previous.commit);
         let passed_ms = since.map_or(0, |(_, ms)| ms);
         let mut record = Record {
             stamp: CommitStamp {
-                commit: previous.commit.next(),
+                commit: resumed.unwrap_or(previous.commit.next()),
                 time: tick.time.max(previous.time),
                 elapsed_ms: previous.elapsed_ms + passed_ms,
                 ..CommitStamp::default()
@@ -145,6 +159,10 @@ impl State {
         self.clocks.note_commit(&record.stamp, &self.writers);
         record.floor = self.retention.advance(&record.stamp, tick.retention_ms);
         record.held = self.holds.advance(tick.rules, tick.index, record.stamp.elapsed_ms);
+        if resumed.is_some() {
+            // Replicas that come from the lost commits know of other holds.
+            record.held = HeldChange::All(self.holds.announced.iter().copied().collect());
+        }
         record.stamp.hash = record.digest();
         let stamp = record.stamp;
         self.newest = stamp;
@@ -155,6 +173,16 @@ impl State {
             self.decided.get(&(order.expires, order.id)).cloned().unwrap_or(Err(Rejection::OrderExpired))
         };
         Ticked { stamp, outcomes: tick.orders.iter().map(outcome).collect() }
+    }
+
+    /// Returns the commit to make, unless the index has resumed already.
+    fn resume(&mut self, index: Index, commit: Commit, lost_batches: &BTreeSet<BatchId>) -> Option<Commit> {
+        self.recoveries.interrupted.as_ref()?;
+        let (last, untrimmed) = (self.newest.commit, self.history.untrimmed());
+        let resumed = commit.max(last.next());
+        let first_lost = self.recoveries.resume(index, (last, resumed), lost_batches.clone(), untrimmed);
+        self.holds.release_from(index, first_lost);
+        Some(resumed)
     }
 
     fn carry_out(
@@ -194,6 +222,9 @@ impl State {
                     owner: owner.clone(),
                     created,
                 };
+                if let Some(lost) = self.recoveries.lost_around(at[index]) {
+                    return Err(Rejection::CommitExpired { index, wanted: at[index], oldest: lost.end });
+                }
                 let readable = self.retention.floor()..=self.newest.commit;
                 self.holds.place(index, hold, readable, record.stamp.elapsed_ms.saturating_add(*ttl_ms))
             }
@@ -203,7 +234,7 @@ impl State {
                 self.seal_rules.change(change, &record.stamp, record.previous_hash)
             }
             Action::PlaceFence => {
-                self.terms.fence = Fence { commit: record.stamp.commit, floor: self.retention.floor() };
+                self.fence = Fence { commit: record.stamp.commit, floor: self.retention.floor() };
                 Ok(())
             }
             Action::Erase(step) => {
@@ -211,11 +242,17 @@ impl State {
                 Ok(())
             }
             Action::OffsetCommits(offset) => {
-                if self.terms.commit_offset == 0 {
-                    self.terms.commit_offset = *offset;
+                if self.commit_offset == 0 {
+                    self.commit_offset = *offset;
                 }
                 Ok(())
             }
+            Action::OfferBasis { partition, basis } => {
+                self.recoveries.offer_basis(*partition, **basis);
+                Ok(())
+            }
+            // These act before the commit is numbered.
+            Action::Interrupt(_) | Action::Resume { .. } => Ok(()),
         }
     }
 
@@ -300,7 +337,26 @@ impl State {
     }
 
     pub fn read_terms(&self) -> ReadTerms {
-        self.terms
+        ReadTerms {
+            commit_offset: self.commit_offset,
+            fence: self.fence,
+            lost: self.recoveries.past.iter().map(|it| (it.index, it.lost.clone())).collect(),
+            is_interrupted: self.survivors().is_some(),
+            ..ReadTerms::default()
+        }
+    }
+
+    /// The log nodes that a forced recovery named, until the index has resumed.
+    pub fn survivors(&self) -> Option<&BTreeSet<Address>> {
+        self.recoveries.interrupted.as_ref()
+    }
+
+    pub fn recoveries(&self, partition: u16) -> Recoveries {
+        self.recoveries.of_partition(partition)
+    }
+
+    pub fn untrimmed_batches(&self) -> Vec<BatchRef> {
+        self.history.untrimmed().flat_map(|record| record.batches.clone()).collect()
     }
 
     pub fn status(&self, leader: Address, kept: Kept) -> SequencerStatus {

@@ -5,6 +5,7 @@
 //! however far applying has fallen behind.
 
 mod apply;
+pub(crate) mod rejoin;
 mod source;
 mod steps;
 pub(crate) mod tree;
@@ -77,8 +78,9 @@ impl Follower<'_> {
             }
             heard = Instant::now();
             for record in records {
-                if record.previous_hash != last.hash {
-                    return Ended::Diverged(index, last.commit);
+                if !record.continues(last) {
+                    let is_recovered = self.source.recoveries().await.resumed() > last.commit;
+                    return if is_recovered { Ended::Recovered } else { Ended::Diverged(index, last.commit) };
                 }
                 self.backlog.acquire_many(weight(&record)).await.expect("it is never closed").forget();
                 replica.store.seal(index, &record);

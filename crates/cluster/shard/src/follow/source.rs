@@ -13,6 +13,7 @@ use tidemark_core::{
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Call, Refusal,
+    recovery::Recoveries,
     replica::{RelayChanges, RelayRecords},
 };
 use tokio::time::{Instant, sleep};
@@ -53,7 +54,31 @@ impl<'a> Source<'a> {
         if let Some(records) = self.ask_parents(RelayRecords { index, after }).await.filter(sound) {
             return Ok(records);
         }
-        self.ask_log(|deadline| self.shard.log.records_following(index, last, deadline)).await
+        self.records_in_log(last).await
+    }
+
+    pub async fn records_in_log(&self, last: CommitStamp) -> Result<Vec<Arc<Record>>, Ended> {
+        loop {
+            match self.shard.log.records_following(self.index, last, Instant::now() + LOG_PATIENCE).await {
+                Ok(records) => return Ok(records),
+                Err(Refusal::Expired { .. }) => return Err(Ended::LeftBehind(self.index)),
+                Err(refusal) => tracing::debug!(index = %self.index, %refusal, "the log did not answer"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Waits for the index's leader.
+    pub async fn recoveries(&self) -> Recoveries {
+        loop {
+            let deadline = Instant::now() + LOG_PATIENCE;
+            if let Ok(recoveries) =
+                self.shard.log.recoveries(self.index, self.replica.partition, deadline).await
+            {
+                return recoveries;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// This partition's part of each record's batches.
@@ -67,24 +92,27 @@ impl<'a> Source<'a> {
             let request = RelayChanges { index, slots, after, through: last.commit, hash: last.hash };
             match self.ask_parents(request).await.filter(|changes| changes.len() == records.len()) {
                 Some(changes) => changes.into_iter().map(Arc::unwrap_or_clone).collect(),
-                None => {
-                    self.ask_log(|deadline| self.shard.log.changes(index, records, slots, deadline)).await?
-                }
+                None => self.changes_in_log(records).await?,
             }
         };
         self.replica.relays[index].add_changes(&changes);
         Ok(changes)
     }
 
-    async fn ask_log<T, F: Future<Output = Result<T, Refusal>>>(
-        &self,
-        ask: impl Fn(Instant) -> F,
-    ) -> Result<T, Ended> {
+    pub async fn changes_in_log(&self, records: &[Arc<Record>]) -> Result<Vec<Changes>, Ended> {
+        let Self { shard, replica, index } = *self;
         loop {
-            match ask(Instant::now() + LOG_PATIENCE).await {
-                Ok(answer) => return Ok(answer),
-                Err(Refusal::Expired { .. }) => return Err(Ended::LeftBehind(self.index)),
-                Err(refusal) => tracing::debug!(index = %self.index, %refusal, "the log did not answer"),
+            match shard.log.changes(index, records, replica.slots, Instant::now() + LOG_PATIENCE).await {
+                Ok(changes) => return Ok(changes),
+                Err(Refusal::Expired { .. }) => return Err(Ended::LeftBehind(index)),
+                Err(refusal) => tracing::warn!(%index, %refusal, "the shard is waiting for a batch"),
+            }
+            // Sealing may be too far ahead to meet the commit at which the log has resumed.
+            let recoveries =
+                shard.log.recoveries(index, replica.partition, Instant::now() + UPSTREAM_PATIENCE);
+            let mut batches = records.iter().flat_map(|record| &record.batches);
+            if recoveries.await.is_ok_and(|recoveries| batches.any(|batch| recoveries.has_lost(batch.id))) {
+                return Err(Ended::Recovered);
             }
             sleep(RETRY_PAUSE).await;
         }

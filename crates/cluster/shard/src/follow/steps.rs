@@ -17,8 +17,8 @@ const BEAT_MS: u64 = 120;
 /// Commits smaller than this are a trickle, which is applied at once.
 const STREAM_BYTES: u64 = 16 << 10;
 /// The most of a partition's packed bytes in a step of more than one commit.
-const STEP_BYTES: u64 = 4 << 20;
-const STEP_COMMITS: usize = 2048;
+pub(super) const STEP_BYTES: u64 = 4 << 20;
+pub(super) const STEP_COMMITS: usize = 2048;
 
 /// A sealed record, and when it may be applied.
 pub(super) type Waiting = (Arc<Record>, Instant);

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     erasure,
-    follow::{self, tree},
+    follow::{self, rejoin, tree},
     peers::parents::Parents,
     replica::{Ended, Replica},
     shard::Shard,
@@ -43,7 +43,7 @@ pub(crate) async fn run(shard: &Shard) -> Result<Infallible, StoreError> {
 }
 
 async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, StoreError> {
-    let mut lender = None;
+    let (mut lender, mut must_rejoin) = (None, false);
     loop {
         let partition = wait_for_partition(shard, custody).await;
         let settings = shard.map().settings.clone();
@@ -59,7 +59,8 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
                 Ended::Empty
             }
             Ok(store) => {
-                run_replica(shard, Replica::new(store, partition, slots, Parents::new(lender.take()))).await
+                let replica = Replica::new(store, partition, slots, Parents::new(lender.take()));
+                run_replica(shard, replica, must_rejoin || rejoin::is_unfinished(shard).await).await
             }
             Err(error) => error.into(),
         };
@@ -67,13 +68,15 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
             tracing::warn!(reason = %ended, "the shard has stopped serving");
         }
         stand_down(shard, ended.to_string());
+        must_rejoin = matches!(ended, Ended::Recovered);
         match ended {
-            Ended::Reassigned => {}
+            Ended::Reassigned | Ended::Recovered | Ended::Rejoined => {}
             Ended::Store(error @ (StoreError::Newer { .. } | StoreError::Mismatch(_))) => return Err(error),
             Ended::Store(StoreError::Io { .. }) => sleep(RETRY_PAUSE).await,
-            Ended::Store(StoreError::Damaged { .. }) | Ended::LeftBehind(_) | Ended::Empty => {
-                lender = refill::refill(shard, partition, slots).await
-            }
+            Ended::Store(StoreError::Damaged { .. })
+            | Ended::LeftBehind(_)
+            | Ended::Empty
+            | Ended::Superseded => lender = refill::refill(shard, partition, slots).await,
             // These files may be the last copy of saved writes, so only an operator may discard them.
             Ended::Diverged(..) => std::future::pending().await,
         }
@@ -100,32 +103,40 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
     }
 }
 
-async fn run_replica(shard: &Shard, replica: Replica) -> Ended {
+async fn serve(shard: &Shard, replica: &Replica) -> Ended {
+    let mut tasks = vec![
+        // First, so that the replica has parents before it asks for anything.
+        tree::keep_place(shard, replica).boxed(),
+        become_ready(shard, replica).boxed(),
+        upkeep::report(shard, replica).boxed(),
+        upkeep::scrub(shard, replica).boxed(),
+        erasure::erase(shard, replica).boxed(),
+        training::train(shard, replica).boxed(),
+        // A large merge lasts for many checkpoints, whose files would slow the gathering stages.
+        upkeep::compact(shard, replica, Index::Keyword, Tier::NewFiles).boxed(),
+        upkeep::compact(shard, replica, Index::Dense, Tier::NewFiles).boxed(),
+    ];
+    for index in Index::ALL {
+        tasks.push(follow::follow(shard, replica, index).boxed());
+        tasks.push(upkeep::checkpoint(shard, replica, index).boxed());
+        tasks.push(upkeep::compact(shard, replica, index, Tier::Disk).boxed());
+    }
+    select_all(tasks).await.0
+}
+
+async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ended {
     tracing::info!(partition = replica.partition, commits = %replica.state().applied, "opened the store");
     let replica = Arc::new(replica);
     *shard.replica.write() = Ok(replica.clone());
-    let mut tasks = vec![
-        // First, so that the replica has parents before it asks for anything.
-        tree::keep_place(shard, &replica).boxed(),
-        become_ready(shard, &replica).boxed(),
-        upkeep::report(shard, &replica).boxed(),
-        upkeep::scrub(shard, &replica).boxed(),
-        erasure::erase(shard, &replica).boxed(),
-        training::train(shard, &replica).boxed(),
-        // A large merge lasts for many checkpoints, whose files would slow the gathering stages.
-        upkeep::compact(shard, &replica, Index::Keyword, Tier::NewFiles).boxed(),
-        upkeep::compact(shard, &replica, Index::Dense, Tier::NewFiles).boxed(),
-    ];
-    for index in Index::ALL {
-        tasks.push(follow::follow(shard, &replica, index).boxed());
-        tasks.push(upkeep::checkpoint(shard, &replica, index).boxed());
-        tasks.push(upkeep::compact(shard, &replica, index, Tier::Disk).boxed());
-    }
-    let (ended, _, others) = select_all(tasks).await;
-    drop(others);
+    let mut ended =
+        if must_rejoin { rejoin::rejoin(shard, &replica).await } else { serve(shard, &replica).await };
 
     stand_down(shard, ended.to_string());
     replica.close();
+    if matches!(ended, Ended::Recovered) {
+        // The log may no longer have the commits since the last checkpoint.
+        ended = rejoin::save(shard, &replica).await.err().unwrap_or(ended);
+    }
     // A merge or checkpoint that had started still runs. The files are not ours to change until it ends.
     let store = Arc::downgrade(&replica.store);
     drop(replica);

@@ -90,7 +90,7 @@ impl<F: IndexFormat> IndexStore<F> {
         self.publish(steps, &outcome, outcome.build(steps), assignments, |_| ());
     }
 
-    /// There must be at least one commit.
+    /// There must be at least one commit, and only the first may skip numbers.
     pub fn decide(&self, steps: &[Step<'_>]) -> Outcome {
         let commit = |place: usize| steps[place].record.stamp.commit;
         let span = Span { first: commit(0), last: commit(steps.len() - 1) };
@@ -98,7 +98,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let mut outcome = Outcome { span, winners, tombstones, ended, ended_by, superseded };
         for &Step { record, puts } in steps {
             let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
-            assert_eq!(record.stamp.commit, previous.next(), "{} commits apply in order", F::INDEX);
+            assert!(record.may_follow(previous), "{} commits apply in order", F::INDEX);
             self.seal(record);
             self.decide_deletes(record, &mut outcome);
             self.decide_puts(record, puts, &mut outcome);
@@ -161,9 +161,8 @@ impl<F: IndexFormat> IndexStore<F> {
     ) {
         let mut pruner = self.writer.lock();
         let mut next = Snapshot::clone(&self.snapshot());
-        assert_eq!(
-            outcome.span.first,
-            next.applied.commit.next(),
+        assert!(
+            steps[0].record.may_follow(next.applied.commit),
             "{} commits are published in order",
             F::INDEX
         );

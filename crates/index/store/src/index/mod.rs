@@ -177,7 +177,7 @@ impl<F: IndexFormat> IndexStore<F> {
         }
         let _sealing = self.sealing.lock();
         if commit > self.sealed() {
-            assert_eq!(commit, self.sealed().next(), "{} commits are sealed in order", F::INDEX);
+            assert!(record.may_follow(self.sealed()), "{} commits are sealed in order", F::INDEX);
             self.documents.delete(F::INDEX, commit, &own_deletes(record, self.config.shape.slots));
             self.timeline.write().push(record.stamp);
             self.sealed.store(commit.0, Ordering::Release);

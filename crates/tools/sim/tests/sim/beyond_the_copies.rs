@@ -20,7 +20,7 @@ fn swap_disks(cluster: &Arc<Cluster>, nodes: &[Address], images: &[DiskImage]) {
     }
 }
 
-async fn force_recovery(cluster: &Cluster, survivors: &[Address]) {
+pub async fn force_recovery(cluster: &Cluster, survivors: &[Address]) {
     let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
     tidemark_map::force_recovery(&env, &cluster.operator, survivors, deadline).await.unwrap();
 }

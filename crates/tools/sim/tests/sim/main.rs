@@ -5,6 +5,7 @@ mod crowds;
 mod drains;
 mod erasure;
 mod failover;
+mod forced_recovery;
 mod full_disks;
 mod growth;
 mod placement;

@@ -43,7 +43,7 @@ pub struct Trim {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
-    /// The records after `dropped`, up to the newest.
+    /// The records after `dropped`, up to the newest. A forced recovery leaves a gap in their numbers.
     pub(super) records: VecDeque<Arc<Record>>,
     /// At most `trimmed`, and at most what each follower within [`MAX_FOLLOWER_COMMITS`] has copied.
     pub(super) dropped: Commit,
@@ -56,33 +56,39 @@ pub struct History {
 
 impl History {
     pub fn append(&mut self, record: Record, trim: Trim) {
-        while self.trimmed < trim.checkpointed
-            && let Some(next) = self.records.get((self.trimmed.0 - self.dropped.0) as usize)
-            && (self.trimmed < trim.unwanted || self.backlog_bytes > trim.slack_bytes)
+        while let Some(next) = self.records.get(self.count_through(self.trimmed))
+            && next.stamp.commit <= trim.checkpointed
+            && (next.stamp.commit <= trim.unwanted || self.backlog_bytes > trim.slack_bytes)
         {
             self.backlog_bytes -= next.batch_bytes();
             self.trimmed = next.stamp.commit;
         }
         let least = Commit(self.trimmed.0.saturating_sub(MAX_FOLLOWER_COMMITS)).max(self.dropped);
         let copied = self.followers.values().copied().fold(self.trimmed, Commit::min).max(least);
-        self.records.drain(..(copied.0 - self.dropped.0) as usize);
+        self.records.drain(..self.count_through(copied));
         self.dropped = copied;
 
         self.backlog_bytes += record.batch_bytes();
         self.records.push_back(Arc::new(record));
     }
 
+    fn count_through(&self, commit: Commit) -> usize {
+        self.records.partition_point(|record| record.stamp.commit <= commit)
+    }
+
     /// The next records after `after`, or else the oldest commit that still has one.
     pub fn after(&self, after: Commit) -> Result<Vec<Arc<Record>>, Commit> {
-        let skipped = after.0.checked_sub(self.dropped.0).ok_or(self.dropped.next())?;
-        Ok(one_reply(self.records.range(self.records.len().min(skipped as usize)..)))
+        if after < self.dropped {
+            return Err(self.dropped.next());
+        }
+        Ok(one_reply(self.records.range(self.count_through(after)..)))
     }
 
     pub fn follow(&mut self, index: Index, name: &str, copied: Option<Commit>) -> Result<(), Rejection> {
         let Some(copied) = copied else {
             return self.followers.remove(name).map(drop).ok_or(Rejection::NotFound);
         };
-        let newest = Commit(self.dropped.0 + self.records.len() as u64);
+        let newest = self.records.back().map_or(self.dropped, |record| record.stamp.commit);
         if copied > newest {
             return Err(Rejection::CommitAhead { index, wanted: copied, newest });
         }
@@ -106,7 +112,7 @@ impl History {
 
     /// The records that wait to be trimmed, oldest first.
     pub fn untrimmed(&self) -> impl Iterator<Item = &Arc<Record>> {
-        self.records.range((self.trimmed.0 - self.dropped.0) as usize..)
+        self.records.range(self.count_through(self.trimmed)..)
     }
 
     pub fn trimmed(&self) -> Commit {

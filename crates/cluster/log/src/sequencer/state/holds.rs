@@ -72,6 +72,14 @@ impl Holds {
         Ok(())
     }
 
+    /// Ends the holds on this commit and later ones.
+    pub fn release_from(&mut self, index: Index, first: Commit) {
+        for (_, (hold, _)) in self.by_id.extract_if(.., |_, (hold, _)| hold.at[index] >= first) {
+            uncount(&mut self.owned, &hold.owner);
+        }
+        self.next_change_ms = 0;
+    }
+
     /// Ends the holds that are due, and returns how the held commits differ from the last record's.
     pub fn advance(&mut self, rules: Rules, index: Index, now_ms: u64) -> HeldChange {
         if now_ms < self.next_change_ms {

@@ -1,0 +1,59 @@
+//! What a forced recovery lost of each index, and which replicas' contents the partitions go on from.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, record::BatchId};
+
+use crate::Call;
+
+/// What one forced recovery did to one index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub index: Index,
+    /// From the first commit that is gone or lacks a batch, up to the one at which the index resumed.
+    pub lost: Range<Commit>,
+    /// Surviving records name these, and no surviving log node had them.
+    pub lost_batches: BTreeSet<BatchId>,
+}
+
+/// The state of a replica at the point where it could follow the log no further. Replicas with one basis have the
+/// same contents, and still have once they are past the recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Basis {
+    /// Where each index last resumed, or 0. It names the recovery.
+    pub resumed: Commits,
+    /// The replica's last commit in each index, unless that index has no recovery ahead of it.
+    pub stamps: PerIndex<Option<CommitStamp>>,
+}
+
+/// Asks an index's leader. The reply reflects every order that has been acknowledged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRecoveries {
+    pub index: Index,
+    pub partition: u16,
+}
+
+impl Call for GetRecoveries {
+    const METHOD: u16 = 380;
+    type Reply = Recoveries;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recoveries {
+    /// Oldest first.
+    pub all: Vec<Recovery>,
+    /// What was last chosen for the partition. Only the keyword index keeps it.
+    pub basis: Option<Basis>,
+}
+
+impl Recoveries {
+    /// The commit at which the index last resumed, or 0.
+    pub fn resumed(&self) -> Commit {
+        self.all.last().map_or(Commit::ZERO, |recovery| recovery.lost.end)
+    }
+
+    pub fn has_lost(&self, batch: BatchId) -> bool {
+        self.all.iter().any(|recovery| recovery.lost_batches.contains(&batch))
+    }
+}

@@ -1,0 +1,93 @@
+//! Finding out what a forced recovery has lost, and agreeing on what the partitions go on from.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::future::join_all;
+use tidemark_core::{
+    Commit, Index, SlotRange,
+    record::{BatchId, BatchRef},
+};
+use tidemark_wire::{
+    Address, Refusal,
+    batch::Slice,
+    log::{Action, FetchBatches},
+    map::Role,
+    recovery::{Basis, GetRecoveries, Recoveries},
+    shard::GetProgress,
+};
+use tokio::time::{Instant, sleep};
+
+use super::{LogClient, LogError, fetch::MAX_CALL_BATCHES};
+use crate::placement;
+
+/// For a node to begin its reply.
+const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+impl LogClient {
+    /// The index's forced recoveries, with the partition's basis.
+    pub async fn recoveries(
+        &self,
+        index: Index,
+        partition: u16,
+        deadline: Instant,
+    ) -> Result<Recoveries, Refusal> {
+        self.ask_leader(index, &GetRecoveries { index, partition }, deadline).await.reply
+    }
+
+    /// The first offer for each recovery is chosen.
+    pub async fn offer_basis(&self, partition: u16, basis: Basis, deadline: Instant) -> Result<(), LogError> {
+        let offer = Action::OfferBasis { partition, basis: Box::new(basis) };
+        self.order(Index::Keyword, offer, deadline).await.map(drop)
+    }
+
+    /// The batches of which no log node has a sound copy. It waits for the survivors, and not for the others.
+    pub(crate) async fn lost_batches(
+        &self,
+        index: Index,
+        batches: &[BatchRef],
+        survivors: &BTreeSet<Address>,
+    ) -> BTreeSet<BatchId> {
+        let mut missing = BTreeSet::from_iter(batches.iter().map(|batch| batch.id));
+        for survivor in survivors {
+            while let Err(refusal) = self.strike_off(index, survivor, &mut missing).await {
+                tracing::warn!(%index, %survivor, %refusal, "the forced recovery waits for this log node's batches");
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        let map = self.map();
+        for other in placement::log_nodes(&map).filter(|node| !survivors.contains(&node.address)) {
+            let _ = self.strike_off(index, &other.address, &mut missing).await;
+        }
+        missing
+    }
+
+    /// Takes the batches that the node has off `missing`.
+    async fn strike_off(
+        &self,
+        index: Index,
+        node: &Address,
+        missing: &mut BTreeSet<BatchId>,
+    ) -> Result<(), Refusal> {
+        let all = Vec::from_iter(missing.iter().copied());
+        let mut rest = &all[..];
+        while !rest.is_empty() {
+            let batches = rest[..rest.len().min(MAX_CALL_BATCHES)].to_vec();
+            let request = FetchBatches { index, batches, slots: SlotRange::ALL, commits: None };
+            let copies = self.fetch(node, request, Slice::verify, Instant::now() + PATIENCE).await?;
+            for (id, _) in rest.iter().zip(&copies).filter(|(_, copy)| copy.is_some()) {
+                missing.remove(id);
+            }
+            rest = &rest[copies.len().max(1)..];
+        }
+        Ok(())
+    }
+
+    /// The highest commit that any shard which answers has applied.
+    pub(crate) async fn furthest_shard(&self, index: Index) -> Commit {
+        let (map, deadline) = (self.map(), Instant::now() + PATIENCE / 2);
+        let calls = map.with_role(Role::Shard).map(|shard| self.call(&shard.address, &GetProgress, deadline));
+        let reports = join_all(calls).await.into_iter().flatten();
+        reports.map(|progress| progress.applied[index].commit).max().unwrap_or_default()
+    }
+}

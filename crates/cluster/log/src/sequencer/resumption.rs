@@ -1,0 +1,29 @@
+//! How an index's leader resumes it after a forced recovery: at which number, and without which batches.
+
+use tidemark_consensus::Group;
+use tidemark_core::{Commit, Index, Timestamp};
+use tidemark_wire::log::Action;
+
+use super::State;
+use crate::LogClient;
+
+/// Half of the shortest gap between commits.
+const MS_PER_COMMIT: u64 = 10;
+/// Over five hours of commits at their fastest, for clocks that are slow.
+const LEAST_SKIP: u64 = 1_000_000;
+/// Eight months of them. A clock that is years fast must not take the numbers past 32 bits, where searches cost more.
+const MOST_SKIP: u64 = 1 << 30;
+
+/// The order that resumes the index, if it is interrupted. It waits for every survivor that may have a batch.
+pub async fn order(log: &LogClient, group: &Group<State>, index: Index, now: Timestamp) -> Option<Action> {
+    let survivors = group.read(|state| state.survivors().cloned())?;
+    let (last, batches) = group.read(|state| (state.newest(), state.untrimmed_batches()));
+    let lost_batches = log.lost_batches(index, &batches, &survivors).await;
+    let by_clock = last.commit.0 + (now.millis_since(last.time) / MS_PER_COMMIT).min(MOST_SKIP);
+    let commit = Commit(by_clock.max(log.furthest_shard(index).await.0) + LEAST_SKIP);
+    tracing::warn!(
+        %index, last_kept = %last.commit, next = %commit, lost_batches = lost_batches.len(),
+        "resuming after a forced recovery"
+    );
+    Some(Action::Resume { commit, lost_batches })
+}
