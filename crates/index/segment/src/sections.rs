@@ -21,7 +21,8 @@ use crate::{
     guard::{BLOCK_BYTES, CHECKSUMS},
 };
 
-const VERSION: u32 = 1;
+/// Version 2 is laid out as 1 is, but has a section that a program which reads only version 1 would lose in a merge.
+const VERSION: u32 = 2;
 const MAGIC: [u8; 4] = *b"TMSG";
 const ALIGNMENT: usize = 64;
 

@@ -3,7 +3,7 @@
 
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{
-    Commit, CommitStamp, DocKey, Index, Revision, SlotRange,
+    Commit, CommitStamp, Commits, DocKey, Index, Revision, SlotRange,
     record::{Delete, Record},
 };
 
@@ -25,6 +25,8 @@ pub struct Documents {
     pub table: Table,
     pub gaps: Gaps,
     pub tombstones: SavedTombstones,
+    /// Each index's oldest readable commit by its manifest. Not even a restart makes an older one readable.
+    pub oldest_saved: Mutex<Commits>,
     /// Shared from the finding of an entry until it has been changed, and exclusive while entries are freed.
     freeing: RwLock<()>,
     /// Where the sweep for entries to free has got to.
@@ -113,11 +115,12 @@ impl Documents {
         stamp: &CommitStamp,
         ordinal: Ordinal,
         revision: Revision,
+        oldest_saved: &Commits,
     ) -> Option<Born> {
         let mut document = self.table.lock(ordinal);
         let before = OpenGaps::of(&document);
-        let born = document.put(index, stamp, revision)?;
-        self.gaps.after_put(ordinal, &document, &before, index, &born.version);
+        let born = document.put(index, stamp, revision, oldest_saved)?;
+        self.gaps.after_put(ordinal, &document, &before, index, &born);
         Some(born)
     }
 }

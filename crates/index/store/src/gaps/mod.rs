@@ -18,7 +18,7 @@ mod tests;
 use log::{Event, GapLog};
 use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp, View};
 
-use crate::table::{Document, Ordinal, Version};
+use crate::table::{Born, Document, Ordinal, Version};
 
 /// By the index that lacks the document, and then the one that has it.
 type PerPair<T> = PerIndex<PerIndex<T>>;
@@ -41,7 +41,7 @@ pub struct OpenGaps(PerPair<Option<Timestamp>>);
 
 impl OpenGaps {
     pub fn of(document: &Document) -> Self {
-        let sealed = all_sealed(document);
+        let sealed = document.all_sealed();
         let has =
             PerIndex::from_fn(|index| document.latest(index).filter(|latest| latest.revision() > sealed));
         Self(PerIndex::from_fn(|lacking| {
@@ -54,8 +54,23 @@ impl OpenGaps {
     }
 }
 
-fn all_sealed(document: &Document) -> Revision {
-    document.highest_tombstone().map_or(Revision(0), |tombstone| tombstone.revision.get())
+/// The times since which a view may find that `holder`'s `version` makes the document missing, one for each seal. The gaps of
+/// the version before serve this one too, so times that they share are left out.
+fn new_times<'a>(
+    document: &'a Document,
+    holder: Index,
+    before: Option<&'a Version>,
+    version: &'a Version,
+) -> impl Iterator<Item = (&'a Version, Timestamp)> {
+    let own = document.deleted(holder, version.born());
+    let deleted = document.tombstones().iter().map(|tombstone| tombstone.revision.get());
+    let higher = deleted.filter(move |&sealed| own < sealed && sealed < version.revision());
+    std::iter::once(own).chain(higher).filter_map(move |sealed| {
+        let since = version.since(sealed);
+        let is_shared =
+            before.is_some_and(|before| before.revision() > sealed && before.since(sealed) == since);
+        (!is_shared).then_some((version, since))
+    })
 }
 
 /// An event after which `holder`'s `version` does not make the document missing from `lacking` since `since`.
@@ -66,7 +81,7 @@ fn closed_by(
     version: &Version,
     since: Timestamp,
 ) -> Option<Event> {
-    let sealed = all_sealed(document);
+    let sealed = document.all_sealed();
     if let Some(arrived) = document.versions_above(lacking, sealed).next() {
         return Some(Event::put(lacking, arrived.born()));
     }
@@ -85,20 +100,17 @@ fn closed_by(
 }
 
 impl Gaps {
-    /// Follows a put that has just made `version`.
+    /// Follows a put that has just won.
     pub fn after_put(
         &self,
         ordinal: Ordinal,
         document: &Document,
         before: &OpenGaps,
         index: Index,
-        version: &Version,
+        Born { version, replaced, .. }: &Born,
     ) {
         self.update_open(ordinal, document, before, Event::put(index, version.born()));
-        if version.is_arrival(all_sealed(document)) {
-            let times = [Revision(0), version.revision()].map(|sealed| (version, version.since(sealed)));
-            self.add(ordinal, document, index, times.into_iter());
-        }
+        self.add(ordinal, document, index, new_times(document, index, replaced.as_ref(), version));
     }
 
     /// Follows a delete that has just made a tombstone.
@@ -122,18 +134,17 @@ impl Gaps {
 
     /// Adds the gaps of a document that has been read back from disk, for the views from `oldest` on.
     pub fn restore(&self, ordinal: Ordinal, document: &Document, oldest: &Commits) {
-        let sealed = all_sealed(document);
+        let sealed = document.all_sealed();
         let arrival = |index| document.versions_above(index, sealed).next().map(Version::born);
         if Index::ALL.into_iter().all(|index| arrival(index).is_some_and(|born| born <= oldest[index])) {
             return;
         }
         for holder in Index::ALL {
-            let arrivals = |sealed| {
-                document
-                    .versions_above(holder, Revision(0))
-                    .map(move |version| (version, version.since(sealed)))
-            };
-            self.add(ordinal, document, holder, arrivals(Revision(0)).chain(arrivals(sealed)));
+            let versions = || document.versions_above(holder, Revision(0));
+            let befores = std::iter::once(None).chain(versions().map(Some));
+            let times =
+                befores.zip(versions()).flat_map(|(before, own)| new_times(document, holder, before, own));
+            self.add(ordinal, document, holder, times);
         }
     }
 

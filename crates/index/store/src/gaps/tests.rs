@@ -30,7 +30,9 @@ fn random_history(random: &mut StdRng) -> (Documents, Ordinal) {
             (stamp.commit, stamp.time) =
                 (stamp.commit.next(), stamp.time.plus_millis(random.random_range(0..3)));
             if random.random_bool(0.6) {
-                documents.put(index, stamp, ordinal, revision(stamp.commit, random));
+                // Whichever arrivals this joins, the gaps must follow.
+                let oldest = Commits::from_fn(|_| Commit(random.random_range(0..=COMMITS)));
+                documents.put(index, stamp, ordinal, revision(stamp.commit, random), &oldest);
             }
         }
     }

@@ -72,13 +72,12 @@ impl Outcome {
         if self.winners.is_empty() && self.tombstones.is_empty() {
             return None;
         }
-        let row = |&Winner { ordinal, version, put }| NewRow {
-            ordinal,
+        let rows = self.winners.iter().map(|Winner { ordinal, version, put }| NewRow {
+            ordinal: *ordinal,
             version,
-            put: &steps[self.place_of(version.born())].puts[put],
-        };
-        let segment =
-            segment::build(self.span, &Vec::from_iter(self.winners.iter().map(row)), &self.tombstones);
+            put: &steps[self.place_of(version.born())].puts[*put],
+        });
+        let segment = segment::build(self.span, &Vec::from_iter(rows), &self.tombstones);
         Some(Arc::new(segment.expect("gateways check every put's content, and the log checksums it")))
     }
 }
@@ -135,14 +134,15 @@ impl<F: IndexFormat> IndexStore<F> {
         });
         best.dedup_by_key(|(_, put)| put.key);
 
-        let key = |(_, put): &(usize, &Put)| put.key;
+        let (key, oldest) = (|(_, put): &(usize, &Put)| put.key, *self.documents.oldest_saved.lock());
         self.documents.with_entries(&best, key, |&(place, put), ordinal| {
-            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put.revision) else {
+            let Some(born) = self.documents.put(F::INDEX, &record.stamp, ordinal, put.revision, &oldest)
+            else {
                 return;
             };
             outcome.winners.push(Winner { ordinal, version: born.version, put: place });
             if let Some(replaced) = born.replaced {
-                outcome.end(ordinal, replaced, record.stamp.commit);
+                outcome.end(ordinal, replaced.born(), record.stamp.commit);
             }
             if born.has_predecessor {
                 outcome.superseded.push((record.stamp.commit, ordinal));

@@ -165,6 +165,7 @@ impl<F: IndexFormat> IndexStore<F> {
         state_file::save(&*self.disk, &path, files::VERSION, &manifest).map_err(StoreError::io(&path))?;
         (saved.manifest, saved.is_outdated) = (manifest, false);
         self.documents.tombstones.publish(F::INDEX, commit, segments);
+        self.documents.oldest_saved.lock()[F::INDEX] = saved.manifest.retention.oldest();
 
         // Files that a checkpoint has written for a later manifest are still in use.
         let in_use = snapshot.segments.iter().filter_map(|segment| segment.file);

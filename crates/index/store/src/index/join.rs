@@ -19,7 +19,7 @@ use crate::{
 /// How many rows ahead a join prefetches.
 const AHEAD: usize = 24;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Row {
     key: DocKey,
     version: Version,
@@ -212,7 +212,7 @@ impl Part<'_> {
             if let Some(row) = rows.get_mut(mention.place as usize) {
                 row.ordinal = ordinal;
                 has_past[*index] |= document.latest(*index).is_some();
-                document.insert_version(*index, row.version);
+                document.insert_version(*index, row.version.clone());
             } else {
                 let stored = tombstones[mention.place as usize - rows.len()];
                 has_past[*index] = true;

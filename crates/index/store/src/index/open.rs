@@ -53,6 +53,7 @@ impl<F: IndexFormat> IndexStore<F> {
         let applied = manifest.timeline.newest();
         pruner.prune(&documents.table, F::INDEX, &manifest.retention, applied.commit);
         documents.tombstones.publish(F::INDEX, applied.commit, &segments);
+        documents.oldest_saved.lock()[F::INDEX] = manifest.retention.oldest();
         let snapshot = Snapshot {
             applied,
             retention: manifest.retention.clone(),

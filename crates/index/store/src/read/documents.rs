@@ -69,19 +69,16 @@ impl Reader<'_> {
         let (table, segments) = (&self.documents.table, &self.keyword.snapshot.segments);
         let ordinals = table.find_all(keys.iter().copied());
         let eligible = |ordinal: Option<Ordinal>| {
-            let versions = table.lock(ordinal?).unsealed(&self.view).map(|version| version.copied());
+            let describe = |version: &Version| (version.born(), version.revision());
+            let versions = table.lock(ordinal?).unsealed(&self.view).map(|version| version.map(describe));
             Some((ordinal?, PerIndex::try_from_fn(|index| versions[index].ok_or(())).ok()?))
         };
         let eligible = Vec::from_iter(ordinals.into_iter().map(eligible));
-        let rows = eligible.iter().flatten().map(|(ordinal, versions)| (*ordinal, versions.keyword.born()));
+        let rows = eligible.iter().flatten().map(|(ordinal, versions)| (*ordinal, versions.keyword.0));
         let mut locations = Location::of_held(segments, &Vec::from_iter(rows)).into_iter();
-        let mut found = |versions: PerIndex<Version>| {
+        let mut found = |versions: PerIndex<(Commit, Revision)>| {
             let Location { segment, row } = locations.next().flatten().ok_or(Halt::RowGone)?;
-            Ok(Found {
-                segment: &segments[segment],
-                row,
-                revisions: versions.map(|version| version.revision()),
-            })
+            Ok(Found { segment: &segments[segment], row, revisions: versions.map(|&(_, revision)| revision) })
         };
         eligible
             .into_iter()
@@ -181,15 +178,19 @@ impl Store {
         seals: Option<&Commits>,
     ) -> Result<Held, Halt> {
         let (held, deleted, shown) = self.documents.look_up(key, |document, ordinal| {
-            let held = document.held(F::INDEX, pinned.stamp.commit).copied();
+            let held = document.held(F::INDEX, pinned.stamp.commit);
             let tombstone = document.tombstone_at(F::INDEX, pinned.stamp.commit);
             let shown =
                 held.filter(|held| seals.is_some_and(|seals| held.revision() > document.sealed(seals)));
-            (held, tombstone.map(|tombstone| tombstone.revision.get()), ordinal.zip(shown))
+            (
+                held.map(Version::revision),
+                tombstone.map(|tombstone| tombstone.revision.get()),
+                ordinal.zip(shown.map(Version::born)),
+            )
         });
-        let row = shown.map(|(ordinal, version)| pinned.row(ordinal, version.born())).transpose()?;
+        let row = shown.map(|(ordinal, born)| pinned.row(ordinal, born)).transpose()?;
         Ok(Held {
-            revision: held.map(|held| held.revision()),
+            revision: held,
             deleted_revision: deleted,
             content: row.map(|(segment, row)| segment.format.read(row)),
         })

@@ -10,7 +10,7 @@ use tidemark_segment::{Damaged, Paged, SectionWriter, Sections, undecodable};
 use zerocopy::{FromBytes, IntoBytes, little_endian::U32};
 
 use crate::{
-    table::{Version, packed::PackedCommit},
+    table::{FixedVersion, Version, packed::PackedCommit},
     tombstones::TombstoneSection,
 };
 
@@ -49,6 +49,8 @@ pub struct Catalog {
     keys: Paged,
     /// Compressed to about a sixth, since only opening and merging read them.
     versions: Paged,
+    /// In postcard, the row and [`Version::between`] of the few versions that have any. A file of version 1 lacks it.
+    between: Option<Paged>,
     id_ends: Paged,
     ids: Paged,
     pub tombstones: TombstoneSection,
@@ -60,7 +62,7 @@ impl Catalog {
     pub fn write<'a>(
         span: Span,
         keys: impl Iterator<Item = DocKey>,
-        versions: impl ExactSizeIterator<Item = Version>,
+        versions: impl ExactSizeIterator<Item = &'a Version> + Clone,
         ids: impl ExactSizeIterator<Item = &'a str>,
         out: &mut SectionWriter<'_>,
     ) -> io::Result<()> {
@@ -70,11 +72,16 @@ impl Catalog {
 
         out.begin("s.vers")?;
         let mut compressed = zstd::Encoder::new(&mut *out, 1)?;
-        compressed.set_pledged_src_size(Some((versions.len() * size_of::<Version>()) as u64))?;
-        write_each(versions, &mut compressed, |version, buffer| {
-            buffer.extend_from_slice(version.as_bytes())
+        compressed.set_pledged_src_size(Some((versions.len() * size_of::<FixedVersion>()) as u64))?;
+        write_each(versions.clone(), &mut compressed, |version, buffer| {
+            buffer.extend_from_slice(version.fixed.as_bytes())
         })?;
         compressed.finish()?;
+        out.begin("s.revs")?;
+        let between = (0_u32..).zip(versions).filter(|(_, version)| !version.between.is_empty());
+        write_each(between, &mut *out, |(row, version), buffer| {
+            postcard::to_io(&(row, &version.between), buffer).expect("writing to memory cannot fail");
+        })?;
 
         out.begin("s.ids")?;
         let (mut id_ends, mut end) = (Vec::with_capacity(ids.len()), 0);
@@ -94,6 +101,7 @@ impl Catalog {
             span: Span { first: first.get(), last: last.get() },
             keys: sections.paged("s.keys")?,
             versions: sections.paged("s.vers")?,
+            between: sections.paged("s.revs").ok(),
             id_ends: sections.paged("s.idends")?,
             ids: sections.paged("s.ids")?,
             tombstones: TombstoneSection::open(sections)?,
@@ -116,11 +124,23 @@ impl Catalog {
 
     /// Every row's version.
     pub fn versions(&self) -> Result<Vec<Version>, Damaged> {
-        let mut versions = vec![Version::default(); self.rows()];
-        match zstd::bulk::decompress_to_buffer(self.versions.read_all(), versions.as_mut_bytes()) {
-            Ok(bytes) if bytes == versions.as_bytes().len() => Ok(versions),
-            _ => Err(Damaged::Malformed("s.vers")),
+        let mut fixed = vec![FixedVersion::default(); self.rows()];
+        let bytes = zstd::bulk::decompress_to_buffer(self.versions.read_all(), fixed.as_mut_bytes());
+        if bytes.ok() != Some(fixed.as_bytes().len()) {
+            return Err(Damaged::Malformed("s.vers"));
         }
+        let Some(mut rest) = self.between.as_ref().map(Paged::read_all) else {
+            return Ok(fixed.into_iter().map(Version::with_unknown_between).collect());
+        };
+        let mut versions =
+            Vec::from_iter(fixed.into_iter().map(|fixed| Version { fixed, ..Version::default() }));
+        while !rest.is_empty() {
+            let (row, between): (u32, &[u8]);
+            ((row, between), rest) =
+                postcard::take_from_bytes(rest).map_err(|_| Damaged::Malformed("s.revs"))?;
+            versions.get_mut(row as usize).ok_or(Damaged::Malformed("s.revs"))?.between = between.into();
+        }
+        Ok(versions)
     }
 
     pub fn key(&self, row: u32) -> DocKey {
@@ -145,6 +165,8 @@ impl Catalog {
 
     /// The mean over all rows, since ids are short and finding one's length would miss the cache.
     pub fn row_bytes(&self) -> u64 {
-        ((self.keys.len() + self.versions.len() + self.id_ends.len() + self.ids.len()) / self.rows()) as u64
+        let between = self.between.as_ref().map_or(0, Paged::len);
+        ((self.keys.len() + self.versions.len() + between + self.id_ends.len() + self.ids.len())
+            / self.rows()) as u64
     }
 }

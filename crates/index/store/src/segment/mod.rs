@@ -370,11 +370,12 @@ mod tests {
     #[test]
     fn a_row_may_die_any_number_of_commits_after_its_birth() {
         let stamp = CommitStamp { commit: Commit(7), ..CommitStamp::default() };
-        let version = Document::default().put(Index::Token, &stamp, Revision(1)).unwrap().version;
+        let version =
+            Document::default().put(Index::Token, &stamp, Revision(1), &Default::default()).unwrap().version;
         let content = tidemark_vector::encode_tokens(&[1.0, 0.0], 2).unwrap();
         let put = &Put { key: DocKey::of("a"), id: "a".into(), revision: Revision(1), content };
         for later in [1, u64::from(u32::MAX) - 2, u64::from(u32::MAX) - 1, u32::MAX.into(), 1 << 40] {
-            let rows = [NewRow { ordinal: Ordinal(0), version, put }];
+            let rows = [NewRow { ordinal: Ordinal(0), version: &version, put }];
             let span = Span { first: Commit(7), last: Commit(7) };
             let segment = build::<TokenSegment>(span, &rows, &[]).unwrap();
             segment.end(0, Commit(7 + later));

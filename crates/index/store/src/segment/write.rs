@@ -17,7 +17,7 @@ use crate::{
 /// A put that won.
 pub struct NewRow<'a> {
     pub ordinal: Ordinal,
-    pub version: Version,
+    pub version: &'a Version,
     pub put: &'a Put,
 }
 
@@ -102,7 +102,7 @@ impl<'a, F: Format> Merge<'a, F> {
         let rows = || self.origins.iter().map(|origin| (origin.segment as usize, origin.row));
         let keys = rows().map(|(input, row)| self.inputs[input].catalog.key(row));
         let ids = rows().map(|(input, row)| self.inputs[input].catalog.id(row));
-        let versions = rows().map(|(input, row)| versions[input][row as usize]);
+        let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, keys, versions, ids, &mut out)?;
         let at_most = self.inputs.iter().map(|input| input.catalog.tombstones.count()).sum();

@@ -5,63 +5,12 @@
 
 use smallvec::SmallVec;
 use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, PerIndex, Revision, Timestamp, View};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::packed::{PackedCommit, PackedRevision, PackedTime};
+use super::{
+    packed::{PackedCommit, PackedRevision},
+    version::{Cuts, Version},
+};
 use crate::retention::Retention;
-
-/// A put that won in one index. Segment files store it as it is.
-#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-pub struct Version {
-    revision: PackedRevision,
-    born: PackedCommit,
-    /// When the index first got this revision.
-    time: PackedTime,
-    /// The put since which the index has held the document without a break.
-    first_revision: PackedRevision,
-    first_time: PackedTime,
-}
-
-impl Version {
-    pub fn revision(&self) -> Revision {
-        self.revision.get()
-    }
-
-    pub fn born(&self) -> Commit {
-        self.born.get()
-    }
-
-    /// All but the birth: the revision and time, and then those of the first put.
-    pub(super) fn numbers(&self) -> [i64; 4] {
-        [
-            self.revision().0 as i64,
-            self.time.get().0,
-            self.first_revision.get().0 as i64,
-            self.first_time.get().0,
-        ]
-    }
-
-    pub(super) fn from_numbers(born: Commit, [revision, time, first_revision, first_time]: [i64; 4]) -> Self {
-        Self {
-            revision: Revision(revision as u64).into(),
-            born: born.into(),
-            time: Timestamp(time).into(),
-            first_revision: Revision(first_revision as u64).into(),
-            first_time: Timestamp(first_time).into(),
-        }
-    }
-
-    /// Since when the index has had the document, if revisions up to `sealed` don't count.
-    pub fn since(&self, sealed: Revision) -> Timestamp {
-        if self.first_revision.get() > sealed { self.first_time.get() } else { self.time.get() }
-    }
-
-    /// Whether [`Self::since`] can be this put's own time, given seals up to `sealed`.
-    pub fn is_arrival(&self, sealed: Revision) -> bool {
-        self.first_revision == self.revision || self.first_revision.get() <= sealed
-    }
-}
 
 /// A delete that raised one index's highest deleted revision.
 #[derive(Clone, Copy, Debug)]
@@ -74,8 +23,8 @@ pub struct Tombstone {
 /// The result of a put that won.
 pub struct Born {
     pub version: Version,
-    /// The birth of the version that the index held until now.
-    pub replaced: Option<Commit>,
+    /// The version that the index held until now.
+    pub replaced: Option<Version>,
     /// The index had an earlier version, held or deleted.
     pub has_predecessor: bool,
 }
@@ -163,6 +112,11 @@ impl Document {
         newest.max_by_key(|tombstone| tombstone.revision.get())
     }
 
+    /// The highest revision that any index has deleted so far, or 0.
+    pub fn all_sealed(&self) -> Revision {
+        self.highest_tombstone().map_or(Revision(0), |tombstone| tombstone.revision.get())
+    }
+
     /// What the index holds at `commit`, whatever the other indexes have deleted.
     pub fn held(&self, index: Index, commit: Commit) -> Option<&Version> {
         self.version_at(index, commit).filter(|version| version.revision() > self.deleted(index, commit))
@@ -189,27 +143,37 @@ impl Document {
     }
 
     /// Applies a put, unless a higher revision or a delete beats it. The commit's deletes must have been
-    /// noted, and a commit may bring only one put.
-    pub fn put(&mut self, index: Index, stamp: &CommitStamp, revision: Revision) -> Option<Born> {
+    /// noted, and a commit may bring only one put. No view will ever be older than `oldest`.
+    pub fn put(
+        &mut self,
+        index: Index,
+        stamp: &CommitStamp,
+        revision: Revision,
+        oldest: &Commits,
+    ) -> Option<Born> {
         let deleted = self.deleted(index, stamp.commit);
-        let previous = self.held(index, stamp.commit).copied();
-        if revision <= deleted || previous.is_some_and(|previous| revision < previous.revision()) {
+        let replaced = self.held(index, stamp.commit).cloned();
+        if revision <= deleted || replaced.as_ref().is_some_and(|replaced| revision < replaced.revision()) {
             return None;
         }
-        let (revision, born, time) = (revision.into(), stamp.commit.into(), stamp.time.into());
-        let version = match previous {
-            None => Version { revision, born, time, first_revision: revision, first_time: time },
-            Some(previous) if previous.revision == revision => Version { born, ..previous },
-            Some(previous) if previous.first_revision.get() > deleted => {
-                Version { revision, born, time, ..previous }
-            }
-            Some(Version { revision: first_revision, time: first_time, .. }) => {
-                Version { revision, born, time, first_revision, first_time }
+        let version = match &replaced {
+            None => Version::first(stamp, revision),
+            Some(same) if same.revision() == revision => same.repeated(stamp.commit),
+            Some(lower) => {
+                let cuts = Cuts { deleted, settled: self.settled(oldest), sealed: self.all_sealed() };
+                lower.edited(stamp, revision, &cuts)
             }
         };
         let has_predecessor = self.latest(index).is_some();
-        self.insert_version(index, version);
-        Some(Born { version, replaced: previous.map(|previous| previous.born()), has_predecessor })
+        self.insert_version(index, version.clone());
+        Some(Born { version, replaced, has_predecessor })
+    }
+
+    /// A view from `oldest` on in which some index lacks the document has sealed the revisions up to this.
+    fn settled(&self, oldest: &Commits) -> Revision {
+        let reached = |index| self.version_at(index, oldest[index]).map_or(Revision(0), Version::revision);
+        let reached_by_all = Index::ALL.into_iter().map(reached).min().unwrap_or_default();
+        reached_by_all.max(self.sealed(oldest))
     }
 
     /// Adds a version that is known to have won, in any order.
@@ -270,14 +234,14 @@ impl Document {
 
         let mut place = self.earlier.partition_point(|entry| entry.0 < index);
         let mut kept = place;
-        while let Some(&entry) = self.earlier.get(place).filter(|entry| entry.0 == index) {
+        while let Some(entry) = self.earlier.get(place).filter(|entry| entry.0 == index) {
             let next = self.earlier.get(place + 1).filter(|next| next.0 == index);
             let superseded = next.map_or(&self.latest[index], |next| &next.1).born();
             if superseded > retention.floor {
                 break;
             }
             if retention.sees(entry.1.born(), superseded) {
-                self.earlier[kept] = entry;
+                self.earlier.swap(kept, place);
                 kept += 1;
                 held = true;
             }

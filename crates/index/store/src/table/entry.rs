@@ -14,14 +14,15 @@ use zerocopy::{Unalign, little_endian::U32};
 
 use super::{
     Ordinal,
-    document::{Document, PACKED_PAST, Tombstone, Version},
+    document::{Document, PACKED_PAST, Tombstone},
     unusual::Unusual,
+    version::Version,
 };
 
 /// What is left of the line.
 const INLINE_BYTES: usize = 33;
-/// Six versions of five numbers and an index, and three tombstones, with every number at its longest.
-const MAX_PACKED_BYTES: usize = 2 * PACKED_PAST * (5 * 9 + 1) + PACKED_PAST * (2 * 9 + 1);
+/// Six versions of six numbers and an index, and three tombstones, with every number at its longest.
+const MAX_PACKED_BYTES: usize = 2 * PACKED_PAST * (6 * 9 + 1) + PACKED_PAST * (2 * 9 + 1);
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -50,7 +51,7 @@ impl Default for Body {
     }
 }
 
-/// Two flags, and above them two counts that stop at [`PACKED_PAST`]: earlier versions, then tombstones.
+/// Two flags, two counts that stop at [`PACKED_PAST`] (earlier versions, then tombstones), and a third flag.
 #[derive(Clone, Copy, Default)]
 struct Outline(u8);
 
@@ -58,6 +59,8 @@ impl Outline {
     const MIXED_REVISIONS: u8 = 1;
     /// Some birth does not fit 32 bits, so the body has them all.
     const LATE_BIRTHS: u8 = 2;
+    /// Some version has arrivals between its first and its own, so the body ends with those of every version.
+    const BETWEEN: u8 = 64;
 
     fn of(document: &Document) -> Self {
         let latest = || Index::ALL.into_iter().filter_map(|index| document.latest(index));
@@ -66,7 +69,10 @@ impl Outline {
         let is_late = latest().any(|version| version.born().0 > u32::MAX.into());
         let count = |length: usize| length.min(PACKED_PAST) as u8;
         let counts = count(document.earlier.len()) << 2 | count(document.tombstones.len()) << 4;
-        Self((u8::from(is_mixed) * Self::MIXED_REVISIONS) | (u8::from(is_late) * Self::LATE_BIRTHS) | counts)
+        let flag = |is_set: bool, flag: u8| u8::from(is_set) * flag;
+        let flags = flag(is_mixed, Self::MIXED_REVISIONS) | flag(is_late, Self::LATE_BIRTHS);
+        let has_between = !is_long(document) && versions(document).any(|version| !version.between.is_empty());
+        Self(flags | counts | flag(has_between, Self::BETWEEN))
     }
 
     fn has(self, flag: u8) -> bool {
@@ -78,7 +84,7 @@ impl Outline {
     }
 
     fn tombstones(self) -> u8 {
-        self.0 >> 4
+        self.0 >> 4 & 3
     }
 
     fn is_revised(self) -> bool {
@@ -247,13 +253,17 @@ impl<'a> Locked<'a> {
         let low_half = |version: &Version| U32::new(version.born().0 as u32);
         self.stored.born = self.latest.map(low_half);
         self.stored.outline = outline;
-        if self.earlier.len().max(self.tombstones.len()) > PACKED_PAST {
+        if is_long(self) {
             self.taken.get_or_insert_with(|| Box::new(std::mem::take(&mut self.unpacked)));
             return;
         }
         let mut buffer = [0; MAX_PACKED_BYTES];
         let length = pack(self, outline, &mut buffer);
         self.stored.body = match buffer.first_chunk() {
+            _ if outline.has(Outline::BETWEEN) => {
+                let between = versions(self).flat_map(|version| &version.between);
+                Body::Long(Unalign::new(buffer[..length].iter().chain(between).copied().collect()))
+            }
             Some(&inline) if length <= INLINE_BYTES => Body::Inline(inline),
             _ => Body::Long(Unalign::new(buffer[..length].into())),
         };
@@ -286,6 +296,15 @@ impl Drop for Locked<'_> {
             self.stored.body = Body::Unpacked(Unalign::new(document));
         }
     }
+}
+
+/// Whether its history is too long to be packed.
+fn is_long(document: &Document) -> bool {
+    document.earlier.len().max(document.tombstones.len()) > PACKED_PAST
+}
+
+fn versions(document: &Document) -> impl Iterator<Item = &Version> {
+    document.latest.values().chain(document.earlier.iter().map(|(_, version)| version))
 }
 
 /// A version's numbers as differences from those of a like one. With none, a first put is like the put itself.
@@ -360,6 +379,9 @@ fn pack(document: &Document, outline: Outline, buffer: &mut [u8]) -> usize {
         let later = commit.get().0 as i64 - latest.born().0 as i64;
         out.write([index as i64, later, revision.get().0 as i64 - latest.revision().0 as i64]);
     }
+    if outline.has(Outline::BETWEEN) {
+        versions(document).for_each(|version| out.write([version.between.len() as i64]));
+    }
     out.length
 }
 
@@ -370,8 +392,8 @@ fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
         let is_late = stored.outline.has(Outline::LATE_BIRTHS);
         let born = Commit(if is_late { read::<1>(bytes)[0] as u64 } else { stored.born[index].get().into() });
         if born > Commit::ZERO {
-            document.latest[index] = restored(born, read(bytes), like.as_ref());
-            like = Some(document.latest[index]);
+            document.latest[index] = restored(born, read(bytes), like.map(|like| &document.latest[like]));
+            like = Some(index);
         }
     }
     for _ in 0..stored.outline.earlier() {
@@ -389,12 +411,28 @@ fn unpack(stored: &Stored, bytes: &[u8], document: &mut Document) {
         let revision = Revision(latest.revision().0.strict_add_signed(higher)).into();
         document.tombstones.push(Tombstone { index, commit, revision });
     }
+    if stored.outline.has(Outline::BETWEEN) {
+        unpack_between(bytes, document);
+    }
+}
+
+/// Reads a length for each version, and then that many bytes for each.
+fn unpack_between(bytes: &mut std::slice::Iter<'_, u8>, document: &mut Document) {
+    let mut lengths = [0; 2 * PACKED_PAST];
+    for length in &mut lengths[..versions(document).count()] {
+        *length = read::<1>(bytes)[0] as usize;
+    }
+    let Document { latest: PerIndex { keyword, dense, token }, earlier, .. } = document;
+    let versions = [keyword, dense, token].into_iter().chain(earlier.iter_mut().map(|(_, version)| version));
+    for (version, length) in versions.zip(lengths) {
+        version.between = bytes.take(length).copied().collect();
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
-    use tidemark_core::{CommitStamp, Timestamp};
+    use tidemark_core::{CommitStamp, Commits, Timestamp};
 
     use super::*;
     use crate::retention::Retention;
@@ -426,7 +464,7 @@ mod tests {
                         document.insert_tombstone(index, at.commit, revision)
                     }
                     1 => drop(document.prune(index, &keeping_from(at.commit))),
-                    _ => drop(document.put(index, &at, revision)),
+                    _ => drop(document.put(index, &at, revision, &Commits::default())),
                 };
                 change(&mut plain);
                 change(&mut entry.lock());
@@ -444,7 +482,7 @@ mod tests {
     fn a_deleted_document_comes_to_fit_its_line() {
         let entry = Entry::default();
         for index in Index::ALL {
-            entry.lock().put(index, &stamp(90_000_000, 1_800_000_000_000), Revision(40));
+            entry.lock().put(index, &stamp(90_000_000, 1_800_000_000_000), Revision(40), &Commits::default());
             entry.lock().insert_tombstone(index, Commit(99_000_000), Revision(41));
             entry.lock().prune(index, &keeping_from(Commit(99_000_000)));
         }
@@ -455,9 +493,17 @@ mod tests {
     fn a_document_that_was_edited_months_after_its_arrival_fits_its_line() {
         let entry = Entry::default();
         for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
-            entry.lock().put(index, &stamp(10, 1_800_000_000_000 + lag_ms), Revision(1));
-            entry.lock().put(index, &stamp(90_000_000, 1_810_000_000_000 + lag_ms), Revision(40));
-            entry.lock().prune(index, &keeping_from(Commit(90_000_000)));
+            entry.lock().put(index, &stamp(10, 1_800_000_000_000 + lag_ms), Revision(1), &Commits::default());
+        }
+        for (commit, revision) in [(30_000_000, 7), (60_000_000, 20), (90_000_000, 40)] {
+            let oldest = Commits::from_fn(|_| Commit(commit - 1000));
+            for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
+                let time = 1_801_000_000_000 + commit as i64 * 100 + lag_ms;
+                entry.lock().put(index, &stamp(commit, time), Revision(revision), &oldest);
+            }
+            for index in Index::ALL {
+                entry.lock().prune(index, &keeping_from(Commit(commit)));
+            }
         }
         assert!(matches!(entry.0.lock().body, Body::Inline(_)));
     }

@@ -12,19 +12,21 @@ mod entry;
 mod key_map;
 pub mod packed;
 mod unusual;
+mod version;
 
 use std::sync::{
     OnceLock,
     atomic::{AtomicU32, Ordering},
 };
 
-pub use document::{Born, Document, Version};
+pub use document::{Born, Document};
 use entry::{Entry, Locked, Sighting};
 use key_map::KeyMap;
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{Commit, DocKey, Index, View};
 use tidemark_segment::prefetch;
 use unusual::Unusual;
+pub use version::{FixedVersion, Version};
 
 /// A document's place in the table. It differs between replicas and restarts, so no answer may depend on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,6 +6,7 @@ mod exhaustive;
 mod filtered;
 mod history;
 mod layouts;
+mod missing_since;
 mod model;
 mod queries;
 mod random;

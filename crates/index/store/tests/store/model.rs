@@ -16,9 +16,8 @@ use crate::{
 struct Held {
     revision: u64,
     filing: Filing,
-    time: Timestamp,
-    /// The revision and time from which the index has held the document without a break.
-    first: (u64, Timestamp),
+    /// Each revision that the index has got since it last lacked the document, and when.
+    arrivals: Vec<(u64, Timestamp)>,
 }
 
 #[derive(Clone, Default)]
@@ -51,13 +50,9 @@ impl Model {
             let &Op::Put(document, revision, ref filing) = op else { continue };
             let deleted = state.deleted.get(&document).copied().unwrap_or(0);
             if revision > deleted && state.held.get(&document).is_none_or(|held| revision >= held.revision) {
-                let (time, first) = match before.get(&document) {
-                    None => (stamp.time, (revision, stamp.time)),
-                    Some(old) if old.revision == revision => (old.time, old.first),
-                    Some(old) if old.first.0 > deleted => (stamp.time, old.first),
-                    Some(old) => (stamp.time, (old.revision, old.time)),
-                };
-                state.held.insert(document, Held { revision, filing: filing.clone(), time, first });
+                let mut arrivals = before.get(&document).map(|old| old.arrivals.clone()).unwrap_or_default();
+                arrivals.push((revision, stamp.time));
+                state.held.insert(document, Held { revision, filing: filing.clone(), arrivals });
             }
         }
         self.states[index].push(state);
@@ -82,7 +77,7 @@ impl Model {
     fn missing(&self, view: View, index: Index) -> Vec<MissingDocument> {
         let missing = |document| {
             let (has, sealed) = (self.unsealed(view, document), self.sealed(view, document));
-            let since = |held: &&Held| if held.first.0 > sealed { held.first.1 } else { held.time };
+            let since = |held: &&Held| held.arrivals.iter().find(|arrival| arrival.0 > sealed).unwrap().1;
             let since = has.values().flatten().map(since).min().filter(|_| has[index].is_none())?;
             Some(MissingDocument { since, key: key(document), id: id(document), is_waived: false })
         };

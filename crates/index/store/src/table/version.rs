@@ -1,0 +1,173 @@
+//! A put that won in one index, and when that index got each revision before it.
+//!
+//! A document is missing since its first unsealed revision reached another index. A seal may come at any later time and
+//! cut the revisions anywhere, so a version carries the *arrivals* of its whole unbroken run.
+//!
+//! Two neighbouring arrivals can be joined into one, with the higher revision and the earlier time. That can only make a
+//! document seem to have been missing for longer. It is done where no view can tell, which for most documents leaves
+//! only the first arrival and the version's own; and otherwise only to keep within [`MOST_ARRIVALS`].
+
+use smallvec::SmallVec;
+use tidemark_core::{Commit, CommitStamp, Revision, Timestamp};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use super::packed::{PackedCommit, PackedRevision, PackedTime};
+
+/// Each takes a few bytes in every later version. Unit tests get to the limit in histories that are short enough to try
+/// every view of.
+const MOST_ARRIVALS: usize = if cfg!(test) { 2 } else { 32 };
+
+/// The index got the revisions above the previous arrival's, up to this one, from this time on.
+#[derive(Clone, Copy)]
+struct Arrival {
+    revision: Revision,
+    time: Timestamp,
+}
+
+/// The part of a version that has a fixed size. Segment files store it as it is.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct FixedVersion {
+    revision: PackedRevision,
+    born: PackedCommit,
+    /// When the index first got this revision.
+    time: PackedTime,
+    /// The first arrival since which the index has held the document without a break.
+    first_revision: PackedRevision,
+    first_time: PackedTime,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Version {
+    pub fixed: FixedVersion,
+    /// The arrivals after the first and before its own. In postcard, each one's revision and time less those of the last.
+    pub between: Box<[u8]>,
+}
+
+/// What is known of a document's deletes and of the other indexes, when one index gets a new revision.
+pub struct Cuts {
+    /// That index has deleted the revisions up to this.
+    pub deleted: Revision,
+    /// No readable view lacks the document in some index without sealing the revisions up to this.
+    pub settled: Revision,
+    /// The highest that any index has deleted.
+    pub sealed: Revision,
+}
+
+impl Version {
+    /// The put that begins a run.
+    pub(super) fn first(stamp: &CommitStamp, revision: Revision) -> Self {
+        let (revision, born, time) = (revision.into(), stamp.commit.into(), stamp.time.into());
+        let fixed = FixedVersion { revision, born, time, first_revision: revision, first_time: time };
+        Self { fixed, between: Box::default() }
+    }
+
+    /// From a file of version 1, which has no arrivals between. Any revision below its own may have come with the first.
+    pub fn with_unknown_between(mut fixed: FixedVersion) -> Self {
+        if fixed.first_revision != fixed.revision {
+            fixed.first_revision = Revision(fixed.revision.get().0.saturating_sub(1)).into();
+        }
+        Self { fixed, between: Box::default() }
+    }
+
+    /// The same revision, put again.
+    pub(super) fn repeated(&self, born: Commit) -> Self {
+        Self { fixed: FixedVersion { born: born.into(), ..self.fixed }, between: self.between.clone() }
+    }
+
+    /// The put of a higher revision that replaces this one, which must not be deleted.
+    pub(super) fn edited(&self, stamp: &CommitStamp, revision: Revision, cuts: &Cuts) -> Self {
+        let mut past: SmallVec<[Arrival; MOST_ARRIVALS + 2]> =
+            self.arrivals().filter(|arrival| arrival.revision > cuts.deleted).collect();
+        while past.get(1).is_some_and(|second| second.revision <= cuts.settled) {
+            past[0].revision = past.remove(1).revision;
+        }
+        if past.len() > MOST_ARRIVALS {
+            let place = least_missed(&past, stamp.time, cuts.sealed);
+            past[place].revision = past.remove(place + 1).revision;
+        }
+
+        let mut between = Vec::new();
+        for (last, next) in past.iter().zip(&past[1..]) {
+            let step = (next.revision.0 - last.revision.0, next.time.0 - last.time.0);
+            between = postcard::to_extend(&step, between).expect("writing to memory cannot fail");
+        }
+        let (first_revision, first_time) = (past[0].revision.into(), past[0].time.into());
+        let fixed = FixedVersion { first_revision, first_time, ..Self::first(stamp, revision).fixed };
+        Self { fixed, between: between.into() }
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.fixed.revision.get()
+    }
+
+    pub fn born(&self) -> Commit {
+        self.fixed.born.get()
+    }
+
+    /// The revision and time, and then those of the first arrival.
+    pub(super) fn numbers(&self) -> [i64; 4] {
+        let FixedVersion { revision, time, first_revision, first_time, .. } = self.fixed;
+        [revision.get().0 as i64, time.get().0, first_revision.get().0 as i64, first_time.get().0]
+    }
+
+    /// It has nothing between.
+    pub(super) fn from_numbers(born: Commit, [revision, time, first_revision, first_time]: [i64; 4]) -> Self {
+        let fixed = FixedVersion {
+            revision: Revision(revision as u64).into(),
+            born: born.into(),
+            time: Timestamp(time).into(),
+            first_revision: Revision(first_revision as u64).into(),
+            first_time: Timestamp(first_time).into(),
+        };
+        Self { fixed, between: Box::default() }
+    }
+
+    /// Oldest first, ending with its own.
+    fn arrivals(&self) -> impl Iterator<Item = Arrival> {
+        let FixedVersion { revision, time, first_revision, first_time, .. } = self.fixed;
+        let (first, mut rest) =
+            (Arrival { revision: first_revision.get(), time: first_time.get() }, &*self.between);
+        let past = std::iter::successors((first_revision != revision).then_some(first), move |last| {
+            let (revisions, millis): (u64, i64);
+            ((revisions, millis), rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(Arrival {
+                revision: Revision(last.revision.0 + revisions),
+                time: Timestamp(last.time.0 + millis),
+            })
+        });
+        past.chain([Arrival { revision: revision.get(), time: time.get() }])
+    }
+
+    /// Since when the index has had the document, if revisions up to `sealed` don't count.
+    pub fn since(&self, sealed: Revision) -> Timestamp {
+        if self.fixed.first_revision.get() > sealed {
+            return self.fixed.first_time.get();
+        }
+        let unsealed = self.arrivals().find(|arrival| arrival.revision > sealed);
+        unsealed.map_or(self.fixed.time.get(), |arrival| arrival.time)
+    }
+}
+
+/// The arrival that is best joined with the next: the one for which that adds the smallest share to an age. The present seal
+/// is where views cut, so the arrivals on either side of it stay apart.
+fn least_missed(past: &[Arrival], now: Timestamp, sealed: Revision) -> usize {
+    let added_share = |place: usize| {
+        let (earlier, later) = (past[place], past[place + 1]);
+        (later.time.0 - earlier.time.0) as f64 / (now.0 - later.time.0 + 1) as f64
+    };
+    let is_at_seal = |place: usize| (past[place].revision..past[place + 1].revision).contains(&sealed);
+    let places = (0..past.len() - 1).filter(|&place| !is_at_seal(place));
+    places.min_by(|&a, &b| added_share(a).total_cmp(&added_share(b))).expect("there are several pairs")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_from_an_old_file_is_never_dated_too_late() {
+        let old = Version::with_unknown_between(Version::from_numbers(Commit(9), [7, 700, 2, 200]).fixed);
+        assert_eq!([1, 2, 5, 6].map(|sealed| old.since(Revision(sealed)).0), [200, 200, 200, 700]);
+    }
+}
