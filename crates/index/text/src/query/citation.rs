@@ -32,15 +32,17 @@ const NOT_REPORTERS: &[&str] = &[
 const CASE_TYPES: &[&str] =
     &["ap", "bk", "civ", "cr", "crim", "cv", "mc", "md", "mdl", "mj", "ml", "po", "sw", "vv"];
 /// Words that introduce a citation or a docket number.
-const LEADS: &[&str] = &[
+pub(super) const LEADS: &[&str] = &[
     "action", "appeal", "ca", "case", "cause", "index", "civ", "civil", "crim", "criminal", "dkt", "docket",
     "no", "nos", "number", "rule", "sec", "section", "see", "title",
 ];
+/// Those that introduce a report, a code or a rule.
+pub(super) const AUTHORITY_LEADS: &[&str] = &["rule", "sec", "section", "see", "title"];
 pub(super) const SECTION_WORDS: &[&str] = &["sec", "secs", "section", "sections"];
 /// The longest names, such as `U.S. Code Cong. & Admin. News`, have about this many words.
 const MAX_NAME_WORDS: usize = 6;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Kind {
     Authority,
     Docket,

@@ -8,8 +8,9 @@ use std::ops::Range;
 use tidemark_core::limits::MAX_QUERY_WORDS;
 
 use super::{
-    Connector, Problem, QueryError, citation, lower_case,
+    Connector, Problem, QueryError, citation, cited, lower_case,
     operator::{self, Context},
+    sentence,
     spelling::{self, Phrase},
     terms::{Terms, Written},
 };
@@ -26,6 +27,11 @@ const MAX_STRETCH_BYTES: usize = 256;
 pub(super) enum Token {
     /// A word, a citation, or words with only punctuation between them.
     Bare(Phrase, Role),
+    /// A citation, or a list of them, and the other words that go with it.
+    Cited {
+        citations: Vec<Phrase>,
+        others: Vec<Phrase>,
+    },
     Quoted(Phrase),
     Open,
     Close,
@@ -37,12 +43,32 @@ pub(super) enum Token {
     Connector(Connector),
 }
 
+impl Token {
+    pub fn is_unquoted(&self) -> bool {
+        matches!(self, Self::Bare(..) | Self::Cited { .. })
+    }
+
+    pub fn is_words(&self) -> bool {
+        self.is_unquoted() || matches!(self, Self::Quoted(_))
+    }
+
+    pub fn begins_item(&self) -> bool {
+        self.is_words() || *self == Self::Open
+    }
+
+    pub fn ends_item(&self) -> bool {
+        self.is_words() || *self == Self::Close
+    }
+}
+
 /// What unquoted words are to the query.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Role {
     Words,
     /// A citation or a docket number.
-    Citation,
+    Citation(citation::Kind),
+    /// A section of a list, after the first.
+    LaterSection,
     /// Words that may go with a citation, such as `No.`, a page, a year or a judge's initials.
     Incidental,
 }
@@ -85,8 +111,10 @@ pub(super) fn tokenize(text: &str) -> Result<(Vec<(usize, Token)>, Terms), Query
         };
     }
     lexer.flush(text.len())?;
-    lower_case::read_operators(text, &mut lexer.tokens, lexer.terms.list.iter().any(|term| term.root))?;
-    Ok((lexer.tokens, lexer.terms))
+    let mut tokens = cited::join(text, &lexer.tokens, &lexer.terms);
+    sentence::read_signs(text, &mut tokens)?;
+    lower_case::read_operators(text, &mut tokens, lexer.terms.list.iter().any(|term| term.root))?;
+    Ok((tokens, lexer.terms))
 }
 
 impl<'a> Lexer<'a> {
@@ -173,14 +201,14 @@ impl<'a> Lexer<'a> {
                     .count(whole.len() - length)
                     .map_err(|problem| self.error(first.place.start, problem))?;
                 let phrase = spelling::phrase(self.text, &whole, true, &mut self.terms);
-                self.tokens.push((first.place.start, Token::Bare(phrase, Role::Citation)));
+                self.tokens.push((first.place.start, Token::Bare(phrase, Role::LaterSection)));
                 rest = &rest[length..];
                 continue;
             }
             let (length, role) = match citation::find(rest) {
                 Some(found) => {
                     self.cited = Some(found.kind);
-                    (found.length, Role::Citation)
+                    (found.length, Role::Citation(found.kind))
                 }
                 None => {
                     let attached = rest[1..].iter().take_while(|word| word.is_attached()).count();
@@ -193,14 +221,14 @@ impl<'a> Lexer<'a> {
                 }
             };
             let (unit, after) = rest.split_at(length);
-            if role == Role::Citation {
+            let is_citation = matches!(role, Role::Citation(_));
+            if is_citation {
                 last_citation = unit;
             }
-            let is_group = role == Role::Citation || unit.iter().any(Written::is_unspaced);
+            let is_group = is_citation || unit.iter().any(Written::is_unspaced);
             let mut phrase = spelling::phrase(self.text, unit, is_group, &mut self.terms);
-            if let Some(initials) = after
-                .first()
-                .filter(|next| role == Role::Citation && next.place.start == unit[length - 1].place.end)
+            if let Some(initials) =
+                after.first().filter(|next| is_citation && next.place.start == unit[length - 1].place.end)
             {
                 phrase.allow_ending(&format!("{}{}", unit[length - 1].text, initials.text), &mut self.terms);
             }

@@ -6,7 +6,7 @@
 use super::{Problem, QueryError, lexer::Token};
 
 /// A query with more items than this, and no operator, is a sentence.
-const MAX_TERSE_ITEMS: usize = 8;
+pub(super) const MAX_TERSE_ITEMS: usize = 8;
 /// After `but not`, these go on with a sentence. Nobody excludes them.
 const PROSE_WORDS: &str = "a after against all always an any as at because before both by enough entirely every for \
                            from her here his if in into its just least less limited more much necessarily now of on \
@@ -20,14 +20,6 @@ fn bare_word<'a>(text: &'a str, (at, token): &(usize, Token)) -> &'a str {
     let is_free = before.ends_with(|last: char| last.is_whitespace() || last == ')')
         && after.starts_with(|next: char| next.is_whitespace() || next == '(');
     if is_free && matches!(token, Token::Bare(..)) { word } else { "" }
-}
-
-fn ends_item(token: &Token) -> bool {
-    matches!(token, Token::Bare(..) | Token::Quoted(_) | Token::Close)
-}
-
-fn begins_item(token: &Token) -> bool {
-    matches!(token, Token::Bare(..) | Token::Quoted(_) | Token::Open)
 }
 
 /// Words between two items that may be an operator.
@@ -51,10 +43,10 @@ fn candidates(text: &str, tokens: &[(usize, Token)]) -> Vec<Candidate> {
             () => (1, is(place, "not").then_some(Token::Not)),
         };
         let before = &tokens[place - 1].1;
-        let has_left = (ends_item(before) || (*before == Token::And && is(place, "not")))
+        let has_left = (before.ends_item() || (*before == Token::And && is(place, "not")))
             && found.last().is_none_or(|last| last.place + last.length < place);
         let has_right = tokens.get(place + length).is_some_and(|(_, next)| {
-            begins_item(next) || (*next == Token::Not && operator == Some(Token::And))
+            next.begins_item() || (*next == Token::Not && operator == Some(Token::And))
         });
         found.extend(operator.filter(|_| has_left && has_right).map(|operator| Candidate {
             place,
@@ -78,13 +70,13 @@ pub(super) fn read_operators(
     }
     let is_item = |place| !found.iter().any(|it| (it.place..it.place + it.length).contains(&place));
     let stand_together = |place: usize| {
-        ends_item(&tokens[place - 1].1)
-            && begins_item(&tokens[place].1)
+        tokens[place - 1].1.ends_item()
+            && tokens[place].1.begins_item()
             && is_item(place - 1)
             && is_item(place)
     };
     let has = |wanted: fn(&Token) -> bool| tokens.iter().any(|(_, token)| wanted(token));
-    let has_syntax = has_root || has(|token| !matches!(token, Token::Bare(..)));
+    let has_syntax = has_root || has(|token| !token.is_unquoted());
     let is_all_joined = !(1..tokens.len()).any(stand_together);
     let is_connectors = has(|token| matches!(token, Token::Connector(_))) || (has_syntax && is_all_joined);
     let is_terse = tokens.len() <= MAX_TERSE_ITEMS
@@ -101,8 +93,8 @@ pub(super) fn read_operators(
             true => {
                 operator == Token::Not
                     && length == 1
-                    && ends_item(&tokens[place - 1].1)
-                    && matches!(next.1, Token::Bare(..))
+                    && tokens[place - 1].1.ends_item()
+                    && next.1.is_unquoted()
             }
             false => length == 2 && is_terse && !is_prose,
         };

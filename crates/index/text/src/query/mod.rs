@@ -1,11 +1,13 @@
 //! A keyword query: the terms that score, and the condition that a document must meet.
 
 mod citation;
+mod cited;
 mod error;
 mod lexer;
 mod lower_case;
 mod operator;
 mod parser;
+mod sentence;
 mod spelling;
 mod terms;
 

@@ -7,9 +7,11 @@
 use super::{
     Connector, Problem, Reach,
     lexer::{Token, is_quote, last_stretch},
+    spelling::VERSUS,
 };
 use crate::Unit;
 
+pub(super) const HYPHENS: [char; 4] = ['-', '−', '‐', '‑'];
 /// What other services write before the slash of a connector.
 const CONNECTOR_NAMES: &[&str] =
     &["w", "pre", "near", "onear", "adj", "around", "within", "n", "np", "p", "s"];
@@ -127,6 +129,15 @@ pub(super) fn read(context: Context<'_>) -> Result<Option<(Token, usize)>, Probl
     Ok(Some((token, chunk.len())))
 }
 
+/// Whether `rest`, which follows a dash, is closed by another, as in a caption's `-v-` or `-against-`.
+fn is_between_parties(rest: &str) -> bool {
+    let is_dash = |sign: char| HYPHENS.contains(&sign) || sign == '–';
+    let Some((word, after)) = rest.split_once(is_dash) else { return false };
+    let word = word.trim_end_matches('.');
+    let is_closed = !after.contains(char::is_alphanumeric) && word.starts_with(char::is_alphabetic);
+    is_closed || is_any_of(word, VERSUS) || is_any_of(word, &["against"])
+}
+
 /// A sign that is written against the word, phrase or group that it acts on.
 fn prefix(context: Context<'_>) -> Result<Option<(Token, usize)>, Problem> {
     let mut characters = context.chunk.chars();
@@ -143,8 +154,13 @@ fn prefix(context: Context<'_>) -> Result<Option<(Token, usize)>, Problem> {
     let is_number =
         rest.starts_with(|first: char| first.is_ascii_digit() || first == '§') && !rest.ends_with('-');
     let follows_operator = || rest.is_empty() && matches!(context.previous(), "AND" | "OR" | "&" | "&&");
+    let is_hyphen = HYPHENS.contains(&sign);
     let token = match sign {
-        '-' | '−' | '‐' | '‑' | '!' if is_operand => Token::Not,
+        _ if (is_hyphen || sign == '–') && is_between_parties(rest) => return Ok(None),
+        _ if is_hyphen && is_any_of(rest.trim_end_matches('.'), VERSUS) => {
+            return Err(Problem::UnclearExclusion);
+        }
+        _ if (is_hyphen || sign == '!') && is_operand => Token::Not,
         '%' if is_operand => Token::ButNot,
         '&' if is_operand || is_number => Token::And,
         '+' if context.after.starts_with('(') && rest.is_empty() => return Err(Problem::Plus),

@@ -6,7 +6,7 @@
 //! list    = { [NOT] chain }
 //! chain   = either { connector either }
 //! either  = primary { OR primary }
-//! primary = words | "phrase" | ( query )
+//! primary = words | citation | "phrase" | ( query )
 //! ```
 
 use std::{iter::Peekable, vec};
@@ -15,7 +15,7 @@ use super::{
     Condition, Pattern, Problem, Query, QueryError,
     error::{MAX_CONNECTORS, MAX_DEPTH},
     lexer::{Role, Token, tokenize},
-    spelling::{runs, unsplit_words},
+    spelling::{Phrase, runs, unsplit_words},
     terms::Terms,
 };
 use crate::matching::distinct;
@@ -41,9 +41,10 @@ pub(super) fn parse_legal(text: &str) -> Result<Query, QueryError> {
         return Err(QueryError::new(text, at, Problem::TooManyConnectors));
     }
     let binds =
-        tokens.iter().any(|(_, token)| !matches!(token, Token::Bare(..) | Token::Open | Token::Close));
+        tokens.iter().any(|(_, token)| !token.is_unquoted() && !matches!(token, Token::Open | Token::Close));
     let citations = if binds { None } else { only_citations(&tokens) };
-    let mut parser = Parser { text, tokens: tokens.into_iter().peekable(), terms, depth: 0, negations: 0 };
+    let mut parser =
+        Parser { text, tokens: tokens.into_iter().peekable(), terms, binds, depth: 0, negations: 0 };
     let condition = parser.query()?.condition;
     if let Some((at, _)) = parser.tokens.next() {
         return Err(QueryError::new(text, at, Problem::UnopenedParenthesis));
@@ -58,14 +59,16 @@ pub(super) fn parse_legal(text: &str) -> Result<Query, QueryError> {
 
 /// That a document has one of the citations, if the query is nothing but those and the words that go with them.
 fn only_citations(tokens: &[(usize, Token)]) -> Option<Condition> {
-    let mut citations = Vec::new();
+    let mut phrases = Vec::new();
     for (_, token) in tokens {
         match token {
             Token::Bare(_, Role::Words) => return None,
-            Token::Bare(phrase, Role::Citation) => citations.push(Condition::Has(phrase.pattern.clone())),
+            Token::Bare(phrase, Role::Citation(_) | Role::LaterSection) => phrases.push(phrase),
+            Token::Cited { citations, .. } => phrases.extend(citations),
             _ => {}
         }
     }
+    let citations = Vec::from_iter(phrases.iter().map(|phrase| Condition::Has(phrase.pattern.clone())));
     (!citations.is_empty()).then_some(Condition::Any(citations))
 }
 
@@ -111,6 +114,8 @@ struct Parser<'a> {
     text: &'a str,
     tokens: Peekable<vec::IntoIter<(usize, Token)>>,
     terms: Terms,
+    /// The query has a quote, an operator or a connector.
+    binds: bool,
     depth: usize,
     /// How many `NOT`s enclose the token being read.
     negations: usize,
@@ -201,19 +206,31 @@ impl Parser<'_> {
 
     fn primary(&mut self) -> Result<Part, QueryError> {
         let at = self.place();
-        let (phrase, optional) = match self.tokens.next() {
-            Some((_, Token::Bare(phrase, _))) => (phrase, true),
-            Some((_, Token::Quoted(phrase))) => (phrase, false),
-            Some((_, Token::Open)) => return self.group(at),
-            Some((_, Token::Close)) if self.depth == 0 => {
-                return Err(self.error(at, Problem::UnopenedParenthesis));
-            }
-            _ => return Err(self.error(at, Problem::MissingOperand)),
-        };
+        match self.tokens.next() {
+            Some((_, Token::Bare(phrase, _))) => Ok(self.phrase(phrase, true)),
+            Some((_, Token::Quoted(phrase))) => Ok(self.phrase(phrase, false)),
+            Some((_, Token::Cited { citations, others })) => Ok(self.cited(citations, others)),
+            Some((_, Token::Open)) => self.group(at),
+            Some((_, Token::Close)) if self.depth == 0 => Err(self.error(at, Problem::UnopenedParenthesis)),
+            _ => Err(self.error(at, Problem::MissingOperand)),
+        }
+    }
+
+    fn phrase(&mut self, phrase: Phrase, optional: bool) -> Part {
         for &id in &phrase.scoring {
             self.terms.list[id].repeats += u32::from(self.negations == 0);
         }
-        Ok(Part { condition: Condition::Has(phrase.pattern), optional, whole: true })
+        Part { condition: Condition::Has(phrase.pattern), optional, whole: true }
+    }
+
+    /// The other words only add to the score, unless the query is plain words, of which any may match.
+    fn cited(&mut self, citations: Vec<Phrase>, others: Vec<Phrase>) -> Part {
+        let mut parts = Vec::from_iter(citations.into_iter().map(|phrase| self.phrase(phrase, true)));
+        let others = Vec::from_iter(others.into_iter().map(|phrase| self.phrase(phrase, true)));
+        if !self.binds {
+            parts.extend(others);
+        }
+        Part::join(parts, Condition::Any)
     }
 
     fn group(&mut self, open: usize) -> Result<Part, QueryError> {

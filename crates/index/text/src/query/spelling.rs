@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{List, Mark, Rules, Words, words::EARLY_REPORTERS};
 
-const VERSUS: &[&str] = &["v", "vs", "versus"];
+pub(super) const VERSUS: &[&str] = &["v", "vs", "versus"];
 /// Words of names, with the full form last. A space stands where an apostrophe splits the word.
 const NAME_WORDS: &[&[&str]] = &[
     &["assn", "ass n", "assoc", "association"],

@@ -1,0 +1,36 @@
+//! Decides what `&` and `-word` are in a query that reads as a sentence.
+//!
+//! Names have an `&`, and printed opinions leave a space before a hyphen, as in `Teague -barred`. Read as
+//! operators, these would hide the very filing that the sentence was pasted from.
+
+use super::{Problem, QueryError, lexer::Token, lower_case::MAX_TERSE_ITEMS, operator::HYPHENS};
+
+/// Whether the token at `at` is an `&` between two capitalised words.
+fn joins_name(text: &str, (at, token): &(usize, Token)) -> bool {
+    let (before, rest) = text.split_at(*at);
+    let Some(after) = rest.strip_prefix('&').filter(|_| *token == Token::And) else { return false };
+    let previous = before.rsplit(|last: char| last.is_whitespace() || last == '(').find(|it| !it.is_empty());
+    [previous.unwrap_or_default(), after.trim_start()].iter().all(|word| word.starts_with(char::is_uppercase))
+}
+
+fn is_hyphen(text: &str, (at, token): &(usize, Token)) -> bool {
+    let after = text[*at..].strip_prefix(HYPHENS);
+    *token == Token::Not && after.is_some_and(|word| word.starts_with(char::is_alphabetic))
+}
+
+/// Makes punctuation of a name's `&`, and refuses a hyphen that may or may not exclude.
+pub(super) fn read_signs(text: &str, tokens: &mut Vec<(usize, Token)>) -> Result<(), QueryError> {
+    let items = tokens.iter().filter(|(_, token)| token.is_words()).count();
+    let side_by_side = tokens.windows(2).filter(|pair| pair[0].1.ends_item() && pair[1].1.begins_item());
+    let is_prose = |it: &(usize, Token)| {
+        it.1.begins_item() || it.1.ends_item() || joins_name(text, it) || is_hyphen(text, it)
+    };
+    if items <= MAX_TERSE_ITEMS || 2 * side_by_side.count() <= items || !tokens.iter().all(is_prose) {
+        return Ok(());
+    }
+    if let Some(&(at, _)) = tokens.iter().find(|it| is_hyphen(text, it)) {
+        return Err(QueryError::new(text, at, Problem::UnclearExclusion));
+    }
+    tokens.retain(|it| !joins_name(text, it));
+    Ok(())
+}

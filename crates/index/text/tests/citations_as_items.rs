@@ -1,0 +1,92 @@
+//! A citation is one item with the words that go with it, and the signs of captions and sentences are no operators.
+
+use tidemark_text::{Problem, Query, Syntax};
+
+fn parse(query: &str) -> Query {
+    Query::parse(query, Syntax::Legal).unwrap_or_else(|error| panic!("{query}: {error}"))
+}
+
+/// Each as it is written, with a text that cites it in short, and one that has only the words that go with it.
+const CITED: &[(&str, &str, &str)] = &[
+    ("No. 1:20-cv-00417", "1:20-cv-00417", "no"),
+    ("Civil Action No. 1:20-cv-00417-ABC-DE", "1:20-cv-00417", "no civil action by ABC or DE"),
+    ("Case No. 08-1234 (JSR)", "08-1234", "no case for JSR"),
+    ("Rule 12(b)(6)", "12(b)(6)", "a rule"),
+    ("410 U.S. 113, 120 (1973)", "410 U.S. 113", "120 in 1973"),
+    ("410 U.S. 113, 120-21", "410 U.S. 113", "120-21"),
+    ("410 U.S. 113, 93 S. Ct. 705 (1973)", "93 S. Ct. 705", "1973"),
+    ("42 U.S.C. §§ 1983, 1985", "42 U.S.C. § 1985", "42"),
+    ("42 U.S.C. §§ 1983 and 1985", "42 U.S.C. § 1985", "and"),
+    ("42 U.S.C. § 2000e et seq.", "42 U.S.C. § 2000e", "et seq"),
+    ("212 F. Supp. 2d 105 (N.D. Ohio 2002)", "212 F. Supp. 2d 105", "Ohio in 2002"),
+    ("212 F. Supp. 2d 105 (D. Me. 2002)", "212 F. Supp. 2d 105", "me in 2002"),
+    ("2002 WL 123456, at *3 (S.D.N.Y. May 5, 2002)", "2002 WL 123456", "at 3 on May 5, 2002"),
+    ("312 F.3d 1052 (9th Cir. 2002) (en banc)", "312 F.3d 1052", "en banc in 2002"),
+];
+
+#[test]
+fn every_operator_takes_a_citation_with_all_that_goes_with_it() {
+    for (cited, citing, scattered) in CITED {
+        let texts = [format!("sanctions {citing}"), format!("sanctions {scattered}"), scattered.to_string()];
+        for (query, expected) in [
+            (cited.to_string(), [true, false, false]),
+            (format!("{cited} AND sanctions"), [true, false, false]),
+            (format!("\"sanctions\" and {cited}"), [true, false, false]),
+            (format!("{cited} OR laches"), [true, false, false]),
+            (format!("laches OR {cited}"), [true, false, false]),
+            (format!("sanctions /p {cited}"), [true, false, false]),
+            (format!("{cited} /20 sanctions"), [true, false, false]),
+            (format!("sanctions NOT {cited}"), [false, true, false]),
+        ] {
+            assert_eq!(texts.each_ref().map(|text| parse(&query).matches(text)), expected, "{query}");
+        }
+    }
+}
+
+#[test]
+fn what_goes_with_a_citation_still_scores_and_other_words_stay_items() {
+    assert_eq!(parse("No. 08-1234 (JSR) AND sanctions").sought(), "no 08 1234 jsr sanctions");
+    assert!(parse("abortion 410 U.S. 113 (1973)").matches("in 1973"));
+    assert!(parse("410 U.S. 113 (privacy) AND abortion").matches("abortion and privacy"));
+    assert!(parse("410 U.S. 113 (42 U.S.C. § 1983)").matches("42 U.S.C. § 1983"));
+    assert!(parse("08-1234 gun /s rifle").matches("a gun or rifle"));
+    assert!(parse("wrongful /s action 42 U.S.C. § 1983").matches("a wrongful action"));
+    assert!(parse("abortion NOT 410 U.S. 113 505 U.S. 833").matches("abortion 505 U.S. 833"));
+}
+
+#[test]
+fn a_caption_or_a_name_in_a_sentence_requires_nothing() {
+    for prose in [
+        "Arden -v- Bellweather",
+        "Arden -v.- Bellweather",
+        "State -VS- Pellam",
+        "Orlo, Plaintiff, -against- Quarry Holdings -and-, Venn",
+        "Orlo -against-Quarry",
+        "when is a railroad liable for negligence under Baltimore & Ohio",
+        "the suit of Harlow & Venn and Acme & Co. was filed too late",
+    ] {
+        assert!(!parse(prose).binds() && parse(prose).matches(prose), "{prose}");
+    }
+}
+
+#[test]
+fn a_hyphen_in_a_sentence_is_refused_but_excludes_among_terms() {
+    for unclear in [
+        "Arden -v Bellweather",
+        "he was given a prompt enough post -suspension hearing in this case",
+        "the court (below) saw that the \"new rule\" claim of Harlow & Venn is Teague -barred",
+    ] {
+        let problem = Query::parse(unclear, Syntax::Legal).map_err(|error| error.problem);
+        assert_eq!(problem, Err(Problem::UnclearExclusion), "{unclear}");
+    }
+    for (query, found, not_found) in [
+        ("license -third-party", "license", "license third party"),
+        ("a b c d e f g h i AND license -patent", "a license", "a license patent"),
+        ("license -b -c -d -e -f -g -h -i -j", "license", "license j"),
+        ("a b c d e f g h i & license", "a license", "a"),
+        ("A & B & C & D & E & F & G & H & I", "a b c d e f g h i", "a"),
+        ("Baltimore & Ohio", "Ohio, Baltimore", "Ohio"),
+    ] {
+        assert!(parse(query).matches(found) && !parse(query).matches(not_found), "{query}");
+    }
+}

@@ -1,0 +1,25 @@
+# A caption or a pasted sentence excluded its own filing
+
+## Found by
+An independent test modelled on reports against other search engines, and one of the documented limits.
+
+## How it showed
+`Arden -v- Bellweather` excluded every filing with a `v`. A sentence from an opinion, with `Teague -barred` in it, found all but that opinion.
+A question that ended in `Baltimore & Ohio` required `Ohio`.
+
+## Cause
+A hyphen before a letter was always `NOT`, and a lone `&` always `AND`.
+
+## Fix
+A word between two dashes is punctuated prose. In a query that reads as a sentence, by the measure that lower-case `but not` already had, an `&` between
+capitalised words is part of a name, and `-word` is refused with the advice to write `NOT` or to send plain words.
+
+## Test
+`citations_as_items.rs`, for captions, names and sentences, and for the terse queries that must go on excluding.
+
+## Cost
+A list of over eight plain words with `-word` among them now gets 400.
+
+## What failed
+Letting a hyphen exclude when it comes last, as people type it, was considered and dropped: a pasted fragment can end there too. A short fragment such as
+`not Teague -barred` can't be told from a documented exclusion, and is still read as one.

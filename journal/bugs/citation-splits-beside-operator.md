@@ -1,0 +1,28 @@
+# Beside an operator, a citation fell apart
+
+## Found by
+An independent test of searches.
+
+## How it showed
+`sanctions NOT No. 1:20-cv-00417` dropped every filing with the word "no" and kept the docket. `410 U.S. 113 (1973) AND abortion` found any filing
+with that year. And alone, `212 F. Supp. 2d 105 (N.D. Ohio 2002)` was not required, though the same with `D. Mass.` was.
+
+## Cause
+The lexer made a token of each word that goes with a citation, and only the rule for a query of nothing but citations looked at their role. Operators took the
+nearest token. Whether a word was a court's came from the list of abbreviations that don't end a sentence, which has no `Ohio` or `May`.
+
+## Fix
+A pass after the lexer, `cited.rs`, joins a citation with its lead words, further pages, initials, later sections, parallel citations and a parenthesis that
+ends in a year. The parser sees one item, which matches by its citations alone. No list of courts is needed. In a query of plain words, any
+of the words may still match, so those searches score and match as before.
+
+## Test
+`citations_as_items.rs` puts 14 forms on each side of every operator.
+
+## Cost
+Held searches of these forms replay with the corrected reading.
+
+## What failed
+The first plan was to take in every word that the lexer calls incidental. That includes any word of three letters after a docket number, as it may be a judge's
+initials, so `08-1234 gun /s rifle` would have lost its `gun`. Initials now have to be attached, in capitals or in parentheses. For the same reason
+`action` leads a docket number but not a statute. A range of pages, `120-21`, has a docket number's shape and had to be told apart by its place.
