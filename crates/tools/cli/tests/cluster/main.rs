@@ -30,4 +30,5 @@ mod scores;
 mod seal_rules;
 mod seals;
 mod staleness;
+mod stored_seals;
 mod upgrades;

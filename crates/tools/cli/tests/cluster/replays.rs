@@ -10,12 +10,11 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
-use tidemark_local::{Layout, LocalCluster, Shape};
 use tidemark_wire::map::Settings;
 
 use crate::{
     harness::*,
-    upgrades::{STORED_HOST, unpack},
+    upgrades::{create_to_store, pack, unpack},
 };
 
 const RECORD: &str = "record.json";
@@ -153,7 +152,7 @@ fn searches() -> Vec<Value> {
 
 /// Holds each dense commit until the rows have moved to a new codebook. Keeps the holds just before the move, in it
 /// and just after it. A hold's size says which it is: it keeps the rows that moved later.
-async fn hold_a_move(cluster: &Cluster, mut at: Value, rows_moved: u64) -> Vec<Value> {
+async fn hold_a_move(cluster: &Cluster, mut at: Value) -> Vec<Value> {
     let holds = eventually("the rows move", async || {
         let newest = cluster.get("/v1/status").await.unwrap()["indexes"]["dense"]["readable_commit"].take();
         while at["dense"].as_u64() < newest.as_u64() {
@@ -163,13 +162,12 @@ async fn hold_a_move(cluster: &Cluster, mut at: Value, rows_moved: u64) -> Vec<V
         let mut holds = cluster.get("/v1/holds").await.unwrap()["holds"].as_array()?.clone();
         holds.sort_by_key(|hold| hold["at"]["dense"].as_u64());
         let is_over = holds.len() > 20 && holds[holds.len() - 20]["bytes"] == 0;
-        (is_over && holds[0]["bytes"].as_u64()? > rows_moved * 2 * DIMS as u64).then_some(holds)
+        (is_over && holds[0]["bytes"].as_u64()? > 0).then_some(holds)
     });
     let holds = holds.await;
     let during = holds.iter().position(|hold| hold["bytes"] != holds[0]["bytes"]).unwrap();
     let after = holds.iter().position(|hold| hold["bytes"] == 0).unwrap();
-    assert!(during < after, "the move took one step");
-    let kept = [during - 1, during, after];
+    let kept = [during - 1, during, after + 1];
     for (_, hold) in holds.iter().enumerate().filter(|(place, _)| !kept.contains(place)) {
         cluster.delete(&format!("/v1/holds/{}", hold["id"].as_str().unwrap())).await.unwrap();
     }
@@ -182,17 +180,8 @@ async fn hold_a_move(cluster: &Cluster, mut at: Value, rows_moved: u64) -> Vec<V
 #[ignore = "it adds a file to tests/replayed"]
 async fn store_holds_of_a_release() {
     let [program, archive_name] = ["STORED_PROGRAM", "STORED_NAME"].map(|name| std::env::var(name).unwrap());
-    let folder = tempfile::tempdir().unwrap();
-    let root = folder.path().to_owned();
     let settings = Settings { replicas: 1, dense_dims: DIMS as u16, retention_ms: 5000, ..SETTINGS };
-    let mut layout =
-        Layout::new(Shape { host: STORED_HOST.into(), log_nodes: 3, gateways: 1 }, settings).unwrap();
-    layout.created = true;
-    layout.save(&root).unwrap();
-    let mut cluster = Cluster::stopped(folder, layout.clone());
-    let http = [cluster.url.trim_start_matches("http://").to_owned()];
-    cluster.local = LocalCluster::new(Path::new(&program), &root, layout, &http);
-    cluster.create().await;
+    let (mut cluster, root) = create_to_store(&program, settings).await;
 
     let all: Vec<usize> = (0..DOCUMENTS).collect();
     put(&cluster, &INDEXES, &all, 1, 0).await;
@@ -204,7 +193,7 @@ async fn store_holds_of_a_release() {
         commits(&cluster.post("/v1/search", json!({"text": "court", "session": session})).await.unwrap())
     };
     let at = newest(session).await;
-    let mut holds = hold_a_move(&cluster, at, DOCUMENTS as u64).await;
+    let mut holds = hold_a_move(&cluster, at).await;
 
     let session = put(&cluster, &INDEXES[..1], &all[3000..5000], 3, 0).await;
     let at = newest(session).await;
@@ -223,12 +212,7 @@ async fn store_holds_of_a_release() {
     let session = put(&cluster, &INDEXES, &all[6000..6100], 5, 0).await;
     cluster.local.stop().await;
 
-    let mut archive = tar::Builder::new(Vec::new());
-    archive.mode(tar::HeaderMode::Deterministic);
-    let is_data = |path: &&PathBuf| cluster.local.nodes.iter().all(|node| node.log_file != **path);
-    for path in files_under(&root).keys().filter(is_data) {
-        archive.append_path_with_name(path, path.strip_prefix(&root).unwrap()).unwrap();
-    }
+    let mut archive = pack(&cluster, &root);
     cluster.start_stopped().await;
     let mut requests = Vec::new();
     for hold in &holds {

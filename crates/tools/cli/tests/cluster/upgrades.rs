@@ -9,7 +9,7 @@ use std::{
 
 use serde_json::{Value, json};
 use tidemark_client::{Client, ClientOptions, Error, Request, api::NodeState};
-use tidemark_local::{Layout, Shape};
+use tidemark_local::{Layout, LocalCluster, Shape};
 use tidemark_wire::map::Settings;
 use tokio::time::timeout;
 
@@ -136,11 +136,37 @@ async fn a_node_refuses_files_of_a_newer_format_and_leaves_them_intact() {
 }
 
 /// A node's address is its name, so a stored cluster can run only here.
-pub const STORED_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+const STORED_HOST: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
 const ANSWERS: &str = "answers.json";
 
 fn stored(version: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stored/{version}.tar.zst"))
+}
+
+/// A new cluster that runs `program` at the stored addresses, and its folder.
+pub async fn create_to_store(program: &str, settings: Settings) -> (Cluster, PathBuf) {
+    let folder = tempfile::tempdir().unwrap();
+    let root = folder.path().to_owned();
+    let mut layout =
+        Layout::new(Shape { host: STORED_HOST.into(), log_nodes: 3, gateways: 1 }, settings).unwrap();
+    layout.created = true;
+    layout.save(&root).unwrap();
+    let mut cluster = Cluster::stopped(folder, layout.clone());
+    let http = [cluster.url.trim_start_matches("http://").to_owned()];
+    cluster.local = LocalCluster::new(Path::new(program), &root, layout, &http);
+    cluster.create().await;
+    (cluster, root)
+}
+
+/// Every file of a stopped cluster but the nodes' logs.
+pub fn pack(cluster: &Cluster, root: &Path) -> tar::Builder<Vec<u8>> {
+    let mut archive = tar::Builder::new(Vec::new());
+    archive.mode(tar::HeaderMode::Deterministic);
+    let is_data = |path: &&PathBuf| cluster.local.nodes.iter().all(|node| node.log_file != **path);
+    for path in files_under(root).keys().filter(is_data) {
+        archive.append_path_with_name(path, path.strip_prefix(root).unwrap()).unwrap();
+    }
+    archive
 }
 
 /// Also returns a socket that keeps other tests, in any process, off the stored addresses.
@@ -190,15 +216,8 @@ async fn every_stored_cluster_opens_whole() {
 #[tokio::test]
 #[ignore = "it adds a file to tests/stored"]
 async fn store_a_cluster_of_this_version() {
-    let folder = tempfile::tempdir().unwrap();
-    let root = folder.path().to_owned();
     let settings = Settings { partitions: 1, replicas: 1, retention_ms: 5000, ..SETTINGS };
-    let mut layout =
-        Layout::new(Shape { host: STORED_HOST.into(), log_nodes: 3, gateways: 1 }, settings).unwrap();
-    layout.created = true;
-    layout.save(&root).unwrap();
-    let mut cluster = Cluster::stopped(folder, layout);
-    cluster.create().await;
+    let (mut cluster, root) = create_to_store(PROGRAM, settings).await;
 
     let session = cluster.load(&ranked(0..50)).await;
     let at = commits(&cluster.search(json!({"session": session})).await);
@@ -223,13 +242,7 @@ async fn store_a_cluster_of_this_version() {
     cluster.write("keyword", deletes([1], 1)).await;
     cluster.local.stop().await;
 
-    let mut archive = tar::Builder::new(Vec::new());
-    archive.mode(tar::HeaderMode::Deterministic);
-    for path in
-        files_under(&root).keys().filter(|path| !cluster.local.nodes.iter().any(|it| it.log_file == **path))
-    {
-        archive.append_path_with_name(path, path.strip_prefix(&root).unwrap()).unwrap();
-    }
+    let mut archive = pack(&cluster, &root);
     cluster.start_stopped().await;
     fs::write(root.join(ANSWERS), answers(&cluster).await.to_string()).unwrap();
     archive.append_path_with_name(root.join(ANSWERS), ANSWERS).unwrap();
