@@ -3,6 +3,7 @@ import json
 from typing import Any
 
 import numpy as np
+import pytest
 
 from tidemark import Put
 from tidemark._requests import encode_op
@@ -18,3 +19,24 @@ def test_a_put_sends_its_tokens_as_bytes_unless_that_is_too_coarse() -> None:
     assert np.frombuffer(base64.b64decode(rounded["scales"]), "<f4").tolist() == [1, 2]
     for tokens in [[127] + [0.49] * 127], [[0.0, 0.0]], [[np.nan, 1.0]]:
         assert isinstance(sent(tokens), list)
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (np.datetime64("2019-04-02", "ns"), "2019-04-02T00:00:00"),
+        (np.datetime64("2019-04-02T10:11:12.000000005"), "2019-04-02T10:11:12.000000005"),
+        (np.datetime64("2019-04-02"), "2019-04-02"),
+        (np.array(["2019-04-02", "NaT"], "datetime64[ns]"), ["2019-04-02T00:00:00", None]),
+        (np.array(np.datetime64("2019-04-02", "ns")), "2019-04-02T00:00:00"),
+        (np.array([0.1, 12.5], np.float32), [0.1, 12.5]),
+        (np.int64(7), 7),
+    ],
+)
+def test_a_numpy_value_is_sent_as_it_prints(value, expected):
+    assert json.loads(encode_op(Put("a", 1, fields={"filed": value})))["fields"]["filed"] == expected
+
+
+def test_a_numpy_duration_is_refused():
+    with pytest.raises(TypeError, match="timedelta64"):
+        encode_op(Put("a", 1, fields={"term": np.timedelta64(5, "ns")}))

@@ -8,6 +8,7 @@ from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import count
 
+import numpy as np
 import pytest
 
 from tidemark import ApiError, Client, Delete, Put
@@ -123,3 +124,48 @@ def test_a_watermark_goes_with_the_lead_of_this_machines_clock(gateway, monkeypa
     monkeypatch.setattr(time, "time", lambda: NOON.timestamp() + 60 + time.monotonic() - started)
     gateway.client.writer("keyword", "w").write(complete_through=NOON)
     assert 60_000 <= gateway.lead_ms <= 60_001 + 1000 * (time.monotonic() - started)
+
+
+def test_batches_grow_again_after_an_op_that_cannot_fit(gateway):
+    gateway.proxy_limit = 1 << 20
+    writer = gateway.client.writer("keyword")
+    with pytest.raises(ApiError):
+        writer.write([put("big", "a" * (1 << 20)), put("small")])
+    writer.discard()
+    writer.write([put(str(number), "a" * 1000) for number in range(900)])
+    assert [len(ids) for _, ids, _ in gateway.seen] == [900]
+
+
+def test_a_write_in_doubt_is_not_waited_out_on_another_cluster(gateway):
+    gateway.commits, gateway.script = count(10**9), [503, 400]
+    with pytest.raises(ApiError):
+        gateway.client.write("keyword", [put("a")])
+    gateway.commits = iter(range(1, 10))
+    with pytest.raises(ApiError, match="invalid_request"):
+        gateway.client.write("keyword", [put("a")])
+
+
+def test_a_refusal_after_an_unknown_outcome_does_not_say_that_nothing_was_saved(gateway):
+    gateway.script = [503, 400]
+    with Client([f"http://127.0.0.1:{gateway.server_port}"] * 2) as client, pytest.raises(ApiError) as raised:
+        client.write("keyword", [Delete("a", 1)])
+    assert (raised.value.status, len(gateway.seen)) == (503, 2)
+
+
+def test_a_key_is_trimmed_and_never_shown(gateway):
+    url = f"http://127.0.0.1:{gateway.server_port}"
+    with Client(url, key="secret\r\n") as client:
+        client.write("keyword", [])
+    with pytest.raises(ValueError, match="key") as raised:
+        Client(url, key="secret\nmore")
+    assert "secret" not in str(raised.value)
+
+
+def test_ops_that_are_kept_do_not_change_with_the_callers_buffers(gateway):
+    writer, gateway.script = gateway.client.writer("keyword"), [400]
+    fields, vector, tokens = {"parties": ["a"]}, np.ones(2), [[1.0, 1.0]]
+    with pytest.raises(ApiError):
+        writer.write([Put("a", 1, fields=fields, vector=vector, tokens=tokens)])
+    fields["parties"][0], vector[0], tokens[0][0] = "b", 2, 2.0
+    [kept] = writer.discard()
+    assert (kept.fields, list(kept.vector), kept.tokens) == ({"parties": ["a"]}, [1, 1], [[1, 1]])

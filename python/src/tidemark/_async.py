@@ -9,7 +9,8 @@ from typing import Any, Concatenate, Self, Unpack
 import httpx
 
 from ._base import BaseClient
-from ._calls import Call, Calls, Outcome, P, T
+from ._calls import Call, Calls, P, T
+from ._connections import AsyncConnections, Outcome
 from ._delivery import Delivery
 from ._requests import Op, Query
 from ._results import Page
@@ -26,10 +27,10 @@ def _awaited(
     return method
 
 
-class AsyncClient(BaseClient[httpx.AsyncClient]):
+class AsyncClient(BaseClient[AsyncConnections]):
     """`Client`, for asyncio. Tasks may share it."""
 
-    _http_class = httpx.AsyncClient
+    _http_class = AsyncConnections
 
     search = _awaited(Calls.search)
     open_receipt = _awaited(Calls.open_receipt)
@@ -59,7 +60,7 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
         return AsyncWriter(self, Delivery(self._calls, index, name, patience))
 
     async def close(self) -> None:
-        await self._http.aclose()
+        await self._http.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -82,10 +83,7 @@ class AsyncClient(BaseClient[httpx.AsyncClient]):
         if not isinstance(step, httpx.Request):
             await asyncio.sleep(step)
             return None
-        try:
-            return await self._http.send(step)
-        except httpx.TransportError as error:
-            return error
+        return await self._http.send(step)
 
 
 class AsyncWriter:
@@ -95,9 +93,13 @@ class AsyncWriter:
         self._client, self._delivery, self._turn = client, delivery, asyncio.Lock()
 
     async def write(self, ops: Iterable[Op] = (), *, complete_through: datetime | None = None) -> None:
+        self._delivery.check_watermark(complete_through)
+        place = self._delivery.line_up()
+        place.add(ops)
         async with self._turn:
-            await self._client._run(self._delivery.write(ops, complete_through))
+            await self._client._run(self._delivery.write(place, complete_through))
 
     async def discard(self) -> list[Op]:
+        place = self._delivery.line_up()
         async with self._turn:
-            return self._delivery.discard()
+            return self._delivery.discard(place)

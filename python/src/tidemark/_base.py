@@ -8,9 +8,10 @@ from typing import Generic, TypeVar
 import httpx
 
 from ._calls import Calls
+from ._connections import AsyncConnections, Connections
 from ._session import Commits, Index
 
-Http = TypeVar("Http", httpx.Client, httpx.AsyncClient)
+Http = TypeVar("Http", Connections, AsyncConnections)
 
 
 class BaseClient(Generic[Http]):
@@ -31,7 +32,8 @@ class BaseClient(Generic[Http]):
         """
         ca = ca or os.environ.get("TIDEMARK_CA")
         self._calls = Calls(urls, key, models)
-        self._http: Http = self._http_class(verify=ssl.create_default_context(cafile=ca) if ca else True)
+        tls = ssl.create_default_context(cafile=ca) if ca else httpx.create_ssl_context()
+        self._http: Http = self._http_class(tls)
 
     @property
     def session(self) -> Commits:

@@ -15,6 +15,7 @@ from urllib.parse import quote
 
 import httpx
 
+from ._connections import Outcome
 from ._errors import ApiError, TidemarkError, TooStale, Unreachable
 from ._landing import Landing
 from ._requests import Op, Put, Query, encode, encode_op, encode_write
@@ -23,7 +24,6 @@ from ._session import Commits, Index
 
 P = ParamSpec("P")
 T = TypeVar("T")
-Outcome = httpx.Response | httpx.TransportError | None
 Call = Generator[httpx.Request | float, Outcome, T]
 Wait = Literal["saved", "searchable"]
 
@@ -32,6 +32,8 @@ ERASURE_POLL_SECONDS = 1.0
 # Longer than a gateway takes over anything but a search: 10 s to save, and 30 s until searchable.
 ANSWER_SECONDS = 45.0
 SEARCH_GRACE_SECONDS = 1.0
+# A gateway gives up on a read after 5 s, and lets a large one wait as long for its turn.
+READ_SECONDS = 11.0
 # A healthy gateway saves a write in a fraction of this. After it, another gateway is the better chance.
 SAVE_SECONDS = 4.0
 
@@ -52,7 +54,10 @@ class Calls:
         if not all(url.startswith(("http://", "https://")) for url in self._urls):
             raise ValueError(f"a gateway's URL starts with http:// or https://, unlike in {urls!r}")
         random.shuffle(self._urls)
-        key = key or os.environ.get("TIDEMARK_KEY")
+        key = (key or os.environ.get("TIDEMARK_KEY") or "").strip()
+        # The error for a bad header would show it.
+        if not (key.isascii() and key.isprintable()):
+            raise ValueError("the key has a line break or another character that no API key has")
         self._headers = {"Content-Type": "application/json"} | (
             {"Authorization": f"Bearer {key}"} if key else {}
         )
@@ -72,12 +77,14 @@ class Calls:
         body: bytes = b"",
         *,
         seconds: float = ANSWER_SECONDS,
+        reads: bool = False,
         repeatable: bool = True,
     ) -> Call[Json]:
         def attempt(url: str, limit: float) -> Call[Json]:
             return self._ask(url, method, path, body, limit)
 
-        return self._fail_over(attempt, seconds, seconds, repeatable=repeatable)
+        seconds_if_others = READ_SECONDS if reads or method == "GET" else seconds
+        return self._fail_over(attempt, seconds, seconds_if_others, repeatable=repeatable)
 
     def _fail_over(
         self,
@@ -97,7 +104,7 @@ class Calls:
             except TidemarkError as error:
                 if isinstance(error, ApiError) and error.code != "unavailable":
                     # A refusal says "not saved", which an earlier attempt may have made untrue.
-                    if errors and is_write and error.transient:
+                    if is_write and not all(map(_never_left, errors)):
                         break
                     raise
                 errors.append(error)
@@ -113,7 +120,10 @@ class Calls:
         )
         if not (isinstance(outcome, httpx.Response) and outcome.is_success):
             raise _error(url, outcome) from (outcome if isinstance(outcome, Exception) else None)
-        answer: Json = outcome.json() if outcome.content else {}
+        try:
+            answer: Json = outcome.json() if outcome.content else {}
+        except ValueError:
+            raise _error(url, outcome) from None
         if "session" in answer:
             self.advance(answer["session"])
         return answer
@@ -127,7 +137,7 @@ class Calls:
 
     def open_receipt(self, receipt: str) -> Call[OpenedReceipt]:
         """The answer that a search with `receipt=True` gave, less the hits that have been sealed."""
-        answer = yield from self.send("POST", "/v1/receipts/open", encode({"receipt": receipt}))
+        answer = yield from self.send("POST", "/v1/receipts/open", encode({"receipt": receipt}), reads=True)
         return OpenedReceipt.from_json(answer)
 
     def write(self, index: Index, ops: Iterable[Op], *, wait: Wait = "saved") -> Call[Saved]:
@@ -163,7 +173,10 @@ class Calls:
         while True:
             # An empty write tells the newest commit, and makes an idle index commit sooner.
             while landing.is_in_doubt() or not landing.is_recent():
-                yield from self._save(url, index, [], {}, seconds)
+                known = landing.newest
+                # Only another cluster gives an earlier commit. It refuses the batch's session, and says why.
+                if (yield from self._save(url, index, [], {}, seconds)).commit < known:
+                    break
             newest, land_within = landing.newest, landing.land_within()
             terms = {"session": str(Commits(**{index: newest})), "land_within": land_within}
             try:
@@ -185,7 +198,7 @@ class Calls:
 
     def read(self, index: Index, ids: Iterable[str], *, at: int | None = None) -> Call[list[Held]]:
         body = encode({"ids": list(ids), "at": at, "session": str(self.session) if at is None else None})
-        answer = yield from self.send("POST", f"/v1/indexes/{index}/read", body)
+        answer = yield from self.send("POST", f"/v1/indexes/{index}/read", body, reads=True)
         return [Held.from_json(held) for held in answer["documents"]]
 
     def document(self, id: str) -> Call[Document | None]:
@@ -203,11 +216,11 @@ class Calls:
         found: list[Json] = []
         after = ""
         while len(found) < limit:
-            page = yield from self.send("GET", f"/v1/indexes/{index}/missing{after}")
+            page = yield from self.send("GET", f"/v1/indexes/{index}/missing?session={self.session}{after}")
             found += page["documents"]
             if page["cursor"] is None:
                 break
-            after = f"?cursor={path_part(page['cursor'])}"
+            after = f"&cursor={path_part(page['cursor'])}"
         return {document["id"]: datetime.fromisoformat(document["since"]) for document in found[:limit]}
 
     def waive(self, index: Index, reason: str, *, through: datetime | None = None) -> Call[datetime]:
@@ -220,7 +233,10 @@ class Calls:
         yield from self.send("DELETE", f"/v1/indexes/{index}/waiver")
 
     def hold(self, label: str, lasts: timedelta, *, at: Commits | None = None) -> Call[Hold]:
-        body = encode({"label": label, "ttl_seconds": int(lasts.total_seconds()), "at": at})
+        session = str(self.session) if at is None else None
+        body = encode(
+            {"label": label, "ttl_seconds": int(lasts.total_seconds()), "at": at, "session": session}
+        )
         return Hold.from_json((yield from self.send("POST", "/v1/holds", body, repeatable=False)))
 
     def holds(self) -> Call[list[Hold]]:

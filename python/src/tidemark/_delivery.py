@@ -5,13 +5,14 @@ import random
 import time
 from collections import deque
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from datetime import datetime
 from itertools import islice
 from typing import Any
 
 from ._calls import Call, Calls
 from ._errors import ApiError, TidemarkError
-from ._requests import Delete, Op, Put, encode_op
+from ._requests import Delete, Op, Put, copied, encode_op
 from ._session import Index
 
 # Half of a gateway's limit on ops, and an eighth of that on bytes. Larger batches save little.
@@ -23,7 +24,19 @@ LONGEST_PAUSE_SECONDS = 2.0
 DRIFT = 0.001
 
 
+@dataclass(eq=False)
+class Place:
+    """A call's place in line. Its ops stay there if the call ends before its turn, and go with the next."""
+
+    ops: list[Op] = field(default_factory=list)
+
+    def add(self, ops: Iterable[Op]) -> None:
+        self.ops.extend(map(copied, ops))
+
+
 class Delivery:
+    """Calls must take their turns one at a time, in the order in which they lined up."""
+
     def __init__(self, calls: Calls, index: Index, name: str | None, patience: float) -> None:
         self._calls = calls
         self._index: Index = index
@@ -31,19 +44,33 @@ class Delivery:
         self._patience = patience
         # Shrinks if a proxy on the way takes less.
         self._batch_bytes = BATCH_BYTES
+        self._line: deque[Place] = deque()
         # Ops leave only once saved. So after a failure, no later watermark can pass over them.
         self._pending: deque[Op] = deque()
         # The latest commit time, and when it was heard by the monotonic clock.
         self._heard: tuple[float, float] | None = None
 
-    def discard(self) -> list[Op]:
+    def check_watermark(self, complete_through: datetime | None) -> None:
+        if complete_through and not (self._name and complete_through.tzinfo):
+            raise ValueError("complete_through needs a time zone, and a writer with a name")
+
+    def line_up(self) -> Place:
+        self._line.append(place := Place())
+        return place
+
+    def _take_ops_through(self, place: Place) -> None:
+        taken = None
+        while taken is not place:
+            taken = self._line.popleft()
+            self._pending.extend(taken.ops)
+
+    def discard(self, place: Place) -> list[Op]:
+        self._take_ops_through(place)
         dropped, self._pending = self._pending, deque()
         return list(dropped)
 
-    def write(self, ops: Iterable[Op], complete_through: datetime | None) -> Call[None]:
-        if complete_through and not (self._name and complete_through.tzinfo):
-            raise ValueError("complete_through needs a time zone, and a writer with a name")
-        self._pending.extend(ops)
+    def write(self, place: Place, complete_through: datetime | None) -> Call[None]:
+        self._take_ops_through(place)
         done = not (self._pending or complete_through)
         while not done:
             done = yield from self._persist(complete_through)
@@ -87,7 +114,11 @@ class Delivery:
 
     def _shrink(self, error: ApiError, batch: list[bytes]) -> bool:
         """Halves later batches if this one was too large and can be split, and says whether it did."""
-        if error.status != 413 or len(batch) < 2:
+        if error.status != 413:
+            return False
+        if len(batch) < 2:
+            # It was this op that was too large, and not the batches.
+            self._batch_bytes = BATCH_BYTES
             return False
         self._batch_bytes = sum(map(len, batch)) // 2
         return True

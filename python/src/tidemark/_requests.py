@@ -3,7 +3,8 @@
 import base64
 import json
 from collections.abc import Mapping
-from dataclasses import KW_ONLY, dataclass
+from copy import deepcopy
+from dataclasses import KW_ONLY, dataclass, replace
 from datetime import date, datetime
 from typing import Any, Literal, TypedDict
 
@@ -59,6 +60,24 @@ class Query(TypedDict, total=False):
     total: bool
     facets: list[str]
     sort: Mapping[str, Literal["asc", "desc"]]
+
+
+def copied(op: Op) -> Op:
+    """The op as it is now, whatever the caller does next with its arrays and fields."""
+    if not isinstance(op, Put):
+        return op
+    return replace(op, fields=_copy(op.fields), vector=_copy(op.vector), tokens=_copy(op.tokens))
+
+
+def _copy(value: Any) -> Any:
+    if isinstance(value, np.ndarray):
+        return value.copy()
+    if isinstance(value, Mapping):
+        return {key: _copy(inner) for key, inner in value.items()}
+    if isinstance(value, list):
+        is_flat = not value or isinstance(value[0], float | int | str)
+        return value.copy() if is_flat else [_copy(inner) for inner in value]
+    return deepcopy(value)
 
 
 def encode(body: Mapping[str, Any]) -> bytes:
@@ -117,13 +136,28 @@ def _base64(array: np.ndarray[Any, Any]) -> str:
 
 
 def _plain(value: object) -> object:
-    if isinstance(value, np.generic | np.ndarray):
-        return value.tolist()
+    if isinstance(value, np.ndarray):
+        return list(value) if value.ndim else value[()]
+    if isinstance(value, np.datetime64):
+        return _moment(value)
+    if isinstance(value, np.floating):
+        # As it prints: a float32 of 0.1 is otherwise 0.10000000149.
+        return float(str(value))
+    if isinstance(value, np.generic) and not isinstance(value, np.timedelta64):
+        return value.item()
     if isinstance(value, date | datetime):
         return value.isoformat()
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"a {type(value).__name__} cannot be sent")
+
+
+def _moment(value: np.datetime64) -> object:
+    """NumPy gives a bare count for a time that Python's types can't hold, as for any in nanoseconds."""
+    for candidate in value, value.astype("datetime64[us]"):
+        if (candidate == value or np.isnat(value)) and not isinstance(candidate.item(), int):
+            return candidate.item()
+    return str(value)
 
 
 # How far the index lets rounding move a token vector, relative to its length.

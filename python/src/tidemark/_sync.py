@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from datetime import datetime
 from functools import wraps
 from typing import Concatenate, Self, Unpack
@@ -10,8 +11,9 @@ from typing import Concatenate, Self, Unpack
 import httpx
 
 from ._base import BaseClient
-from ._calls import Call, Calls, Outcome, P, T
-from ._delivery import Delivery
+from ._calls import Call, Calls, P, T
+from ._connections import Connections, Outcome
+from ._delivery import Delivery, Place
 from ._requests import Op, Query
 from ._results import Page
 from ._session import Index
@@ -25,10 +27,10 @@ def _blocking(call: Callable[Concatenate[Calls, P], Call[T]]) -> Callable[Concat
     return method
 
 
-class Client(BaseClient[httpx.Client]):
-    """A session with a cluster. Threads may share it."""
+class Client(BaseClient[Connections]):
+    """A session with a cluster. Threads may share it, and forked processes inherit it."""
 
-    _http_class = httpx.Client
+    _http_class = Connections
 
     search = _blocking(Calls.search)
     open_receipt = _blocking(Calls.open_receipt)
@@ -83,27 +85,43 @@ class Client(BaseClient[httpx.Client]):
         if not isinstance(step, httpx.Request):
             time.sleep(step)
             return None
-        try:
-            return self._http.send(step)
-        except httpx.TransportError as error:
-            return error
+        return self._http.send(step)
 
 
 class Writer:
-    """Feeds one index. Calls run one at a time, so a watermark never passes an earlier call's ops."""
+    """Feeds one index. Calls run in order, one at a time, so no watermark passes an earlier call's ops."""
 
     def __init__(self, client: Client, delivery: Delivery) -> None:
-        self._client, self._delivery, self._turn = client, delivery, threading.Lock()
+        self._client, self._delivery = client, delivery
+        self._running: list[Place] = []
+        self._changed = threading.Condition()
 
     def write(self, ops: Iterable[Op] = (), *, complete_through: datetime | None = None) -> None:
         """Returns once all the ops are saved, and with them the watermark.
 
         After an error the unsaved ops are kept, and the next call sends them first.
         """
-        with self._turn:
-            self._client._run(self._delivery.write(ops, complete_through))
+        self._delivery.check_watermark(complete_through)
+        with self._turn(ops) as place:
+            self._client._run(self._delivery.write(place, complete_through))
 
     def discard(self) -> list[Op]:
         """Takes back the ops that an error left unsaved, to be mended or dropped."""
-        with self._turn:
-            return self._delivery.discard()
+        with self._turn(()) as place:
+            return self._delivery.discard(place)
+
+    @contextmanager
+    def _turn(self, ops: Iterable[Op]) -> Iterator[Place]:
+        # A plain lock would let a later call go first.
+        with self._changed:
+            place = self._delivery.line_up()
+            self._running.append(place)
+        try:
+            place.add(ops)
+            with self._changed:
+                self._changed.wait_for(lambda: self._running[0] is place)
+            yield place
+        finally:
+            with self._changed:
+                self._running.remove(place)
+                self._changed.notify_all()

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commits, Timestamp};
 use utoipa::ToSchema;
 
-use crate::ByIndex;
+use crate::{ByIndex, Session};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -16,6 +16,9 @@ pub struct HoldRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<ByIndex<u64>>)]
     pub at: Option<Commits>,
+    /// Without `at`, no older commits than these are held.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
 }
 
 /// Keeps three commits readable until it expires.

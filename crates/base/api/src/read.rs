@@ -79,6 +79,7 @@ pub struct DocumentResponse {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct MissingQuery {
+    pub session: Option<Session>,
     pub cursor: Option<String>,
 }
 

@@ -6,8 +6,9 @@
 //! Everything behind this module counts from 1. A cluster that was never restored has an offset of 0.
 
 use tidemark_api::{
-    ApiError, DocumentQuery, DocumentResponse, ErrorCode, Hold, HoldList, HoldRequest, ReadRequest,
-    ReadResponse, SearchRequest, SearchResponse, Session, Stages, Status, WriteResponse,
+    ApiError, DocumentQuery, DocumentResponse, ErrorCode, Hold, HoldList, HoldRequest, MissingQuery,
+    MissingResponse, ReadRequest, ReadResponse, SearchRequest, SearchResponse, Session, Stages, Status,
+    WriteResponse,
 };
 use tidemark_core::{Commit, Commits, Index};
 
@@ -77,9 +78,16 @@ impl Incoming for DocumentQuery {
     }
 }
 
+impl Incoming for MissingQuery {
+    fn inward(self, numbering: Numbering) -> Result<Self, ApiError> {
+        Ok(Self { session: self.session.map(|session| numbering.inner_session(session)), ..self })
+    }
+}
+
 impl Incoming for HoldRequest {
     fn inward(self, numbering: Numbering) -> Result<Self, ApiError> {
-        Ok(Self { at: numbering.inner_at(self.at)?, ..self })
+        let session = self.session.map(|session| numbering.inner_session(session));
+        Ok(Self { at: numbering.inner_at(self.at)?, session, ..self })
     }
 }
 
@@ -116,6 +124,10 @@ impl Outgoing for Commit {
     fn renumber(&mut self, numbering: Numbering) {
         *self = numbering.outer(*self);
     }
+}
+
+impl Outgoing for MissingResponse {
+    fn renumber(&mut self, _: Numbering) {}
 }
 
 impl Outgoing for HoldList {

@@ -42,7 +42,8 @@ async fn erase(cluster: &Arc<Cluster>, random: &mut StdRng, faults: impl Future<
     let client = cluster.clients().remove(0);
     let hold = async |query: SearchRequest| {
         let answer = client.search(query.clone()).await?;
-        let request = HoldRequest { ttl_seconds: 100_000, label: String::new(), at: Some(answer.at()) };
+        let request =
+            HoldRequest { ttl_seconds: 100_000, label: String::new(), at: Some(answer.at()), session: None };
         Ok((client.place_hold(request).await?, SearchRequest { at: Some(answer.at()), ..query }, answer.hits))
     };
     let mut session = Session::default();

@@ -102,9 +102,13 @@ async fn place(log: &LogClient, views: &Views, key: &Key, request: HoldRequest) 
     let at = match request.at {
         Some(at) if at.reaches(&first) => at,
         Some(_) => return Err(ApiError::invalid("`at` names commit 0, but the first is 1")),
-        None => views.readable(first, Instant::now() + TIMEOUT).await.ok_or_else(|| {
-            unavailable("some partition has no replica that answers; name `at`, or see /v1/status")
-        })?,
+        None => {
+            let readable = views.readable(first, Instant::now() + TIMEOUT).await.ok_or_else(|| {
+                unavailable("some partition has no replica that answers; name `at`, or see /v1/status")
+            })?;
+            // A saved commit can be held before it is readable.
+            readable.merge(request.session.unwrap_or_default().0)
+        }
     };
     let owner = Owner::Key(key.name.clone());
     check_hold_budget(log, views, &owner).await?;

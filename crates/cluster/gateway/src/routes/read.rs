@@ -34,27 +34,36 @@ impl Gateway {
     /// Each page is of the newest readable commits, so a long listing never expires.
     pub async fn missing(&self, index: Index, query: MissingQuery) -> Result<MissingResponse, ApiError> {
         let Services { cluster, views, .. } = self.services()?;
-        let cursors = Cursors::new(*cluster, &("missing", index));
-        let after = query.cursor.map(|cursor| cursors.read::<(Timestamp, DocKey)>(&cursor)).transpose()?;
-        let wanted = Wanted::within(READ_TIMEOUT);
-        let pages = views.pinned(&wanted, |pin| async move {
-            let (view, waiver) = (pin.view().await?, pin.gaps_wanted().waivers[index]);
-            let call = Missing { view, index, waiver, after, limit: MISSING_PAGE as u32 + 1 };
-            Ok((pin.ask_all(&call).await?, waiver.map(|waiver| waiver.through)))
-        });
-        let (pages, waived_through) = pages.await?;
-        let mut found: Vec<_> = pages.into_iter().flatten().collect();
-        found.sort_unstable_by_key(|document| (document.since, document.key));
-        let has_more = found.len() > MISSING_PAGE;
-        found.truncate(MISSING_PAGE);
-        let cursor = found.last().filter(|_| has_more).map(|last| cursors.write(&(last.since, last.key)));
-        let documents = found.into_iter().map(|document| MissingDocument {
-            id: document.id,
-            since: document.since,
-            waived: document.is_waived,
-        });
-        Ok(MissingResponse { documents: documents.collect(), waived_through, cursor })
+        views.numbered(query, |query| missing(views, *cluster, index, query)).await
     }
+}
+
+async fn missing(
+    views: &Views,
+    cluster: u128,
+    index: Index,
+    query: MissingQuery,
+) -> Result<MissingResponse, ApiError> {
+    let cursors = Cursors::new(cluster, &("missing", index));
+    let after = query.cursor.map(|cursor| cursors.read::<(Timestamp, DocKey)>(&cursor)).transpose()?;
+    let wanted = Wanted { session: query.session.unwrap_or_default().0, ..Wanted::within(READ_TIMEOUT) };
+    let pages = views.pinned(&wanted, |pin| async move {
+        let (view, waiver) = (pin.view().await?, pin.gaps_wanted().waivers[index]);
+        let call = Missing { view, index, waiver, after, limit: MISSING_PAGE as u32 + 1 };
+        Ok((pin.ask_all(&call).await?, waiver.map(|waiver| waiver.through)))
+    });
+    let (pages, waived_through) = pages.await?;
+    let mut found: Vec<_> = pages.into_iter().flatten().collect();
+    found.sort_unstable_by_key(|document| (document.since, document.key));
+    let has_more = found.len() > MISSING_PAGE;
+    found.truncate(MISSING_PAGE);
+    let cursor = found.last().filter(|_| has_more).map(|last| cursors.write(&(last.since, last.key)));
+    let documents = found.into_iter().map(|document| MissingDocument {
+        id: document.id,
+        since: document.since,
+        waived: document.is_waived,
+    });
+    Ok(MissingResponse { documents: documents.collect(), waived_through, cursor })
 }
 
 async fn read(views: &Views, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {

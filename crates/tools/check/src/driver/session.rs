@@ -131,7 +131,8 @@ impl<G: Gateway> Run<'_, G> {
             }
         } else if let Some(cited) = analyst.cited[0].clone() {
             let label = self.options.corpus.name.clone();
-            let request = HoldRequest { ttl_seconds: HOLD_SECONDS, label, at: Some(cited.answer.at) };
+            let request =
+                HoldRequest { ttl_seconds: HOLD_SECONDS, label, at: Some(cited.answer.at), session: None };
             let placed = self.call(READERS, async |gateway| gateway.place_hold(request).await).await;
             analyst.hold = placed.outcome.ok().map(|hold| (hold.id, cited));
         }

@@ -36,7 +36,9 @@ pub async fn run(args: Args) -> Result<()> {
     let client = Client::new(&args.client)?;
     match args.command {
         Command::Add { label, lasts, at } => {
-            let hold = client.place_hold(&HoldRequest { ttl_seconds: lasts.as_secs(), label, at }).await?;
+            let hold = client
+                .place_hold(&HoldRequest { ttl_seconds: lasts.as_secs(), label, at, session: None })
+                .await?;
             args.format.print(&hold, |hold| describe(std::slice::from_ref(hold)))
         }
         Command::List => {

@@ -55,7 +55,8 @@ async fn finished(client: &Client) -> Erasure {
 
 async fn held(client: &Client, query: &SearchRequest) -> (Hold, SearchResponse) {
     let answer = client.search(query.clone()).await.unwrap();
-    let request = HoldRequest { ttl_seconds: 100_000, label: "cited".into(), at: Some(answer.at()) };
+    let request =
+        HoldRequest { ttl_seconds: 100_000, label: "cited".into(), at: Some(answer.at()), session: None };
     (client.place_hold(request).await.unwrap(), answer)
 }
 
@@ -197,7 +198,8 @@ fn an_erasure_lists_and_ends_the_holds_that_keep_the_content_and_no_others() {
         begin(&client).await;
         // The commit can still be read, so it can be held again.
         sleep(seconds(20)).await;
-        let request = HoldRequest { ttl_seconds: 100_000, label: "again".into(), at: Some(cited.at()) };
+        let request =
+            HoldRequest { ttl_seconds: 100_000, label: "again".into(), at: Some(cited.at()), session: None };
         client.place_hold(request).await.unwrap();
         let mut labels = Vec::from_iter(finished(&client).await.ended_holds.into_iter().map(|it| it.label));
         labels.sort();

@@ -66,7 +66,7 @@ async fn shards_that_are_ahead_of_the_survivor_keep_what_they_have_and_lost_numb
     for behind in [seconds(8), seconds(150)] {
         let (cluster, client) = loaded(Shape { gateways: 1, ..Shape::default() }).await;
         let (survivor, before) = (cluster.with_role(Role::Log).remove(0), search(&client).await);
-        let hold = |at| HoldRequest { at: Some(at), ttl_seconds: 3600, label: String::new() };
+        let hold = |at| HoldRequest { at: Some(at), ttl_seconds: 3600, label: String::new(), session: None };
         client.place_hold(hold(before.at())).await.unwrap();
         sleep(seconds(45)).await;
         cluster.kill(&survivor);

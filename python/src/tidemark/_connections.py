@@ -1,0 +1,105 @@
+"""The connections to the gateways.
+
+A process that was forked must not use those that it inherited, or it would read the answers of others.
+"""
+
+import asyncio
+import os
+import ssl
+import time
+from collections import defaultdict
+
+import httpx
+
+# Past this, an async client's calls to one gateway wait their turn.
+CALLS_AT_ONCE = 100
+
+Outcome = httpx.Response | httpx.TransportError | None
+
+
+class Connections:
+    """For threads. Each has its own connection, so those that wait on a silent gateway hold up no others."""
+
+    def __init__(self, tls: ssl.SSLContext) -> None:
+        self._tls = tls
+        self._http, self._process = self._new_pool(), os.getpid()
+
+    def _new_pool(self) -> httpx.Client:
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=20)
+        return httpx.Client(verify=self._tls, limits=limits)
+
+    def _own_pool(self) -> httpx.Client:
+        if self._process != os.getpid():
+            self._http, self._process = self._new_pool(), os.getpid()
+        return self._http
+
+    def send(self, request: httpx.Request) -> Outcome:
+        try:
+            return self._own_pool().send(request)
+        except httpx.TransportError as error:
+            return error
+
+    def close(self) -> None:
+        self._own_pool().close()
+
+
+class _Gateway:
+    def __init__(self) -> None:
+        self.turns = asyncio.Semaphore(CALLS_AT_ONCE)
+        self.idle: list[httpx.AsyncClient] = []
+        self.last_answer = 0.0
+        # When a call last timed out with no answer to any other in the meantime.
+        self.last_silence = 0.0
+
+
+class AsyncConnections:
+    """For tasks.
+
+    httpx's pool loses a connection when a call is cancelled or times out at the wrong moment, and its work
+    grows with the square of the calls. So each call has a pool to itself, which is used again only after an
+    answer.
+    """
+
+    def __init__(self, tls: ssl.SSLContext) -> None:
+        self._tls = tls
+        self._gateways: defaultdict[bytes, _Gateway] = defaultdict(_Gateway)
+        self._owner: tuple[int, asyncio.AbstractEventLoop] | None = None
+        self._is_closed = False
+
+    def _own_gateways(self) -> defaultdict[bytes, _Gateway]:
+        owner = (os.getpid(), asyncio.get_running_loop())
+        if self._owner != owner:
+            self._gateways, self._owner = defaultdict(_Gateway), owner
+        return self._gateways
+
+    async def send(self, request: httpx.Request) -> Outcome:
+        gateway, asked = self._own_gateways()[request.url.netloc], time.monotonic()
+        async with gateway.turns:
+            if self._is_closed:
+                raise RuntimeError("the client has been closed")
+            if gateway.last_silence > asked:
+                return httpx.ConnectTimeout("it did not answer the calls ahead of this one")
+            return await self._send_now(gateway, request)
+
+    async def _send_now(self, gateway: _Gateway, request: httpx.Request) -> Outcome:
+        http = gateway.idle.pop() if gateway.idle else httpx.AsyncClient(verify=self._tls)
+        sent, response = time.monotonic(), None
+        try:
+            response = await http.send(request)
+            gateway.last_answer = time.monotonic()
+            return response
+        except httpx.TransportError as error:
+            if isinstance(error, httpx.TimeoutException) and gateway.last_answer < sent:
+                gateway.last_silence = time.monotonic()
+            return error
+        finally:
+            if response is None or self._is_closed:
+                await http.aclose()
+            else:
+                gateway.idle.append(http)
+
+    async def close(self) -> None:
+        self._is_closed = True
+        for gateway in list(self._own_gateways().values()):
+            while gateway.idle:
+                await gateway.idle.pop().aclose()
