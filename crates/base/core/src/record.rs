@@ -120,6 +120,18 @@ pub struct Put {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Changes {
     pub puts: Vec<Put>,
+    /// This many of the first puts come from a backup. Those lose to any other put of their revision, even an earlier one.
+    pub restored: usize,
     /// Instructions that every partition gets, such as a new codebook. The log does not read them.
     pub directives: Vec<Bytes>,
+}
+
+impl Changes {
+    /// Adds the commit's next batch.
+    pub fn append(&mut self, mut next: Self) {
+        self.puts.splice(self.restored..self.restored, next.puts.drain(..next.restored));
+        self.restored += next.restored;
+        self.puts.extend(next.puts);
+        self.directives.extend(next.directives);
+    }
 }

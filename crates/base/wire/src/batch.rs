@@ -27,6 +27,8 @@ use zerocopy::{
 /// What every batch starts with.
 pub const MAGIC: [u8; 4] = *b"TMBA";
 const VERSION: u32 = 1;
+/// The same layout, for a restore's batches: see [`Changes::restored`].
+const RESTORED_VERSION: u32 = 2;
 
 /// Encoding adds keys and headers to a request of the largest size, so it gets half as much again.
 pub const MAX_BYTES: usize = limits::MAX_BATCH_BYTES / 2 * 3;
@@ -85,6 +87,26 @@ fn checksum(first: &[u8], second: &[u8]) -> u32 {
 
 /// Encodes a batch that may be ordered into any commit up to `expires`.
 pub fn encode(id: BatchId, expires: Commit, puts: &[Put], directives: &[Bytes]) -> Result<Bytes, BatchError> {
+    encode_as(VERSION, id, expires, puts, directives)
+}
+
+/// The same for puts that come from a backup.
+pub fn encode_restored(
+    id: BatchId,
+    expires: Commit,
+    puts: &[Put],
+    directives: &[Bytes],
+) -> Result<Bytes, BatchError> {
+    encode_as(RESTORED_VERSION, id, expires, puts, directives)
+}
+
+fn encode_as(
+    version: u32,
+    id: BatchId,
+    expires: Commit,
+    puts: &[Put],
+    directives: &[Bytes],
+) -> Result<Bytes, BatchError> {
     let mut sorted: Vec<&Put> = puts.iter().collect();
     // The sort is stable: of two puts with one revision, the later must still win.
     sorted.sort_by_key(|put| put.key.slot());
@@ -94,7 +116,7 @@ pub fn encode(id: BatchId, expires: Commit, puts: &[Put], directives: &[Bytes]) 
     append(&mut out, &directives);
     let mut header = Header {
         magic: MAGIC,
-        version: VERSION.into(),
+        version: version.into(),
         checksum: 0.into(),
         head_bytes: (out.len() as u32).into(),
         id: id.0,
@@ -152,7 +174,7 @@ fn read_head(bytes: &[u8]) -> Result<&Header, BatchError> {
     if checksum(header.version.as_bytes(), &checked[CHECKED_FROM..]) != header.checksum.get() {
         return Err(Damaged("its head fails its checksum"));
     }
-    if header.version.get() != VERSION {
+    if ![VERSION, RESTORED_VERSION].contains(&header.version.get()) {
         return Err(BatchError::Newer(header.version.get()));
     }
     Ok(header)
@@ -272,7 +294,8 @@ impl Slice {
             Ok(())
         })?;
         let directives = postcard::from_bytes(directives).map_err(|_| Damaged("a directive is malformed"))?;
-        Ok(Changes { puts, directives })
+        let restored = if read_head(&self.head)?.version.get() == RESTORED_VERSION { puts.len() } else { 0 };
+        Ok(Changes { puts, restored, directives })
     }
 
     /// Visits the runs, and returns the encoded directives.

@@ -1,7 +1,7 @@
 //! Filling an empty cluster from a backup, through its log.
 //!
-//! Every delete and seal rule is saved before the first put is sent, so nothing sealed is visible at any moment. Revisions
-//! make it harmless to send everything again.
+//! Every delete and seal rule is saved before the first put is sent, so nothing sealed is visible at any moment. A restored
+//! put replaces nothing of its own revision or above, so it is harmless to send everything again, and writers may work meanwhile.
 //!
 //! While it runs, the restore is a writer of each index, with a watermark in 1970. That tells a second run that
 //! the documents it finds are its own, and tells every search that the indexes are not complete.
@@ -172,7 +172,7 @@ impl<'a> Restore<'a> {
     async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
         let log = &self.cluster.log;
         let submit = async |deadline| {
-            let mut submission = submission.clone();
+            let mut submission = Submission { is_restored: true, ..submission.clone() };
             if index == Index::Keyword && !submission.puts.is_empty() {
                 rules::screen(&*log.seal_rules(deadline).await.map_err(Failure::passing)?, &mut submission);
             }

@@ -40,7 +40,7 @@ proptest! {
         prop_assert_eq!((layout.id, layout.expires, layout.bytes()), (ID, Commit(9), batch.len()));
         prop_assert!(batch.len() <= size_bound(&puts, &directives));
         let changes = layout.slice(&batch, slots).decode(ID, slots).unwrap();
-        prop_assert_eq!(changes, Changes { puts: expected(&puts, slots), directives });
+        prop_assert_eq!(changes, Changes { puts: expected(&puts, slots), restored: 0, directives });
     }
 
     #[test]
@@ -84,8 +84,8 @@ fn parts_of_another_batch_are_refused() {
 fn a_newer_version_is_not_taken_for_damage() {
     let mut batch = encode(ID, Commit(9), &[], &[]).unwrap().to_vec();
     let head = Layout::parse(&batch).unwrap().head();
-    let sum = checksum(&2u32.to_le_bytes(), &batch[CHECKED_FROM..head.end]);
+    let sum = checksum(&3u32.to_le_bytes(), &batch[CHECKED_FROM..head.end]);
     let (header, _) = Header::mut_from_prefix(&mut batch).unwrap();
-    (header.version, header.checksum) = (2.into(), sum.into());
-    assert_eq!(Layout::parse(&batch), Err(BatchError::Newer(2)));
+    (header.version, header.checksum) = (3.into(), sum.into());
+    assert_eq!(Layout::parse(&batch), Err(BatchError::Newer(3)));
 }

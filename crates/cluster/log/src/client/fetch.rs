@@ -93,8 +93,7 @@ impl LogClient {
         let merge = |record: &&Record| {
             let mut changes = Changes::default();
             for part in parts.by_ref().take(record.batches.len()) {
-                changes.puts.extend(part.puts);
-                changes.directives.extend(part.directives);
+                changes.append(part);
             }
             changes
         };

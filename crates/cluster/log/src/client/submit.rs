@@ -40,6 +40,8 @@ const MAX_ASKED: usize = placement::COPIES + 2;
 #[derive(Clone, Debug, Default)]
 pub struct Submission {
     pub puts: Vec<Put>,
+    /// They come from a backup, so they replace no put of the same revision.
+    pub is_restored: bool,
     /// The unpacked size of their texts.
     pub text_bytes: usize,
     /// Instructions that every partition gets.
@@ -73,8 +75,17 @@ impl LogClient {
         mut deadline: Instant,
         mut finished: impl FnMut(&'static str),
     ) -> Result<CommitStamp, LogError> {
-        let Submission { puts, text_bytes, directives, deletes, watermarks, leads, screened, last_commit } =
-            submission;
+        let Submission {
+            puts,
+            is_restored,
+            text_bytes,
+            directives,
+            deletes,
+            watermarks,
+            leads,
+            screened,
+            last_commit,
+        } = submission;
         let (id, expires) = (self.env.random_id(), self.expiry(index, deadline).await?);
         let expires = last_commit.map_or(expires, |last| last.min(expires));
         let mut write =
@@ -82,7 +93,8 @@ impl LogClient {
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;
-            let encoded = self.compute(index, size, move || batch::encode(id, expires, &puts, &directives));
+            let encode = if is_restored { batch::encode_restored } else { batch::encode };
+            let encoded = self.compute(index, size, move || encode(id, expires, &puts, &directives));
             let batch = encoded.await.map_err(|error| match error {
                 BatchError::TooLarge(bytes) => LogError::TooLarge { bytes },
                 other => LogError::NotSaved(Refusal::Invalid(other.to_string())),

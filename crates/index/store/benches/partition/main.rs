@@ -155,7 +155,7 @@ impl Bench {
             self.commit(
                 index,
                 Vec::new(),
-                Changes { puts: self.puts(index, &versions), directives: Vec::new() },
+                Changes { puts: self.puts(index, &versions), ..Changes::default() },
             );
         }
         if index == Index::Dense {
@@ -175,7 +175,7 @@ impl Bench {
             if !matches!(directive, Directive::Move { .. } | Directive::Settle { .. }) {
                 println!("{directive}");
             }
-            let changes = Changes { puts: Vec::new(), directives: vec![directive.encode()] };
+            let changes = Changes { directives: vec![directive.encode()], ..Changes::default() };
             self.commit(Index::Dense, Vec::new(), changes);
         }
     }
@@ -200,11 +200,7 @@ impl Bench {
                     _ => versions.push(event.version),
                 }
             }
-            self.commit(
-                index,
-                deletes,
-                Changes { puts: self.puts(index, &versions), directives: Vec::new() },
-            );
+            self.commit(index, deletes, Changes { puts: self.puts(index, &versions), ..Changes::default() });
         }
     }
 

@@ -48,7 +48,7 @@ impl Bench {
             self.commit(
                 index,
                 new.iter().map(delete).collect(),
-                Changes { puts: self.puts(index, &new), directives: Vec::new() },
+                Changes { puts: self.puts(index, &new), ..Changes::default() },
             );
         }
     }

@@ -11,6 +11,7 @@
 
 use std::{
     cmp::Reverse,
+    ops::Range,
     sync::{Arc, atomic::Ordering},
 };
 
@@ -30,10 +31,11 @@ use crate::{
 };
 
 /// One commit, with its puts in order.
-#[derive(Clone, Copy)]
 pub struct Step<'a> {
     pub record: &'a Record,
     pub puts: &'a [Put],
+    /// The places of those that come from a backup.
+    pub restored: Range<usize>,
 }
 
 /// A put that won.
@@ -95,12 +97,12 @@ impl<F: IndexFormat> IndexStore<F> {
         let span = Span { first: commit(0), last: commit(steps.len() - 1) };
         let (winners, tombstones, ended, ended_by, superseded) = Default::default();
         let mut outcome = Outcome { span, winners, tombstones, ended, ended_by, superseded };
-        for &Step { record, puts } in steps {
+        for step @ Step { record, .. } in steps {
             let previous = Commit(self.decided.swap(record.stamp.commit.0, Ordering::Relaxed));
             assert!(record.may_follow(previous), "{} commits apply in order", F::INDEX);
             self.seal(record);
             self.decide_deletes(record, &mut outcome);
-            self.decide_puts(record, puts, &mut outcome);
+            self.decide_puts(step, &mut outcome);
         }
         outcome
     }
@@ -126,9 +128,17 @@ impl<F: IndexFormat> IndexStore<F> {
         });
     }
 
-    fn decide_puts(&self, record: &Record, puts: &[Put], outcome: &mut Outcome) {
+    fn decide_puts(&self, Step { record, puts, restored }: &Step<'_>, outcome: &mut Outcome) {
+        // A writer may have corrected the filing at this very revision since the backup.
+        let is_held = |put: &Put| {
+            self.documents.look_up(put.key, |document, _| {
+                document.held(F::INDEX, record.stamp.commit).is_some_and(|it| it.revision() == put.revision)
+            })
+        };
+        let contenders =
+            puts.iter().enumerate().filter(|(place, put)| !(restored.contains(place) && is_held(put)));
         // Only a commit's winning put for each document can ever be seen: the highest, and then the latest.
-        let mut best: Vec<(usize, &Put)> = puts.iter().enumerate().collect();
+        let mut best: Vec<(usize, &Put)> = contenders.collect();
         best.sort_unstable_by_key(|&(place, put)| {
             (u128::from_be_bytes(put.key.0), Reverse((put.revision, place)))
         });

@@ -74,7 +74,11 @@ impl Store {
                 puts
             })
             .collect();
-        let steps: Vec<_> = run.iter().zip(&puts).map(|((record, _), puts)| Step { record, puts }).collect();
+        let steps = run.iter().zip(&puts).map(|((record, changes), puts)| {
+            let first_new = puts.len() - changes.puts.len();
+            Step { record, puts, restored: first_new..first_new + changes.restored }
+        });
+        let steps: Vec<_> = steps.collect();
         self.dense.apply(&steps, Some(assignments));
     }
 
@@ -92,7 +96,10 @@ impl Store {
 }
 
 fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
-    commits.iter().map(|(record, changes)| Step { record, puts: &changes.puts }).collect()
+    commits
+        .iter()
+        .map(|(record, changes)| Step { record, puts: &changes.puts, restored: 0..changes.restored })
+        .collect()
 }
 
 /// A row moves by being put again. That comes before its commit's own puts and loses to its deletes.

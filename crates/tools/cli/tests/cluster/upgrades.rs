@@ -90,7 +90,7 @@ pub fn raise_version(file: &[u8], offset: usize) -> Vec<u8> {
 /// The same for a file of batches, whose first checksum covers the first head.
 fn raise_batch_version(file: &[u8]) -> Vec<u8> {
     let mut file = file.to_vec();
-    file[4] += 1;
+    file[4] += 100;
     let head_end = u32::from_le_bytes(file[12..16].try_into().unwrap()) as usize;
     let checksum = crc32fast::hash(&[&file[4..8], &file[12..head_end]].concat());
     file[8..12].copy_from_slice(&checksum.to_le_bytes());

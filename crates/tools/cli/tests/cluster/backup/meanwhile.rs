@@ -7,7 +7,7 @@ use serde_json::json;
 use tidemark_wire::map::Settings;
 use tokio::process::Child;
 
-use super::bucket::Bucket;
+use super::{bucket::Bucket, settled};
 use crate::{
     analyst::Desk,
     harness::*,
@@ -78,4 +78,23 @@ async fn a_restore_that_is_killed_while_it_fetches_the_last_seals_can_be_run_aga
 
     job.finish(job.restore()).await;
     assert_eq!(shown(&job.target).await, names([0, 2]));
+}
+
+#[tokio::test]
+async fn a_restore_replaces_nothing_that_a_writer_has_put_at_the_same_revision() {
+    let job = Move::prepare().await;
+    let corrected = |rank| Filing { vector: [0.0, 1.0, 0.0, 0.0], ..in_docket(rank, 1, "corrected") };
+    let mut restore = job.restore_until("keyword/0/puts-000000").await;
+    restore.kill().await.unwrap();
+    job.target.load(&[corrected(0)]).await;
+    let restore = job.restore_until("keyword/0/puts-000000").await;
+    job.target.load(&[corrected(1)]).await;
+    job.finish(restore).await;
+
+    let read = json!({"ids": names(0..3), "session": settled(&job.target).await});
+    let [texts, vectors] =
+        [job.target.read("keyword", read.clone()).await, job.target.read("dense", read).await];
+    let dockets = [0, 1, 2].map(|rank| &texts["documents"][rank]["fields"]["docket"]);
+    assert_eq!(dockets, ["corrected", "corrected", "open"]);
+    assert_eq!([0, 1, 2].map(|rank| vectors["documents"][rank]["vector"][0] == 0.0), [true, true, false]);
 }
