@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     AdminError, GroupId,
     messages::{ChangeVoters, Envelope, Force, Found, Message, RollCall},
-    raft::{Ballot, Name},
+    raft::{Ballot, LEASE, Name},
     recovery::Holding,
 };
 
@@ -47,6 +47,11 @@ pub async fn create(
     let is_due =
         |answers: &Answers| !has_run(answers) && (is_new_cluster || answers.values().any(|held| held.whole));
     let due: Vec<_> = GroupId::ALL.into_iter().zip(&groups).filter(|(_, answers)| is_due(answers)).collect();
+    // A node joins only a cluster that has all its groups. A spare has none of them, and looks like a new node.
+    let joined = groups.iter().flatten().find(|(_, held)| held.cluster.is_some());
+    if let Some((node, _)) = joined.filter(|_| !due.is_empty()) {
+        return Err(AdminError::AlreadyJoined(node.clone()));
+    }
     // In a fixed order, so that of two calls at once, the second takes the first one's id.
     for voter in voters {
         for &(group, _) in &due {
@@ -80,24 +85,25 @@ impl<'a> ForcedRecovery<'a> {
             try_join_all(GroupId::ALL.map(|group| survey(rpc, group, survivors, deadline, |_| false)))
                 .await?;
         sole_cluster(&groups)?;
-        let working = join_all(
-            GroupId::ALL
-                .into_iter()
-                .zip(&groups)
-                .map(|(group, answers)| works(rpc, group, answers, deadline)),
-        )
-        .await;
-        if working.iter().all(|works| *works)
-            && !groups.iter().any(|answers| is_half_recovered(answers, survivors))
-        {
+        let widen = |(group, named)| ask_all_known(rpc, group, named, deadline);
+        let mut known = join_all(GroupId::ALL.into_iter().zip(&groups).map(widen)).await;
+        if known.iter().any(|answers| works(answers) && !can_elect(answers)) {
+            // A leader takes a while to miss the voters that it has just lost.
+            sleep(2 * LEASE).await;
+            known = join_all(GroupId::ALL.into_iter().zip(&groups).map(widen)).await;
+        }
+        if known.iter().all(works) && !known.iter().any(|answers| is_half_recovered(answers, survivors)) {
             return Err(AdminError::Healthy);
         }
         let mut orders = Vec::new();
         let mut loss = Loss { kept_through: PerIndex::from_fn(|_| Timestamp(i64::MAX)), before_era: 0 };
-        for ((group, answers), works) in GroupId::ALL.into_iter().zip(&groups).zip(working) {
+        for ((group, answers), known) in GroupId::ALL.into_iter().zip(&groups).zip(&known) {
+            let works = works(known);
             let copies =
                 answers.iter().filter_map(|(node, held)| Some((held.lineage?, held.last.as_ref()?, node)));
             let (mut lineage, _, best) = copies.max().ok_or(AdminError::NoCopy(group))?;
+            lineage.era =
+                known.values().filter_map(|held| Some(held.lineage?.era)).fold(lineage.era, u64::max);
             if !works {
                 lineage.era += 1;
                 let term =
@@ -130,23 +136,50 @@ impl<'a> ForcedRecovery<'a> {
     }
 }
 
-/// Whether the group has a leader, or the voters to elect one. Members that the operator left out are asked too.
-async fn works(rpc: &Rpc, group: GroupId, answers: &Answers, deadline: Instant) -> bool {
-    let rosters = answers.values().flat_map(|held| &held.rosters);
-    let nodes = rosters.flat_map(|roster| &roster.members).chain(answers.keys()).cloned().collect();
+/// Asks the `named` nodes again, then every node that an answer mentions, and so on. The named ones may have been
+/// retired long ago. Only the answers of the newest lineage are returned.
+async fn ask_all_known(rpc: &Rpc, group: GroupId, named: &Answers, deadline: Instant) -> Answers {
+    let mentioned = |answers: &Answers| -> BTreeSet<Address> {
+        let rosters = answers.values().flat_map(|held| &held.rosters);
+        let acquaintances = answers.values().flat_map(|held| &held.acquaintances);
+        rosters
+            .flat_map(|roster| &roster.members)
+            .chain(acquaintances)
+            .chain(answers.keys())
+            .cloned()
+            .collect()
+    };
+    let cluster = named.values().find_map(|held| held.cluster.or(Some(held.lineage?.cluster)));
+    let (mut answers, mut asked) = (Answers::new(), BTreeSet::new());
+    let mut to_ask = mentioned(named);
+    while !to_ask.is_empty() {
+        answers.extend(ask_all(rpc, group, &to_ask, deadline, |_| false).await);
+        answers.retain(|_, held| held.lineage.is_none_or(|lineage| Some(lineage.cluster) == cluster));
+        asked.extend(to_ask);
+        to_ask = &mentioned(&answers) - &asked;
+    }
     let newest = answers.values().filter_map(|held| held.lineage).max();
-    let mut answers = ask_all(rpc, group, &nodes, deadline, |_| false).await;
     answers.retain(|_, held| held.lineage == newest);
+    answers
+}
+
+/// Whether the group has a leader, or the voters to elect one.
+fn works(answers: &Answers) -> bool {
+    answers.values().any(|held| held.leading) || can_elect(answers)
+}
+
+fn can_elect(answers: &Answers) -> bool {
     let votes = |voter: &Address| answers.get(voter).is_some_and(|held| held.ready);
     let best = answers.values().max_by_key(|held| &held.last).and_then(|held| held.rosters.last());
-    answers.values().any(|held| held.leading) || best.is_some_and(|roster| roster.is_quorum(votes))
+    best.is_some_and(|roster| roster.is_quorum(votes))
 }
 
 /// Whether an earlier call forced a recovery, and was cut short while one survivor was the only voter.
 fn is_half_recovered(answers: &Answers, survivors: &BTreeSet<Address>) -> bool {
     let votes_alone = |(node, held): (&Address, &Holding)| {
         let voters = held.rosters.last().and_then(|roster| roster.halves.first());
-        held.lineage.is_some_and(|lineage| lineage.era > 0)
+        survivors.contains(node)
+            && held.lineage.is_some_and(|lineage| lineage.era > 0)
             && voters.is_some_and(|voters| voters.iter().eq([node]))
     };
     survivors.len() > 1 && answers.iter().any(votes_alone)
@@ -183,7 +216,7 @@ pub(crate) async fn change_voters(
 }
 
 /// One roll call, which ends early if the answers so far are `enough`.
-async fn ask_all(
+pub(crate) async fn ask_all(
     rpc: &Rpc,
     group: GroupId,
     nodes: &BTreeSet<Address>,

@@ -57,6 +57,11 @@ pub enum AdminError {
     Absent(BTreeSet<Address>),
     #[error("these log nodes hold the data of different clusters; empty the folders that don't belong")]
     MixedClusters,
+    #[error(
+        "{0} already belongs to a cluster, so none was created; start that cluster's voters, or for a new cluster \
+         give each log node an empty data folder"
+    )]
+    AlreadyJoined(Address),
     #[error("none of these log nodes has a copy of the {0} group")]
     NoCopy(GroupId),
     #[error(

@@ -8,7 +8,7 @@ use tidemark_core::{Allowances, CommitStamp, Index, ReadTerms, Timestamp};
 use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
-use crate::{FormatError, ProposeError, format, raft::Encoded, replica::Replica};
+use crate::{FormatError, Mandate, ProposeError, format, raft::Encoded, replica::Replica};
 
 /// State that every replica derives from the same commands. Its serde form is its snapshot, which is
 /// encoded from a clone while later commands are applied.
@@ -144,6 +144,12 @@ impl<M: StateMachine> Group<M> {
     /// On the leader: returns once [`Self::read`] shows all that was committed before this call.
     pub async fn catch_up(&self, deadline: Instant) -> Result<(), ProposeError> {
         self.replica.catch_up(deadline).await
+    }
+
+    /// Whether this replica has the log that a caller knows to be the cluster's. One that leads any other must not
+    /// answer that caller.
+    pub fn fulfils(&self, mandate: &Mandate) -> bool {
+        self.replica.fulfils(mandate)
     }
 
     /// The local state. It holds only committed commands, but may be behind, and a restart can set it back.

@@ -29,6 +29,11 @@ impl Roster {
         !self.halves.is_empty() && self.halves.iter().all(|half| is_majority(half, &chosen))
     }
 
+    /// Whether `node` can commit with no other's help.
+    pub fn is_sole_voter(&self, node: &Address) -> bool {
+        self.is_quorum(|voter| voter == node)
+    }
+
     /// The next roster on the way to `target`, or `None` on arrival.
     ///
     /// A node is a learner for one step before it votes and for one step after. Recovery relies on that:

@@ -12,7 +12,7 @@ use tidemark_core::Index;
 use tidemark_env::Env;
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::Address;
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     AddressTaken, AdminError, Group, GroupId, OpenError, Retention, StateMachine, admin,
@@ -51,6 +51,8 @@ impl Voter {
             greetings: Arc::default(),
             contact: Arc::default(),
             retention,
+            acquaintances: Arc::default(),
+            is_routed: watch::Sender::new(false),
         };
         let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
         env.spawn(reserve::keep_filled(env.clone()));
@@ -99,6 +101,13 @@ impl Voter {
             answer.claims = voter.0.host.claims.about(voters);
             std::future::ready(Ok(answer))
         });
+        self.0.host.is_routed.send_replace(true);
+    }
+
+    /// Names the cluster's log nodes, as far as this one knows them. Its own rosters may be out of date, so a sole
+    /// voter asks these too, as does a forced recovery. Call it before [`Self::routes`], and whenever they change.
+    pub fn set_acquaintances(&self, nodes: BTreeSet<Address>) {
+        *self.0.host.acquaintances.lock() = nodes;
     }
 
     /// The voters' wall clocks, or `None` unless a majority has been heard lately.

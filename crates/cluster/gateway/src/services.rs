@@ -40,7 +40,7 @@ impl Services {
         let first = map.borrow().clone();
         let (cluster, settings) = (first.cluster, first.settings.clone());
         let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
-        let barrier = Barrier::start(rpc.clone(), keeper.log_nodes());
+        let barrier = log.barrier();
         let shards = Shards::start(env.clone(), rpc.clone(), settings.partitions, metrics.clone());
         shards.follow(&first, &keeper.identity().address);
         let views = Views::start(env.clone(), shards.clone(), barrier.clone(), metrics.clone());

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use futures::future;
 use parking_lot::Mutex;
+use tidemark_consensus::Barrier;
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_rpc::{CallError, Rpc};
@@ -67,6 +68,7 @@ pub struct LogClient {
     env: Env,
     rpc: Rpc,
     map: watch::Receiver<Arc<ClusterMap>>,
+    barrier: Barrier,
     /// Gives this client its own favourite nodes, so that many clients spread evenly.
     salt: [u8; 8],
     indexes: Arc<PerIndex<Knowledge>>,
@@ -84,7 +86,9 @@ struct Knowledge {
 
 impl LogClient {
     pub fn new(env: Env, rpc: Rpc, map: watch::Receiver<Arc<ClusterMap>>) -> Self {
+        let barrier = Barrier::start(rpc.clone(), placement::voters(&map.borrow()));
         Self {
+            barrier,
             salt: env.random().to_le_bytes(),
             env,
             rpc,
@@ -92,6 +96,11 @@ impl LogClient {
             indexes: Arc::default(),
             rule_book: Arc::default(),
         }
+    }
+
+    /// What tells this client which log is the cluster's. Whoever passes it often spares the client its own passes.
+    pub fn barrier(&self) -> Barrier {
+        self.barrier.clone()
     }
 
     /// The state of an index's batches, over the log nodes that answer by the deadline.

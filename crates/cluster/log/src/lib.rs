@@ -8,6 +8,7 @@ mod archive;
 mod caretaker;
 mod client;
 mod erasure;
+mod for_leader;
 mod node;
 mod placement;
 mod readiness;
@@ -15,5 +16,6 @@ mod sequencer;
 mod store;
 
 pub use client::{LogClient, LogError, Screen, Submission};
+pub use for_leader::ForLeader;
 pub use node::{LogNode, StartError};
 pub use store::OpenError;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use tidemark_consensus::{AddressTaken, Group, GroupId, Retention, Voter};
+use tidemark_consensus::{AddressTaken, Group, GroupId, Retention, Status, Voter};
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_map::{Keeper, MapClient};
@@ -21,7 +21,7 @@ use tidemark_wire::{
 use tokio::{sync::watch, time::sleep};
 
 use crate::{
-    LogClient,
+    ForLeader, LogClient,
     archive::{self, Archive},
     caretaker::Caretaker,
     erasure::{self, Cleaner, DEFAULT_ERASURE_INTERVAL},
@@ -126,7 +126,9 @@ impl LogNode {
         });
         let stores = opened.map(|opened| opened.store.clone());
         let (archive_room_sender, archive_room) = watch::channel(0);
-        route_data(&router, &sequencers, &stores, archive_room);
+        route_data(&router, &sequencers, &stores);
+        let parts = PerIndex::from_fn(|index| (sequencers[index].clone(), opened[index].group.clone()));
+        LeaderRoutes { router: &router, parts }.add_all(archive_room);
 
         // Whoever started the node gets the same error from the map client, and reports it.
         let Ok(map) = self.map.map().await else { return };
@@ -205,12 +207,7 @@ impl LogNode {
     }
 }
 
-fn route_data(
-    router: &Router,
-    sequencers: &PerIndex<Sequencer>,
-    stores: &PerIndex<BatchStore>,
-    archive_room: watch::Receiver<u64>,
-) {
+fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerIndex<BatchStore>) {
     route(
         router,
         stores,
@@ -226,40 +223,49 @@ fn route_data(
     route(
         router,
         sequencers,
-        |call: &Submit| call.index,
-        |it, call| async move { it.submit(call.order, call.leads).await },
-    );
-    route(
-        router,
-        sequencers,
         |call: &GetRecords| call.index,
         |it, call| async move { it.records(call.after).await },
     );
-    route(
-        router,
-        sequencers,
-        |_: &GetRules| Index::Keyword,
-        |it, call| async move { it.seal_rules(call.known_edition).await },
-    );
-    route(
-        router,
-        sequencers,
-        |call: &GetRecoveries| call.index,
-        |it, call| async move { it.recoveries(call.partition).await },
-    );
-    route(router, sequencers, |_: &GetErasures| Index::Keyword, |it, _| async move { it.erasures().await });
-    route(
-        router,
-        &sequencers.map(|sequencer| (sequencer.clone(), archive_room.clone())),
-        |call: &GetSequencer| call.index,
-        |(it, room), _| std::future::ready(it.status(*room.borrow())),
-    );
-    route(
-        router,
-        sequencers,
-        |call: &GetHolds| call.index,
-        |it, call| async move { it.holds(call.owner).await },
-    );
+}
+
+/// The calls that only an index's leader answers.
+struct LeaderRoutes<'a> {
+    router: &'a Router,
+    parts: PerIndex<(Sequencer, Group<State>)>,
+}
+
+impl LeaderRoutes<'_> {
+    fn add_all(&self, archive_room: watch::Receiver<u64>) {
+        self.add(|it, call: Submit| async move { it.submit(call.order, call.leads).await });
+        self.add(|it, call: GetRules| async move { it.seal_rules(call.known_edition).await });
+        self.add(|it, call: GetRecoveries| async move { it.recoveries(call.partition).await });
+        self.add(|it, _: GetErasures| async move { it.erasures().await });
+        self.add(move |it, _: GetSequencer| std::future::ready(it.status(*archive_room.borrow())));
+        self.add(|it, call: GetHolds| async move { it.holds(call.owner).await });
+    }
+
+    fn add<C: Call, F>(&self, handler: impl Fn(Sequencer, C) -> F + Clone + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
+    {
+        let parts = self.parts.clone();
+        self.router.route(move |ForLeader { index, mandate, request }, _| {
+            let ((sequencer, group), handler) = (parts[index].clone(), handler.clone());
+            async move {
+                let Status { leader, leading, .. } = group.status().borrow().clone();
+                if leading.is_none() {
+                    return Err(Refusal::NotLeader { leader });
+                }
+                if mandate.is_some_and(|mandate| !group.fulfils(&mandate)) {
+                    return Err(Refusal::NotReady(format!(
+                        "the {index} index's leader has another log than its voters have shown; if their disks \
+                         were set back on purpose, restart the node that asked"
+                    )));
+                }
+                handler(sequencer, request).await
+            }
+        });
+    }
 }
 
 /// Gives each call to the part that serves its index.

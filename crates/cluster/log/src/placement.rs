@@ -19,6 +19,10 @@ pub fn log_nodes(map: &ClusterMap) -> impl Iterator<Item = &Member> {
     map.with_role(Role::Log)
 }
 
+pub fn voters(map: &ClusterMap) -> Vec<Address> {
+    log_nodes(map).filter(|node| node.voter).map(|node| node.address.clone()).collect()
+}
+
 /// The log nodes, with all that are up in one state. `me` is among those, though a map made before its start
 /// or during a cut has it as down and would give it no batch to keep.
 pub fn log_nodes_seen_by(me: &Address, map: &ClusterMap) -> Vec<Member> {

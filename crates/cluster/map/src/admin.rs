@@ -72,13 +72,27 @@ pub async fn init(
         }
     }
 
-    let cluster = tidemark_consensus::create(rpc, &voters, env.random_id(), deadline).await?;
+    let cluster = match tidemark_consensus::create(rpc, &voters, env.random_id(), deadline).await {
+        Err(joined @ tidemark_consensus::AdminError::AlreadyJoined(_)) => {
+            return Err(existing_settings(rpc, seeds, deadline)
+                .await
+                .map_or(joined.into(), AdminError::AlreadyExists));
+        }
+        created => created?,
+    };
     match ask_leader(rpc, seeds, &InitCluster { cluster, attempt: env.random(), settings, voters }, deadline)
         .await?
     {
         InitOutcome::Created => Ok(cluster),
         InitOutcome::AlreadyExists(settings) => Err(AdminError::AlreadyExists(settings)),
     }
+}
+
+/// The settings of the cluster that `nodes` belong to, if a voter that they point to answers soon.
+async fn existing_settings(rpc: &Rpc, nodes: &[Address], deadline: Instant) -> Option<Settings> {
+    let soon = deadline.min(Instant::now() + ATTEMPT_TIMEOUT);
+    let update = ask_leader(rpc, nodes, &WatchMap { known: 0, wait_ms: 0 }, soon).await.ok()??;
+    Some(update.map.settings)
 }
 
 pub(crate) fn check_settings(settings: &Settings) -> Result<(), String> {

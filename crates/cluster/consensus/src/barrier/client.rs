@@ -8,16 +8,17 @@ use std::{
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tidemark_core::{PerIndex, ReadTerms};
+use tidemark_core::{Index, PerIndex, ReadTerms};
 use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::{Knowledge, Passed, rule};
+use super::{Knowledge, Mandate, Passed, rule};
 use crate::{
     BarrierError,
     contact::HAIL_INTERVAL,
     messages::{Answer, Ask, Hail},
+    roster::is_majority,
 };
 
 /// How soon a node that was down or recovering is asked again.
@@ -26,6 +27,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// How long the known voters have before the seeds are asked too, in case all were replaced.
 const PATIENCE: Duration = Duration::from_millis(100);
 
+/// After this long without a barrier, most of the seeds get [`PATIENCE`] to answer the next.
+const VOTERS_FRESH_FOR: Duration = Duration::from_millis(500);
+
+type Answers = BTreeMap<Address, Answer>;
+
+/// The answer furthest along that any barrier has settled on, and when one last settled.
+type Furthest = Option<(Knowledge, Instant)>;
+
 /// A client of the barrier. Clones share what they learn of the voters.
 #[derive(Clone)]
 pub struct Barrier {
@@ -33,13 +42,14 @@ pub struct Barrier {
     seeds: Arc<Mutex<Vec<Address>>>,
     /// As of the last pass.
     voters: Arc<Mutex<BTreeSet<Address>>>,
+    furthest: Arc<Mutex<PerIndex<Furthest>>>,
 }
 
 impl Barrier {
     /// `seeds` are log nodes. One that is a voter is enough to find the rest.
     pub fn start(rpc: Rpc, seeds: Vec<Address>) -> Self {
         let voters = Arc::new(Mutex::new(seeds.iter().cloned().collect()));
-        Self { rpc, voters, seeds: Arc::new(Mutex::new(seeds)) }
+        Self { rpc, voters, seeds: Arc::new(Mutex::new(seeds)), furthest: Arc::default() }
     }
 
     /// Replaces the nodes that are asked when the known voters don't answer.
@@ -61,10 +71,32 @@ impl Barrier {
         }
     }
 
+    /// What a leader of `index` must have, by the barriers so far, and when the latest of them ended.
+    pub fn mandate(&self, index: Index) -> Option<(Mandate, Instant)> {
+        self.furthest.lock()[index].as_ref().map(|(known, settled)| (known.mandate(), *settled))
+    }
+
+    /// Brings [`Self::mandate`] up to date. The other indexes need not work.
+    pub async fn renew_mandate(&self, index: Index, deadline: Instant) -> Result<(), BarrierError> {
+        let (_, settled) = self.gather(index, deadline, |answers| self.settle(answers, index)).await?;
+        *self.voters.lock() = settled.roster.voters();
+        Ok(())
+    }
+
     /// Asks at once, with one call to each voter. The result serves every request that arrived before this
     /// call, so a busy caller should share it among them. Passes may overlap.
     pub async fn pass_now(&self, deadline: Instant) -> Result<Arc<Passed>, BarrierError> {
         let started = Instant::now();
+        self.gather(Index::Keyword, deadline, |answers| self.conclude(answers, started)).await.map(Arc::new)
+    }
+
+    /// Asks until the answers are enough for `conclude`, which settles `index` if no other.
+    async fn gather<T>(
+        &self,
+        index: Index,
+        deadline: Instant,
+        conclude: impl Fn(&Answers) -> Result<T, BarrierError>,
+    ) -> Result<T, BarrierError> {
         let ask = |node: Address, not_before: Option<Instant>| async move {
             if let Some(instant) = not_before {
                 sleep_until(instant).await;
@@ -73,19 +105,24 @@ impl Barrier {
         };
         let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
         let mut to_ask = self.voters.lock().clone();
-        let mut answers = BTreeMap::new();
-        let mut wake = started + PATIENCE;
+        // The voters may have changed unseen, and the first to answer may be a former sole voter with an old disk.
+        let is_fresh = self.mandate(index).is_some_and(|(_, settled)| settled.elapsed() < VOTERS_FRESH_FOR);
+        let mut awaited =
+            if is_fresh { BTreeSet::new() } else { self.seeds.lock().iter().cloned().collect() };
+        to_ask.extend(awaited.iter().cloned());
+        let (mut answers, mut heard) = (Answers::new(), BTreeSet::new());
+        let mut wake = Instant::now() + PATIENCE;
         loop {
-            let unsettled = match self.conclude(&answers, started) {
-                Ok(passed) => return Ok(Arc::new(passed)),
-                Err(unsettled) => unsettled,
-            };
-            if Instant::now() >= deadline {
-                return Err(unsettled);
-            }
-            if Instant::now() >= wake {
+            if Instant::now() >= wake.min(deadline) {
                 to_ask.extend(self.seeds.lock().iter().cloned());
+                awaited.clear();
                 wake = Instant::now() + PATIENCE;
+            }
+            if awaited.is_empty() || is_majority(&awaited, |seed| heard.contains(seed)) {
+                let outcome = conclude(&answers);
+                if outcome.is_ok() || Instant::now() >= deadline {
+                    return outcome;
+                }
             }
             let fresh = std::mem::take(&mut to_ask).into_iter().filter(|node| asked.insert(node.clone()));
             calls.extend(fresh.map(|node| ask(node, None)));
@@ -95,6 +132,7 @@ impl Barrier {
                     if let Some(answer) = answer {
                         let rosters = answer.indexes.values().flatten().map(|known| &known.roster);
                         to_ask.extend(rosters.flat_map(|roster| roster.halves.iter().flatten()).cloned());
+                        heard.insert(node.clone());
                         answers.insert(node, answer);
                     }
                 }
@@ -104,20 +142,26 @@ impl Barrier {
         }
     }
 
-    fn conclude(
-        &self,
-        answers: &BTreeMap<Address, Answer>,
-        started: Instant,
-    ) -> Result<Passed, BarrierError> {
+    fn settle(&self, answers: &Answers, index: Index) -> Result<(Address, Knowledge), BarrierError> {
         let claims = || answers.values().flat_map(|answer| &answer.claims);
         let counts = |(node, known): &(&Address, &Knowledge)| {
-            !known.terms.is_interrupted
+            self.rpc.cluster().is_none_or(|cluster| cluster == known.lineage.cluster)
                 && claims().all(|(address, claim)| address != *node || *claim <= known.claim)
         };
+        let known = answers.iter().filter_map(|(node, answer)| Some((node, answer.indexes[index].as_ref()?)));
+        let furthest = &mut self.furthest.lock()[index];
+        let (source, settled) =
+            rule::settle(&Vec::from_iter(known.filter(counts)), furthest.as_ref().map(|(known, _)| known))
+                .ok_or(BarrierError { index })?;
+        let further = furthest.take().map(|(known, _)| known).filter(|it| it.mandate() > settled.mandate());
+        *furthest = Some((further.unwrap_or_else(|| settled.clone()), Instant::now()));
+        Ok((source.clone(), settled))
+    }
+
+    fn conclude(&self, answers: &Answers, started: Instant) -> Result<Passed, BarrierError> {
         let settled = PerIndex::try_from_fn(|index| {
-            let known =
-                answers.iter().filter_map(|(node, answer)| Some((node, answer.indexes[index].as_ref()?)));
-            rule::settle(&known.filter(counts).collect::<Vec<_>>()).ok_or(BarrierError { index })
+            let (source, known) = self.settle(answers, index)?;
+            if known.terms.is_interrupted { Err(BarrierError { index }) } else { Ok((source, known)) }
         })?;
         let voters: BTreeSet<_> = settled.values().flat_map(|(_, known)| known.roster.voters()).collect();
         let clocks = voters.iter().filter_map(|voter| Some(answers.get(voter)?.clock)).collect();
@@ -125,7 +169,7 @@ impl Barrier {
         let era = settled.values().map(|(_, known)| known.lineage.era).sum();
         Ok(Passed {
             stamps: settled.map(|(_, known)| known.stamp),
-            allowances: PerIndex::from_fn(|index| answers[settled[index].0].allowances[index].clone()),
+            allowances: PerIndex::from_fn(|index| answers[&settled[index].0].allowances[index].clone()),
             terms: ReadTerms::of_all(PerIndex::from_fn(|index| &settled[index].1.terms), era),
             ceiling: settled.map(|(_, known)| known.ceiling),
             sources: settled.map(|(source, _)| Address::clone(source)),

@@ -10,6 +10,10 @@
 //!
 //! Either way it was not the furthest. A restart doesn't break this, because a voter answers only once it has
 //! applied all that was committed before it started.
+//!
+//! That holds within one log. A node can also lead a second one, as when a sole voter's old disk is back, and it
+//! then answers with a roster of its own. So a client remembers the latest roster that it has seen, and goes by an
+//! earlier one only if a quorum of the latest has answered too. Its calls to a leader carry the same as a [`Mandate`].
 
 mod client;
 mod rule;
@@ -18,6 +22,7 @@ use std::sync::Arc;
 
 pub use client::Barrier;
 pub(crate) use rule::Knowledge;
+pub use rule::Mandate;
 use tidemark_core::{Allowances, CommitStamp, Commits, PerIndex, ReadTerms, Timestamp};
 use tidemark_wire::Address;
 use tokio::time::Instant;

@@ -17,20 +17,25 @@
 //! has lost its disk, some answer covers each committed entry; and any candidate that holds a forgotten vote
 //! is among those asked. A mere quorum of answers would not do, since it could miss that candidate. The roll is
 //! called twice and nobody may restart in between, so that "a minority" is true of one instant.
+//!
+//! **A sole voter** has no member to ask, and its disk may be from before the group grew. So it listens for callers
+//! first, and asks every log node that it knows of. If nobody was there to tell it, it goes on alone;
+//! it keeps asking those who call, and sets its files aside once one of them has a later roster.
 
 mod rule;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::join_all;
 pub(crate) use rule::{Bounds, Holding, Wait};
 use tidemark_wire::Address;
 use tokio::time::{Instant, sleep};
 
-use crate::{
-    messages::{Admit, RollCall},
-    replica::Replica,
-};
+use crate::{messages::Admit, replica::Replica};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -43,12 +48,33 @@ const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Enough for a commit on slow disks.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long a sole voter listens before it goes on. Any other voters greet it twice or more in that time.
+const LISTENING_TIME: Duration = Duration::from_millis(600);
+
 /// Waits for as long as it takes. The replica's Raft must not be running.
 pub(crate) async fn find_bounds(replica: &Replica) -> Bounds {
+    let roll_call = async {
+        if replica.may_wrongly_vote_alone() {
+            replica.until_reachable().await;
+            tokio::join!(sleep(LISTENING_TIME), replica.look_up_acquaintances(ROLL_CALL_TIMEOUT));
+        }
+        call_the_roll(replica).await
+    };
     tokio::select! {
         biased;
         bounds = seek_admission(replica) => bounds,
-        bounds = call_the_roll(replica) => bounds,
+        bounds = roll_call => bounds,
+    }
+}
+
+/// Finds out if the replica has a log beside the cluster's own, and has it set aside.
+pub(crate) async fn watch_for_second_log(replica: Arc<Replica>) {
+    loop {
+        sleep(LISTENING_TIME).await;
+        replica.check_cluster();
+        if replica.roster().is_sole_voter(&replica.me) && replica.may_wrongly_vote_alone() {
+            ask(&replica, &replica.contacts() | &replica.greeters()).await;
+        }
     }
 }
 
@@ -84,7 +110,12 @@ pub(crate) async fn call_the_roll(replica: &Replica) -> Bounds {
                 match &wait {
                     Wait::Absent(members) => members.iter().for_each(|member| replica.note_contact(member)),
                     Wait::Superseded(lineage) => replica.note_lineage(*lineage),
-                    Wait::NotMember | Wait::NotListed(_) | Wait::HalfCreated | Wait::Lost => {}
+                    Wait::NotMember
+                    | Wait::Spare
+                    | Wait::Outdated(_)
+                    | Wait::NotListed(_)
+                    | Wait::HalfCreated
+                    | Wait::Lost => {}
                 }
                 replica.report_waiting(&wait);
                 let is_retired = matches!(wait, Wait::NotListed(_)) && replica.lineage().is_some();
@@ -100,15 +131,24 @@ async fn collect_answers(replica: &Replica) -> BTreeMap<Address, Holding> {
     let own = replica.holding();
     let mut others = replica.contacts();
     others.extend(own.rosters.iter().flat_map(|roster| &roster.members).cloned());
+    let is_alone = replica.may_wrongly_vote_alone();
+    if is_alone {
+        others.extend(replica.greeters());
+    }
+    let mut answers = ask(replica, others).await;
+    // Those who know better must not be forgotten while this replica waits.
+    for (other, _) in answers.iter().filter(|(_, answer)| is_alone && answer.lineage.is_some()) {
+        replica.note_contact(other);
+    }
+    answers.insert(replica.me.clone(), own);
+    answers
+}
+
+async fn ask(replica: &Replica, mut others: BTreeSet<Address>) -> BTreeMap<Address, Holding> {
     others.remove(&replica.me);
     let deadline = Instant::now() + ROLL_CALL_TIMEOUT;
     let ask = |other: Address| async move {
-        replica.send(&other, RollCall, deadline).await.ok().map(|answer| (other, answer))
+        replica.ask_holding(&other, deadline).await.ok().map(|answer| (other, answer))
     };
-    join_all(others.into_iter().map(ask))
-        .await
-        .into_iter()
-        .flatten()
-        .chain([(replica.me.clone(), own)])
-        .collect()
+    join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect()
 }

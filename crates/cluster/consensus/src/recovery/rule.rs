@@ -28,6 +28,14 @@ pub(crate) struct Holding {
     pub committed: Option<LogId>,
     /// The latest roster that it knows to be committed, and any later one in its log.
     pub rosters: Vec<Roster>,
+    /// The entry that made the first of `rosters`, if that one is known to be committed.
+    pub committed_roster: Option<LogId>,
+    /// The entry that made the last of them.
+    pub newest_roster: Option<LogId>,
+    /// The cluster that the node's folder belongs to. A spare has one, but no lineage.
+    pub cluster: Option<u128>,
+    /// The log nodes that the node knows of apart from any roster.
+    pub acquaintances: BTreeSet<Address>,
     /// Raft has it as leader, whether or not it hears a majority.
     pub elected: bool,
     /// It leads, and hears a majority.
@@ -37,6 +45,23 @@ pub(crate) struct Holding {
 }
 
 impl Holding {
+    /// Whether by this answer `node` needs nobody's vote.
+    pub fn votes_alone(&self, node: &Address) -> bool {
+        self.whole && self.rosters.last().is_some_and(|roster| roster.is_sole_voter(node))
+    }
+
+    /// Whether `other`, which was given no later than this answer, shows that `node` has a disk from a time when it
+    /// voted alone. No later roster can be committed without a sole voter's holding it.
+    pub fn is_outdated_by(&self, node: &Address, other: &Self) -> bool {
+        // Two recoveries that were forced apart can share an era, and the roster of one says nothing of the other.
+        let is_one_history = self.lineage.is_some_and(|lineage| lineage.era == 0)
+            || other.rosters.first().is_some_and(|roster| roster.members.contains(node));
+        self.votes_alone(node)
+            && self.lineage == other.lineage
+            && is_one_history
+            && other.committed_roster > self.newest_roster
+    }
+
     /// Whether `node`, whose answer this is, leads or could campaign.
     fn may_lead(&self, node: &Address) -> bool {
         self.elected || self.rosters.iter().rev().take(2).any(|roster| roster.voters().contains(node))
@@ -59,6 +84,10 @@ pub(crate) struct Bounds {
 pub(crate) enum Wait {
     #[error("this node is not a voter; a new cluster needs `tidemark init`")]
     NotMember,
+    #[error("this node belongs to a cluster, and is a spare until the voters call on it")]
+    Spare,
+    #[error("{0} has a disk from a time when it voted alone; its log is being replaced")]
+    Outdated(Address),
     #[error(
         "the cluster's voters are {}, and this node advertises none of those addresses; it is a spare, \
          unless the voters have moved: then give each its old --advertise address, or if that is impossible run \
@@ -84,14 +113,21 @@ pub(crate) fn judge(
     answers: &BTreeMap<Address, Holding>,
 ) -> Result<(Bounds, BTreeSet<Address>), Wait> {
     let own = answers[me].lineage;
-    let in_own_cluster = |other: &Lineage| own.is_none_or(|own| own.cluster == other.cluster);
+    let cluster = answers[me].cluster.or(own.map(|own| own.cluster));
+    let in_own_cluster = |other: &Lineage| cluster.is_none_or(|cluster| cluster == other.cluster);
     let lineage = answers.values().filter_map(|answer| answer.lineage).filter(in_own_cluster).max();
-    let lineage = lineage.ok_or(Wait::NotMember)?;
+    let lineage = lineage.ok_or(if answers[me].cluster.is_some() { Wait::Spare } else { Wait::NotMember })?;
     if own.is_some_and(|own| lineage.supersedes(own)) {
         return Err(Wait::Superseded(lineage));
     }
 
     let related = || answers.values().filter(|answer| answer.lineage == Some(lineage));
+    // Such a node may have gone on alone, and then has the longest log.
+    for (node, answer) in answers.iter().filter(|(_, answer)| answer.lineage == Some(lineage)) {
+        if related().any(|other| answer.is_outdated_by(node, other)) {
+            return Err(Wait::Outdated(node.clone()));
+        }
+    }
     let best = related().max_by_key(|answer| (&answer.last, &answer.committed)).ok_or(Wait::NotMember)?;
     let members: BTreeSet<Address> =
         best.rosters.iter().flat_map(|roster| &roster.members).cloned().collect();

@@ -45,7 +45,7 @@ where
         raft::seeded(0, async move {
             let replica = replica?;
             let (claim, deadline) = (replica.claim(), context.deadline);
-            replica.claims.learn(claims);
+            replica.host.claims.learn(claims);
             let heard = match &from {
                 Some((sender, claim)) => replica.check_claim(sender, *claim, deadline).await,
                 None => Ok(()),
@@ -171,6 +171,9 @@ impl Request {
             return Err(Refusal::Invalid(format!("that node advertises itself as {}", self.replica.me)));
         }
         if self.replica.lineage().is_none() {
+            if self.replica.host.rpc.cluster().is_some() {
+                return Err(Refusal::Invalid("that node already belongs to a cluster".into()));
+            }
             self.replica.order(Order::Found(found)).await;
         }
         self.replica.lineage().ok_or_else(|| not_ready("the node is stopping"))

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::Replica;
 use crate::{
     ProposeError,
-    messages::{Confirm, RollCall},
+    messages::Confirm,
     raft::{Encoded, HEARTBEAT, LEASE, LogId, Raft, Types},
     roster::Roster,
 };
@@ -141,7 +141,7 @@ impl Replica {
         self.confirm(index, deadline).await?;
         for learner in next.members.difference(&current.members) {
             let absent = |error| Refusal::NotReady(format!("{learner} can't join: {error}"));
-            self.send(learner, RollCall, deadline).await.map_err(absent)?;
+            self.check_not_outdated_by(&self.ask_holding(learner, deadline).await.map_err(absent)?)?;
         }
         if next.halves.len() > 1 {
             // A joint roster can't be left without a quorum of the new half, so that must be working.
@@ -167,7 +167,7 @@ impl Replica {
             sleep(HEARTBEAT).await;
             let is_reached = self.is_called_by_quorum() && !self.is_cut_off_from_gateways();
             uncalled_rounds = if is_reached { 0 } else { uncalled_rounds + 1 };
-            if self.storage.log.contents().bytes > self.retention.log_bytes {
+            if self.storage.log.contents().bytes > self.host.retention.log_bytes {
                 raft.trigger().snapshot().await?;
                 let applied = self.storage.machine.applied().log_id.clone();
                 raft.trigger().purge_log(applied.map_or(0, |log_id| log_id.index)).await?;
@@ -190,7 +190,7 @@ impl Replica {
 
     /// A leader whose own calls are answered keeps its place in Raft, even if nobody can call it with a write.
     fn is_called_by_quorum(&self) -> bool {
-        let (roster, greetings) = (self.roster(), self.greetings.lock());
+        let (roster, greetings) = (self.roster(), self.host.greetings.lock());
         roster.is_quorum(|voter| {
             *voter == self.me || greetings.get(voter).is_some_and(|greeted| greeted.elapsed() < LEASE)
         })
@@ -198,8 +198,8 @@ impl Replica {
 
     /// Whether gateways reach another voter, and not this one.
     fn is_cut_off_from_gateways(&self) -> bool {
-        !self.contact.is_in_touch(&self.me)
-            && self.roster().voters().iter().any(|voter| self.contact.is_in_touch(voter))
+        !self.host.contact.is_in_touch(&self.me)
+            && self.roster().voters().iter().any(|voter| self.host.contact.is_in_touch(voter))
     }
 
     /// Asks the voter that is furthest along, among those that gateways reach, to lead. Waits until another node does.
@@ -212,7 +212,10 @@ impl Replica {
         };
         let others = metrics.membership_config.voter_ids().filter(|voter| voter.0 != self.me);
         let heir = others.filter(is_alive).max_by_key(|voter| {
-            (self.contact.is_in_touch(&voter.0), metrics.replication.as_ref().and_then(|it| it.get(voter)))
+            (
+                self.host.contact.is_in_touch(&voter.0),
+                metrics.replication.as_ref().and_then(|it| it.get(voter)),
+            )
         });
         if let Some(heir) = heir
             && raft.trigger().transfer_leader(heir).await.is_ok()

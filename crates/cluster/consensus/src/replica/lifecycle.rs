@@ -32,7 +32,12 @@ const RESTART_PAUSE: Duration = Duration::from_secs(1);
 pub(super) enum Order {
     Found(Found),
     Force(Force),
-    GiveWayTo(Lineage),
+    /// Ignored if the replica has had another history since it was judged.
+    SetAside {
+        lineage: Option<Lineage>,
+        incarnation: u64,
+        reason: &'static str,
+    },
     /// Another process may have spoken for this address, so the replica may lack what was promised in its name.
     Recover,
     Stop,
@@ -60,14 +65,14 @@ impl Drop for CloseOnDrop<'_> {
 impl Replica {
     pub(super) async fn live(self: Arc<Self>, mut orders: mpsc::Receiver<(Order, oneshot::Sender<()>)>) {
         let _guard = CloseOnDrop(&self);
-        let mut own_claim = self.claims.own.subscribe();
+        let mut own_claim = self.host.claims.own.subscribe();
         loop {
             self.take_claim(*own_claim.borrow_and_update());
             let order = tokio::select! {
                 biased;
                 order = orders.recv() => order,
                 _ = own_claim.changed() => Some((Order::Recover, oneshot::channel().0)),
-                Err(error) = raft::seeded(self.env.random(), self.take_part()) => {
+                Err(error) = raft::seeded(self.host.env.random(), self.take_part()) => {
                     tracing::error!(group = %self.group, %error, "Raft stopped; starting it again");
                     None
                 }
@@ -82,7 +87,9 @@ impl Replica {
             let outcome = match order {
                 Order::Found(found) => self.found(found).await,
                 Order::Force(force) => self.force(force).await,
-                Order::GiveWayTo(lineage) => self.give_way_to(lineage).await,
+                Order::SetAside { lineage, incarnation, reason } => {
+                    self.set_aside(lineage, incarnation, reason).await
+                }
                 Order::Recover => Ok(()),
                 Order::Stop => return,
             };
@@ -96,7 +103,7 @@ impl Replica {
     fn take_claim(&self, claim: Claim) {
         let mut state = self.state.lock();
         if state.claim != claim {
-            (state.claim, state.incarnation) = (claim, self.env.random());
+            (state.claim, state.incarnation) = (claim, self.host.env.random());
         }
     }
 
@@ -125,7 +132,7 @@ impl Replica {
         self.adopt(lineage, ballot).await?;
         let raft = Raft::new(
             Name(self.me.clone()),
-            Arc::new(raft::config(self.group, self.retention)),
+            Arc::new(raft::config(self.group, self.host.retention)),
             Network(Arc::downgrade(self)),
             self.storage.log.clone(),
             self.storage.machine.clone(),
@@ -229,7 +236,7 @@ impl Replica {
     }
 
     fn term_led(&self, metrics: &Metrics, roster: &Roster) -> Option<u64> {
-        let hears_quorum = roster.is_quorum(|voter| *voter == self.me)
+        let hears_quorum = roster.is_sole_voter(&self.me)
             || metrics.last_quorum_acked.is_some_and(|acknowledged| acknowledged.elapsed() < LEASE);
         let applied_own =
             metrics.last_applied.as_ref().is_some_and(|last| last.leader_id == metrics.vote.leader_id);
@@ -278,15 +285,17 @@ impl Replica {
             head.vote = Some(Vote::new(log_id.leader_id.term, log_id.leader_id.node_id.clone()));
             head.committed = Some(log_id);
         };
+        self.state.lock().began_lineage = true;
         self.storage.log.save(Some(Change::Append(entries)), edit).await
     }
 
-    async fn give_way_to(&self, lineage: Lineage) -> io::Result<()> {
-        if self.lineage().is_some_and(|own| lineage.supersedes(own)) {
-            tracing::warn!(group = %self.group, "a recovery was forced; this node's Raft files are set aside");
+    async fn set_aside(&self, lineage: Option<Lineage>, incarnation: u64, reason: &str) -> io::Result<()> {
+        let own = self.holding();
+        if (own.lineage, own.incarnation) == (lineage, incarnation) {
+            tracing::warn!(group = %self.group, reason, "this node's Raft files are set aside");
             self.storage.set_aside().await?;
             let mut state = self.state.lock();
-            (state.incarnation, state.committed) = (self.env.random(), None);
+            (state.incarnation, state.committed) = (self.host.env.random(), None);
         }
         Ok(())
     }

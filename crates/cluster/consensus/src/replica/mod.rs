@@ -3,6 +3,7 @@
 mod handlers;
 mod leading;
 mod lifecycle;
+mod second_log;
 mod speaking;
 
 use std::{
@@ -25,13 +26,13 @@ use tokio::{
 
 use self::{handlers::ArrivingSnapshot, lifecycle::Order};
 use crate::{
-    GroupId, Retention, Status,
+    GroupId, Mandate, Retention, Status,
     barrier::Knowledge,
     claims::{Claim, Claims},
     contact::Contact,
     messages::Lineage,
     raft::{LogId, Raft},
-    recovery::{Holding, Wait},
+    recovery::{self, Holding, Wait},
     roster::Roster,
     storage::Storage,
 };
@@ -49,6 +50,10 @@ pub(crate) struct Host {
     pub greetings: Arc<Greetings>,
     pub contact: Arc<Contact>,
     pub retention: Retention,
+    /// See [`crate::Voter::set_acquaintances`].
+    pub acquaintances: Arc<Mutex<BTreeSet<Address>>>,
+    /// Whether the node serves other voters' calls yet.
+    pub is_routed: watch::Sender<bool>,
 }
 
 /// When each node last greeted this one, which shows that it can call here.
@@ -59,12 +64,7 @@ pub(crate) struct Replica {
     pub me: Address,
     pub storage: Storage,
     pub status: watch::Sender<Status>,
-    env: Env,
-    rpc: Rpc,
-    claims: Arc<Claims>,
-    greetings: Arc<Greetings>,
-    contact: Arc<Contact>,
-    retention: Retention,
+    host: Host,
     state: Mutex<State>,
     orders: mpsc::Sender<(Order, oneshot::Sender<()>)>,
     /// The sender of each append that came while Raft was not running.
@@ -82,6 +82,8 @@ struct State {
     /// The latest entry that recovery heard to be committed.
     committed: Option<LogId>,
     contacts: BTreeMap<Address, Instant>,
+    /// This process founded the group or forced its recovery, so its log is not an old one.
+    began_lineage: bool,
 }
 
 #[derive(Clone)]
@@ -93,34 +95,30 @@ struct Running {
 
 impl Replica {
     pub fn start(host: Host, group: GroupId, storage: Storage) -> Arc<Self> {
-        let Host { env, rpc, me, claims, greetings, contact, retention } = host;
         // Orders are rare, and a sender that finds no room waits or tries again.
         let (orders, queue) = mpsc::channel(1);
         let state = State {
-            incarnation: env.random(),
-            claim: *claims.own.borrow(),
+            incarnation: host.env.random(),
+            claim: *host.claims.own.borrow(),
             running: None,
             committed: None,
             contacts: BTreeMap::new(),
+            began_lineage: false,
         };
         let replica = Arc::new(Self {
             group,
-            me,
+            me: host.me.clone(),
             storage,
             status: watch::Sender::default(),
-            env,
-            rpc,
-            claims,
-            greetings,
-            contact,
-            retention,
+            host,
             state: Mutex::new(state),
             orders,
             leader_heard: watch::Sender::default(),
             changing_voters: tokio::sync::Mutex::new(Instant::now()),
             arriving_snapshot: Mutex::default(),
         });
-        replica.env.spawn(replica.clone().live(queue));
+        replica.host.env.spawn(replica.clone().live(queue));
+        replica.host.env.spawn(recovery::watch_for_second_log(replica.clone()));
         replica
     }
 
@@ -145,11 +143,15 @@ impl Replica {
         let applied = self.storage.machine.applied();
         let committed = log.head.committed.as_ref().max(applied.log_id.as_ref());
         let mut rosters = Vec::from_iter(applied.log_id.is_some().then(|| Roster::clone(&applied.roster)));
+        let mut committed_roster = applied.membership.log_id().clone();
+        let mut newest_roster = committed_roster.clone();
         for (&index, entry) in log.entries.range(applied.log_id.next_index()..) {
             if let EntryPayload::Membership(membership) = &entry.payload {
                 if index < committed.next_index() {
                     rosters.clear();
+                    committed_roster = Some(entry.log_id.clone());
                 }
+                newest_roster = Some(entry.log_id.clone());
                 rosters.push(membership.into());
             }
         }
@@ -166,6 +168,10 @@ impl Replica {
             last_time: last_time.unwrap_or_default().max(applied.stamp.time),
             committed: committed.max(state.committed.as_ref()).cloned(),
             rosters,
+            committed_roster,
+            newest_roster,
+            cluster: self.host.rpc.cluster(),
+            acquaintances: self.host.acquaintances.lock().clone(),
             elected,
             leading: leading.is_some(),
             ready,
@@ -187,12 +193,26 @@ impl Replica {
             lineage,
             applied: applied.log_id.next_index(),
             roster: applied.roster.clone(),
+            roster_entry: applied.membership.log_id().clone(),
             stamp: applied.stamp,
             terms: applied.terms.clone(),
             ceiling: Commit(applied.stamp.commit.0 + unapplied),
             leader: status.leader.clone(),
         };
         Some((known, applied.allowances.clone()))
+    }
+
+    /// Whether this replica's log has all that `mandate` stands for, as that of the group's leader does.
+    pub fn fulfils(&self, mandate: &Mandate) -> bool {
+        let log = self.storage.log.contents();
+        let applied = self.storage.machine.applied();
+        // A follower can apply an entry before the leader does.
+        let has_roster = mandate.roster_entry.as_ref().is_none_or(|wanted| {
+            applied.membership.log_id().as_ref() >= Some(wanted)
+                || log.entries.get(&wanted.index).is_some_and(|entry| entry.log_id == *wanted)
+        });
+        let length = log.last().next_index().max(applied.log_id.next_index());
+        log.head.lineage == Some(mandate.lineage) && has_roster && length >= mandate.applied
     }
 
     pub fn note_contact(&self, address: &Address) {
@@ -205,13 +225,6 @@ impl Replica {
         let contacts = &self.state.lock().contacts;
         let recent = contacts.iter().filter(|(_, heard)| heard.elapsed() < CONTACT_MEMORY);
         recent.map(|(address, _)| address.clone()).collect()
-    }
-
-    /// Gives up this replica's history if another node's has superseded it.
-    pub fn note_lineage(&self, other: Lineage) {
-        if self.lineage().is_some_and(|own| other.supersedes(own)) {
-            let _ = self.orders.try_send((Order::GiveWayTo(other), oneshot::channel().0));
-        }
     }
 
     pub async fn next_leader_heard(&self) -> Address {

@@ -35,7 +35,7 @@ impl Replica {
 
     pub(super) fn claims_for(&self, other: Option<&Address>) -> Known {
         let members = &self.roster().members;
-        self.claims.about(members.iter().chain(other.filter(|other| !members.contains(*other))))
+        self.host.claims.about(members.iter().chain(other.filter(|other| !members.contains(*other))))
     }
 
     pub async fn send<M: Message>(
@@ -52,15 +52,15 @@ impl Replica {
             message,
         };
         let response = if envelope.message.may_be_long() {
-            self.rpc.transfer(to, &envelope, deadline).await?
+            self.host.rpc.transfer(to, &envelope, deadline).await?
         } else {
-            self.rpc.call(to, &envelope, deadline).await?
+            self.host.rpc.call(to, &envelope, deadline).await?
         };
-        self.claims.learn(response.claims);
+        self.host.claims.learn(response.claims);
         if response.found_rival {
-            self.claims.note_rival();
+            self.host.claims.note_rival();
         }
-        if !self.claims.note(to, response.claim) {
+        if !self.host.claims.note(to, response.claim) {
             return Err(Refusal::from(Unheard::Outranked).into());
         }
         Ok(response.reply?)
@@ -73,14 +73,14 @@ impl Replica {
         claim: Claim,
         deadline: Instant,
     ) -> Result<(), Unheard> {
-        if self.claims.highest(sender) != Some(claim) {
-            let greeting = self.rpc.call(sender, &Greet { from: self.me.clone() }, deadline).await;
+        if self.host.claims.highest(sender) != Some(claim) {
+            let greeting = self.host.rpc.call(sender, &Greet { from: self.me.clone() }, deadline).await;
             let reached = greeting.map_err(|_| Unheard::Unreachable)?.claim;
-            self.claims.note(sender, reached);
+            self.host.claims.note(sender, reached);
             if !reached.is_of_same_process(claim) {
                 return Err(Unheard::Rival);
             }
         }
-        if self.claims.highest(sender) == Some(claim) { Ok(()) } else { Err(Unheard::Outranked) }
+        if self.host.claims.highest(sender) == Some(claim) { Ok(()) } else { Err(Unheard::Outranked) }
     }
 }

@@ -4,15 +4,16 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use tidemark_consensus::Mandate;
 use tidemark_core::{Commit, CommitStamp, Index, Timestamp, Waiver};
 use tidemark_wire::{
     Address, Call, Refusal,
     log::{Action, Awaited, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{LogClient, LogError, peers::RETRY_PAUSE};
-use crate::sequencer::ORDER_LIFETIME_COMMITS;
+use crate::{ForLeader, placement, sequencer::ORDER_LIFETIME_COMMITS};
 
 /// Several commits' time. After it, other voters are asked whether the leader has changed.
 const LEADER_PATIENCE: Duration = Duration::from_millis(200);
@@ -20,8 +21,13 @@ const LEADER_PATIENCE: Duration = Duration::from_millis(200);
 /// An expiry reckoned from a commit this old still leaves five sixths of an order's lifetime.
 const COMMIT_FRESH_FOR: Duration = Duration::from_secs(5);
 
+/// A client that passes no barriers for other ends passes one this often, while it has calls for the leader.
+const MANDATE_FRESH_FOR: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub struct Leader {
+    /// When a barrier was last begun for a mandate's sake.
+    renewed: Mutex<Option<Instant>>,
     address: Mutex<Option<Address>>,
     /// A commit, and a moment before it was replaced.
     recent: Mutex<Option<(Commit, Instant)>>,
@@ -137,9 +143,48 @@ impl LogClient {
         Err(if in_doubt { LogError::Unknown(refusal) } else { LogError::NotSaved(refusal) })
     }
 
+    /// What the index's leader must have. An old mandate will do if the voters are slow to give a new one.
+    async fn mandate(&self, index: Index, deadline: Instant) -> Result<Mandate, Refusal> {
+        let is_fresh = |since: Instant| since.elapsed() < MANDATE_FRESH_FOR;
+        let renewed = &self.indexes[index].leader.renewed;
+        match self.barrier.mandate(index) {
+            Some((mandate, settled)) if is_fresh(settled) || renewed.lock().is_some_and(is_fresh) => {
+                return Ok(mandate);
+            }
+            Some(_) => {
+                *renewed.lock() = Some(Instant::now());
+                let (client, deadline) = (self.clone(), Instant::now() + MANDATE_FRESH_FOR);
+                let renewal =
+                    self.env.spawn(async move { drop(client.renew_mandate(index, deadline).await) });
+                let _ = timeout(LEADER_PATIENCE * 3 / 4, renewal).await;
+            }
+            None => self.renew_mandate(index, deadline.min(Instant::now() + MANDATE_FRESH_FOR)).await?,
+        }
+        Ok(self.barrier.mandate(index).expect("a barrier has settled").0)
+    }
+
+    async fn renew_mandate(&self, index: Index, deadline: Instant) -> Result<(), Refusal> {
+        self.barrier.set_seeds(placement::voters(&self.map()));
+        self.barrier
+            .renew_mandate(index, deadline)
+            .await
+            .map_err(|error| Refusal::NotReady(error.to_string()))
+    }
+
+    async fn ask_node<C: Call + Clone>(
+        &self,
+        node: &Address,
+        index: Index,
+        request: &C,
+        deadline: Instant,
+    ) -> Result<C::Reply, Refusal> {
+        let mandate = Some(self.mandate(index, deadline).await?);
+        self.call(node, &ForLeader { index, mandate, request: request.clone() }, deadline).await
+    }
+
     /// Sends `request` until a leader answers. An attempt that is merely slow is left running while the next
     /// node is tried, so neither a silent leader nor a slow one holds up the caller longer than it must.
-    pub(super) async fn ask_leader<C: Call>(
+    pub(super) async fn ask_leader<C: Call + Clone>(
         &self,
         index: Index,
         request: &C,
@@ -162,7 +207,8 @@ impl LogClient {
                     untried.pop()
                 });
                 if let Some(node) = node.filter(|node| pending.insert(node.clone())) {
-                    attempts.push(async move { (self.call(&node, request, deadline).await, node) });
+                    attempts
+                        .push(async move { (self.ask_node(&node, index, request, deadline).await, node) });
                 }
                 due = Instant::now() + LEADER_PATIENCE;
             }

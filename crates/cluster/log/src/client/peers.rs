@@ -48,6 +48,13 @@ impl Suspects {
         trusted.into_iter().chain(others).map(|node| node.address.clone()).collect()
     }
 
+    /// The voters, best first.
+    pub fn voters(&self, map: &ClusterMap, salt: &[u8]) -> Vec<Address> {
+        let mut nodes = self.order(map, salt);
+        nodes.retain(|node| map.member(node).is_some_and(|member| member.voter));
+        nodes
+    }
+
     /// The voters, best first, and then the other log nodes in case the map is old.
     pub fn voters_first(&self, map: &ClusterMap, salt: &[u8]) -> Vec<Address> {
         let mut nodes = self.order(map, salt);

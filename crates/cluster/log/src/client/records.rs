@@ -50,7 +50,8 @@ impl LogClient {
 
     async fn poll_voters(&self, request: &GetRecords, deadline: Instant) -> Result<Records, Refusal> {
         let suspects = &self.indexes[request.index].slow_for_records;
-        let nodes = suspects.voters_first(&self.map(), &self.salt);
+        // Any other node may have a log of its own, whose records could follow from the caller's.
+        let nodes = suspects.voters(&self.map(), &self.salt);
         let (mut polls, mut patience) = (FuturesUnordered::new(), RECORD_PATIENCE);
         let mut cause = Refusal::NotReady("the cluster has no log node".into());
         for place in 0.. {

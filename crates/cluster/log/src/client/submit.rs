@@ -121,8 +121,7 @@ impl LogClient {
     ) -> Result<(Vec<Address>, BTreeSet<Address>), LogError> {
         let (index, patience) = (request.index, patience(request.batch.len()));
         let (mut queue, first) = self.targets(index, id);
-        let needed =
-            placement::copies_needed(placement::log_nodes(&self.map()).filter(|node| node.voter).count());
+        let needed = placement::copies_needed(placement::voters(&self.map()).len());
         let can_spare = queue.len().saturating_sub(needed);
         let (mut calls, mut pending, mut synced) = (FuturesUnordered::new(), BTreeSet::new(), Vec::new());
         let (mut to_start, mut full) = (first.max(needed), 0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future;
 use tidemark_core::{Commit, Commits, Index, SlotRange, Timestamp, limits};
-use tidemark_log::{LogError, Submission};
+use tidemark_log::{ForLeader, LogError, Submission};
 use tidemark_wire::log::{Action, GetHolds, Order, Owner, Rejection, Submit};
 use tokio::time::{Instant, sleep};
 
@@ -119,13 +119,19 @@ async fn the_part_of_a_hold_that_a_dying_gateway_left_is_hidden_and_then_swept()
     let order = Order { id: 1, expires: Commit(1000), action }.into();
     cluster
         .rpc
-        .call(node, &Submit { index: INDEX, order, leads: Vec::new() }, soon())
+        .call(node, &ForLeader::of_any_log(INDEX, Submit { index: INDEX, order, leads: Vec::new() }), soon())
         .await
         .unwrap()
         .unwrap();
 
-    let parts =
-        async || cluster.rpc.call(node, &GetHolds { index: INDEX, owner: None }, soon()).await.unwrap().len();
+    let parts = async || {
+        cluster
+            .rpc
+            .call(node, &ForLeader::of_any_log(INDEX, GetHolds { index: INDEX, owner: None }), soon())
+            .await
+            .unwrap()
+            .len()
+    };
     assert_eq!((parts().await, client.holds(None, soon()).await.unwrap()), (2, vec![whole.clone()]));
     sleep(seconds(125)).await;
     assert_eq!((parts().await, client.holds(None, soon()).await.unwrap()), (1, vec![whole]));

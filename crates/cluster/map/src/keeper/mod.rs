@@ -1,5 +1,6 @@
 //! The map's side of a log node: every voter serves the map, and the leader also hears heartbeats and decides.
 
+mod acquaintances;
 mod callbacks;
 mod leader;
 
@@ -38,6 +39,7 @@ pub struct Keeper {
 impl Keeper {
     /// Hosts the map's group on `voter`, and serves the map's calls.
     pub async fn start(env: &Env, router: &Router, voter: Voter, client: MapClient) -> Result<(), OpenError> {
+        acquaintances::start(env, voter.clone(), client.clone()).await;
         let group = voter.host(GroupId::Map, MapState::default()).await?;
         let callbacks = Callbacks::new(env.clone(), client.rpc().clone());
         let keeper = Arc::new(Self { voter, group, client, callbacks, term: Mutex::default() });
@@ -139,7 +141,10 @@ impl Keeper {
     async fn watch(self: Arc<Self>, request: WatchMap, _: Context) -> Result<Option<MapUpdate>, Refusal> {
         let give_up = Instant::now() + Duration::from_millis(request.wait_ms.into());
         if !self.group.status().borrow().ready {
-            return Err(Refusal::NotReady("the log node is catching up".into()));
+            return Err(match self.client.another_voter() {
+                Some(voter) => Refusal::NotLeader { leader: Some(voter) },
+                None => Refusal::NotReady("the log node is catching up".into()),
+            });
         }
         let mut applied = self.group.applied();
         loop {

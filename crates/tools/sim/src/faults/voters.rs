@@ -6,6 +6,7 @@ use futures::future::join_all;
 use tidemark_api::WriteRequest;
 use tidemark_check::Gateway;
 use tidemark_core::Index;
+use tidemark_log::ForLeader;
 use tidemark_wire::{
     Address,
     log::{GetSequencer, SequencerStatus},
@@ -134,7 +135,10 @@ impl Faults {
     }
 
     async fn sequencer(&self, index: Index) -> Option<SequencerStatus> {
-        let (request, deadline) = (&GetSequencer { index }, Instant::now() + Duration::from_millis(300));
+        let (request, deadline) = (
+            &ForLeader::of_any_log(index, GetSequencer { index }),
+            Instant::now() + Duration::from_millis(300),
+        );
         let logs = self.cluster.with_role(Role::Log);
         let replies =
             join_all(logs.iter().map(|log| self.cluster.operator.call(log, request, deadline))).await;

@@ -8,6 +8,7 @@ mod failover;
 mod forced_recovery;
 mod full_disks;
 mod growth;
+mod one_log;
 mod placement;
 mod returning;
 mod seeds;

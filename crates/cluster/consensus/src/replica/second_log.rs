@@ -1,0 +1,94 @@
+//! How a replica tells that its log is not the cluster's, and gives it up.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use tidemark_rpc::CallError;
+use tidemark_wire::{Address, Refusal};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{CONTACT_MEMORY, Replica, lifecycle::Order};
+use crate::{
+    admin,
+    messages::{Lineage, RollCall},
+    recovery::Holding,
+};
+
+impl Replica {
+    /// Whether the replica is a sole voter by a log that it found on its disk, which may be an old one.
+    pub fn may_wrongly_vote_alone(&self) -> bool {
+        let began_lineage = self.state.lock().began_lineage;
+        !began_lineage && self.holding().votes_alone(&self.me)
+    }
+
+    /// Returns once other nodes' calls are served.
+    pub async fn until_reachable(&self) {
+        let _ = self.host.is_routed.subscribe().wait_for(|is_routed| *is_routed).await;
+    }
+
+    /// Takes the acquaintances that have this history, or a later one, for contacts. It asks as an operator would,
+    /// since a node that hears of a later era gives up its log, and this one's may not be the cluster's.
+    pub async fn look_up_acquaintances(&self, patience: Duration) {
+        let (own, deadline) = (self.holding(), Instant::now() + patience);
+        let answers =
+            admin::ask_all(&self.host.rpc, self.group, &own.acquaintances, deadline, |_| false).await;
+        for (node, _) in answers.iter().filter(|(_, answer)| answer.lineage >= own.lineage) {
+            self.note_contact(node);
+        }
+    }
+
+    /// The nodes that have lately taken this one for a fellow voter.
+    pub fn greeters(&self) -> BTreeSet<Address> {
+        let greetings = self.host.greetings.lock();
+        let recent = greetings.iter().filter(|(_, greeted)| greeted.elapsed() < CONTACT_MEMORY);
+        recent.map(|(address, _)| address.clone()).collect()
+    }
+
+    /// Asks what another replica holds. If that shows this one's disk to be old, its files are set aside.
+    pub async fn ask_holding(&self, other: &Address, deadline: Instant) -> Result<Holding, CallError> {
+        let answer = self.send(other, RollCall, deadline).await?;
+        // Read after the answer, so that it has any roster which this replica has made meanwhile.
+        let own = self.holding();
+        if own.is_outdated_by(&self.me, &answer) {
+            self.give_up(&own, "the disk is from a time when this node voted alone");
+        }
+        Ok(answer)
+    }
+
+    /// Refuses to go on with a node whose answer shows this one's disk to be old.
+    pub(super) fn check_not_outdated_by(&self, answer: &Holding) -> Result<(), Refusal> {
+        if self.holding().is_outdated_by(&self.me, answer) {
+            return Err(Refusal::NotReady("the leader's disk is old".into()));
+        }
+        Ok(())
+    }
+
+    /// Gives up this replica's history if another node's has superseded it.
+    pub fn note_lineage(&self, other: Lineage) {
+        let is_superseded = |own: Option<Lineage>| own.is_some_and(|own| other.supersedes(own));
+        if is_superseded(self.lineage())
+            && let own = self.holding()
+            && is_superseded(own.lineage)
+        {
+            self.give_up(&own, "a recovery was forced");
+        }
+    }
+
+    /// Gives up a group that `init` founded here before the node joined another cluster.
+    pub fn check_cluster(&self) {
+        let is_foreign = |own: Option<Lineage>| {
+            own.zip(self.host.rpc.cluster()).is_some_and(|(own, cluster)| own.cluster != cluster)
+        };
+        if is_foreign(self.lineage())
+            && let own = self.holding()
+            && is_foreign(own.lineage)
+        {
+            self.give_up(&own, "the group was founded apart from the cluster that this node has joined");
+        }
+    }
+
+    /// If another order is waiting, this one is dropped. Its reason will be found again.
+    fn give_up(&self, own: &Holding, reason: &'static str) {
+        let order = Order::SetAside { lineage: own.lineage, incarnation: own.incarnation, reason };
+        let _ = self.orders.try_send((order, oneshot::channel().0));
+    }
+}

@@ -1,0 +1,197 @@
+//! No mistake or old disk makes a second log, and one that exists all the same acknowledges nothing.
+
+use std::{sync::Arc, time::Duration};
+
+use tidemark_core::Index;
+use tidemark_env::disk::DiskImage;
+use tidemark_log::ForLeader;
+use tidemark_map::{AdminError, NodeAction};
+use tidemark_sim::{Client, Cluster, Shape, within};
+use tidemark_wire::{Address, log::GetSequencer, map::Role};
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+fn shape(voters: usize, spare_logs: usize) -> Shape {
+    Shape { voters, spare_logs, partitions: 1, gateways: 1, ..Shape::default() }
+}
+
+async fn leads(cluster: &Cluster, node: &Address) -> bool {
+    let request = ForLeader::of_any_log(Index::Keyword, GetSequencer { index: Index::Keyword });
+    cluster.operator.call(node, &request, Instant::now() + Duration::from_millis(200)).await.is_ok()
+}
+
+async fn until_voters(cluster: &Cluster, wanted: impl Fn(&[Address]) -> bool) {
+    let are_wanted = async || {
+        let map = cluster.map().await.map_err(|_| Vec::new())?;
+        let voters = Vec::from_iter(map.members.iter().filter(|it| it.voter).map(|it| it.address.clone()));
+        if wanted(&voters) { Ok(()) } else { Err(voters) }
+    };
+    within(seconds(60), are_wanted).await.unwrap();
+}
+
+async fn force_recovery(cluster: &Cluster, node: &Address) -> Result<(), AdminError> {
+    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
+    tidemark_map::force_recovery(&env, &cluster.operator, std::slice::from_ref(node), deadline).await
+}
+
+/// Seals filings one by one around `fault`. All those that were acknowledged must then be sealed.
+async fn assert_seals_hold(cluster: &Arc<Cluster>, client: &Client, fault: impl Future<Output = ()>) {
+    let seal = async {
+        let mut sealed = Vec::new();
+        for number in 1..60 {
+            sealed.extend(delete(client, number).await.ok().map(|_| number));
+            sleep(Duration::from_millis(100)).await;
+        }
+        sealed
+    };
+    let (sealed, ()) = tokio::join!(seal, fault);
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    let session = delete(client, 0).await.unwrap();
+    assert!(sealed.len() > 50, "only {sealed:?} were acknowledged");
+    for number in sealed {
+        assert_eq!(count_held(client, number..number + 1, session).await, 0, "filing {number} is shown");
+    }
+}
+
+async fn restart_leader(cluster: &Arc<Cluster>, voters: &[Address]) {
+    for voter in voters {
+        if leads(cluster, voter).await {
+            cluster.kill(voter);
+            sleep(seconds(3)).await;
+            return cluster.boot(voter);
+        }
+    }
+    panic!("no voter leads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn init_founds_nothing_on_a_spare() {
+    let (cluster, _) = loaded(shape(3, 1)).await;
+    let logs = cluster.with_role(Role::Log);
+    let init = async || {
+        let (env, deadline) = (cluster.bed.env("init:1"), Instant::now() + seconds(20));
+        tidemark_map::init(&env, &cluster.operator, &logs[3..], cluster.shape.settings(), deadline).await
+    };
+    assert!(matches!(init().await, Err(AdminError::AlreadyExists(_))));
+    logs[..3].iter().for_each(|voter| cluster.kill(voter));
+    let refusal = init().await.unwrap_err().to_string();
+    sleep(seconds(3)).await;
+    assert!(!leads(&cluster, &logs[3]).await);
+    assert!(refusal.contains("log3:1 already belongs to a cluster"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_spare_gives_up_the_groups_that_init_founded_before_it_joined() {
+    let (cluster, client) = loaded(shape(3, 0)).await;
+    let voters = cluster.with_role(Role::Log);
+    let spare = [cluster.add(Role::Log, false)];
+    voters.iter().for_each(|voter| cluster.bed.network.cut(&spare[0], voter));
+    let (env, deadline) = (cluster.bed.env("init:1"), Instant::now() + seconds(20));
+    tidemark_map::init(&env, &cluster.operator, &spare, cluster.shape.settings(), deadline).await.unwrap();
+    cluster.bed.network.heal();
+    cluster.until_healthy(seconds(20)).await.unwrap();
+    assert_seals_hold(&cluster, &client, restart_leader(&cluster, &voters)).await;
+    assert!(!leads(&cluster, &spare[0]).await);
+}
+
+/// All three of the first voters have been replaced. One was off at the time, and is back as a spare.
+async fn with_a_former_voter() -> (Arc<Cluster>, Client, Address) {
+    let (cluster, client) = loaded(shape(3, 3)).await;
+    let logs = cluster.with_role(Role::Log);
+    cluster.kill(&logs[0]);
+    for old in &logs[..3] {
+        cluster.administer(old, NodeAction::Drain).await.unwrap();
+        until_voters(&cluster, |voters| voters.len() == 3 && !voters.contains(old)).await;
+    }
+    sleep(seconds(5)).await;
+    logs[1..3].iter().for_each(|old| cluster.retire(old));
+    cluster.boot(&logs[0]);
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    (cluster, client, logs[0].clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_that_names_a_former_voter_is_refused_while_the_present_ones_work() {
+    let (cluster, _, former) = with_a_former_voter().await;
+    let refusal = force_recovery(&cluster, &former).await.unwrap_err().to_string();
+    assert!(refusal.contains("still has a majority"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_was_forced_out_of_sight_of_the_voters_acknowledges_nothing() {
+    let (cluster, client, former) = with_a_former_voter().await;
+    let voters = cluster.with_role(Role::Log).split_off(1);
+    let cut = |node: &Address| voters.iter().for_each(|voter| cluster.bed.network.cut(node, voter));
+    cut(&"operator:1".into());
+    force_recovery(&cluster, &former).await.unwrap();
+    cluster.bed.network.heal();
+    assert!(leads(&cluster, &former).await);
+    assert_seals_hold(&cluster, &client, restart_leader(&cluster, &voters)).await;
+}
+
+/// The cluster has grown to three voters. The image is of the first one's disk from before that.
+async fn grown_from_one(spares_at_first: usize) -> (Arc<Cluster>, Client, DiskImage) {
+    let (cluster, client) = loaded(shape(1, spares_at_first)).await;
+    let first = cluster.with_role(Role::Log).remove(0);
+    let image = cluster.bed.disk(&first).snapshot();
+    (spares_at_first..2).for_each(|_| drop(cluster.add(Role::Log, false)));
+    cluster.until_healthy(seconds(20)).await.unwrap();
+    tidemark_map::set_voter_count(&cluster.operator, &[first], 3, Instant::now() + seconds(5)).await.unwrap();
+    sleep(seconds(10)).await;
+    (cluster, client, image)
+}
+
+fn return_with(cluster: &Arc<Cluster>, node: &Address, image: &DiskImage) {
+    cluster.cut_power(node);
+    cluster.bed.disk(node).restore(image);
+    cluster.boot(node);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_whose_disk_is_from_when_it_was_alone_does_not_go_on_alone() {
+    for spares_at_first in [0, 2] {
+        let (cluster, client, image) = grown_from_one(spares_at_first).await;
+        let first = cluster.with_role(Role::Log).remove(0);
+        let fault = async {
+            return_with(&cluster, &first, &image);
+            for _ in 0..20 {
+                assert!(!leads(&cluster, &first).await);
+                sleep(Duration::from_millis(40)).await;
+            }
+        };
+        assert_seals_hold(&cluster, &client, fault).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejoins() {
+    for restarts_gateway in [false, true] {
+        let (cluster, client, image) = grown_from_one(2).await;
+        let logs = cluster.with_role(Role::Log);
+        let fault = async {
+            for other in &logs[1..] {
+                cluster.bed.network.cut(&logs[0], other);
+                cluster.bed.network.cut(other, &logs[0]);
+            }
+            return_with(&cluster, &logs[0], &image);
+            sleep(seconds(3)).await;
+            assert!(leads(&cluster, &logs[0]).await);
+            // For a while it is the only leader that the gateway reaches.
+            logs[1..].iter().for_each(|other| cluster.bed.network.cut(&client.address, other));
+            sleep(seconds(2)).await;
+            logs[1..].iter().for_each(|other| cluster.bed.network.mend(&client.address, other));
+            if restarts_gateway {
+                cluster.kill(&client.address);
+                cluster.boot(&client.address);
+            }
+            sleep(seconds(4)).await;
+            cluster.bed.network.heal();
+        };
+        assert_seals_hold(&cluster, &client, fault).await;
+        // It is a true copy again.
+        cluster.kill(&logs[1]);
+        let session = delete(&client, 60).await.unwrap();
+        assert_eq!(count_held(&client, 60..61, session).await, 0);
+    }
+}

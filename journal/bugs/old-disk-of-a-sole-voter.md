@@ -1,0 +1,34 @@
+# One old disk of three forked the log, if the cluster once had one voter
+
+## Found by
+It was known from reading the code. An independent test of the log showed it on real processes.
+
+## How it showed
+The first voter returned with a copy of its disk from before `voters 3`, elected itself within 100 ms, and acknowledged writes.
+About 60 of 195 seals were lost, and a shard stopped.
+
+## Cause
+A roll call asks the members of the replica's roster and whoever has called. For a sole voter that has just started, that is nobody.
+
+## Fix
+- A sole voter listens for 0.6 s before its roll call, and asks the log nodes that it knows of. It goes on asking those who call it.
+- No roster after a sole voter's can be committed without that voter. So one that learns of a later committed roster knows that
+  its disk is old. It sets its files aside, since it may have made commits of its own, and is refilled as an empty node is.
+- Other voters don't take such a node's log for the most advanced, however long it is. Nor does a barrier count its answer.
+- If it goes on alone because it is cut off, [mandates](init-on-a-spare.md) keep clients from it.
+
+A client that starts while it can reach only the old disk's node has nothing to tell it by. That takes the old disk, a cut
+between the voters, a cut of the client, and the client's restart, all at once.
+
+## Test
+`one_log::a_voter_whose_disk_is_from_when_it_was_alone_does_not_go_on_alone`, which fails with the fix taken out, and
+`one_log::one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejoins`.
+
+## Cost
+A cluster with one voter restarts 0.6 s later, or 1 s if a log node on its map is silent.
+
+## What failed
+- The first version asked the known nodes with an ordinary roll call, which carries the caller's era. A node that a mistaken
+  recovery had left in a higher era would at its next start have made the real voters give up their logs. It now asks as an operator does.
+- The second test at first passed with the fix taken out. It now cuts the gateway from the other voters for two seconds, so that the
+  only leader in reach is the wrong one.
