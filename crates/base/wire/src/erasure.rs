@@ -102,6 +102,8 @@ pub enum Cleanness {
     Rewriting,
     /// What it waits for.
     Waiting(String),
+    /// The shard's disk fails, and others serve in its place. Like one that is down, it will clean itself first.
+    Away,
 }
 
 /// Asks a ready replica of these slots, once it has applied `applied`.

@@ -25,6 +25,14 @@ pub struct Settings {
     pub models: Option<Models>,
 }
 
+impl Settings {
+    /// How many shards must have a partition's data before the log or another shard gives up its own copy: enough
+    /// that one lost disk leaves one.
+    pub fn copies_needed(&self) -> usize {
+        self.replicas.min(2).into()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
@@ -118,7 +126,23 @@ pub struct Report {
     /// The commits that a shard would reopen at after a power loss, verified since it last started.
     pub checkpointed: Option<Commits>,
     pub documents: PerIndex<u64>,
+    /// The size of the store that a shard has open.
+    pub stored_bytes: u64,
     pub claim: Claim,
+    pub disk: ShardDisk,
+    /// The log has trimmed nothing, so it can fill a replica. A shard says so only while a partition has no ready one.
+    pub log_is_whole: bool,
+}
+
+/// What a shard knows of its disk, whether or not it has a store open.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardDisk {
+    /// The partitions of which it has a copy, or is making one.
+    pub copies: BTreeSet<u16>,
+    /// What is free beyond the shard's reserve. None if the disk has not said.
+    pub room_bytes: Option<u64>,
+    /// For some seconds it has hung, failed, or had no room for the copy that the shard needs.
+    pub is_failing: bool,
 }
 
 /// Which partition a shard asks for, because its disk holds a copy of it.
@@ -137,6 +161,8 @@ pub struct Heartbeat {
     pub identity: Identity,
     /// Drawn at random each time the node starts.
     pub start: u64,
+    /// Of the map that the node had. It shows that the heartbeat was sent after that map was made.
+    pub map_version: u64,
     pub report: Report,
     pub vitals: Option<Vitals>,
 }

@@ -15,7 +15,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Index, SlotRange, record::BatchId};
-use tidemark_env::{Env, Lane, warn_if_slow};
+use tidemark_env::{Env, Lane, disk::is_unreadable, warn_if_slow};
 use tidemark_wire::{
     Refusal,
     batch::{self, Layout, Slice},
@@ -48,6 +48,8 @@ const READS_AT_ONCE: usize = 4;
 const REST_PER_REMOVAL: u32 = 8;
 /// Even so, files go faster than the busiest index makes them.
 const LONGEST_REST: Duration = Duration::from_millis(100);
+
+const RETRY_REMOVAL_AFTER: Duration = Duration::from_secs(5);
 
 pub fn rest_after_removal(took: Duration) -> Duration {
     (took * REST_PER_REMOVAL).min(LONGEST_REST)
@@ -100,8 +102,8 @@ impl BatchStore {
         store.shared.released.notify_one();
         // Bounded by the number of files on the disk.
         let (emptied, to_remove) = mpsc::unbounded_channel();
-        env.spawn(store.clone().write_groups(appender, waiting, emptied));
-        env.spawn(store.clone().remove_files(to_remove));
+        env.spawn(store.clone().write_groups(appender, waiting, emptied.clone()));
+        env.spawn(store.clone().remove_files(to_remove, emptied));
         Ok(store)
     }
 
@@ -141,17 +143,25 @@ impl BatchStore {
                 appender
             };
             appender = self.timed("sync batches", job).await;
+            for file in appender.strays.drain(..) {
+                let _ = emptied.send(file);
+            }
         }
     }
 
-    async fn remove_files(self, mut files: mpsc::UnboundedReceiver<u64>) {
+    /// A file that can't be removed goes to the back of the queue, since an erasure waits for it.
+    async fn remove_files(self, mut files: mpsc::UnboundedReceiver<u64>, again: mpsc::UnboundedSender<u64>) {
         while let Some(file) = files.recv().await {
             let (folder, started) = (self.folder.clone(), Instant::now());
-            let job = move || {
-                folder.remove(file);
-                folder.is_filling()
-            };
-            if !self.timed("remove a file", job).await {
+            let (is_gone, is_filling) =
+                self.timed("remove a file", move || (folder.remove(file), folder.is_filling())).await;
+            if !is_gone {
+                let again = again.clone();
+                self.env.spawn(async move {
+                    sleep(RETRY_REMOVAL_AFTER).await;
+                    let _ = again.send(file);
+                });
+            } else if !is_filling {
                 sleep(rest_after_removal(started.elapsed())).await;
             }
         }
@@ -203,12 +213,17 @@ impl BatchStore {
             return Some(entry.layout.slice(batch, slots));
         }
         let read = self.folder.read(entry, slots);
-        if let Err(error) = &read
-            && files::is_damage(error)
-            && self.shared.catalog.lock().forget_damaged(entry)
-        {
-            tracing::warn!(%error, file = self.folder.path(entry.file), "dropped a damaged batch");
-            self.shared.released.notify_one();
+        let (mut catalog, file) = (self.shared.catalog.lock(), || self.folder.path(entry.file));
+        match &read {
+            Ok(_) => catalog.note_readable(entry),
+            Err(error) if is_unreadable(error) && catalog.note_unreadable(entry) => {
+                tracing::warn!(%error, file = file(), "cannot read a batch; fetching another copy");
+            }
+            Err(error) if files::is_damage(error) && catalog.forget_damaged(entry) => {
+                tracing::warn!(%error, file = file(), "dropped a damaged batch");
+                self.shared.released.notify_one();
+            }
+            Err(_) => {}
         }
         read.ok()
     }
@@ -247,7 +262,7 @@ impl BatchStore {
     }
 
     pub fn contains(&self, id: BatchId) -> bool {
-        self.shared.catalog.lock().get(id).is_some()
+        self.shared.catalog.lock().holds(id)
     }
 
     /// How many batches have turned out to be damaged since the start.

@@ -13,6 +13,7 @@ use tidemark_store::{Erasing, Shelf, Store};
 use tidemark_wire::{
     Refusal,
     erasure::{Clean, Cleanness, Goal, Survey},
+    map::NodeState,
 };
 use tokio::time::{Instant, sleep};
 
@@ -35,7 +36,7 @@ pub(crate) struct Duty(Mutex<Told>);
 #[derive(Clone, Copy, Default)]
 struct Told {
     newest: Option<Goal>,
-    /// The cut of the last one that is known to have finished.
+    /// The cut of the last one that is known to have finished, or to go on without this shard.
     required: Commits,
     turn_ends: Option<Instant>,
     /// The free bytes that the next rewrite needs, if the disk has fewer.
@@ -46,6 +47,12 @@ impl Duty {
     fn note(&self, goal: Goal) {
         let newest = &mut self.0.lock().newest;
         *newest = newest.filter(|newest| newest.cut.reaches(&goal.cut)).or(Some(goal));
+    }
+
+    fn require(&self, goal: Goal) {
+        self.note(goal);
+        let required = &mut self.0.lock().required;
+        *required = Commits::from_fn(|index| required[index].max(goal.cut[index]));
     }
 
     /// Whether an erasure is waiting for this shard, and has asked it to act.
@@ -62,6 +69,14 @@ impl Duty {
 pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     shard.route(router, async |shard, Clean { goal, has_turn }, _| {
         shard.erasure.note(goal);
+        if is_out_of_service(&shard) {
+            // The erasure goes on without this shard, which therefore owes it.
+            shard.erasure.require(goal);
+            if let Ok(replica) = shard.open_replica() {
+                replica.update(|state| state.owes_erasure |= shard.erasure.is_overdue(&replica.store));
+            }
+            return Ok(Cleanness::Away);
+        }
         if has_turn {
             shard.erasure.0.lock().turn_ends = Some(Instant::now() + TURN);
         }
@@ -75,13 +90,20 @@ pub(crate) fn add_routes(router: &Router, shard: &Arc<Shard>) {
     });
 }
 
+/// Whether the disk fails, and the map has others serve.
+fn is_out_of_service(shard: &Shard) -> bool {
+    let is_relieved = |partition| shard.ready_replicas(partition).iter().any(|peer| *peer != shard.address);
+    shard.health.is_failing()
+        && shard.map().member(&shard.address).is_some_and(|me| me.state != NodeState::Ready)
+        && shard.partition().is_none_or(is_relieved)
+}
+
 /// Asks the log which erasure must have been carried out, and stops the replica serving if it has missed that one.
 /// Returns false if the log did not answer.
 pub(crate) async fn look_up(shard: &Shard, replica: &Replica) -> bool {
     let Ok(erasures) = shard.log.erasures(Instant::now() + CALL_TIME).await else { return false };
     if let Some(goal) = erasures.required {
-        shard.erasure.note(goal);
-        shard.erasure.0.lock().required = goal.cut;
+        shard.erasure.require(goal);
     }
     replica.update(|state| state.owes_erasure = shard.erasure.is_overdue(&replica.store));
     true

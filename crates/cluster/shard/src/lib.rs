@@ -6,6 +6,7 @@
 
 mod erasure;
 mod follow;
+mod health;
 mod peers;
 mod recovery;
 mod replica;
@@ -50,7 +51,9 @@ pub async fn run(
     let replica = RwLock::new(Err("the shard is starting".into()));
     let meter = Meter::new(env.clone());
     let erasure = erasure::Duty::default();
-    let shard = Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, erasure, replica });
+    let health = health::Health::default();
+    let shard =
+        Arc::new(Shard { env, rpc, address, membership, map, log, config, meter, erasure, health, replica });
     erasure::add_routes(&router, &shard);
     serve::add_routes(&router, &shard);
     Ok(recovery::run(&shard).await?)

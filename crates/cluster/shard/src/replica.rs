@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidemark_core::{Commit, Commits, Index, PerIndex, SlotRange};
+use tidemark_env::disk::is_unreadable;
 use tidemark_store::{Store, StoreError};
 use tidemark_wire::{Refusal, shard::Room};
 use tokio::{
@@ -42,7 +43,9 @@ pub(crate) enum Ended {
     #[error("the shard is empty, and will copy a peer's files")]
     Empty,
     #[error(transparent)]
-    Store(#[from] StoreError),
+    Store(StoreError),
+    #[error("{file} cannot be read: {source}")]
+    Unreadable { file: String, source: std::io::Error },
     #[error("the shard was given another partition")]
     Reassigned,
     #[error("the log has had a forced recovery, which the shard must now pass")]
@@ -57,6 +60,15 @@ pub(crate) enum Ended {
          partition is ready, keep this shard's folder: it may be the last copy"
     )]
     Diverged(Index, Commit),
+}
+
+impl From<StoreError> for Ended {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Io { file, source } if is_unreadable(&source) => Self::Unreadable { file, source },
+            error => Self::Store(error),
+        }
+    }
 }
 
 impl Replica {

@@ -14,7 +14,7 @@ use tidemark_wire::{
 };
 use tokio::{sync::watch, time::Instant};
 
-use crate::{erasure::Duty, replica::Replica, usage::Meter};
+use crate::{erasure::Duty, health::Health, replica::Replica, usage::Meter};
 
 #[derive(Clone, Debug, Default)]
 pub struct ShardConfig {
@@ -33,6 +33,7 @@ pub(crate) struct Shard {
     pub config: ShardConfig,
     pub meter: Meter,
     pub erasure: Duty,
+    pub health: Health,
     /// The open store, or why there is none.
     pub replica: RwLock<Result<Arc<Replica>, String>>,
 }
@@ -42,9 +43,12 @@ impl Shard {
         self.map.borrow().clone()
     }
 
-    /// Sets what the shard tells the map, apart from its claim.
+    /// Sets what the shard tells the map of its store.
     pub fn report(&self, report: Report) {
-        self.membership.update_report(|current| *current = Report { claim: current.claim, ..report });
+        self.membership.update_report(|current| {
+            let Report { claim, disk, log_is_whole, .. } = std::mem::take(current);
+            *current = Report { claim, disk, log_is_whole, ..report };
+        });
     }
 
     pub fn claim(&self, claim: Claim) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidemark_core::Index;
+use tidemark_core::{Commit, Index};
 use tidemark_env::{Lane, Space};
 use tidemark_store::{Store, StoreError, Tier};
 use tidemark_wire::{
@@ -12,6 +12,7 @@ use tidemark_wire::{
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    health::{self, Task},
     replica::{Ended, Replica},
     shard::Shard,
     usage::Work,
@@ -34,7 +35,11 @@ pub(crate) async fn checkpoint(shard: &Shard, replica: &Replica, index: Index) -
     let percent = 80 + shard.env.random() % 41;
     loop {
         let due = Instant::now() + CHECKPOINT_EVERY * percent as u32 / 100;
-        while Instant::now() < due && replica.store.unsaved_bytes(index) < CHECKPOINT_BYTES * percent / 100 {
+        let is_large = || replica.store.unsaved_bytes(index) >= CHECKPOINT_BYTES * percent / 100;
+        // Only a checkpoint says which partition a folder holds, should it move to another address.
+        let is_first = || replica.state().caught_up && replica.store.checkpointed()[index] == Commit::ZERO;
+        sleep(POLL).await;
+        while Instant::now() < due && !is_large() && !is_first() {
             sleep(POLL).await;
         }
         let job = move |store: &Store| store.checkpoint(index);
@@ -65,7 +70,7 @@ pub(crate) async fn scrub(shard: &Shard, replica: &Replica) -> Ended {
     }
 }
 
-/// Runs one chore. A failing disk, such as a full one, leaves the store sound, so that only costs a pause.
+/// Runs one chore. A failed write, as on a full disk, leaves the store sound, so that only costs a pause.
 pub(crate) async fn attempt<T: Send + 'static>(
     shard: &Shard,
     replica: &Replica,
@@ -74,14 +79,19 @@ pub(crate) async fn attempt<T: Send + 'static>(
     job: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
 ) -> Result<Option<T>, Ended> {
     let store = replica.store.clone();
-    match shard.meter.run(lane, work, move || job(&store)).await {
-        Ok(outcome) => Ok(Some(outcome)),
-        Err(error @ StoreError::Io { .. }) => {
+    let outcome = shard.meter.run(lane, work, move || job(&store)).await.map_err(Ended::from);
+    if let Work::Checkpoint(index) = work {
+        let fails =
+            matches!(&outcome, Err(Ended::Store(StoreError::Io { source, .. })) if !health::is_full(source));
+        shard.health.set_stuck(Task::Checkpoint(index), fails);
+    }
+    match outcome {
+        Err(Ended::Store(error @ StoreError::Io { .. })) => {
             tracing::warn!(%work, %error, "the disk failed; trying again");
             sleep(RETRY_PAUSE).await;
             Ok(None)
         }
-        Err(error) => Err(error.into()),
+        outcome => outcome.map(Some),
     }
 }
 
@@ -103,10 +113,14 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
             partition: Some(replica.partition),
             checkpointed: Some(checkpointed),
             documents: progress.documents,
+            stored_bytes: progress.disk_bytes,
             ..Report::default()
         });
         let disk = shard.env.disk();
         if let Ok(space) = shard.env.run(Lane::Raft, move || disk.space()).await {
+            // A checkpoint that does not fit leaves the space free, and puts would go on for ever.
+            let unsaved_bytes = Index::ALL.map(|index| replica.store.unsaved_bytes(index)).iter().sum();
+            let space = Space { free_bytes: space.free_bytes.saturating_sub(unsaved_bytes), ..space };
             replica.update(|state| state.room = room(space, progress.disk_bytes));
         }
         replica.loans.expire();
@@ -125,8 +139,12 @@ fn has_successors(shard: &Shard, partition: u16) -> bool {
 
 /// The reserve is for what must go on when puts are refused: those already saved, and the merges that free
 /// space. It follows the store's size, so that a small store on a big, shared disk is not refused early.
+pub(crate) fn reserve_bytes(space: Space, stored_bytes: u64) -> u64 {
+    ((128 << 20) + stored_bytes / 8).min(space.total_bytes / 10)
+}
+
 pub(crate) fn room(space: Space, stored_bytes: u64) -> Room {
-    let reserve = ((128 << 20) + stored_bytes / 8).min(space.total_bytes / 10);
+    let reserve = reserve_bytes(space, stored_bytes);
     match space.free_bytes {
         free if free < reserve => Room::DeletesOnly,
         free if free < 2 * reserve => Room::Puts,

@@ -3,7 +3,7 @@
 //! Each move is one rename of a folder, so a power loss leaves a store whole in one place or the other.
 
 use tidemark_core::{Index, SlotRange};
-use tidemark_env::Disk;
+use tidemark_env::{Disk, disk::is_unreadable};
 
 use crate::{Store, StoreError, index};
 
@@ -26,12 +26,19 @@ pub struct Folders {
 
 impl Shelf {
     pub fn read(disk: &dyn Disk) -> Result<Self, StoreError> {
-        let mut in_use = None;
+        let (mut in_use, mut unread) = (None, Ok(()));
         for index in Index::ALL {
             match index::saved_shape(disk, index) {
                 Err(StoreError::Damaged { .. }) => {}
+                Err(StoreError::Io { file, source }) if is_unreadable(&source) => {
+                    unread = Err(StoreError::Io { file, source })
+                }
                 shape => in_use = in_use.or(shape?.map(|shape| shape.slots)),
             }
+        }
+        // A disk that reads nothing just now is not an empty one.
+        if in_use.is_none() {
+            unread?;
         }
         let names = disk.list("").map_err(StoreError::io("the data folder"))?;
         Ok(Self { in_use, kept: names.iter().filter_map(|name| slots_in(name)).collect() })

@@ -63,6 +63,8 @@ struct Contents {
     allocated: u64,
     /// A byte that is wrong on the device, while the cache still has it right.
     rotten_under_cache: Option<usize>,
+    /// A byte that cannot be read.
+    bad_sector: Option<usize>,
     mappings: Vec<Weak<Pages>>,
     watch: Arc<Watch>,
 }
@@ -132,6 +134,11 @@ impl MemoryDisk {
         self.0.lock().changes_left = Some(changes);
     }
 
+    /// Takes back [`Self::fail_after`].
+    pub fn stop_failing(&self) {
+        self.0.lock().changes_left = None;
+    }
+
     /// How many changes have succeeded so far.
     pub fn changes(&self) -> u64 {
         self.0.lock().changes
@@ -189,6 +196,12 @@ impl MemoryDisk {
     /// Damages a byte of a file on the device alone. Only a read past the cache shows it.
     pub fn rot_under_cache(&self, path: &str, place: usize) -> io::Result<()> {
         self.0.lock().find(path)?.lock().rotten_under_cache = Some(place);
+        Ok(())
+    }
+
+    /// Fails every read of a file that takes in this byte, or with `None`, no longer. Mappings are spared.
+    pub fn set_bad_sector(&self, path: &str, place: Option<usize>) -> io::Result<()> {
+        self.0.lock().find(path)?.lock().bad_sector = place;
         Ok(())
     }
 
@@ -416,6 +429,12 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let _disk = self.disk()?;
         let contents = self.inode.lock();
+        if contents
+            .bad_sector
+            .is_some_and(|place| (offset as usize..offset as usize + length).contains(&place))
+        {
+            return Err(super::unreadable::error("the simulated sector is bad".into()));
+        }
         let wanted = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..length));
         Ok(Bytes::copy_from_slice(wanted.ok_or(ErrorKind::UnexpectedEof)?))
     }

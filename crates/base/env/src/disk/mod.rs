@@ -15,6 +15,7 @@ mod resident;
 mod spare_pages;
 pub mod state_file;
 mod uncached;
+mod unreadable;
 mod watch;
 
 use std::{io, sync::Arc};
@@ -24,6 +25,7 @@ pub use memory::{DiskImage, MemoryDisk};
 pub use real::RealDisk;
 pub use resident::{cached_parts, lock_in_memory, unlock_in_memory};
 pub use uncached::Uncached;
+pub use unreadable::is_unreadable;
 pub use watch::Watch;
 
 pub trait Disk: Send + Sync {

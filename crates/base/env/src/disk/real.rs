@@ -217,7 +217,7 @@ impl File for RealFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        excused(|| self.file.read_exact_at(&mut bytes, offset)).map_err(naming(&self.path))?;
+        excused(|| self.file.read_exact_at(&mut bytes, offset)).map_err(reading(&self.path))?;
         Ok(bytes.into())
     }
 
@@ -225,7 +225,7 @@ impl File for RealFile {
         match excused(|| read_directly(&self.file, offset, length)) {
             // This is how a file system says that it has no direct reads.
             Err(error) if error.kind() == ErrorKind::InvalidInput => self.read_at(offset, length),
-            outcome => outcome.map_err(naming(&self.path)),
+            outcome => outcome.map_err(reading(&self.path)),
         }
     }
 
@@ -310,4 +310,12 @@ fn unless_missing<T: Default>(result: io::Result<T>) -> io::Result<T> {
 
 fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// As [`naming`], for a read.
+fn reading(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| match super::unreadable::is_sign(&error) {
+        true => super::unreadable::error(naming(path)(error).to_string()),
+        false => naming(path)(error),
+    }
 }

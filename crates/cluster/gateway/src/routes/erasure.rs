@@ -27,7 +27,7 @@ fn listed(holds: Vec<Hold>) -> HoldList {
 
 fn node((member, cleanness): (&Member, Option<Cleanness>)) -> ErasureNode {
     let (state, cause) = match cleanness {
-        None => (ErasureState::Away, None),
+        None | Some(Cleanness::Away) => (ErasureState::Away, None),
         Some(Cleanness::Clean) => (ErasureState::Erased, None),
         Some(Cleanness::Rewriting) => (ErasureState::Rewriting, None),
         Some(Cleanness::Waiting(cause)) => (ErasureState::Waiting, Some(cause)),

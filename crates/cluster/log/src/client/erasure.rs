@@ -109,6 +109,7 @@ impl LogClient {
                 return Some(Cleanness::Clean);
             }
             match self.rpc.call(&address, &Clean { goal, has_turn: has_turn(&address) }, deadline).await {
+                Ok(Cleanness::Away) => None,
                 Ok(cleanness) => Some(cleanness),
                 Err(CallError::Refused(refusal)) => Some(Cleanness::Waiting(refusal.to_string())),
                 Err(_) if state == NodeState::Down => None,

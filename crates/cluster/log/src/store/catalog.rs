@@ -39,6 +39,8 @@ pub struct Catalog {
     /// The cached batches and their sizes, oldest first.
     recent: VecDeque<(BatchId, usize)>,
     recent_bytes: usize,
+    /// The batches whose last read failed. They are not held, but are kept, as the failure may pass.
+    unreadable: BTreeSet<BatchId>,
     damaged: u64,
 }
 
@@ -93,20 +95,40 @@ impl Catalog {
     pub fn forget(&mut self, id: BatchId) -> bool {
         let Some(entry) = self.batches.remove(&id) else { return false };
         self.expiries.remove(&(entry.layout.expires, id));
+        self.unreadable.remove(&id);
         let file = self.files.get_mut(&entry.file).expect("a file outlives its batches");
         file.batches -= 1;
         file.batches == 0
     }
 
-    /// Returns false if this copy had already been released or replaced, which explains a failed read.
+    pub fn holds(&self, id: BatchId) -> bool {
+        self.batches.contains_key(&id) && !self.unreadable.contains(&id)
+    }
+
+    /// False if this copy has been released or replaced, which explains a failed read.
+    fn is_current(&self, entry: &Entry) -> bool {
+        self.get(entry.layout.id).is_some_and(|now| (now.file, now.offset) == (entry.file, entry.offset))
+    }
+
+    /// Returns whether the copy was still current.
     pub fn forget_damaged(&mut self, entry: &Entry) -> bool {
-        let id = entry.layout.id;
-        let current = self.get(id).is_some_and(|now| (now.file, now.offset) == (entry.file, entry.offset));
+        let current = self.is_current(entry);
         if current {
-            self.forget(id);
+            self.forget(entry.layout.id);
             self.damaged += 1;
         }
         current
+    }
+
+    /// Returns whether that is news.
+    pub fn note_unreadable(&mut self, entry: &Entry) -> bool {
+        let is_news = self.is_current(entry) && self.unreadable.insert(entry.layout.id);
+        self.damaged += u64::from(is_news);
+        is_news
+    }
+
+    pub fn note_readable(&mut self, entry: &Entry) {
+        self.unreadable.remove(&entry.layout.id);
     }
 
     pub fn take_empty_files(&mut self) -> Vec<u64> {

@@ -110,7 +110,7 @@ impl Folder {
             }
             next_file = next_file.max(file + 1);
         }
-        Ok((catalog, Appender { folder: self, open: None, failed: None, next_file }))
+        Ok((catalog, Appender { folder: self, open: None, failed: None, next_file, strays: Vec::new() }))
     }
 
     /// Makes what can be read of a file the same as what a power loss would leave. A killed process leaves
@@ -122,12 +122,10 @@ impl Folder {
         self.disk.sync_dir(&self.name())
     }
 
-    /// The archive keeps the file if it wants it.
-    pub fn remove(&self, file: u64) {
-        let path = self.path(file);
-        if let Err(error) = self.archive.retire(self.index, file) {
-            tracing::warn!(%error, path, "cannot remove a file of trimmed batches");
-        }
+    /// The archive keeps the file if it wants it. Returns whether it has left this folder.
+    pub fn remove(&self, file: u64) -> bool {
+        let warn = |error: &io::Error| tracing::warn!(%error, path = self.path(file), "cannot remove a file of batches; trying again");
+        self.archive.retire(self.index, file).inspect_err(warn).is_ok()
     }
 
     /// Reads a slice and checks it, so that damage is noticed by the node that can mend it.
@@ -182,6 +180,8 @@ pub struct Appender {
     /// A file that still ends in a group whose write failed.
     failed: Option<OpenFile>,
     next_file: u64,
+    /// Files that failed before they had a batch. The catalog has never heard of them, so it would never free them.
+    pub strays: Vec<u64>,
 }
 
 struct OpenFile {
@@ -216,9 +216,8 @@ impl Appender {
             batches.iter().try_for_each(|batch| open.file.append(batch)).and_then(|()| open.file.sync());
         if let Err(error) = written {
             tracing::warn!(%error, path = self.folder.path(open.number), "cannot append batches");
-            // The catalog has never heard of a file whose first group failed, so it would never free it.
             if open.bytes == 0 {
-                self.folder.remove(open.number);
+                self.discard(open.number);
             }
             self.failed = Some(open);
             // If this fails too, the next append tries again.
@@ -241,10 +240,21 @@ impl Appender {
 
     fn create(&mut self) -> io::Result<OpenFile> {
         let number = self.next_file;
-        let file = self.folder.disk.create(&self.folder.path(number))?;
-        self.folder.disk.sync_dir(&self.folder.name())?;
+        let disk = &self.folder.disk;
+        let created = disk.create(&self.folder.path(number));
+        let named = created.and_then(|file| disk.sync_dir(&self.folder.name()).map(|()| file));
+        let file = named.inspect_err(|_| self.discard(number))?;
         self.next_file += 1;
         Ok(OpenFile { number, file, bytes: 0 })
+    }
+
+    fn discard(&mut self, file: u64) {
+        // A disk that takes no changes would otherwise add a number for each batch that it is offered.
+        let may_exist = self.folder.files().map_or(true, |files| files.contains(&file));
+        if may_exist && !self.folder.remove(file) {
+            self.strays.push(file);
+            self.next_file = file + 1;
+        }
     }
 
     /// Appends no more to the file, if it is the open one.

@@ -178,3 +178,36 @@ let (catalog, _) = Folder::new(disk, archive, INDEX).recover().unwrap();
         prop_assert!(catalog.get(id(99)).is_none());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_batch_is_not_held_but_is_kept_in_case_that_passes() {
+    let bed = Testbed::new(1);
+    open(&bed).await.store(batch(1, 100)).await.unwrap();
+    bed.kill(NODE);
+    let store = open(&bed).await;
+    bed.disk(NODE).set_bad_sector(FIRST_FILE, Some(10)).unwrap();
+    assert_eq!(whole(&store, 1).await, None);
+    assert_eq!((store.contains(id(1)), store.damaged()), (false, 1));
+    settle().await;
+    bed.disk(NODE).set_bad_sector(FIRST_FILE, None).unwrap();
+    assert_eq!(whole(&store, 1).await, Some(batch(1, 100)));
+    assert!(store.contains(id(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_whose_removal_failed_goes_once_the_disk_works() {
+    // The disk fails as a file is released, or at each step of making one.
+    for changes in [None, Some(1), Some(2), Some(3)] {
+        let bed = Testbed::new(1);
+        let store = open(&bed).await;
+        changes.inspect(|&changes| bed.disk(NODE).fail_after(changes));
+        assert_eq!(store.store(batch(1, 100)).await.is_ok(), changes.is_none());
+        bed.disk(NODE).fail_after(0);
+        store.release([id(1)]);
+        settle().await;
+        assert!(store.has_released_files().unwrap());
+        bed.disk(NODE).stop_failing();
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        assert!(!store.has_released_files().unwrap(), "{changes:?}");
+    }
+}

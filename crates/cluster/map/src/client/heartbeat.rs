@@ -21,7 +21,12 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
     let mut quiet_since = Instant::now();
     loop {
         let (report, vitals) = (shared.report.lock().clone(), *shared.vitals.lock());
-        let heartbeat = Heartbeat { identity: shared.me.clone(), start: shared.start, report, vitals };
+        let map_version = match &*shared.joined.borrow() {
+            Some(Ok(map)) => map.borrow().version,
+            _ => 0,
+        };
+        let heartbeat =
+            Heartbeat { identity: shared.me.clone(), start: shared.start, map_version, report, vitals };
         match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
             Ok(reply) => {
                 quiet_since = Instant::now();

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidemark_env::{
     Env, Lane,
+    disk::is_unreadable,
     state_file::{self, StateFileError},
 };
 use tidemark_wire::{Address, map::Role};
@@ -49,22 +50,24 @@ impl Membership {
     pub async fn load(env: &Env) -> Result<(Option<Self>, Remnants), JoinError> {
         let disk = env.disk();
         let load = move || {
-            let (mut sound, mut damaged) = (None, Vec::new());
+            let (mut sound, mut damaged, mut unreadable) = (None, Vec::new(), None);
             for path in PATHS {
                 match state_file::load::<Self>(&*disk, path, VERSION) {
                     Err(StateFileError::Damaged { .. }) => damaged.push(disk.read(path)?),
+                    Err(StateFileError::Io(error)) if is_unreadable(&error) => unreadable = Some(error),
                     copy => sound = sound.or(copy?),
                 }
             }
-            Ok((sound, damaged))
+            match unreadable {
+                Some(error) if sound.is_none() => Err(StateFileError::Io(error)),
+                _ => Ok((sound, unreadable.is_some() || !damaged.is_empty(), damaged)),
+            }
         };
-        let (sound, damaged) =
+        let (sound, needs_mending, damaged) =
             env.run(Lane::Raft, load).await.map_err(|error| JoinError::Disk(Arc::new(error)))?;
         let Some(membership) = sound else { return Ok((None, Remnants(damaged))) };
         // A missing copy waits for the next save, so that a node which refuses its folder leaves it unchanged.
-        if !damaged.is_empty()
-            && let Err(error) = membership.clone().save(env).await
-        {
+        if needs_mending && let Err(error) = membership.clone().save(env).await {
             tracing::warn!(%error, "the second copy of the folder's membership could not be saved");
         }
         Ok((Some(membership), Remnants::default()))

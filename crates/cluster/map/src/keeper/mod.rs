@@ -112,7 +112,9 @@ impl Keeper {
 
     fn hear(&self, mut heartbeat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         self.check_leading()?;
-        let version = self.read(|history| history.version)?;
+        let (version, started_by) = self.read(|history| {
+            (history.version, plan::started_by(&heartbeat, &history.roster, history.version))
+        })?;
         if heartbeat.identity.role != Role::Gateway {
             let address = &heartbeat.identity.address;
             match self.callbacks.standing(address, heartbeat.start) {
@@ -128,7 +130,7 @@ impl Keeper {
         }
         let mut term = self.term.lock();
         let term = term.as_mut().ok_or_else(|| Refusal::NotReady("the leader is taking over".into()))?;
-        term.seen.hear(heartbeat);
+        term.seen.hear(heartbeat, started_by);
         Ok(HeartbeatReply { version, trim_point: term.trim_point })
     }
 
@@ -183,7 +185,12 @@ impl Keeper {
     }
 
     async fn administer(self: Arc<Self>, request: Administer, context: Context) -> Result<(), Refusal> {
-        self.obey(context, |roster| plan::administer(roster, &request.address, request.action)).await
+        let edit = |roster: &mut Roster| {
+            let (term, nothing) = (self.term.lock(), plan::Observations::default());
+            let seen = term.as_ref().map_or(&nothing, |term| &term.seen);
+            plan::administer(roster, seen, &request.address, request.action)
+        };
+        self.obey(context, edit).await
     }
 
     async fn set_voter_count(

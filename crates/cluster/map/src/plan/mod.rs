@@ -1,5 +1,6 @@
 //! The leader's decisions, as pure functions of the roster and of what it has heard.
 
+mod copies;
 mod observations;
 mod shards;
 #[cfg(test)]
@@ -10,6 +11,8 @@ mod zones;
 
 use std::{collections::BTreeSet, time::Duration};
 
+use copies::Copies;
+pub(crate) use copies::started_by;
 pub(crate) use observations::Observations;
 use tidemark_wire::{
     Address,
@@ -26,6 +29,9 @@ const DOWN_AFTER: Duration = Duration::from_secs(4);
 /// Longer than a restart, so that one doesn't set off the copying of a partition.
 const REPLACE_AFTER: Duration = Duration::from_secs(30);
 
+/// A shard says that its disk fails once that has gone on for 10 s, so this adds up to [`REPLACE_AFTER`].
+const REPLACE_FAILING_AFTER: Duration = Duration::from_secs(20);
+
 /// A gateway holds nothing, so one that has been down this long is taken off the map.
 const FORGET_GATEWAY_AFTER: Duration = Duration::from_secs(3600);
 
@@ -36,8 +42,9 @@ pub(crate) fn next_roster(roster: &Roster, seen: &Observations, voters: &BTreeSe
         admit(&mut next, heartbeat);
     }
     shards::place(&mut next, seen);
+    let copies = Copies::count(&next, seen);
     for node in next.nodes.values_mut() {
-        node.member.state = state_of(node, seen);
+        node.member.state = state_of(node, seen, &copies);
     }
     voters::choose(&mut next, seen, voters);
 
@@ -73,8 +80,11 @@ fn admit(roster: &mut Roster, Heartbeat { identity, start, report, .. }: &Heartb
     }
 }
 
-fn state_of(Node { member, .. }: &Node, seen: &Observations) -> NodeState {
+fn state_of(Node { member, .. }: &Node, seen: &Observations, copies: &Copies) -> NodeState {
+    // A replica whose disk fails goes on serving only if no other can. It is then the one to copy from, too.
+    let can_stand_down = || member.partition.is_none_or(|partition| copies.has_ready(partition));
     match seen.report(&member.address) {
+        Some(report) if report.disk.is_failing && can_stand_down() => NodeState::CatchingUp,
         Some(report) if report.ready && report.partition == member.partition => NodeState::Ready,
         Some(_) => NodeState::CatchingUp,
         None if seen.may_be_up(&member.address) => member.state,
@@ -83,7 +93,12 @@ fn state_of(Node { member, .. }: &Node, seen: &Observations) -> NodeState {
 }
 
 /// Carries out an operator's decision, or says why not.
-pub(crate) fn administer(roster: &mut Roster, address: &Address, action: NodeAction) -> Result<(), String> {
+pub(crate) fn administer(
+    roster: &mut Roster,
+    seen: &Observations,
+    address: &Address,
+    action: NodeAction,
+) -> Result<(), String> {
     let Some(node) = roster.nodes.get(address) else {
         // A repeated request to forget has nothing left to do.
         return if action == NodeAction::Forget {
@@ -92,8 +107,6 @@ pub(crate) fn administer(roster: &mut Roster, address: &Address, action: NodeAct
             Err(format!("no node is advertised as {address}"))
         };
     };
-    let is_last_replica =
-        |partition| roster.members().filter(|member| member.partition == Some(partition)).count() == 1;
     match action {
         NodeAction::Drain | NodeAction::Undrain => {
             roster.member_mut(address).draining = action == NodeAction::Drain
@@ -104,10 +117,15 @@ pub(crate) fn administer(roster: &mut Roster, address: &Address, action: NodeAct
         NodeAction::Forget if node.member.voter => {
             return Err(format!("{address} is a voter; start another log node to take its place first"));
         }
-        NodeAction::Forget if node.member.partition.is_some_and(is_last_replica) => {
-            return Err(format!("{address} is the last replica of its partition; start it again"));
+        NodeAction::Forget => {
+            if let Some(partition) = copies::last_copy_on(&node.member, roster, seen) {
+                return Err(format!(
+                    "{address} may be the last replica of partition {partition}, which has no ready one; start it \
+                     again, or wait until another is ready"
+                ));
+            }
+            roster.nodes.remove(address);
         }
-        NodeAction::Forget => drop(roster.nodes.remove(address)),
     }
     Ok(())
 }

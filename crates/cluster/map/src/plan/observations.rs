@@ -10,18 +10,26 @@ use tidemark_wire::{
     map::{Heartbeat, Report, Role},
 };
 
-use super::{DOWN_AFTER, REPLACE_AFTER};
+use super::{DOWN_AFTER, REPLACE_AFTER, REPLACE_FAILING_AFTER};
 use crate::roster::Roster;
 
 #[derive(Default)]
 pub(crate) struct Observations {
     /// How long the leader has been listening. It leaves out any time for which the leader itself was paused.
     now: Duration,
-    heard: BTreeMap<Address, (Duration, Heartbeat)>,
+    heard: BTreeMap<Address, Heard>,
     /// When a shard that is not a spare was last heard for the first time.
     last_arrival: Duration,
     /// The saved states are from before a restart of the whole cluster, so they earn a silent node no credit.
     pub distrusts_saved_states: bool,
+}
+
+pub(super) struct Heard {
+    when: Duration,
+    pub heartbeat: Heartbeat,
+    /// A version of the map that was made after this process had started.
+    pub started_by: u64,
+    failing_since: Option<Duration>,
 }
 
 impl Observations {
@@ -33,39 +41,48 @@ impl Observations {
         self.now
     }
 
-    pub fn hear(&mut self, heartbeat: Heartbeat) {
+    pub fn hear(&mut self, heartbeat: Heartbeat, started_by: u64) {
         let takes_partition = heartbeat.identity.role == Role::Shard && !heartbeat.identity.spare;
-        if self.heard.insert(heartbeat.identity.address.clone(), (self.now, heartbeat)).is_none()
-            && takes_partition
-        {
+        let address = heartbeat.identity.address.clone();
+        let earlier = self.heard.get(&address).filter(|earlier| earlier.heartbeat.start == heartbeat.start);
+        let started_by = earlier.map_or(started_by, |earlier| earlier.started_by);
+        let failing_since = earlier.and_then(|earlier| earlier.failing_since).unwrap_or(self.now);
+        let failing_since = heartbeat.report.disk.is_failing.then_some(failing_since);
+        let heard = Heard { when: self.now, heartbeat, started_by, failing_since };
+        if self.heard.insert(address, heard).is_none() && takes_partition {
             self.last_arrival = self.now;
         }
     }
 
     /// Drops what was heard from nodes that have left the roster.
     pub fn prune(&mut self, roster: &Roster) {
-        self.heard
-            .retain(|address, (when, _)| self.now - *when < DOWN_AFTER || roster.nodes.contains_key(address));
+        self.heard.retain(|address, heard| {
+            self.now - heard.when < DOWN_AFTER || roster.nodes.contains_key(address)
+        });
     }
 
     /// The last heartbeat of each node that is up.
     pub fn recent(&self) -> impl Iterator<Item = &Heartbeat> {
-        self.heard.values().filter(|(when, _)| self.now - *when < DOWN_AFTER).map(|(_, heartbeat)| heartbeat)
+        self.heard.values().filter(|heard| self.now - heard.when < DOWN_AFTER).map(|heard| &heard.heartbeat)
+    }
+
+    /// What was last heard from a node that is up.
+    pub(super) fn live(&self, address: &Address) -> Option<&Heard> {
+        self.heard.get(address).filter(|heard| self.now - heard.when < DOWN_AFTER)
     }
 
     /// The last report of a node that is up.
     pub fn report(&self, address: &Address) -> Option<&Report> {
-        let (when, heartbeat) = self.heard.get(address)?;
-        (self.now - *when < DOWN_AFTER).then_some(&heartbeat.report)
+        self.live(address).map(|heard| &heard.heartbeat.report)
     }
 
     /// The last report of a node, however old.
     pub(super) fn last_report(&self, address: &Address) -> Option<&Report> {
-        self.heard.get(address).map(|(_, heartbeat)| &heartbeat.report)
+        self.heard.get(address).map(|heard| &heard.heartbeat.report)
     }
 
     pub(super) fn silence(&self, address: &Address) -> Duration {
-        self.now - self.heard.get(address).map_or(Duration::ZERO, |(when, _)| *when)
+        self.now - self.heard.get(address).map_or(Duration::ZERO, |heard| heard.when)
     }
 
     /// Whether a node with no report may just not have found this leader yet.
@@ -75,6 +92,12 @@ impl Observations {
 
     pub(super) fn is_dead(&self, address: &Address) -> bool {
         self.silence(address) >= REPLACE_AFTER
+    }
+
+    /// Whether a shard has said for so long that its disk fails that another should take its place.
+    pub(super) fn has_lost_its_disk(&self, address: &Address) -> bool {
+        let since = self.heard.get(address).and_then(|heard| heard.failing_since);
+        since.is_some_and(|since| self.now - since >= REPLACE_FAILING_AFTER)
     }
 
     /// Whether more shards are likely to be on their way, as when a cluster is being started.

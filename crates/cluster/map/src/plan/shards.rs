@@ -4,15 +4,22 @@
 //! them are *settled*: they have a checkpoint from which the log can be followed, however far it is trimmed. No
 //! more can be asked, since the trim point is the second newest checkpoint. A dead replica keeps its place in case it returns.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use tidemark_core::{Index, PerIndex};
 use tidemark_wire::{
     Address,
-    map::{Claim, Member, NodeState, Role},
+    map::{Claim, Member, NodeState, Report, Role, Settings, ShardDisk},
 };
 
-use super::{Observations, trim};
+use super::{
+    Observations,
+    copies::{self, Copies},
+    trim,
+};
 use crate::roster::Roster;
 
 #[derive(Clone)]
@@ -24,16 +31,36 @@ pub(super) struct Replica {
     /// It is up, and has no claim that would undo a move.
     can_move: bool,
     is_settled: PerIndex<bool>,
+    disk: ShardDisk,
+    stored_bytes: u64,
+}
+
+impl Replica {
+    /// A replica that holds nothing yet.
+    fn new(member: &Member, report: Option<&Report>) -> Self {
+        Self {
+            address: member.address.clone(),
+            zone: member.zone.clone(),
+            is_up: member.state != NodeState::Down,
+            is_ready: false,
+            can_move: report.is_some_and(|report| report.claim == Claim::Nothing && !report.disk.is_failing),
+            is_settled: PerIndex::default(),
+            disk: report.map(|report| report.disk.clone()).unwrap_or_default(),
+            stored_bytes: report.map_or(0, |report| report.stored_bytes),
+        }
+    }
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Partition {
-    /// The replicas that are neither dead nor draining.
+    /// The replicas that are not dead or draining, and have not lost their disks.
     pub staying: Vec<Replica>,
     /// Whether any are.
     has_losses: bool,
-    /// Whether a new replica would have a peer to copy from.
+    /// Whether a new replica would have a peer to copy from, or the whole log.
     has_source: bool,
+    /// The size of its smallest ready replica.
+    bytes: Option<u64>,
 }
 
 impl Partition {
@@ -52,18 +79,18 @@ impl Partition {
     }
 
     /// Whether it has all the copies that it should, not counting `leaver`.
-    pub fn is_covered(&self, wanted: usize, leaver: Option<&Replica>) -> bool {
+    pub fn is_covered(&self, settings: &Settings, leaver: Option<&Replica>) -> bool {
         let others =
             |test: &dyn Fn(&Replica) -> bool| self.count(test) - usize::from(leaver.is_some_and(test));
-        others(&|replica| replica.is_ready) >= wanted
-            && Index::ALL.into_iter().all(|index| {
-                others(&|replica| replica.is_settled[index]) >= wanted.min(trim::CHECKPOINTS_NEEDED)
-            })
+        others(&|replica| replica.is_ready) >= settings.replicas.into()
+            && Index::ALL
+                .into_iter()
+                .all(|index| others(&|replica| replica.is_settled[index]) >= settings.copies_needed())
     }
 }
 
 pub(super) struct Layout<'a> {
-    roster: &'a mut Roster,
+    pub roster: &'a mut Roster,
     pub partitions: Vec<Partition>,
     pub wanted: usize,
 }
@@ -71,21 +98,13 @@ pub(super) struct Layout<'a> {
 pub(super) fn place(roster: &mut Roster, seen: &Observations) {
     let mut layout =
         Layout { partitions: survey(roster, seen), wanted: roster.settings.replicas.into(), roster };
-    layout.release_drained();
+    layout.release_drained(seen);
 
     let (mut spares, mut newcomers) = (Vec::new(), Vec::new());
     for node in layout.roster.nodes.values() {
-        let Member { address, role, zone, partition, draining, .. } = &node.member;
-        let is_free = seen.report(address).is_some_and(|report| report.claim == Claim::Nothing);
-        if *role == Role::Shard && partition.is_none() && !draining && is_free {
-            let replica = Replica {
-                address: address.clone(),
-                zone: zone.clone(),
-                is_up: true,
-                is_ready: false,
-                can_move: true,
-                is_settled: PerIndex::default(),
-            };
+        let Member { address, role, partition, draining, .. } = &node.member;
+        let replica = Replica { is_up: true, ..Replica::new(&node.member, seen.report(address)) };
+        if *role == Role::Shard && partition.is_none() && !draining && replica.can_move {
             if node.spare { &mut spares } else { &mut newcomers }.push(replica);
         }
     }
@@ -95,38 +114,43 @@ pub(super) fn place(roster: &mut Roster, seen: &Observations) {
         layout.assign(layout.neediest_for(&newcomer.zone), newcomer);
     }
 
-    while let Some(short) = layout.most_in_need_of_repair(seen) {
+    let mut beyond_help = BTreeSet::new();
+    while let Some(short) = layout.most_in_need_of_repair(seen, &beyond_help) {
         let crowding = |place: &usize| layout.partitions[short].in_zone(&spares[*place].zone);
-        let spare = (0..spares.len()).min_by_key(crowding).map(|place| spares.remove(place));
-        let Some(replica) = spare.or_else(|| layout.take_surplus_for(short)) else { break };
-        layout.assign(short, replica);
+        let fitting = (0..spares.len()).filter(|place| layout.has_room(&spares[*place], short, 0));
+        let spare = fitting.min_by_key(crowding).map(|place| spares.remove(place));
+        match spare.or_else(|| layout.take_surplus_for(short)) {
+            Some(replica) => layout.assign(short, replica),
+            None => drop(beyond_help.insert(short)),
+        }
     }
     layout.spread_over_zones(&mut spares);
 }
 
 fn survey(roster: &Roster, seen: &Observations) -> Vec<Partition> {
-    let points = trim::partition_points(roster, seen);
-    let mut partitions = vec![Partition::default(); points.len()];
+    let copies = Copies::count(roster, seen);
+    let points = trim::partition_points(roster, &copies);
+    let log_is_whole = seen.recent().any(|heartbeat| heartbeat.report.log_is_whole);
+    let mut partitions = vec![Partition { has_source: log_is_whole, ..Partition::default() }; points.len()];
     for member in roster.members() {
         let Some(number) = member.partition.map(usize::from) else { continue };
-        let report = seen.report(&member.address);
-        let is_ready = report.is_some_and(|report| report.ready && report.partition == member.partition);
-        let checkpoint = report.and_then(|report| report.checkpointed);
-        let partition = &mut partitions[number];
-        partition.has_source |= is_ready;
-        if member.draining || seen.is_dead(&member.address) {
+        let (partition, report) = (&mut partitions[number], seen.report(&member.address));
+        if let Some(lender) = report.filter(|report| report.ready && report.partition == member.partition) {
+            partition.has_source = true;
+            partition.bytes = Some(lender.stored_bytes.min(partition.bytes.unwrap_or(u64::MAX)));
+        }
+        if member.draining || seen.is_dead(&member.address) || seen.has_lost_its_disk(&member.address) {
             partition.has_losses = true;
             continue;
         }
+        let copy = copies.report(member).filter(|report| report.ready);
+        let checkpoint = copy.and_then(|report| report.checkpointed);
         partition.staying.push(Replica {
-            address: member.address.clone(),
-            zone: member.zone.clone(),
-            is_up: member.state != NodeState::Down,
-            is_ready,
-            can_move: report.is_some_and(|report| report.claim == Claim::Nothing),
+            is_ready: copy.is_some(),
             is_settled: PerIndex::from_fn(|index| {
-                is_ready && checkpoint.is_some_and(|commits| commits[index] >= points[number][index])
+                checkpoint.is_some_and(|commits| commits[index] >= points[number][index])
             }),
+            ..Replica::new(member, report)
         });
     }
     partitions
@@ -142,11 +166,29 @@ impl Layout<'_> {
         });
     }
 
-    fn release_drained(&mut self) {
-        let is_covered =
-            |partition: &mut u16| self.partitions[usize::from(*partition)].is_covered(self.wanted, None);
-        for node in self.roster.nodes.values_mut().filter(|node| node.member.draining) {
-            node.member.partition.take_if(is_covered);
+    /// Whether a shard could take a copy of the partition, once `freed_bytes` more are free on its disk.
+    pub fn has_room(&self, replica: &Replica, partition: usize, freed_bytes: u64) -> bool {
+        let bytes = self.partitions[partition].bytes.unwrap_or(0);
+        replica.disk.copies.contains(&(partition as u16))
+            || replica.disk.room_bytes.is_none_or(|room| room + freed_bytes > bytes)
+    }
+
+    /// Whether a replica can leave `donor` for `short` with none in return. Its old copy then goes at once.
+    pub fn can_donate(&self, donor: usize, replica: &Replica, short: usize) -> bool {
+        replica.can_move
+            && self.partitions[donor].is_covered(&self.roster.settings, Some(replica))
+            && self.has_room(replica, short, replica.stored_bytes)
+    }
+
+    /// A shard with no partition shows as drained, so it keeps its own until no copy on its disk is needed.
+    fn release_drained(&mut self, seen: &Observations) {
+        let Roster { nodes, settings, .. } = &mut *self.roster;
+        let is_covered = |partition: u16| self.partitions[usize::from(partition)].is_covered(settings, None);
+        for member in nodes.values_mut().map(|node| &mut node.member).filter(|member| member.draining) {
+            let has = |it: &u16| member.partition == Some(*it) || copies::may_keep(member, *it, seen);
+            if (0..settings.partitions).filter(has).all(is_covered) {
+                member.partition = None;
+            }
         }
     }
 
@@ -174,14 +216,18 @@ impl Layout<'_> {
         (0..self.partitions.len()).min_by_key(need).expect("a cluster has a partition")
     }
 
-    fn most_in_need_of_repair(&self, seen: &Observations) -> Option<usize> {
+    fn most_in_need_of_repair(&self, seen: &Observations, beyond_help: &BTreeSet<usize>) -> Option<usize> {
         let needs_repair = |partition: &Partition| {
             let is_unused = partition.staying.is_empty() && !partition.has_losses;
             // A place that was never filled is left for the shards that are still starting.
             let is_due = partition.has_losses || !seen.shards_are_arriving();
             partition.staying.len() < self.wanted && is_due && (partition.has_source || is_unused)
         };
-        let short = self.partitions.iter().enumerate().filter(|(_, partition)| needs_repair(partition));
+        let short = self
+            .partitions
+            .iter()
+            .enumerate()
+            .filter(|(number, partition)| needs_repair(partition) && !beyond_help.contains(number));
         short.min_by_key(|(_, partition)| partition.staying.len()).map(|(number, _)| number)
     }
 
@@ -190,9 +236,10 @@ impl Layout<'_> {
         let mut candidates = Vec::new();
         for (number, donor) in self.partitions.iter().enumerate() {
             for (place, replica) in donor.staying.iter().enumerate() {
-                if replica.can_move && donor.is_covered(self.wanted, Some(replica)) {
+                if self.can_donate(number, replica, short) {
                     let crowding = self.partitions[short].in_zone(&replica.zone);
                     let rank = (
+                        !replica.disk.copies.contains(&(short as u16)),
                         crowding,
                         donor.in_zone(&replica.zone) == 1,
                         Reverse(donor.staying.len()),

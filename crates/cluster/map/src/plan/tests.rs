@@ -7,12 +7,15 @@ use tidemark_wire::map::{Claim, Identity, Member, Report, Settings, TrimPoint};
 
 use super::*;
 
+mod disks;
+
 /// A roster, and nodes that keep sending their last heartbeat until they are stopped.
 struct Cluster {
     roster: Roster,
     seen: Observations,
     running: BTreeMap<Address, Heartbeat>,
     voters: BTreeSet<Address>,
+    version: u64,
 }
 
 impl Cluster {
@@ -32,6 +35,7 @@ impl Cluster {
             seen: Observations::default(),
             running: BTreeMap::new(),
             voters,
+            version: 1,
         };
         cluster.start(Role::Log, "a-log b-log c-log");
         cluster
@@ -48,7 +52,7 @@ impl Cluster {
             };
             self.running.insert(
                 name.into(),
-                Heartbeat { identity, start: 1, report: Report::default(), vitals: None },
+                Heartbeat { identity, start: 1, map_version: 0, report: Report::default(), vitals: None },
             );
         }
         self.wait(0);
@@ -61,8 +65,9 @@ impl Cluster {
     fn checkpoint(&mut self, names: &str, commits: &str) {
         for name in names.split(' ') {
             let (partition, checkpointed) = (self.member(name).partition, commits.parse().ok());
-            self.running.get_mut(name).unwrap().report =
-                Report { ready: true, partition, checkpointed, ..Report::default() };
+            let report = &mut self.running.get_mut(name).unwrap().report;
+            *report =
+                Report { ready: true, partition, checkpointed, claim: Claim::Nothing, ..report.clone() };
         }
         self.wait(0);
     }
@@ -99,13 +104,18 @@ impl Cluster {
     fn wait(&mut self, seconds: u64) {
         for second in 0..=seconds {
             self.seen.advance(Duration::from_secs(second.min(1)));
-            self.running.values().for_each(|heartbeat| self.seen.hear(heartbeat.clone()));
-            self.roster = next_roster(&self.roster, &self.seen, &self.voters);
+            for heartbeat in self.running.values_mut() {
+                heartbeat.map_version = self.version;
+                self.seen.hear(heartbeat.clone(), started_by(heartbeat, &self.roster, self.version));
+            }
+            let next = next_roster(&self.roster, &self.seen, &self.voters);
+            self.version += u64::from(next != self.roster);
+            self.roster = next;
         }
     }
 
     fn administer(&mut self, name: &str, action: NodeAction) -> Result<(), String> {
-        administer(&mut self.roster, &name.into(), action).map(|()| self.wait(0))
+        administer(&mut self.roster, &self.seen, &name.into(), action).map(|()| self.wait(0))
     }
 
     fn finish_voter_change(&mut self) {

@@ -5,11 +5,8 @@ use std::time::Duration;
 use tidemark_core::{Commit, Commits};
 use tidemark_wire::map::{Member, Report, TrimPoint};
 
-use super::Observations;
+use super::{Observations, copies::Copies};
 use crate::roster::Roster;
-
-/// A batch may go only when one lost disk would still leave its rows on another.
-pub(super) const CHECKPOINTS_NEEDED: usize = 2;
 
 /// The log is archived for a replica that is away for up to this long, if the log nodes' disks have the room.
 const AWAITED_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -20,7 +17,7 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
     // One that this leader has never heard may want anything.
     let awaited =
         awaited.map(|it| seen.last_report(&it.address).map(|report| usable(it, report)).unwrap_or_default());
-    let (points, awaited) = (partition_points(roster, seen), Vec::from_iter(awaited));
+    let (points, awaited) = (partition_points(roster, &Copies::count(roster, seen)), Vec::from_iter(awaited));
     TrimPoint {
         checkpointed: reached_by(&points, points.len()),
         unwanted: reached_by(&awaited, awaited.len()),
@@ -28,20 +25,11 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
 }
 
 /// How far each partition would allow trimming if it were the only one.
-pub(super) fn partition_points(roster: &Roster, seen: &Observations) -> Vec<Commits> {
-    let mut checkpoints = vec![Vec::new(); roster.settings.partitions.into()];
-    for member in roster.members() {
-        if let Some((partition, checkpoint)) = member.partition.zip(checkpoint_of(member, seen)) {
-            checkpoints[usize::from(partition)].push(checkpoint);
-        }
-    }
-    let needed = CHECKPOINTS_NEEDED.min(roster.settings.replicas.into());
-    checkpoints.iter().map(|live| reached_by(live, needed)).collect()
-}
-
-/// `None` for a replica that isn't live. One with no usable data for its partition is at zero.
-pub(super) fn checkpoint_of(member: &Member, seen: &Observations) -> Option<Commits> {
-    seen.report(&member.address).map(|report| usable(member, report))
+pub(super) fn partition_points(roster: &Roster, copies: &Copies) -> Vec<Commits> {
+    let needed = roster.settings.copies_needed();
+    let checkpoints =
+        copies.by_partition().map(|reports| Vec::from_iter(reports.filter_map(|it| it.checkpointed)));
+    checkpoints.map(|checkpoints| reached_by(&checkpoints, needed)).collect()
 }
 
 fn usable(member: &Member, report: &Report) -> Commits {

@@ -82,7 +82,8 @@ impl Layout<'_> {
             return None;
         }
         if spread.zones() < self.wanted
-            && let Some(place) = spares.iter().position(|spare| spread.lacks(spare))
+            && let Some(place) =
+                spares.iter().position(|spare| spread.lacks(spare) && self.has_room(spare, number, 0))
         {
             return Some(Step::UseSpare(place));
         }
@@ -92,11 +93,18 @@ impl Layout<'_> {
             for (place, offered) in donor.staying.iter().enumerate().filter(|(_, it)| spread.lacks(it)) {
                 let can_give = theirs.has_twice(offered) || theirs.zones() > spread.zones() + 1;
                 let is_surplus = donor.staying.len() > partition.staying.len();
-                if can_give && is_surplus && donor.is_covered(self.wanted, Some(offered)) {
+                if can_give && is_surplus && self.can_donate(other, offered, number) {
                     return Some(Step::Take((other, place)));
                 }
                 let is_fair = |given: &Replica| spread.has_twice(given) && (can_give || theirs.lacks(given));
-                let given = partition.staying.iter().rposition(is_fair).filter(|_| donor.staying.len() > 1);
+                // Each keeps its old copy until the other's new one is whole.
+                let fits =
+                    |given: &Replica| self.has_room(given, other, 0) && self.has_room(offered, number, 0);
+                let given = partition
+                    .staying
+                    .iter()
+                    .rposition(|given| is_fair(given) && fits(given))
+                    .filter(|_| donor.staying.len() > 1);
                 trade = trade.or(given.map(|given| Step::Trade(given, (other, place))));
             }
         }

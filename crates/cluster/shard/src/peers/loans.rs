@@ -14,6 +14,8 @@ use tokio::time::Instant;
 
 /// Keeps a source's link and disk mostly for searches. Each finished copy becomes a source in turn.
 const MAX_LOANS: usize = 2;
+/// A small copy ends long before its borrower is a source, so without this the first sources would serve most of a crowd.
+const BETWEEN_LOANS: Duration = Duration::from_millis(500);
 /// A loan keeps merged files on disk, so one whose borrower has gone quiet ends.
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(20);
 /// The most that a source sends for each of its cores while it has searches. It takes about a quarter of them.
@@ -32,6 +34,7 @@ struct Pace {
     /// The search threads' total time at the last look, and when it last rose.
     searched: (Duration, Option<Instant>),
     next_turn: Option<Instant>,
+    next_loan: Option<Instant>,
 }
 
 struct Loan {
@@ -45,10 +48,12 @@ impl Loans {
     /// Cheap, since a crowd may be asking. A paced source has one borrower: sharing the pace would only put off
     /// the time when there is a second source.
     pub fn reserve(&self, loan: u128, erased: Commits) -> Result<(), Refusal> {
-        let is_paced = self.pace.lock().next_turn.is_some_and(|turn| turn > Instant::now());
-        let mut loans = self.open.lock();
-        if (is_paced || loans.len() >= MAX_LOANS) && !loans.contains_key(&loan) {
-            return Err(Refusal::Overloaded);
+        let (mut pace, mut loans, now) = (self.pace.lock(), self.open.lock(), Instant::now());
+        if !loans.contains_key(&loan) {
+            if pace.next_turn.max(pace.next_loan) > Some(now) || loans.len() >= MAX_LOANS {
+                return Err(Refusal::Overloaded);
+            }
+            pace.next_loan = Some(now + BETWEEN_LOANS);
         }
         loans.insert(loan, Loan { files: Vec::new(), erased, used: Instant::now() });
         Ok(())

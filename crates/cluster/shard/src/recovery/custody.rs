@@ -2,7 +2,8 @@
 //!
 //! The map knows a shard by its address, but disks move. So a shard that starts *claims* the partition that its
 //! disk holds, and opens nothing until the map agrees. When the map later moves the shard, the copy that it
-//! leaves is kept until that partition has all its replicas again, and is claimed back if it has none.
+//! leaves is kept until that partition has all its replicas again, and is claimed back if it has none, or if the
+//! disk takes no copy of the new one.
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
@@ -15,7 +16,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{shard::Shard, upkeep};
+use crate::{health::Task, shard::Shard, upkeep};
 
 const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -24,14 +25,15 @@ const DISCARD_AFTER: Duration = Duration::from_secs(5);
 
 pub(super) struct Custody<'a> {
     shard: &'a Shard,
-    /// The kept copies. Held while folders are moved or removed.
-    kept: Mutex<Vec<SlotRange>>,
+    /// Held while folders are moved or removed. The store in use is on it even before its first checkpoint.
+    shelf: Mutex<Shelf>,
 }
 
 impl<'a> Custody<'a> {
     /// Returns once the map gives the shard the partition on its disk, unless there is none or the shard is leaving.
     pub async fn claim_disk(shard: &'a Shard) -> Result<Self, StoreError> {
         let shelf = until_done(shard, Shelf::read).await?;
+        report_copies(shard, &shelf);
         if let Some(held) = shelf.in_use.and_then(|slots| partition_of(shard, slots)) {
             shard.claim(Claim::Partition(held));
             let is_drained =
@@ -41,37 +43,41 @@ impl<'a> Custody<'a> {
             }
         }
         shard.claim(Claim::Nothing);
-        Ok(Self { shard, kept: Mutex::new(shelf.kept) })
+        Ok(Self { shard, shelf: Mutex::new(shelf) })
     }
 
     /// Makes way for the store of these slots.
     pub async fn switch_to(&self, slots: SlotRange) -> Result<(), StoreError> {
-        let mut kept = self.kept.lock().await;
+        let mut shelf = self.shelf.lock().await;
         let switch = move |disk: &dyn Disk| Shelf::switch_to(disk, slots).and_then(|()| Shelf::read(disk));
-        *kept = until_done(self.shard, switch).await?.kept;
+        *shelf = Shelf { in_use: Some(slots), ..until_done(self.shard, switch).await? };
+        report_copies(self.shard, &shelf);
         Ok(())
     }
 
     /// Treats the store of a shard that has no partition as a kept copy, so that it comes to be removed.
     pub async fn put_away(&self) {
-        let mut kept = self.kept.lock().await;
+        let mut shelf = self.shelf.lock().await;
         match self.shard.on_disk(|disk| Shelf::put_away(disk).and_then(|()| Shelf::read(disk))).await {
-            Ok(shelf) => *kept = shelf.kept,
+            Ok(read) => *shelf = read,
             Err(error) => tracing::warn!(%error, "cannot put the store away"),
         }
+        report_copies(self.shard, &shelf);
     }
 
     pub async fn tend_kept_copies(&self) -> Infallible {
         let mut replaced_since = BTreeMap::new();
         loop {
             sleep(2 * PAUSE).await;
-            let mut kept = self.kept.lock().await;
+            let mut shelf = self.shelf.lock().await;
             let mut claim = Claim::Nothing;
-            for slots in kept.clone() {
+            for slots in shelf.kept.clone() {
                 let left = partition_of(self.shard, slots).filter(|it| Some(*it) != self.shard.partition());
                 let Some(partition) = left else { continue };
                 let ready = self.other_ready_replicas(partition);
-                if ready == 0 && self.can_leave().await {
+                // In a trade, the other shard keeps its old copy too, and so gets its place back.
+                let gives_up = ready < self.replicas() && self.shard.health.fails_at(Task::Copy);
+                if (ready == 0 || gives_up) && self.can_leave().await {
                     claim = Claim::Partition(partition);
                 }
                 if ready < self.replicas_that_replace_a_copy().await {
@@ -82,7 +88,8 @@ impl<'a> Custody<'a> {
                 {
                     tracing::info!(partition, "removed a copy that other shards have replaced");
                     replaced_since.remove(&partition);
-                    kept.retain(|other| *other != slots);
+                    shelf.kept.retain(|other| *other != slots);
+                    report_copies(self.shard, &shelf);
                 }
             }
             self.shard.claim(claim);
@@ -99,14 +106,23 @@ impl<'a> Custody<'a> {
             || self.shard.on_disk(Shelf::read).await.is_ok_and(|shelf| shelf.in_use.is_none())
     }
 
-    /// One fewer on a full disk. Two shards that trade places would otherwise each wait for the other's new copy.
-    /// Likewise while an erasure waits, which a replica that is away should not hold up.
+    fn replicas(&self) -> usize {
+        self.shard.map().settings.replicas.into()
+    }
+
+    /// One fewer on a full disk or while an erasure waits, but always enough that one of them may be lost.
     async fn replicas_that_replace_a_copy(&self) -> usize {
         let space = self.shard.on_disk(|disk| disk.space()).await;
         let is_full = space.is_ok_and(|space| upkeep::room(space, 0) != Room::Holds);
         let is_urgent = is_full || self.shard.erasure.has_turn();
-        (usize::from(self.shard.map().settings.replicas) - usize::from(is_urgent)).max(1)
+        (self.replicas() - usize::from(is_urgent)).max(self.shard.map().settings.copies_needed())
     }
+}
+
+fn report_copies(shard: &Shard, shelf: &Shelf) {
+    let copies =
+        shelf.in_use.iter().chain(&shelf.kept).filter_map(|slots| partition_of(shard, *slots)).collect();
+    shard.membership.update_report(|report| report.disk.copies = copies);
 }
 
 fn partition_of(shard: &Shard, slots: SlotRange) -> Option<u16> {
@@ -120,7 +136,9 @@ async fn until_done<T: Send + 'static>(
     job: impl Fn(&dyn Disk) -> Result<T, StoreError> + Copy + Send + 'static,
 ) -> Result<T, StoreError> {
     loop {
-        match shard.on_disk(job).await {
+        let outcome = shard.on_disk(job).await;
+        shard.health.set_stuck(Task::Shelve, matches!(outcome, Err(StoreError::Io { .. })));
+        match outcome {
             Err(error @ StoreError::Io { .. }) => tracing::warn!(%error, "the disk failed; trying again"),
             outcome => return outcome,
         }

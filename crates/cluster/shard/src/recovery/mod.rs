@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     erasure,
     follow::{self, rejoin, tree},
+    health::{self, Task},
     peers::parents::Parents,
     replica::{Ended, Replica},
     shard::Shard,
@@ -34,6 +35,15 @@ const PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run(shard: &Shard) -> Result<Infallible, StoreError> {
+    tokio::select! {
+        biased;
+        outcome = use_disk(shard) => outcome,
+        never = health::watch(shard) => match never {},
+        never = refill::tell_of_whole_log(shard) => match never {},
+    }
+}
+
+async fn use_disk(shard: &Shard) -> Result<Infallible, StoreError> {
     let custody = Custody::claim_disk(shard).await?;
     tokio::select! {
         biased;
@@ -54,7 +64,10 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
         let most_threads = shard.env.load(Lane::Search).threads;
         let config = StoreConfig { most_threads, ..config.staggered(shard.env.random()) };
         let disk = shard.env.disk();
-        let ended = match shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await {
+        let opened = shard.env.run(Lane::Io(Index::Keyword), move || Store::open(disk, config)).await;
+        let opened = opened.map_err(Ended::from);
+        shard.health.set_stuck(Task::Open, matches!(opened, Err(Ended::Store(StoreError::Io { .. }))));
+        let ended = match opened {
             Ok(store) if lender.is_none() && refill::spares_the_log(shard, &store, partition).await => {
                 Ended::Empty
             }
@@ -62,7 +75,7 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
                 let replica = Replica::new(store, partition, slots, Parents::new(lender.take()));
                 run_replica(shard, replica, must_rejoin || rejoin::is_unfinished(shard).await).await
             }
-            Err(error) => error.into(),
+            Err(ended) => ended,
         };
         if !matches!(ended, Ended::Empty) {
             tracing::warn!(reason = %ended, "the shard has stopped serving");
@@ -76,7 +89,11 @@ async fn keep_open(shard: &Shard, custody: &Custody<'_>) -> Result<Infallible, S
             Ended::Store(StoreError::Damaged { .. })
             | Ended::LeftBehind(_)
             | Ended::Empty
-            | Ended::Superseded => lender = refill::refill(shard, partition, slots).await,
+            | Ended::Superseded => lender = refill::refill(shard, partition, slots, None).await,
+            Ended::Unreadable { file, .. } => {
+                sleep(RETRY_PAUSE).await;
+                lender = refill::refill(shard, partition, slots, Some(&file)).await
+            }
             // These files may be the last copy of saved writes, so only an operator may discard them.
             Ended::Diverged(..) => std::future::pending().await,
         }
@@ -95,6 +112,7 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
             return partition;
         }
         *shard.replica.write() = Err("the shard is a spare".into());
+        shard.health.set_stuck(Task::Open, false);
         shard.report(Report { ready: true, ..Report::default() });
         if shard.erasure.has_turn() {
             custody.put_away().await;
@@ -137,6 +155,7 @@ async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ende
         // The log may no longer have the commits since the last checkpoint.
         ended = rejoin::save(shard, &replica).await.err().unwrap_or(ended);
     }
+    shard.health.forget_checkpoints();
     // A merge or checkpoint that had started still runs. The files are not ours to change until it ends.
     let store = Arc::downgrade(&replica.store);
     drop(replica);

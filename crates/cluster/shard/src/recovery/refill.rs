@@ -8,6 +8,7 @@ use std::{convert::Infallible, time::Duration};
 
 use futures::{StreamExt, future::try_join_all, stream};
 use tidemark_core::{Commit, Commits, Index, SlotRange};
+use tidemark_env::Disk;
 use tidemark_rpc::CallError;
 use tidemark_store::{Store, StoreError};
 use tidemark_wire::{
@@ -17,7 +18,7 @@ use tidemark_wire::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{follow::tree, peers::loans::IDLE_LIMIT, shard::Shard};
+use crate::{follow::tree, health::Task, peers::loans::IDLE_LIMIT, shard::Shard};
 
 /// The kernel gives a file huge pages only if it is written in whole ones.
 const CHUNK_BYTES: u32 = 2 << 20;
@@ -27,6 +28,9 @@ const SHORT_PASS: Duration = Duration::from_secs(8);
 /// After this many the copy is opened as it is. If the log has moved on by then, it starts again.
 const MAX_PASSES: usize = 12;
 const RETRY_PAUSE_MS: u64 = 500;
+/// A shard whose disk takes no copy leaves its peers' few loans to others.
+const FAILING_PAUSE: Duration = Duration::from_secs(5);
+const LOG_POLL: Duration = Duration::from_secs(2);
 /// A log that holds less than this can be replayed by any number of replicas.
 const SMALL_LOG_BYTES: u64 = 4 << 20;
 
@@ -52,9 +56,30 @@ pub(super) async fn spares_the_log(shard: &Shard, store: &Store, partition: u16)
 }
 
 /// Returns once the store is worth opening again, with the peer that it came from, or once the shard has been
-/// given another partition.
-pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) -> Option<Address> {
+/// given another partition. If the trouble is an `unreadable` file, the store stays as it is should that pass.
+pub(super) async fn refill(
+    shard: &Shard,
+    partition: u16,
+    slots: SlotRange,
+    unreadable: Option<&str>,
+) -> Option<Address> {
+    let lender = keep_trying(shard, partition, slots, unreadable).await;
+    shard.health.set_stuck(Task::Copy, false);
+    lender
+}
+
+async fn keep_trying(
+    shard: &Shard,
+    partition: u16,
+    slots: SlotRange,
+    unreadable: Option<&str>,
+) -> Option<Address> {
     while shard.partition() == Some(partition) {
+        if let Some(path) = unreadable.map(String::from)
+            && shard.on_disk(move |disk| read_through(disk, &path)).await.is_ok()
+        {
+            return None;
+        }
         let mut peers = shard.ready_replicas(partition);
         peers.retain(|peer| *peer != shard.address);
         let outcome = if !peers.is_empty() {
@@ -69,7 +94,7 @@ pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) -> O
                 let _ = shard.rpc.call(&copy.peer, &ReturnFiles { loan: copy.loan }, deadline).await;
                 Some(outcome.map(|()| Some(copy.peer)))
             }
-        } else if positions(shard, |log| log.trimmed).await == Some(Commits::default()) {
+        } else if log_is_whole(shard).await {
             Some(shard.on_disk(Store::wipe).await.map(|()| None).map_err(CopyError::from))
         } else {
             *shard.replica.write() = Err("the shard is waiting for a peer to copy its partition from".into());
@@ -77,12 +102,41 @@ pub(super) async fn refill(shard: &Shard, partition: u16, slots: SlotRange) -> O
         };
         match outcome {
             Some(Ok(lender)) => return lender,
+            Some(Err(error @ (CopyError::Disk(_) | CopyError::Store(StoreError::Io { .. })))) => {
+                tracing::warn!(%error, "the disk did not take the copy; trying again");
+                shard.health.set_stuck(Task::Copy, true);
+                if shard.health.is_failing() {
+                    sleep(FAILING_PAUSE).await;
+                }
+            }
             Some(Err(error)) => tracing::info!(%error, "the copy did not finish; trying again"),
             None => {}
         }
         sleep(Duration::from_millis(RETRY_PAUSE_MS + shard.env.random() % RETRY_PAUSE_MS)).await;
     }
     None
+}
+
+fn read_through(disk: &dyn Disk, path: &str) -> std::io::Result<()> {
+    let file = disk.open(path)?;
+    let size = file.size()?;
+    let read =
+        |offset| file.read_past_cache(offset, (size - offset).min(CHUNK_BYTES.into()) as usize).map(drop);
+    (0..size).step_by(CHUNK_BYTES as usize).try_for_each(read)
+}
+
+/// Lets the map's leader know while a partition that has no peer to copy from could be filled from the log.
+pub(super) async fn tell_of_whole_log(shard: &Shard) -> Infallible {
+    loop {
+        sleep(LOG_POLL).await;
+        let lacks_peer = (0..shard.map().settings.partitions).any(|it| shard.ready_replicas(it).is_empty());
+        let is_whole = lacks_peer && log_is_whole(shard).await;
+        shard.membership.update_report(|report| report.log_is_whole = is_whole);
+    }
+}
+
+async fn log_is_whole(shard: &Shard) -> bool {
+    positions(shard, |log| log.trimmed).await == Some(Commits::default())
 }
 
 /// What each index's leader says of its log, if all three answer.

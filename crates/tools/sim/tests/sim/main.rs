@@ -1,5 +1,6 @@
 //! Whole clusters on simulated time.
 
+mod bad_disks;
 mod beyond_the_copies;
 mod crowds;
 mod drains;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::ensure;
-use tidemark_api::{Session, ZoneShortfall};
+use tidemark_api::{ErasurePhase, Session, ZoneShortfall};
 use tidemark_check::Gateway;
 use tidemark_env::disk::DiskImage;
 use tidemark_map::NodeAction;
@@ -133,7 +133,7 @@ async fn partitions_trade_replicas_and_then_remove_the_copies_that_they_left() {
     sleep(seconds(7)).await;
     assert_all_held(&client).await;
     for shard in shards {
-        assert!(!cluster.bed.disk(&shard).snapshot().keys().any(|path| path.starts_with("kept")));
+        assert!(!keeps_a_copy(&cluster, &shard));
     }
 }
 
@@ -141,8 +141,7 @@ async fn partitions_trade_replicas_and_then_remove_the_copies_that_they_left() {
 async fn a_partition_whose_other_disk_is_lost_during_a_trade_gets_the_left_copy_back() {
     let (cluster, client) = with_trimmed_log(0).await;
     let shards = crowd_partition_zero(&cluster).await;
-    let has_left =
-        |shard: &Address| cluster.bed.disk(shard).snapshot().keys().any(|path| path.starts_with("kept"));
+    let has_left = |shard: &Address| keeps_a_copy(&cluster, shard);
     while !shards[..2].iter().any(has_left) {
         sleep(seconds(1) / 100).await;
     }
@@ -151,6 +150,109 @@ async fn a_partition_whose_other_disk_is_lost_during_a_trade_gets_the_left_copy_
     cluster.bed.disk(staying).restore(&DiskImage::default());
     cluster.boot(staying);
     until_spread(&cluster, 2).await;
+    assert_all_held(&client).await;
+}
+
+fn keeps_a_copy(cluster: &Cluster, shard: &Address) -> bool {
+    cluster.bed.disk(shard).snapshot().keys().any(|path| path.starts_with("kept"))
+}
+
+/// A trade whose copies cannot be made until the network heals. Returns the shard that has left partition 0, and
+/// the one that stays.
+async fn stalled_trade(cluster: &Arc<Cluster>) -> (Address, Address) {
+    let shards = crowd_partition_zero(cluster).await;
+    for one in &shards {
+        shards.iter().filter(|other| *other != one).for_each(|other| cluster.bed.network.cut(one, other));
+    }
+    loop {
+        if let Some(place) = shards[..2].iter().position(|shard| keeps_a_copy(cluster, shard)) {
+            return (shards[place].clone(), shards[1 - place].clone());
+        }
+        sleep(seconds(1) / 100).await;
+    }
+}
+
+async fn assert_survives_losing(cluster: &Arc<Cluster>, client: &Client, shard: &Address) {
+    cluster.cut_power(shard);
+    cluster.bed.disk(shard).restore(&DiskImage::default());
+    cluster.bed.network.heal();
+    cluster.boot(shard);
+    sleep(seconds(5)).await;
+    cluster.until_healthy(seconds(60)).await.unwrap();
+    assert_all_held(client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_erasure_waits_for_a_trade() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    let (_, staying) = stalled_trade(&cluster).await;
+    client.call(|gateway| async move { gateway.erase().await }).await.unwrap();
+    let phase = async || client.call(|gateway| async move { gateway.erasure().await }).await.unwrap().phase;
+    sleep(seconds(120)).await;
+    assert_eq!(phase().await, ErasurePhase::Cleaning);
+    assert_survives_losing(&cluster, &client, &staying).await;
+    sleep(seconds(100)).await;
+    assert_eq!(phase().await, ErasurePhase::Finished);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_fills_during_a_trade_keeps_its_old_copy() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    let (trader, staying) = stalled_trade(&cluster).await;
+    let disk = cluster.bed.disk(&trader);
+    disk.set_capacity(disk.used_bytes() * 11 / 10);
+    sleep(seconds(10)).await;
+    disk.set_capacity(1 << 40);
+    assert_survives_losing(&cluster, &client, &staying).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trade_is_undone_if_both_disks_turn_out_to_have_no_room_for_the_new_copies() {
+    let (cluster, client) = with_trimmed_log(0).await;
+    let (trader, _) = stalled_trade(&cluster).await;
+    sleep(seconds(1)).await;
+    for shard in cluster.all().iter().filter(|shard| keeps_a_copy(&cluster, shard)) {
+        cluster.bed.disk(shard).fill();
+    }
+    cluster.bed.network.heal();
+    cluster.until_healthy(seconds(90)).await.unwrap();
+    assert_eq!(partition_of(&cluster, &trader).await, Some(0));
+    assert_all_held(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trader_is_not_drained_while_the_partition_that_it_left_needs_its_copy() {
+    let (cluster, _) = with_trimmed_log(0).await;
+    let (trader, _) = stalled_trade(&cluster).await;
+    cluster.administer(&trader, NodeAction::Drain).await.unwrap();
+    cluster.add_in_zone(Role::Shard, true, Some("a".into()));
+    sleep(seconds(40)).await;
+    assert!(partition_of(&cluster, &trader).await.is_some());
+    cluster.bed.network.heal();
+    sleep(seconds(40)).await;
+    assert_eq!(partition_of(&cluster, &trader).await, None);
+}
+
+fn single_replicas() -> Shape {
+    Shape { voters: 1, partitions: 2, replicas: 1, gateways: 1, ..Shape::default() }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_moves_soon_after_it_was_first_ready_keeps_its_partition() {
+    let (cluster, client) = loaded(single_replicas()).await;
+    sleep(seconds(1) / 2).await;
+    let moved = cluster.move_shard(&replicas(&cluster, 1).await[0], None);
+    cluster.until_healthy(seconds(15)).await.unwrap();
+    assert_eq!(partition_of(&cluster, &moved).await, Some(1));
+    assert_all_held(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_machine_takes_the_place_of_a_partitions_only_shard_while_the_log_is_whole() {
+    let (cluster, client) = loaded(single_replicas()).await;
+    cluster.retire(&replicas(&cluster, 1).await[0]);
+    cluster.add(Role::Shard, false);
+    sleep(seconds(40)).await;
     assert_all_held(&client).await;
 }
 
