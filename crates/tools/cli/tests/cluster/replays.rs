@@ -188,7 +188,7 @@ async fn store_holds_of_a_release() {
     put(&cluster, &INDEXES[..2], &Vec::from_iter(DOCUMENTS..DOCUMENTS + 300), 1, 0).await;
     // Long enough for the first codebook. Then new topics call for a second.
     tokio::time::sleep(std::time::Duration::from_secs(12)).await;
-    let session = put(&cluster, &INDEXES, &all[..4000], 2, 1000).await;
+    let session = put(&cluster, &INDEXES, &all[..24_000], 2, 1000).await;
     let newest = async |session: Value| {
         commits(&cluster.post("/v1/search", json!({"text": "court", "session": session})).await.unwrap())
     };
