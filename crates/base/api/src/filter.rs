@@ -6,11 +6,11 @@ use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{self, Error, Visitor},
 };
-use serde_json::{Number, Value};
-use tidemark_core::{Condition, Filter, Scalar, limits::MAX_FILTER_VALUES};
+use serde_json::{Number, Value, value::RawValue};
+use tidemark_core::{Condition, Filter, Scalar, limits::MAX_FILTER_VALUES, spelling};
 use utoipa::ToSchema;
 
-use crate::parse::past_limit;
+use crate::parse::{json_problem, past_limit};
 
 /// Every field must match: a value, any of a list, or a range of `gt`, `gte`, `lt` and `lte`.
 #[derive(Clone, Debug, Default, PartialEq, ToSchema)]
@@ -51,6 +51,18 @@ fn too_many<E: Error>() -> E {
     past_limit(MAX_FILTER_VALUES, "values")
 }
 
+/// A long whole number goes to the visitor as text, before the JSON reader can round it.
+fn with_all_digits<'de, D: Deserializer<'de>, T>(
+    deserializer: D,
+    visitor: impl for<'a> Visitor<'a, Value = T>,
+) -> Result<T, D::Error> {
+    let json = Box::<RawValue>::deserialize(deserializer)?;
+    if spelling::is_long_integer(json.get()) {
+        return visitor.visit_str(json.get());
+    }
+    json.deserialize_any(visitor).map_err(|error| Error::custom(json_problem(&error)))
+}
+
 struct ConditionVisitor {
     /// How many more values the filter may have.
     room: usize,
@@ -60,7 +72,7 @@ impl<'de> de::DeserializeSeed<'de> for ConditionVisitor {
     type Value = Condition;
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Condition, D::Error> {
-        deserializer.deserialize_any(self)
+        with_all_digits(deserializer, self)
     }
 }
 
@@ -131,7 +143,7 @@ impl<'de> de::DeserializeSeed<'de> for ScalarVisitor {
     type Value = Scalar;
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Scalar, D::Error> {
-        deserializer.deserialize_any(self)
+        with_all_digits(deserializer, self)
     }
 }
 

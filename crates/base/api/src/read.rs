@@ -111,6 +111,9 @@ pub struct ListRequest {
     /// Also list a document if only an earlier revision matches, while `at` or a hold can show that.
     #[serde(skip_serializing_if = "Not::not")]
     pub past_revisions: bool,
+    /// In place of the matches, list those that would match by another reading of a date or number.
+    #[serde(skip_serializing_if = "Not::not")]
+    pub in_doubt: bool,
     /// With the same filter: the next page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,

@@ -6,12 +6,13 @@
 
 use std::{
     cmp::Ordering,
+    collections::BTreeMap,
     ops::{Bound, RangeBounds, RangeInclusive},
 };
 
-use jiff::civil::Date;
+use jiff::civil::{Date, DateTime};
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde_json::{Map, Value, value::RawValue};
 
 use crate::spelling::{self, DAY_BYTES};
 
@@ -38,7 +39,21 @@ pub struct Filter(pub Vec<(String, Condition)>);
 impl Filter {
     /// Whether a document with these fields passes. They are a JSON object, or empty for none.
     pub fn matches_json(&self, fields: &str) -> bool {
-        self.matches(&serde_json::from_str(fields).unwrap_or_default())
+        self.matches(&Self::read_fields(fields))
+    }
+
+    /// A document's fields, for [`Self::matches`].
+    pub fn read_fields(json: &str) -> Map<String, Value> {
+        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json).unwrap_or_default();
+        fields.into_iter().map(|(name, value)| (name, Self::read_value(value))).collect()
+    }
+
+    /// One field's value, with all its digits.
+    pub fn read_value(json: &RawValue) -> Value {
+        match json.get() {
+            digits if spelling::is_long_integer(digits) => digits.into(),
+            json => serde_json::from_str(json).unwrap_or_default(),
+        }
     }
 
     /// As [`Self::matches_json`], for fields that are parsed once and tested against many filters.
@@ -145,6 +160,11 @@ impl Scalar {
             || (wanted.len() == DAY_BYTES && stored.starts_with(&wanted) && spelling::day(&stored).is_some())
     }
 
+    /// Whether it looks like a date, but does not say which day it is.
+    pub fn is_other_date(&self) -> bool {
+        self.text().is_some_and(|text| spelling::day(text).is_none() && spelling::is_other_date(text))
+    }
+
     fn text(&self) -> Option<&str> {
         if let Self::Text(text) = self { Some(text.trim()) } else { None }
     }
@@ -220,6 +240,18 @@ impl Between {
         self.texts.is_some() && self.numbers.is_none() && self.dates.is_none()
     }
 
+    /// Whether it contains the value, or would by some reading of a date or number that has no clear one.
+    pub fn may_contain(&self, value: &Scalar) -> bool {
+        let is_other_number = value.text().is_some_and(spelling::is_other_number);
+        let may_be_date = |dates: &Dates| match Period::of(value) {
+            Some(period) => dates.overlaps(&period),
+            None => value.is_other_date(),
+        };
+        self.contains(value)
+            || (self.numbers.is_some() && is_other_number)
+            || self.dates.as_ref().is_some_and(may_be_date)
+    }
+
     pub fn contains(&self, value: &Scalar) -> bool {
         if let Scalar::Bool(flag) = value {
             return self.flags.is_some_and(|flags| flags.contains(flag));
@@ -238,28 +270,55 @@ impl Between {
     }
 }
 
+/// Two offsets from UTC differ by less than this many days.
+const ZONE_DAYS: i32 = 3;
+
 /// A year, a month, a day or a time.
 struct Period {
     days: RangeInclusive<Date>,
-    time: Option<jiff::Timestamp>,
+    time: TimeOfDay,
+}
+
+#[derive(Clone, Copy)]
+enum TimeOfDay {
+    None,
+    Utc(DateTime),
+    /// One is written, but can't be read.
+    Unknown,
 }
 
 impl Period {
     fn of(value: &Scalar) -> Option<Self> {
         let text = value.spelled();
         let days = spelling::days(&text)?;
-        Some(Self { days, time: (text.len() > DAY_BYTES).then(|| spelling::instant(&text)).flatten() })
+        let time = match text.len() {
+            ..=DAY_BYTES => TimeOfDay::None,
+            _ => spelling::instant(&text).map_or(TimeOfDay::Unknown, TimeOfDay::Utc),
+        };
+        Some(Self { days, time })
     }
 
-    /// How one of its days, or its time, compares with a bound. Against a time, a bare day is its midnight.
-    fn compare(&self, day: Date, bound: &Self) -> Ordering {
-        match bound.time {
-            Some(time) => {
-                let own = self.time.map(|own| jiff::tz::Offset::UTC.to_datetime(own));
-                own.unwrap_or(day.into()).cmp(&jiff::tz::Offset::UTC.to_datetime(time))
+    /// How one of its days, or its time, compares with a bound, if that can be known. Against a time, a bare day is
+    /// its midnight.
+    fn compare(&self, day: Date, bound: &Self) -> Option<Ordering> {
+        let by_days = day.cmp(&day.clamp(*bound.days.start(), *bound.days.end()));
+        match (self.time, bound.time) {
+            (_, TimeOfDay::None | TimeOfDay::Unknown) => Some(by_days),
+            (TimeOfDay::None, TimeOfDay::Utc(time)) => Some(DateTime::from(day).cmp(&time)),
+            (TimeOfDay::Utc(own), TimeOfDay::Utc(time)) => Some(own.cmp(&time)),
+            (TimeOfDay::Unknown, TimeOfDay::Utc(_)) => {
+                ((day - *bound.days.start()).get_days().abs() >= ZONE_DAYS).then_some(by_days)
             }
-            None => day.cmp(&day.clamp(*bound.days.start(), *bound.days.end())),
         }
+    }
+
+    /// Whether one of its days lies on the inner side of a bound, if that can be known.
+    fn passes(&self, day: Date, bound: &Bound<Self>, inward: Ordering) -> Option<bool> {
+        Some(match bound {
+            Bound::Included(bound) => self.compare(day, bound)? != inward.reverse(),
+            Bound::Excluded(bound) => self.compare(day, bound)? == inward,
+            Bound::Unbounded => true,
+        })
     }
 }
 
@@ -269,24 +328,22 @@ pub struct Dates(Ends<Period>);
 impl Dates {
     /// A stored year or month must lie wholly inside.
     fn contains(&self, period: &Period) -> bool {
-        let passes = |bound: &Bound<Period>, day: Date, inward: Ordering| match bound {
-            Bound::Included(bound) => period.compare(day, bound) != inward.reverse(),
-            Bound::Excluded(bound) => period.compare(day, bound) == inward,
-            Bound::Unbounded => true,
-        };
-        passes(&self.0.0, *period.days.start(), Ordering::Greater)
-            && passes(&self.0.1, *period.days.end(), Ordering::Less)
+        period.passes(*period.days.start(), &self.0.0, Ordering::Greater) == Some(true)
+            && period.passes(*period.days.end(), &self.0.1, Ordering::Less) == Some(true)
     }
 
-    /// Two ranges of written days: all values of the first are inside, and none beyond the second is.
+    fn overlaps(&self, period: &Period) -> bool {
+        period.passes(*period.days.end(), &self.0.0, Ordering::Greater) != Some(false)
+            && period.passes(*period.days.start(), &self.0.1, Ordering::Less) != Some(false)
+    }
+
+    /// Two ranges of written days: all values of the first are inside, and none beyond the second may be.
     pub fn days(&self) -> [Ends<String>; 2] {
-        /// Two offsets from UTC differ by less than this many days.
-        const ZONE_DAYS: i32 = 3;
         let day = |bound: &Bound<Period>, is_low: bool, inward: i32| {
             let takes_first = matches!(bound, Bound::Included(_)) == is_low;
             bound.as_ref().map(|period| {
                 let day = if takes_first { period.days.start() } else { period.days.end() };
-                let shift = if period.time.is_none() {
+                let shift = if !matches!(period.time, TimeOfDay::Utc(_)) {
                     0
                 } else if is_low {
                     inward

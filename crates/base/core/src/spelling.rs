@@ -3,10 +3,8 @@
 use std::ops::RangeInclusive;
 
 use jiff::{
-    Timestamp,
-    civil::{Date, Time},
+    civil::{Date, DateTime, Time},
     fmt::temporal::Pieces,
-    tz::Offset,
 };
 
 /// The length of `2019-04-02`.
@@ -66,18 +64,29 @@ pub fn days(text: &str) -> Option<RangeInclusive<Date>> {
     }
 }
 
-/// The instant of an ISO date and time. With no offset it is in UTC, and with no time it is midnight.
-pub fn instant(text: &str) -> Option<Timestamp> {
+/// An ISO date and time, in UTC. With no offset it is in UTC already, and with no time it is midnight.
+pub fn instant(text: &str) -> Option<DateTime> {
     let pieces = Pieces::parse(text.trim_end_matches(" UTC")).ok()?;
     let time = pieces.date().to_datetime(pieces.time().unwrap_or(Time::midnight()));
-    pieces.to_numeric_offset().unwrap_or(Offset::UTC).to_timestamp(time).ok()
+    match pieces.to_numeric_offset() {
+        Some(offset) => Some(time.saturating_sub(offset.duration_since(jiff::tz::Offset::UTC))),
+        // What a zone's name means changes with the machine's tables.
+        None => pieces.time_zone_annotation().is_none().then_some(time),
+    }
 }
 
-/// Whether the text looks like a date, and is not one that [`days`] reads: `4/2/2019`, `April 2019`, `2019-02-30`.
+/// Whether the text is an ISO day with a time that [`instant`] can't read, as in `2019-04-02 3:15 PM`.
+pub fn has_other_time(text: &str) -> bool {
+    text.len() > DAY_BYTES && day(text).is_some() && instant(text).is_none()
+}
+
+/// Whether the text looks like a date, and is not one that is read whole: `4/2/2019`, `April 2019`, `2019-02-30`.
 pub fn is_other_date(text: &str) -> bool {
     /// `Wednesday, 25 September 2019 10:15:00.000000 PM +01:00` is shorter.
     const MOST_BYTES: usize = 64;
-    if text.len() > MOST_BYTES || days(text).is_some() {
+    if days(text).is_some() {
+        return has_other_time(text);
+    } else if text.len() > MOST_BYTES {
         return false;
     }
     // As a word processor or another standard writes it: in quotes, with dashes, with a zone, or with no hyphens.
@@ -115,6 +124,12 @@ pub fn is_other_date(text: &str) -> bool {
         [a, b] => (is_month(a) && is_year(b)) || (is_full_year(a) && is_month(b)),
         _ => false,
     }
+}
+
+/// Whether it is a whole number that 64 bits can't hold. JSON readers round those, so they are treated as text.
+pub fn is_long_integer(text: &str) -> bool {
+    let is_whole = is_digits(text.strip_prefix('-').unwrap_or(text));
+    is_whole && text.parse::<i64>().is_err() && text.parse::<u64>().is_err()
 }
 
 /// Whether the text looks like a number, and is no numeral: `1,250`, `$12.50`, `15%`.

@@ -46,6 +46,8 @@ pub struct Sought<'f>(pub(crate) Vec<(&'f str, SoughtTerms<'f>)>);
 pub(crate) enum SoughtTerms<'f> {
     AnyOf(Vec<SoughtValue<'f>>),
     Range(Box<SoughtRange>),
+    /// Also the terms that can't be judged, since they or the condition can be read in more than one way.
+    OrInDoubt(Box<Self>),
 }
 
 pub(crate) struct SoughtValue<'f> {
@@ -75,6 +77,10 @@ impl<'f> Sought<'f> {
             }
         };
         Self(filter.0.iter().map(|(name, condition)| (&name[..], terms(condition))).collect())
+    }
+
+    pub(crate) fn or_in_doubt(self) -> Self {
+        Self(self.0.into_iter().map(|(name, terms)| (name, SoughtTerms::OrInDoubt(terms.into()))).collect())
     }
 }
 
@@ -111,10 +117,7 @@ impl SoughtTerms<'_> {
     /// The places of the field's terms that meet the condition, as ranges that are disjoint and not empty.
     pub fn in_field(&self, field: &Field<'_>) -> Vec<Range<usize>> {
         let mut search = Search { field, shapes: field.shapes(), found: Vec::new() };
-        match self {
-            Self::AnyOf(values) => values.iter().for_each(|value| search.value(value)),
-            Self::Range(range) => search.range(range),
-        }
+        search.terms(self);
         let mut found = search.found;
         found.retain(|range| !range.is_empty());
         found.sort_unstable_by_key(|range| range.start);
@@ -163,6 +166,60 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
+    fn terms(&mut self, sought: &SoughtTerms<'_>) {
+        match sought {
+            SoughtTerms::AnyOf(values) => values.iter().for_each(|value| self.value(value)),
+            SoughtTerms::Range(range) => self.range(range),
+            SoughtTerms::OrInDoubt(inner) => {
+                self.terms(inner);
+                match &**inner {
+                    SoughtTerms::AnyOf(values) => self.doubtful_values(values),
+                    SoughtTerms::Range(range) => self.doubtful_range(range),
+                    SoughtTerms::OrInDoubt(_) => {}
+                }
+            }
+        }
+    }
+
+    /// The places of the texts that are no plain ISO day.
+    fn other_texts(shapes: &Shapes) -> impl Iterator<Item = usize> {
+        shapes.runs.iter().filter(|(shape, _)| *shape != Shape::Day).flat_map(|(_, run)| run.clone())
+    }
+
+    fn doubtful_values(&mut self, values: &[SoughtValue<'_>]) {
+        // A stored number has lost its spelling, so 12.5 may have been `12.50`. Earlier releases rounded long ones.
+        for spelled in values.iter().map(|value| term::text(&value.text)) {
+            let number = match Scalar::of_numeral(spelled) {
+                Some(_) if spelling::is_long_integer(spelled) => spelled.parse().ok().map(Scalar::Float),
+                number => number,
+            };
+            if let Some(term) = number.as_ref().map(term::of_scalar) {
+                self.found.push(self.below(&term)..self.through(&term, usize::MAX));
+            }
+        }
+        if values.iter().any(|value| value.is_day) {
+            self.test(Self::other_texts(self.shapes), Scalar::is_other_date);
+        }
+    }
+
+    fn doubtful_range(&mut self, SoughtRange { between, plain, days, .. }: &SoughtRange) {
+        let (shapes, may_contain) = (self.shapes, |value: &Scalar| between.may_contain(value));
+        if plain.is_none() {
+            self.test(Self::other_texts(shapes), may_contain);
+        }
+        let Some([sure, possible]) = days else { return };
+        self.test(self.years(), may_contain);
+        let [sure, possible] =
+            [sure, possible].map(|ends| self.within(shapes.texts.clone(), ends, 1 + DAY_BYTES));
+        self.test(possible.filter(|place| !sure.contains(place)), may_contain);
+    }
+
+    /// The places of the numbers that may be years.
+    fn years(&self) -> Range<usize> {
+        let years = [1000, 9999].map(|year| Bound::Included(term::of_scalar(&Scalar::Integer(year))));
+        self.within(self.shapes.numbers_from..self.shapes.texts.start, &years, usize::MAX)
+    }
+
     fn value(&mut self, &SoughtValue { value, ref typed, ref text, is_day }: &SoughtValue<'_>) {
         let (field, spelled) = (self.field, term::text(text));
         if let Some(typed) = typed.as_ref().filter(|_| self.shapes.texts.start > 0) {
@@ -189,8 +246,7 @@ impl Search<'_> {
         if let Some(ends) = numbers {
             self.found.push(self.within(all_numbers, ends, usize::MAX));
         } else if days.is_some() && !all_numbers.is_empty() {
-            let years = [1000, 9999].map(|year| Bound::Included(term::of_scalar(&Scalar::Integer(year))));
-            self.test(self.within(all_numbers, &years, usize::MAX), contains);
+            self.test(self.years(), contains);
         }
 
         let plain = plain.as_ref().map(|ends| self.within(shapes.texts.clone(), ends, usize::MAX));

@@ -72,6 +72,13 @@ impl FieldsSegment {
         self.matcher_of(&Sought::new(filter))
     }
 
+    /// The rows that don't match, but would by another reading of a date or number. It may read every value of a field.
+    pub fn rows_in_doubt(&self, filter: &Filter) -> FixedBitSet {
+        let mut rows = self.matcher_of(&Sought::new(filter).or_in_doubt()).rows();
+        rows.difference_with(&self.matcher(filter).rows());
+        rows
+    }
+
     /// Takes a few dictionary searches for a column, and a step for each matching row of any other field.
     pub fn matcher_of(&self, sought: &Sought<'_>) -> Matcher<'_> {
         let (rows, mut tests) = (self.rows(), Vec::new());

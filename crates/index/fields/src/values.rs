@@ -139,19 +139,20 @@ fn sort_key(value: &Scalar, is_descending: bool) -> Vec<u8> {
             false => [TEXT].into_iter().chain(text.bytes()).collect(),
         };
     };
-    let bytes = term::of_scalar(&number).into_iter().chain((nanosecond ^ i128::MIN).to_be_bytes());
+    // A term has room for the last digits of 64 bits only, and a numeral may have more.
+    let last_digits = if let Scalar::Integer(whole) = number { whole - whole as f64 as i128 } else { 0 };
+    let bytes = term::of_scalar(&number)
+        .into_iter()
+        .chain((last_digits ^ i128::MIN).to_be_bytes())
+        .chain((nanosecond ^ i128::MIN).to_be_bytes());
     [NUMBER_OR_DATE].into_iter().chain(bytes.map(|byte| if is_descending { !byte } else { byte })).collect()
 }
 
 /// The year in UTC and the instant at which an ISO month, day or time begins.
 fn moment(text: &str) -> Option<(Scalar, i128)> {
     let day = *spelling::days(text)?.start();
-    let Some(instant) = spelling::instant(text).or_else(|| spelling::instant(&day.to_string())) else {
-        // The last day of 9999 is past the last instant.
-        return Some((Scalar::Integer(day.year().into()), i128::MAX));
-    };
-    let year = instant.strftime("%Y").to_string().parse().ok()?;
-    Some((Scalar::Integer(year), instant.as_nanosecond()))
+    let instant = if text.len() > spelling::DAY_BYTES { spelling::instant(text)? } else { day.into() };
+    Some((Scalar::Integer(instant.year().into()), instant.duration_since(Default::default()).as_nanos()))
 }
 
 #[cfg(test)]
@@ -175,9 +176,11 @@ mod tests {
             "2020-01-01T00:30:00+01:00",
             "2020-01-01",
             "2019-12-31T20:00:00-05:00",
-            "9999-12-31"
+            "9999-12-31",
+            "9400111899223197428490",
+            "9400111899223197428491"
         ]);
-        let texts = json!(["", "24-1138", "a", "a\u{0}", " ab", true, "é"]);
+        let texts = json!(["", "2019-04-02 3:15 PM", "24-1138", "a", "a\u{0}", " ab", true, "é"]);
         let [figures, texts] = [figures, texts].map(|values| Scalar::all_of(&values));
         let ascending = figures.iter().chain(&texts).map(|value| sort_key(value, false));
         assert!(ascending.is_sorted_by(|a, b| a < b));

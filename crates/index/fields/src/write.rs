@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde_json::value::RawValue;
-use tidemark_core::Scalar;
+use tidemark_core::{Filter, Scalar};
 use tidemark_segment::{Origin, SectionWriter};
 use zerocopy::{IntoBytes, little_endian::U32};
 
@@ -119,7 +119,7 @@ impl Gathered {
         match value.get().as_bytes() {
             [b'"', text @ .., b'"'] if !text.contains(&b'\\') => add([&[term::TEXT], text]),
             _ => {
-                let scalars = Scalar::all_of(&serde_json::from_str(value.get()).unwrap_or_default());
+                let scalars = Scalar::all_of(&Filter::read_value(value));
                 scalars.iter().for_each(|scalar| add([&term::of_scalar(scalar), &[]]));
             }
         }

@@ -10,6 +10,8 @@ pub struct List {
     pub filter: Filter,
     /// Also those of which only an earlier revision matches, if a kept or held commit can show it.
     pub past_revisions: bool,
+    /// In place of those that match, those of which the filter can't tell.
+    pub in_doubt: bool,
     pub after: Option<DocKey>,
     pub limit: u32,
 }

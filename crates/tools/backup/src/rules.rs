@@ -110,7 +110,14 @@ impl Cluster {
         let mut after = None;
         loop {
             let (filter, limit) = (&*rule.filter, MAX_BATCH_OPS as u32);
-            let list = |view| List { view, filter: filter.clone(), past_revisions: true, after, limit };
+            let list = |view| List {
+                view,
+                filter: filter.clone(),
+                past_revisions: true,
+                in_doubt: false,
+                after,
+                limit,
+            };
             let page = self.ask_newest(partition, least, list).await?;
             let Some(last) = page.last() else { return Ok(()) };
             let deletes = Vec::from_iter(page.iter().map(|it| delete(it.key, it.revision)));

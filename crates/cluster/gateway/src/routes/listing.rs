@@ -26,19 +26,20 @@ impl Gateway {
     pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
         let Services { cluster, log, views, .. } = self.services()?;
         let filter = checked_filter(request.filter.0)?;
-        let cursors = Cursors::new(*cluster, &("list", &filter, request.past_revisions));
+        let cursors = Cursors::new(*cluster, &("list", &filter, request.past_revisions, request.in_doubt));
         let mut wanted = Wanted::within(READ_TIMEOUT);
         let (least, after) = match request.cursor {
             Some(cursor) => cursors.read::<(Commit, Option<DocKey>)>(&cursor)?,
             None => (views.acknowledged().await?.keyword, None),
         };
         wanted.session.keyword = least;
-        let (filter, past_revisions) = (&filter, request.past_revisions);
+        let (filter, past_revisions, in_doubt) = (&filter, request.past_revisions, request.in_doubt);
         let pages = views.pinned(&wanted, |pin| async move {
             let call = List {
                 view: pin.view().await?,
                 filter: filter.clone(),
                 past_revisions,
+                in_doubt,
                 after,
                 limit: PAGE as u32 + 1,
             };

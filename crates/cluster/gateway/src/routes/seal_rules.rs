@@ -79,7 +79,7 @@ impl Gateway {
     async fn sweep_page(&self, id: RuleId, rule: &Rule, sweep: Sweep) -> Result<SealRuleResponse, ApiError> {
         let Services { log, ingest, .. } = self.services()?;
         let filter = SearchFilter((*rule.filter).clone());
-        let page = self.list(ListRequest { filter, past_revisions: true, cursor: None }).await?;
+        let page = self.list(ListRequest { filter, past_revisions: true, ..ListRequest::default() }).await?;
         let (mut listed, mut deletes) = (DeleteList::default(), Vec::new());
         for document in &page.documents {
             let others = if sweep == Sweep::Forever { document.others() } else { Others::MayBeLater };

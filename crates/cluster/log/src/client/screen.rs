@@ -2,8 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Deref};
 
-use serde_json::{Map, Value};
-use tidemark_core::{Condition, Scalar};
+use tidemark_core::{Condition, Filter, Scalar};
 use tidemark_wire::seals::{RuleBook, RuleId};
 
 /// A filter's day also finds the times on that day, which begin with it.
@@ -50,7 +49,7 @@ impl Screen {
         if self.book.rules.is_empty() {
             return false;
         }
-        let fields: Map<String, Value> = serde_json::from_str(fields).unwrap_or_default();
+        let fields = Filter::read_fields(fields);
         let mut candidates = self.others.clone();
         for (field, value) in fields.iter().filter(|(field, _)| self.by_value.contains_key(*field)) {
             for value in Scalar::all_of(value).iter().map(Scalar::spelled) {
@@ -77,7 +76,7 @@ mod tests {
     use std::{ops::Bound, sync::Arc};
 
     use serde_json::json;
-    use tidemark_core::{Filter, Timestamp};
+    use tidemark_core::Timestamp;
     use tidemark_wire::seals::Rule;
 
     use super::*;

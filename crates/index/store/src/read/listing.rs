@@ -19,7 +19,11 @@ impl Store {
             // For each document, its last row that matches.
             let mut page = BTreeMap::<_, (Commit, _, _, _, _)>::new();
             for segment in snapshot.segments.iter() {
-                for (count, row) in segment.format.fields.matcher(&request.filter).rows().ones().enumerate() {
+                let rows = match request.in_doubt {
+                    true => segment.format.fields.rows_in_doubt(&request.filter),
+                    false => segment.format.fields.matcher(&request.filter).rows(),
+                };
+                for (count, row) in rows.ones().enumerate() {
                     if count % ROWS_BETWEEN_CHECKS == 0 {
                         check(stop)?;
                     }

@@ -58,6 +58,7 @@ fn requests(view: View) -> Vec<Request> {
         view,
         filter: Filter([("court".into(), courts)].into()),
         past_revisions: true,
+        in_doubt: false,
         after: None,
         limit: 100,
     };

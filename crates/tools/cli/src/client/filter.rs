@@ -87,6 +87,7 @@ fn condition(text: &str) -> Result<(String, Condition)> {
     let end = || {
         Scalar::of_numeral(value)
             .filter(|_| text.typed().is_some() || value.contains('.'))
+            .filter(|_| !spelling::is_long_integer(value))
             .unwrap_or(text.clone())
     };
     let condition = match sign {

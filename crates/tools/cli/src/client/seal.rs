@@ -103,8 +103,11 @@ pub async fn run(args: Args) -> Result<()> {
     let (by_filter, through) = (args.ids.is_empty(), args.through.map_or(FOREVER, Revision));
     let mut report = Report { through, leaves_rule: by_filter && args.forever, ..Report::default() };
     if by_filter {
-        let found = matching(&client, args.filter.filter()).await.context("nothing was sealed")?;
+        let found = list(&client, args.filter.filter(), false).await.context("nothing was sealed")?;
         if found.is_empty() {
+            if !report.leaves_rule {
+                check_doubts(&client, &args.filter).await.context("nothing was sealed")?;
+            }
             let advice = args.filter.advice();
             ensure!(report.leaves_rule, "nothing was sealed: no unsealed filing matches.{advice}");
             report.warnings.push(format!("no unsealed filing matches at present. Check the filter.{advice}"));
@@ -139,7 +142,28 @@ pub async fn run(args: Args) -> Result<()> {
             .push(format!("the keyword index did not say in time what it holds of these ids.{doubt}"));
     }
     report.note_still_shown();
-    args.format.print(&report, Report::describe)
+    let doubts = if by_filter { check_doubts(&client, &args.filter).await } else { Ok(()) };
+    report.sealed &= doubts.is_ok();
+    args.format.print(&report, Report::describe)?;
+    doubts
+}
+
+/// A filing that may or may not match can't be sealed, as that is for good. Nor may it be passed over in silence.
+async fn check_doubts(client: &Client, filter: &FilterArgs) -> Result<()> {
+    let in_doubt = list(client, filter.filter(), true).await;
+    let in_doubt =
+        in_doubt.context("the filings that the filter can't judge were not listed; run it again")?;
+    let ids = Vec::from_iter(in_doubt.iter().take(SHOWN_FILINGS).map(|document| inert(&document.id)));
+    let more = if in_doubt.len() > ids.len() { " and others" } else { "" };
+    ensure!(
+        in_doubt.is_empty(),
+        "the filter can't judge {}, and leaves them shown: {}{more}. A date or number there can be read in more \
+         than one way. Seal by id those that are meant.{}",
+        count(in_doubt.len() as u64, "filing"),
+        ids.join(", "),
+        filter.advice()
+    );
+    Ok(())
 }
 
 /// Repeats a call while the cluster says that it may soon succeed.
@@ -178,10 +202,10 @@ pub async fn sweep(
     }
 }
 
-async fn matching(client: &Client, filter: SearchFilter) -> Result<Vec<ListedDocument>> {
+async fn list(client: &Client, filter: SearchFilter, in_doubt: bool) -> Result<Vec<ListedDocument>> {
     ensure!(!filter.0.0.is_empty(), "an empty filter would seal every filing");
     let (mut request, mut documents) =
-        (ListRequest { filter, past_revisions: true, cursor: None }, Vec::new());
+        (ListRequest { filter, past_revisions: true, in_doubt, cursor: None }, Vec::new());
     loop {
         let page = patiently(async || client.list(&request).await).await?;
         documents.extend(page.documents);

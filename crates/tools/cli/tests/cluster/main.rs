@@ -32,3 +32,4 @@ mod seals;
 mod staleness;
 mod stored_seals;
 mod upgrades;
+mod values;

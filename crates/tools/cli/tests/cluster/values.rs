@@ -1,0 +1,62 @@
+//! A seal by filter covers the values that it was meant to, or fails and names the filings that it could not judge.
+
+use serde_json::{json, value::RawValue};
+use tidemark_client::Request;
+use tokio::process::Command;
+
+use crate::harness::*;
+
+async fn seal(cluster: &Cluster, words: &[&str]) -> Result<String, String> {
+    outcome(Command::new(PROGRAM).args(["seal", "--yes", "--url", &cluster.url]).args(words)).await
+}
+
+async fn shown(cluster: &Cluster) -> Vec<String> {
+    ids(&cluster.search(json!({"session": cluster.load(&[]).await})).await)
+}
+
+/// Puts a filing whose `case` is a JSON number that 64 bits can't hold, and that ends in its rank.
+async fn put_long_case(cluster: &Cluster, rank: usize) {
+    cluster.load_into(&INDEXES[1..], &ranked([rank])).await;
+    let put = Filing { fields: json!({"case": "NUMBER"}), ..Filing::ranked(rank) }.put("keyword");
+    let body = json!({"ops": [put]}).to_string().replace("\"NUMBER\"", &format!("5001234562019826010{rank}"));
+    let body = RawValue::from_string(body).unwrap();
+    cluster.send(Request::post("/v1/indexes/keyword/write", &body)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_seal_tells_long_numbers_apart() {
+    let cluster = Cluster::start().await;
+    for rank in 0..4 {
+        put_long_case(&cluster, rank).await;
+    }
+    seal(&cluster, &["--forever", "--where", "case=50012345620198260101"]).await.unwrap();
+    let two = r#"{"case": [50012345620198260102, 50012345620198260105]}"#;
+    seal(&cluster, &["--forever", "--filter", two]).await.unwrap();
+    seal(&cluster, &["--forever", "--where", "case>=50012345620198260107"]).await.unwrap();
+    for rank in 4..8 {
+        put_long_case(&cluster, rank).await;
+    }
+    assert_eq!(shown(&cluster).await, names([0, 3, 4, 6]));
+}
+
+#[tokio::test]
+async fn a_seal_fails_and_names_the_filings_that_it_could_not_judge() {
+    let cluster = Cluster::start().await;
+    let fields = [
+        json!({"filed": "1950-04-02"}),
+        json!({"filed": "4/2/1950"}),
+        json!({"filed": "1960-04-02", "fee": 12.5}),
+    ];
+    let filing = |(rank, fields)| Filing { fields, ..Filing::ranked(rank) };
+    cluster.load(&Vec::from_iter(fields.into_iter().enumerate().map(filing))).await;
+
+    let in_1950 = ["--forever", "--where", "filed>=1950", "--where", "filed<=1950"];
+    let said = seal(&cluster, &in_1950).await.unwrap_err();
+    assert!(said.contains(&name(1)) && !said.contains(&name(2)), "{said}");
+    let said = seal(&cluster, &["--through", "1", "--where", "fee=12.50"]).await.unwrap_err();
+    assert!(said.contains(&name(2)), "{said}");
+    assert_eq!(shown(&cluster).await, names([1, 2]), "what surely matches is sealed all the same");
+
+    seal(&cluster, &["--forever", &name(1)]).await.unwrap();
+    seal(&cluster, &in_1950).await.unwrap();
+}
