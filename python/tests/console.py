@@ -46,6 +46,13 @@ def wait_until(page, condition):
         page.wait_for_timeout(20)
 
 
+def stop_timers(page):
+    """Keeps the console from finding a seal by itself, so that only the check of a click can."""
+    page.clock.install(time=0)
+    page.clock.pause_at(3600)
+    page.reload()
+
+
 def close_dialog(page):
     page.keyboard.press("Escape")
     wait_until(page, "!document.querySelector('dialog').open && history.state === null")

@@ -16,6 +16,7 @@ from console import (
     seal,
     search,
     show_more,
+    stop_timers,
     titles,
 )
 from playwright.sync_api import expect
@@ -81,6 +82,7 @@ def test_a_citation_reopens_the_same_hits_less_the_sealed(url, page):
 
 def test_a_sealed_filing_leaves_the_list_and_is_never_cited(url, page):
     load(url, cases("trover", 5))
+    stop_timers(page)
     search(page, "trover")
     expect(titles(page)).to_have_count(5)
     for number, button in [(1, "Case 1"), (2, "Cite")]:

@@ -7,8 +7,11 @@ import { describeFilter, describeOrder } from "./filter.js";
 import { describeFreshness } from "./freshness.js";
 import { refusal } from "./refusal.js";
 
-/** The `parts` of the dialog. Closing it loses nothing: the tab keeps the label, and the first page the hold. */
-export function citationView(hit, rank, pages) {
+/**
+ * The `parts` of the dialog. Closing it loses nothing: the tab keeps the label, and the first page the hold.
+ * `isUnsealed` asks the cluster. If the hit is sealed, that also takes these parts away.
+ */
+export function citationView(hit, rank, pages, isUnsealed) {
   const [first] = pages;
   const { request } = first;
   const link = new URLSearchParams([["rank", rank], ["pages", pages.map((page) => page.receipt).join(".")]]);
@@ -35,6 +38,11 @@ export function citationView(hit, rank, pages) {
     write();
   };
   copy.onclick = async () => {
+    copy.textContent = "Checking…";
+    if (!(await isUnsealed().catch(() => false))) {
+      copy.textContent = "Not copied: try again";
+      return;
+    }
     whole.select();
     // A page that is not served over HTTPS or from this machine has no clipboard.
     const copied = await navigator.clipboard?.writeText(whole.value).then(() => true, () => false);
@@ -47,14 +55,14 @@ export function citationView(hit, rank, pages) {
     whole,
     element("p", {}, copy, " ", element("a", { id: "receipt", href }, "Open the link")),
     element("p", {}, "The link never expires. It shows these results again, less any that have been sealed."),
-    holdForm(first, label, write),
+    holdForm(first, label, isUnsealed, write),
   ];
   return { parts };
 }
 
 const describeHold = (hold) => `Hold ${hold.id} keeps this text until ${time(hold.expires)}.`;
 
-function holdForm(page, label, onPlaced) {
+function holdForm(page, label, isUnsealed, onPlaced) {
   const days = element("input", { type: "number", required: true, min: 1, max: 3650, value: 30 });
   const outcome = element("div", { role: "status" }, page.hold && notice("info", describeHold(page.hold)));
   const onsubmit = async (event) => {
@@ -67,6 +75,7 @@ function holdForm(page, label, onPlaced) {
     submitter.disabled = true;
     const at = Object.fromEntries(INDEXES.map((index) => [index, page.stages[index].commit]));
     try {
+      if (!(await isUnsealed())) return;
       page.hold = await call("v1/holds", { label: label.value, ttl_seconds: days.value * 86400, at });
       outcome.replaceChildren(notice("info", describeHold(page.hold)));
       onPlaced();

@@ -1,10 +1,8 @@
 // A list of hits, with the receipt of each of its pages. It has its own nodes, so it stays whole while another shows.
 //
-// The page can't know of a seal until it asks. So it opens a hit's receipt before it shows or cites the filing, and
-// all its receipts whenever the reader comes back to it. A hit that they withhold leaves the list, and the others
-// keep their numbers.
+// The receipts tell what has been sealed. They are opened all the while that the list is shown, and before a filing
+// is opened or cited. A hit that they withhold leaves the list, and the others keep their numbers.
 
-import { call } from "./api.js";
 import { citationView } from "./citation.js";
 import { showDialog } from "./dialog.js";
 import { byId, element, notice } from "./dom.js";
@@ -12,6 +10,7 @@ import { filingView, readFilings, titleOf } from "./filing.js";
 import { freshnessView } from "./freshness.js";
 import { highlighted, marked, passageWith, placesOf, termsOf } from "./marks.js";
 import { refusal } from "./refusal.js";
+import { SealWatch } from "./watch.js";
 
 const OTHER_FIELDS_SHOWN = 4;
 /** Longer than any one case's name. Some titles list hundreds of joined cases. */
@@ -21,8 +20,6 @@ const FURTHER_PASSAGES = 2;
 /** A search that joins terms so needs each of them, however far apart they stand. */
 const JOINS_TERMS = /\sAND\s|\s&&?\s|["“”]\s|\s["“”]/i;
 const SEALED = "This filing has been sealed.";
-
-export const openReceipt = (receipt) => call("v1/receipts/open", { receipt });
 
 const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
 
@@ -34,7 +31,10 @@ export class Listing {
   length = 0;
   /** Where the reader was on leaving it. */
   scrollY = 0;
+  watch = new SealWatch(this.root, () => this.#pagesOnShow(), (page, ranks) => this.#drop(page, ranks));
   #freshness;
+  /** The `page` and `rank` of the hit that the dialog was last opened for. */
+  #opened;
 
   part(id) {
     return this.root.querySelector(`#${id}`);
@@ -71,21 +71,25 @@ export class Listing {
     this.#freshness?.refresh();
   }
 
-  /** Takes the hits that have been sealed off the page. */
-  async dropSealed(pages = this.pages) {
-    const opened = await Promise.all(pages.map((page) => openReceipt(page.receipt)));
-    for (const [place, { withheld }] of opened.entries()) {
-      const page = pages[place];
-      for (const rank of withheld) {
-        const item = page.items.get(rank);
-        if (!item) continue;
-        if (item.isConnected && byId("dialog").open) showDialog(null, notice("warning", `Result ${item.value} has been sealed.`));
-        if (this.root.contains(item)) {
-          this.part("notices").append(notice("warning", `Result ${item.value} has been sealed, and is not shown.`));
-        }
-        item.remove();
-        page.items.delete(rank);
+  #isInDialog(page) {
+    return this.root.isConnected && byId("dialog").open && this.#opened?.page === page;
+  }
+
+  /** The dialog's page may have left the list, if the search was run again. */
+  #pagesOnShow() {
+    const page = this.#opened?.page;
+    return page && this.#isInDialog(page) ? [...new Set([...this.pages, page])] : this.pages;
+  }
+
+  #drop(page, ranks) {
+    for (const rank of ranks.filter((rank) => page.items.has(rank))) {
+      const item = page.items.get(rank);
+      if (this.#isInDialog(page) && this.#opened.rank === rank) byId("dialog-body").replaceChildren(notice("warning", SEALED));
+      if (this.root.contains(item)) {
+        this.part("notices").append(notice("warning", `Result ${item.value} has been sealed, and is not shown.`));
       }
+      item.remove();
+      page.items.delete(rank);
     }
   }
 
@@ -110,41 +114,43 @@ export class Listing {
         items[hits.indexOf(hit)].lastChild.before(apart);
       }
     }
-    if (filings.some((filing) => filing.text === undefined)) await this.dropSealed([page]);
+    if (filings.some((filing) => filing.text === undefined)) await this.watch.check(page);
   }
 
   #item(hit, rank, page) {
-    const unlessSealed = (view) =>
-      async function show() {
-        // The dialog gives the focus back to this. On a button, Space would then press it and not scroll.
-        item.focus({ preventScroll: true });
-        const { parts, jump } = await view().catch((error) => ({ parts: [refusal(error)] }));
-        // The reader may have gone elsewhere meanwhile.
-        if (!root.checkVisibility()) return;
-        showDialog(show, ...parts);
-        jump?.();
-      };
-    const isSealed = () => this.dropSealed([page]).then(() => !page.items.has(rank));
     const warning = (text) => ({ parts: [notice("warning", text)] });
+    const isUnsealed = () => this.watch.check(page).then(() => page.items.has(rank));
+    const show = async (view) => {
+      // The dialog gives the focus back to this. On a button, Space would then press it and not scroll.
+      item.focus({ preventScroll: true });
+      item.ariaBusy = "true";
+      const made = await isUnsealed().then((isSo) => isSo && view()).catch((error) => ({ parts: [refusal(error)] }));
+      item.ariaBusy = "false";
+      // Meanwhile the reader may have gone elsewhere, or another check have found a seal.
+      if (!this.root.checkVisibility()) return;
+      const { parts, jump } = page.items.has(rank) ? made : warning(SEALED);
+      this.#opened = { page, rank };
+      showDialog(() => show(view), ...parts);
+      jump?.();
+    };
     const open = async () => {
-      if (await isSealed()) return warning(SEALED);
       const [filing] = await readFilings([hit], page.stages.keyword.commit);
       if (filing.text !== undefined) return filingView(filing, hit, page.terms);
-      return warning((await isSealed()) ? SEALED : "This cluster does not have the filing's text.");
+      await this.watch.check(page);
+      return warning("This cluster does not have the filing's text.");
     };
-    const { root, pages } = this;
-    const cite = async () =>
-      (await isSealed()) ? warning(SEALED) : citationView(hit, page.before + rank, pages.slice(0, pages.indexOf(page) + 1));
+    const { pages } = this;
+    const cite = () => citationView(hit, page.before + rank, pages.slice(0, pages.indexOf(page) + 1), isUnsealed);
 
     const fields = Object.entries(hit.fields).filter(([name]) => name !== "title").slice(0, OTHER_FIELDS_SHOWN);
     const facts = [hit.id, ...fields.map(([name, value]) => shortened(`${name}: ${value}`, FIELD_CHARACTERS))];
     const item = element(
       "li",
       { value: page.before + rank, tabIndex: -1 },
-      element("button", { className: "title", onclick: unlessSealed(open) }, shortened(titleOf(hit), TITLE_CHARACTERS)),
+      element("button", { className: "title", onclick: () => show(open) }, shortened(titleOf(hit), TITLE_CHARACTERS)),
       element("p", { className: "facts" }, ...facts.flatMap((fact) => [" · ", element("span", {}, fact)]).slice(1)),
       hit.snippet && element("p", { className: "snippet" }, ...marked(hit.snippet.text, highlighted(hit.snippet))),
-      element("button", { onclick: unlessSealed(cite) }, "Cite"),
+      element("button", { onclick: () => show(cite) }, "Cite"),
     );
     item.dataset.id = hit.id;
     return item;

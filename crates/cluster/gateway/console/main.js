@@ -16,12 +16,13 @@ const listings = new Map();
 let shown = {};
 let leavingCluster = new AbortController();
 
-/** If the gateway can't be asked, the next click on a hit asks again, and says so. */
-const dropSealed = () => shown.listing?.dropSealed().catch(() => {});
+/** A tab that nobody sees asks nothing, and so shows nothing until it has asked again. */
+const watchSeals = () => (document.hidden ? shown.listing?.watch.stop() : shown.listing?.watch.start());
 
 function route({ afresh = false } = {}) {
   const { hash } = location;
   if (shown.listing) shown.listing.scrollY = scrollY;
+  shown.listing?.watch.stop();
   shown = { hash };
   leavingCluster.abort();
   leavingCluster = new AbortController();
@@ -49,12 +50,10 @@ function route({ afresh = false } = {}) {
   byId("results").append(listing.root);
   // Off the search box, so that Space scrolls and a phone's keyboard closes.
   byId("results").focus({ preventScroll: true });
+  watchSeals();
   if (isKept) {
     listing.refreshAge();
-    scrollTo(0, listing.scrollY);
-    // A hit may have been sealed while the list was away.
-    listing.root.classList.add("checking");
-    return dropSealed().then(() => listing.root.classList.remove("checking"));
+    return scrollTo(0, listing.scrollY);
   }
   const show = new Map([["search", showSearch], ["receipt", showReceipt]]).get(name);
   if (show) show(listing, params);
@@ -81,7 +80,7 @@ addEventListener("popstate", () => {
   if (location.hash !== shown.hash) route();
   followHistory();
 });
-document.addEventListener("visibilitychange", () => document.hidden || dropSealed());
+document.addEventListener("visibilitychange", watchSeals);
 setInterval(() => shown.listing?.refreshAge(), AGE_REFRESH_MS);
 history.scrollRestoration = "manual";
 // A session belongs to one cluster, and a reload is what people try when theirs has been replaced.

@@ -1,8 +1,9 @@
 // The view that a citation's link opens.
 
+import { call } from "./api.js";
 import { notice } from "./dom.js";
 import { describeFilter, describeOrder } from "./filter.js";
-import { markCited, openReceipt } from "./listing.js";
+import { markCited } from "./listing.js";
 import { refusal } from "./refusal.js";
 
 export const DAMAGED = "This link is damaged: it has been cut short or changed. Copy it again, whole.";
@@ -13,7 +14,7 @@ export async function showReceipt(listing, params) {
   if (!receipts || !Number.isInteger(rank) || rank < 1) return say("error", DAMAGED);
   const pages = [];
   try {
-    for (const receipt of receipts) pages.push(await openReceipt(receipt));
+    for (const receipt of receipts) pages.push(await call("v1/receipts/open", { receipt }));
   } catch (error) {
     const isDamaged = error.code === "invalid_request" && error.message.includes("damaged");
     return isDamaged ? say("error", DAMAGED) : listing.part("notices").append(refusal(error));

@@ -25,7 +25,7 @@ export function placeOfMistake(error) {
 /** `params` are those of the search that was refused, if it was one. */
 export const refusal = (error, params) => notice("error", ...explain(error, params));
 
-function explain(error, params) {
+export function explain(error, params) {
   const [malformed, , words, cause] = error.message.match(MALFORMED) ?? [];
   if (malformed) {
     const sentence = `This search can't be read at ${words ? `“${words}”` : "its end"}: ${cause.replace("`filter`", "“Other field”")}.`;

@@ -35,6 +35,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("receipt.js", "text/javascript"),
     asset!("refusal.js", "text/javascript"),
     asset!("search.js", "text/javascript"),
+    asset!("watch.js", "text/javascript"),
 ];
 
 pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
