@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use parking_lot::Mutex;
-use tidemark_api::{Op, Session, WriteRequest, WriteResponse};
+use tidemark_api::{HeldDocument, Op, ReadRequest, Session, WriteRequest, WriteResponse};
 use tidemark_core::{Commit, Index, PerIndex};
 use tokio::time::Instant;
 
@@ -28,6 +28,8 @@ const FIRST_SLOW_BYTES: usize = 256 << 10;
 const SLOW_PART_TIME: Duration = Duration::from_secs(2);
 /// A link that takes this much in that time is not slow.
 const FAST_BYTES: usize = 8 << 20;
+/// Usually a few megabytes. A read that is too large is split.
+const IDS_A_READ: usize = 200;
 
 /// Shared by the tasks of one load, which learn about the link together.
 pub struct Loader {
@@ -36,6 +38,7 @@ pub struct Loader {
     patience: Duration,
     learned: Mutex<Learned>,
     slow_turn: tokio::sync::Mutex<()>,
+    on_widening: Box<dyn Fn(u64) + Send + Sync>,
 }
 
 struct Learned {
@@ -50,8 +53,8 @@ struct Learned {
 #[derive(Debug, Default)]
 pub struct Loaded {
     pub session: Session,
-    /// How many puts lost to a higher revision or a delete, if the writes waited to be searchable.
-    pub superseded: u64,
+    /// The ids of the puts that lost to a higher revision or a delete, if the writes waited to be searchable.
+    pub superseded: Vec<String>,
 }
 
 impl Loader {
@@ -62,7 +65,19 @@ impl Loader {
             land_within: FIRST_LAND_WITHIN,
             newest: PerIndex::default(),
         };
-        Self { client, patience, learned: learned.into(), slow_turn: Default::default() }
+        Self {
+            client,
+            patience,
+            learned: learned.into(),
+            slow_turn: Default::default(),
+            on_widening: Box::new(drop),
+        }
+    }
+
+    /// Calls `note` with each larger `land_within`, before any request has it. A load that follows an unfinished
+    /// one needs the last of these for [`Self::outwait_earlier_loads`].
+    pub fn on_widening(self, note: impl Fn(u64) + Send + Sync + 'static) -> Self {
+        Self { on_widening: Box::new(note), ..self }
     }
 
     /// Saves the ops in order, in as many batches as it takes. Neighbouring ops on one id stay in one batch.
@@ -73,13 +88,36 @@ impl Loader {
         while !rest.is_empty() {
             let saved = self.save_part(index, &mut write, &mut rest).await?;
             loaded.session = loaded.session.merge(saved.session);
-            loaded.superseded += saved.superseded.map_or(0, |ids| ids.len() as u64);
+            loaded.superseded.extend(saved.superseded.unwrap_or_default());
         }
         Ok(loaded)
     }
 
+    /// What the index holds of each id, with all that it had saved when this was called.
+    pub async fn read(&self, index: Index, ids: &[String]) -> Result<Vec<HeldDocument>, Error> {
+        let (mut held, mut step, mut pauses) = (Vec::new(), IDS_A_READ, None);
+        let session = if ids.is_empty() { None } else { Some(self.next_commit(index).await?) };
+        while held.len() < ids.len() {
+            let ids = ids[held.len()..].iter().take(step).cloned().collect();
+            match self.client.read(index, &ReadRequest { ids, session, ..ReadRequest::default() }).await {
+                Ok(response) => {
+                    held.extend(response.documents);
+                    pauses = None;
+                }
+                Err(error) if error.status() == Some(413) && step > 1 => step /= 2,
+                Err(error) => {
+                    let pauses = pauses.get_or_insert_with(|| Pauses::until(Instant::now() + self.patience));
+                    if !error.is_transient() || !pauses.wait(&error).await {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+        Ok(held)
+    }
+
     /// A session that covers all that the index had saved a moment ago.
-    pub async fn newest(&self, index: Index) -> Result<Session, Error> {
+    async fn newest(&self, index: Index) -> Result<Session, Error> {
         let known = self.learned.lock().newest[index].filter(|(_, heard)| heard.elapsed() < RECENT);
         match known {
             Some((session, _)) => Ok(session),
@@ -87,11 +125,12 @@ impl Loader {
         }
     }
 
-    /// Returns once the requests of a load that stopped before this call can't land. That assumes a link on which
-    /// its parts were saved in the commits that they were first given.
-    pub async fn outwait_earlier_loads(&self, index: Index) -> Result<(), Error> {
+    /// Returns once the requests of a load that stopped before this call can't land. `widened` is the last figure
+    /// that it gave to [`Self::on_widening`], if any.
+    pub async fn outwait_earlier_loads(&self, index: Index, widened: Option<u64>) -> Result<(), Error> {
         let newest = self.next_commit(index).await?.0[index];
-        self.reach(index, Commit(newest.0 + FIRST_LAND_WITHIN)).await
+        let land_within = widened.unwrap_or(0).clamp(FIRST_LAND_WITHIN, MOST_LAND_WITHIN);
+        self.reach(index, Commit(newest.0 + land_within)).await
     }
 
     /// Empty writes make an idle index commit sooner.
@@ -155,7 +194,11 @@ impl Loader {
             }
             if error.outcome_unknown() && self.newest(index).await?.0[index] > last {
                 let learned = &mut self.learned.lock().land_within;
-                *learned = (2 * land_within).clamp(*learned, MOST_LAND_WITHIN);
+                let wider = (2 * land_within).min(MOST_LAND_WITHIN);
+                if wider > *learned {
+                    (self.on_widening)(wider);
+                    *learned = wider;
+                }
             }
         }
     }

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use tidemark_client::api::{Op, Tokens, Vector};
 use tidemark_core::{DocKey, Index, PerIndex, Revision};
 
-use crate::{BadInput, Error, Filing, Input, Place};
+use crate::{BadInput, Error, Filing, Input, Place, blanks, conflicts};
 
 /// Makes both kinds of vector from a text.
 pub type Encode = Arc<dyn Fn(&str) -> Result<(Vector, Tokens), String> + Send + Sync>;
@@ -25,20 +25,49 @@ pub struct Batch {
     pub input_bytes: u64,
     pub keys: HashSet<DocKey>,
     pub ops: PerIndex<Vec<Op>>,
+    /// The places among `ops` of the zeros that stand in for vectors.
+    pub blanks: PerIndex<Vec<usize>>,
+    /// The ids that were compared with the cluster before the import began.
+    pub compared: Vec<String>,
     bytes: usize,
 }
 
 impl Batch {
     fn new(from: Place) -> Self {
-        Self { from, filings: 0, input_bytes: 0, keys: HashSet::new(), ops: PerIndex::default(), bytes: 0 }
+        Self {
+            from,
+            filings: 0,
+            input_bytes: 0,
+            keys: HashSet::new(),
+            ops: PerIndex::default(),
+            blanks: PerIndex::default(),
+            compared: Vec::new(),
+            bytes: 0,
+        }
     }
 
-    fn add(&mut self, filing: Filing, input_bytes: usize, redacts: bool) {
+    /// `made` stands in for the vectors that the filing lacks.
+    fn add(&mut self, mut filing: Filing, made: Option<(Vector, Tokens)>, input: &Input) {
         self.filings += 1;
-        self.input_bytes += input_bytes as u64;
+        self.input_bytes += filing.bytes() as u64;
+        let mut is_blank = PerIndex::<bool>::default();
+        if let Some((vector, tokens)) = made {
+            is_blank.dense = filing.vector.is_none() && blanks::is_blank(&vector.0);
+            is_blank.token = filing.tokens.is_none() && blanks::is_blank(&tokens.values);
+            filing.vector.get_or_insert(vector);
+            filing.tokens.get_or_insert(tokens);
+        }
         self.bytes += filing.bytes();
-        for index in Index::ALL.into_iter().filter(|&index| redacts && filing.has_content_for(index)) {
-            self.ops[index].push(Op::delete(&filing.id, Revision(filing.revision.0 - 1)));
+        for index in Index::ALL.into_iter().filter(|&index| filing.has_content_for(index)) {
+            if input.redact {
+                self.ops[index].push(Op::delete(&filing.id, Revision(filing.revision.0 - 1)));
+            }
+            if is_blank[index] {
+                self.blanks[index].push(self.ops[index].len());
+            }
+        }
+        if conflicts::can_conflict(input, &filing) {
+            self.compared.push(filing.id.clone());
         }
         let Filing { id, revision, text, fields, vector, tokens, .. } = filing;
         self.keys.insert(DocKey::of(&id));
@@ -62,13 +91,20 @@ pub struct Batcher<'a> {
 }
 
 impl Batcher<'_> {
-    /// Sends all but the first `saved` filings, and checks that the input still has the hash `surveyed`.
+    /// Sends all but the first `saved` filings, and checks that the input still has the hash `surveyed`. A filing
+    /// that can't be read or encoded ends it, once all before that one are sent.
     pub fn run(&self, saved: u64, surveyed: blake3::Hash) -> Result<(), Error> {
         let mut hasher = blake3::Hasher::new();
         let (mut group, mut bytes, mut to_encode) = (Vec::new(), 0, 0);
         let enough_to_encode = TEXT_BYTES_PER_THREAD * rayon::current_num_threads();
         for (number, filing) in (0..).zip(self.input.filings()) {
-            let filing = filing?;
+            let filing = match filing {
+                Ok(filing) => filing,
+                Err(bad) => {
+                    self.send_group(group)?;
+                    return Err(bad.into());
+                }
+            };
             filing.hash_into(&mut hasher);
             if number < saved {
                 (self.skipped)(filing.bytes() as u64);
@@ -90,30 +126,28 @@ impl Batcher<'_> {
         Ok(self.send_group(group).map(drop)?)
     }
 
-    fn send_group(&self, mut group: Vec<Filing>) -> Result<bool, BadInput> {
-        let input_bytes: Vec<_> = group.iter().map(Filing::bytes).collect();
-        if let Some(encode) = &self.encode {
-            group.par_iter_mut().with_max_len(1).filter(|filing| filing.lacks_vectors()).try_for_each(
-                |filing| {
-                    let (vector, tokens) = encode(filing.text.as_deref().unwrap_or_default())
-                        .map_err(|cause| filing.place.bad(cause))?;
-                    filing.vector.get_or_insert(vector);
-                    filing.tokens.get_or_insert(tokens);
-                    Ok(())
-                },
-            )?;
-        }
-        let mut open = None;
-        for (filing, input_bytes) in group.into_iter().zip(input_bytes) {
-            open.get_or_insert_with(|| Batch::new(filing.place.clone())).add(
-                filing,
-                input_bytes,
-                self.input.redact,
-            );
+    fn send_group(&self, group: Vec<Filing>) -> Result<bool, BadInput> {
+        let made: Vec<_> = match &self.encode {
+            None => group.iter().map(|_| None).collect(),
+            Some(encode) => (group.par_iter().with_max_len(1))
+                .map(|filing| filing.text.as_deref().filter(|_| filing.lacks_vectors()).map(&**encode))
+                .collect(),
+        };
+        let (mut open, mut fault) = (None, None);
+        for (filing, made) in group.into_iter().zip(made) {
+            let made = match made.transpose() {
+                Ok(made) => made,
+                Err(cause) => {
+                    fault = Some(filing.place.bad(cause));
+                    break;
+                }
+            };
+            open.get_or_insert_with(|| Batch::new(filing.place.clone())).add(filing, made, self.input);
             if open.take_if(|batch| batch.is_full()).is_some_and(|batch| !(self.send)(batch)) {
                 return Ok(false);
             }
         }
-        Ok(open.is_none_or(self.send))
+        let wants_more = open.is_none_or(self.send);
+        fault.map_or(Ok(wants_more), Err)
     }
 }

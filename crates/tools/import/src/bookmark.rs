@@ -2,7 +2,8 @@
 //!
 //! A bookmark is named by a hash of the cluster's id and of every filing, so it can't be applied to other
 //! input or to a new cluster at the same address. It only ever counts filings that every index has saved.
-//! Writing a filing twice is harmless, so a bookmark that is lost, old or unreadable costs only time.
+//! They may have been replaced or lost since, so it is only an upper bound: see [`crate::resume`]. Writing a filing
+//! twice is harmless, so a bookmark that is lost or unreadable costs only time.
 
 use std::{
     fs,

@@ -1,102 +1,108 @@
 //! Compares the input with what the cluster holds, before anything is written, where a write could do lasting harm.
 //!
 //! An id that is made from a file's name says nothing of its folder, so another `complaint.txt` may have it already.
-//! And a redaction removes only lower revisions, so it must have a higher one than the text that it replaces.
+//!
+//! A redaction seals only lower revisions, so it must have a higher one than every text that it is to remove. That the
+//! cluster already has the redacted text at that revision proves nothing: a plain put may have laid it over the old
+//! text, which holds and receipts then still show. So an equal revision passes only as the repeat of a redaction that
+//! this machine has checked.
 
-use std::{
-    collections::HashSet,
-    fs,
-    io::Write,
-    path::{Path, PathBuf},
-};
+use std::{collections::HashSet, fs, path::Path};
 
-use serde_json::Value;
+use serde_json::json;
 use tidemark_client::{
-    Client,
-    api::{ErrorCode, Fields, HeldDocument, ReadRequest, Session},
+    Loader,
+    api::{ErrorCode, Fields, HeldDocument},
 };
-use tidemark_core::Index;
-use tokio::sync::mpsc;
+use tidemark_core::{Index, Revision};
 
-use crate::{BadInput, Error, Filing, Input, error::excerpt, survey::MAX_FAULTS};
+use crate::{
+    Error, Filing, Input,
+    error::excerpt,
+    memory::{Digest, Memory, digest},
+    survey::MAX_FAULTS,
+};
 
-/// Usually a few megabytes. A read that is too large is split.
-const IDS_A_READ: usize = 200;
-const BYTES_A_READ: usize = 16 << 20;
+/// In a cluster's history: each text that came from a text file, with that file. It tells a file that was edited from
+/// another file of the same name.
+const ORIGINS: &str = "origins";
+/// Each redacted text that passed the check, since the last import of text without `--redact`.
+const REDACTIONS: &str = "redactions";
 
-/// The texts that this machine has imported into one cluster, each with the file that it came from. It tells a file
-/// that was edited from another file of the same name. If it is lost, edits are refused until `--replace`.
-struct Origins {
-    file: Option<PathBuf>,
-    known: HashSet<Origin>,
-    added: Vec<Origin>,
-}
-
-type Origin = [u8; 16];
-
-fn origin(file: &Path, text: &str) -> Origin {
+fn origin(file: &Path, text: &str) -> Digest {
     let path = fs::canonicalize(file).unwrap_or_else(|_| file.into());
-    let mut hasher = blake3::Hasher::new_derive_key("tidemark import origin, version 1");
-    hasher.update(path.as_os_str().as_encoded_bytes()).update(&[0]).update(text.as_bytes());
-    *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
+    digest("tidemark import origin, version 1", &[path.as_os_str().as_encoded_bytes(), text.as_bytes()])
 }
 
-impl Origins {
-    fn open(file: Option<PathBuf>) -> Self {
-        let bytes = file.as_ref().and_then(|file| fs::read(file).ok()).unwrap_or_default();
-        Self { file, known: bytes.as_chunks().0.iter().copied().collect(), added: Vec::new() }
-    }
+fn version(id: &str, revision: Revision, text: &str, fields: Option<&Fields>) -> Digest {
+    let start = json!([id, revision, fields]).to_string();
+    digest("tidemark import version, version 1", &[start.as_bytes(), text.as_bytes()])
+}
 
-    fn save(&self) {
-        if let Some(path) = self.file.as_ref().filter(|_| !self.added.is_empty()) {
-            let _ = path.parent().map(fs::create_dir_all);
-            let file = fs::File::options().create(true).append(true).open(path);
-            let _ = file.and_then(|mut file| file.write_all(self.added.as_flattened()));
-        }
+/// Tells a filing's id, revision, text and fields from any others. Nothing if it has no text.
+pub fn version_of(filing: &Filing) -> Option<Digest> {
+    Some(version(&filing.id, filing.revision, filing.text.as_ref()?, filing.fields.as_ref()))
+}
+
+/// The same for what the keyword index shows.
+pub fn version_held(held: &HeldDocument) -> Option<Digest> {
+    Some(version(&held.id, held.revision?, held.text.as_ref()?, held.fields.as_ref()))
+}
+
+/// Whether what the cluster holds under the filing's id can be a reason not to write it.
+pub fn can_conflict(input: &Input, filing: &Filing) -> bool {
+    input.redact || (filing.is_whole_file && !input.replace)
+}
+
+/// A plain import may put another text at the revision of a redaction, whose repeat would then not remove it.
+pub fn forget_redactions(history: &Path) {
+    let _ = fs::remove_file(history.join(REDACTIONS));
+}
+
+/// What the comparison found.
+#[derive(Default)]
+pub struct Compared {
+    /// How many text files replace, by a higher revision, a filing that is not known to come from them.
+    pub strangers: u64,
+    /// The versions that the cluster held, and those of the input.
+    expected: HashSet<Digest>,
+}
+
+impl Compared {
+    /// The first of the ids that somebody else has written since. An import may take hours, so each batch asks.
+    pub async fn changed(
+        &self,
+        loader: &Loader,
+        ids: &[String],
+    ) -> Result<Option<String>, tidemark_client::Error> {
+        let is_new = |held: &HeldDocument| version_held(held).is_some_and(|it| !self.expected.contains(&it));
+        Ok(loader.read(Index::Keyword, ids).await?.into_iter().find(is_new).map(|held| held.id))
     }
 }
 
 pub struct Conflicts<'a> {
-    pub client: &'a Client,
-    /// Covers every write that was acknowledged before the import began.
-    pub session: Session,
-    pub input: &'a Input,
+    input: &'a Input,
+    origins: Memory,
+    redactions: Memory,
 }
 
-impl Conflicts<'_> {
-    /// Returns how many text files replace, by a higher revision, a filing that is not known to come from them.
-    pub async fn check(&self, origins: Option<PathBuf>) -> Result<u64, Error> {
-        let (mut origins, mut faults, mut strangers) = (Origins::open(origins), Vec::new(), 0);
-        let mut groups = groups(self.input.clone());
+impl<'a> Conflicts<'a> {
+    pub fn new(input: &'a Input, history: Option<&Path>) -> Self {
+        let open = |name| Memory::open(history.map(|history| history.join(name)));
+        Self { input, origins: open(ORIGINS), redactions: open(REDACTIONS) }
+    }
+
+    pub async fn check(mut self, loader: &Loader) -> Result<Compared, Error> {
+        let (mut compared, mut faults) = (Compared::default(), Vec::new());
+        let mut groups = self.input.groups(|input, filing| input.redact || filing.is_whole_file);
         while let Some(group) = groups.recv().await {
-            let group = group?;
-            for (filing, held) in group.iter().zip(self.read(&group).await?) {
-                let text = filing.text.as_deref().unwrap_or_default();
-                let own = filing.is_whole_file.then(|| origin(&filing.place.file, text));
-                origins.added.extend(own.filter(|own| !origins.known.contains(own)));
-                let (Some(revision), Some(held_text)) = (held.revision, &held.text) else { continue };
-                let parsed = |fields: &Option<Fields>| fields.as_ref()?.json().parse::<Value>().ok();
-                let is_same = held_text == text && parsed(&held.fields) == parsed(&filing.fields);
-                let is_stranger = filing.is_whole_file
-                    && held_text != text
-                    && !origins.known.contains(&origin(&filing.place.file, held_text));
-                let id = excerpt(&filing.id);
-                if self.input.redact
-                    && (revision > filing.revision || (revision == filing.revision && !is_same))
-                {
-                    faults.push(filing.place.bad(format_args!(
-                        "the cluster holds {id} at revision {revision}, which a redaction at revision {} would not \
-                         remove; give it revision {}",
-                        filing.revision,
-                        revision.0 + 1
-                    )));
-                } else if is_stranger && revision == filing.revision && !self.input.replace {
-                    faults.push(filing.place.bad(format_args!(
-                        "the cluster holds another text under the id {id}, which is made from this file's name. To keep \
-                         both, give --id-prefix or import the folder above; if this one corrects it, give --replace"
-                    )));
-                }
-                strangers += u64::from(is_stranger && revision < filing.revision && !self.input.replace);
+            let group = group.map_err(|bad| Error::Rejected(vec![bad]))?;
+            for (filing, held) in group.iter().zip(self.read(loader, &group).await?) {
+                faults.extend(self.fault(filing, &held).map(|cause| filing.place.bad(cause)));
+                let is_replaced = held.revision < Some(filing.revision);
+                compared.strangers += u64::from(is_replaced && self.is_stranger(filing, &held));
+                compared.expected.extend(version_held(&held).into_iter().chain(version_of(filing)));
+                self.remember(filing);
             }
             if faults.len() >= MAX_FAULTS {
                 break;
@@ -106,50 +112,87 @@ impl Conflicts<'_> {
         if !faults.is_empty() {
             return Err(Error::Rejected(faults));
         }
-        origins.save();
-        Ok(strangers)
+        self.origins.save();
+        self.redactions.save();
+        Ok(compared)
     }
 
-    async fn read(&self, filings: &[Filing]) -> Result<Vec<HeldDocument>, Error> {
-        let (mut held, mut step) = (Vec::new(), filings.len());
-        while held.len() < filings.len() {
-            let ids = filings[held.len()..].iter().take(step).map(|filing| filing.id.clone()).collect();
-            let request = ReadRequest { ids, session: Some(self.session), ..ReadRequest::default() };
-            match self.client.read(Index::Keyword, &request).await {
-                Ok(response) => held.extend(response.documents),
-                Err(error) if error.status() == Some(413) && step > 1 => step /= 2,
-                // It has been said that whatever is there may go.
-                Err(error)
-                    if error.code() == Some(ErrorCode::Forbidden)
-                        && self.input.replace
-                        && !self.input.redact =>
-                {
-                    held.resize(filings.len(), HeldDocument::default());
+    fn remember(&mut self, filing: &Filing) {
+        if let Some(text) = filing.text.as_ref().filter(|_| filing.is_whole_file) {
+            self.origins.add(origin(&filing.place.file, text));
+        }
+        if let Some(version) = version_of(filing).filter(|_| self.input.redact) {
+            self.redactions.add(version);
+        }
+    }
+
+    /// Whether a text file meets another text that is not known to come from it, with no leave to replace that.
+    fn is_stranger(&self, filing: &Filing, held: &HeldDocument) -> bool {
+        let is_from_elsewhere = |text: &String| !self.origins.knows(&origin(&filing.place.file, text));
+        filing.is_whole_file
+            && !self.input.replace
+            && held.text != filing.text
+            && held.text.as_ref().is_some_and(is_from_elsewhere)
+    }
+
+    fn fault(&self, filing: &Filing, held: &HeldDocument) -> Option<String> {
+        if let Some(fault) = self.input.redact.then(|| self.redaction_fault(filing, held)).flatten() {
+            return Some(fault);
+        }
+        // A redaction can't be undone, so there a warning afterwards would come too late.
+        let is_lost = self.input.redact || held.revision == Some(filing.revision);
+        (is_lost && self.is_stranger(filing, held)).then(|| {
+            format!(
+                "the cluster holds another text under the id {}, which is made from this file's name. To keep both, \
+                 give --id-prefix or import the folder above; if this one corrects it, give --replace",
+                excerpt(&filing.id)
+            )
+        })
+    }
+
+    /// Why the redaction would leave something that it is meant to remove.
+    fn redaction_fault(&self, filing: &Filing, held: &HeldDocument) -> Option<String> {
+        let (id, below) = (excerpt(&filing.id), Revision(filing.revision.0 - 1));
+        if held.revision.is_none() && held.deleted_revision.is_none() {
+            let advice = match filing.is_whole_file {
+                true => {
+                    "An id is the file's path below the folder that is named, so name the same folder as at first, or give --id-prefix"
                 }
-                Err(error) => return Err(Error::Uncompared(error.into())),
-            }
+                false => "Check the id",
+            };
+            return Some(format!(
+                "the keyword index has never held {id}, so there is nothing to redact. {advice}. If the filing has yet \
+                 to arrive, first run `tidemark seal ID --through {below}`"
+            ));
         }
-        Ok(held)
+        // Without a text, what is held is sealed already.
+        let revision = held.revision.filter(|_| held.text.is_some())?;
+        let is_repeat = |version| {
+            version_held(held) == Some(version)
+                && self.redactions.knows(&version)
+                && held.deleted_revision >= Some(below)
+        };
+        // Vectors follow the text of their revision.
+        let may_be_equal = version_of(filing).is_none_or(is_repeat);
+        (revision > filing.revision || (revision == filing.revision && !may_be_equal)).then(|| {
+            format!(
+                "the cluster holds {id} at revision {revision}, and a redaction at revision {} would not remove any \
+                 text that this revision has had; give it revision {}",
+                filing.revision,
+                revision.0 + 1
+            )
+        })
     }
-}
 
-/// The filings to compare, read on a thread of their own.
-fn groups(input: Input) -> mpsc::Receiver<Result<Vec<Filing>, BadInput>> {
-    let (sender, groups) = mpsc::channel(1);
-    tokio::task::spawn_blocking(move || {
-        let is_wanted = |filing: &Filing| filing.is_whole_file || (input.redact && filing.text.is_some());
-        let mut filings = input.filings().filter(|filing| filing.as_ref().map_or(true, is_wanted)).peekable();
-        while filings.peek().is_some() {
-            let mut bytes = 0;
-            let group = std::iter::from_fn(|| {
-                let filing = filings.next_if(|_| bytes < BYTES_A_READ)?;
-                bytes += filing.as_ref().map_or(0, Filing::bytes);
-                Some(filing)
-            });
-            if sender.blocking_send(group.take(IDS_A_READ).collect()).is_err() {
-                return;
+    async fn read(&self, loader: &Loader, filings: &[Filing]) -> Result<Vec<HeldDocument>, Error> {
+        let ids: Vec<_> = filings.iter().map(|filing| filing.id.clone()).collect();
+        // It has been said that whatever is there may go.
+        let may_go_unread = self.input.replace && !self.input.redact;
+        match loader.read(Index::Keyword, &ids).await {
+            Err(error) if error.code() == Some(ErrorCode::Forbidden) && may_go_unread => {
+                Ok(vec![HeldDocument::default(); ids.len()])
             }
+            held => held.map_err(|error| Error::Uncompared(error.into())),
         }
-    });
-    groups
+    }
 }

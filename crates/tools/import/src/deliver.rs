@@ -12,7 +12,7 @@ use futures::{StreamExt, future::try_join_all, stream::FuturesOrdered};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
-    Client, Loader,
+    Client, Loaded, Loader,
     api::{MadeBy, OpKind, Session, Wait, WriteRequest},
 };
 use tidemark_core::{DocKey, Index, PerIndex};
@@ -21,8 +21,11 @@ use tokio::sync::mpsc;
 use crate::{
     Encode, Error, Input, Survey,
     batch::{Batch, Batcher},
+    blanks,
     bookmark::Bookmark,
-    conflicts::Conflicts,
+    conflicts::{Compared, Conflicts, forget_redactions},
+    error::excerpt,
+    resume,
     unfinished::Mark,
 };
 
@@ -39,7 +42,7 @@ pub struct Import {
     pub made_by: Option<MadeBy>,
     /// Where bookmarks are kept.
     pub bookmarks: Option<PathBuf>,
-    /// Where imports note, for each cluster, the origins of text files and whether they finished.
+    /// Where imports note, for each cluster, the origins of text files, their redactions and whether they finished.
     pub history: Option<PathBuf>,
     /// How long one batch is retried.
     pub patience: Duration,
@@ -55,6 +58,9 @@ pub struct Outcome {
     pub written: PerIndex<u64>,
     /// Those among them that lost to a higher revision or a delete.
     pub superseded: PerIndex<u64>,
+    /// Filings of which a put lost in that way, in this run or the earlier one.
+    #[serde(skip)]
+    pub not_taken: u64,
     /// Text files that replaced, by a higher revision, a filing that is not known to have come from them.
     #[serde(skip)]
     pub strangers: u64,
@@ -66,14 +72,14 @@ pub struct Outcome {
 struct Saved {
     filings: u64,
     input_bytes: u64,
-    /// For each index that had puts: how many, how many were superseded, and the session.
-    parts: Vec<(Index, u64, u64, Session)>,
+    /// For each index that had ops, with how many were puts.
+    parts: Vec<(Index, u64, Loaded)>,
 }
 
 impl Import {
     /// Returns once every filing is readable.
     pub async fn run(self) -> Result<Outcome, Error> {
-        let loader = Arc::new(Loader::new(self.client.clone(), self.patience));
+        let loader = Loader::new(self.client.clone(), self.patience);
         let history = self
             .history
             .as_ref()
@@ -81,16 +87,14 @@ impl Import {
         let marks = history.as_ref().map(|history| history.join("unfinished"));
         let abandoned = marks.as_deref().map(Mark::abandoned).unwrap_or_default();
         if !abandoned.is_empty() {
-            try_join_all(Index::ALL.map(|index| loader.outwait_earlier_loads(index))).await?;
-            abandoned.into_iter().for_each(Mark::remove);
+            let widened = abandoned.iter().filter_map(Mark::land_within).max();
+            try_join_all(Index::ALL.map(|index| loader.outwait_earlier_loads(index, widened))).await?;
+            abandoned.iter().for_each(Mark::remove);
         }
-        let mut strangers = 0;
+        let mut compared = Compared::default();
         if self.input.redact || self.survey.whole_files > 0 {
-            let session = loader.newest(Index::Keyword).await?;
-            let conflicts = Conflicts { client: &self.client, session, input: &self.input };
-            strangers = conflicts.check(history.map(|history| history.join("origins"))).await?;
+            compared = Conflicts::new(&self.input, history.as_deref()).check(&loader).await?;
         }
-        let mark = marks.as_deref().and_then(Mark::place);
         let bookmark = Bookmark::new(
             self.bookmarks.as_deref(),
             &self.cluster,
@@ -98,7 +102,17 @@ impl Import {
             self.encode.is_some(),
             self.input.redact,
         );
-        let resumed_after = bookmark.read().min(self.survey.filings - 1);
+        let bookmarked = bookmark.read().min(self.survey.filings - 1);
+        let resumed = resume::find(&loader, &self.input, bookmarked, self.encode.is_some()).await?;
+        let resumed_after = resumed.after;
+
+        if !self.input.redact && self.survey.content.keyword > 0 {
+            history.as_deref().into_iter().for_each(forget_redactions);
+        }
+        let mark = Arc::new(marks.as_deref().and_then(Mark::place));
+        let noted = mark.clone();
+        let note = move |commits| noted.iter().for_each(|mark| mark.note_land_within(commits));
+        let loader = Arc::new(loader.on_widening(note));
         let (sender, mut batches) = mpsc::channel(BATCHES_IN_FLIGHT);
         let (input, encode, progress, hash) =
             (self.input.clone(), self.encode.clone(), self.progress.clone(), self.survey.hash);
@@ -111,8 +125,13 @@ impl Import {
             Batcher { input: &input, encode, send: &send, skipped: &skipped }.run(resumed_after, hash)
         });
 
-        let (mut outcome, mut done) =
-            (Outcome { resumed_after, strangers, ..Outcome::default() }, resumed_after);
+        let mut done = resumed_after;
+        let mut outcome = Outcome {
+            resumed_after,
+            not_taken: resumed.not_taken,
+            strangers: compared.strangers,
+            ..Outcome::default()
+        };
         let (mut in_flight, mut keys_in_flight) = (FuturesOrdered::new(), VecDeque::<HashSet<DocKey>>::new());
         let (mut next, mut has_more) = (None::<Batch>, true);
         while has_more || next.is_some() || !in_flight.is_empty() {
@@ -123,7 +142,7 @@ impl Import {
             };
             if let Some(mut batch) = next.take_if(may_go) {
                 keys_in_flight.push_back(mem::take(&mut batch.keys));
-                in_flight.push_back(self.save(&loader, batch));
+                in_flight.push_back(self.save(&loader, &compared, batch));
             }
             tokio::select! {
                 batch = batches.recv(), if has_more && next.is_none() => (has_more, next) = (batch.is_some(), batch),
@@ -138,16 +157,28 @@ impl Import {
                 }
             }
         }
-        bookmark.remove();
-        mark.into_iter().for_each(Mark::remove);
+        mark.iter().for_each(Mark::remove);
         reader.await.expect("the reader does not panic")?;
+        bookmark.remove();
         Ok(outcome)
     }
 
-    async fn save(&self, loader: &Arc<Loader>, mut batch: Batch) -> Result<Saved, Error> {
+    async fn save(
+        &self,
+        loader: &Arc<Loader>,
+        compared: &Compared,
+        mut batch: Batch,
+    ) -> Result<Saved, Error> {
         let parts = Index::ALL.map(|index| (index, mem::take(&mut batch.ops[index])));
-        let from = &batch.from;
+        let (from, all_blanks) = (&batch.from, &batch.blanks);
+        let unread = |index, cause| Error::Unread { index, from: from.clone(), cause: Box::new(cause) };
+        let changed = compared.changed(loader, &batch.compared).await;
+        if let Some(id) = changed.map_err(|cause| unread(Index::Keyword, cause))? {
+            return Err(Error::Overtaken { id: excerpt(&id), from: from.clone() });
+        }
         let writes = parts.into_iter().filter(|(_, ops)| !ops.is_empty()).map(async |(index, ops)| {
+            let ops = blanks::drop_needless(loader, index, ops, &all_blanks[index], self.input.redact).await;
+            let ops = ops.map_err(|cause| unread(index, cause))?;
             let (loader, count) =
                 (loader.clone(), ops.iter().filter(|op| op.op == OpKind::Put).count() as u64);
             let write =
@@ -155,7 +186,7 @@ impl Import {
             // In a task of its own, so that several batches are turned into JSON at once.
             let loaded = tokio::spawn(async move { loader.load(index, write).await }).await;
             match loaded.expect("a write does not panic") {
-                Ok(loaded) => Ok((index, count, loaded.superseded, loaded.session)),
+                Ok(loaded) => Ok((index, count, loaded)),
                 Err(cause) => Err(Error::Unsaved { index, from: from.clone(), cause: cause.into() }),
             }
         });
@@ -169,10 +200,13 @@ impl Import {
 
 impl Outcome {
     fn add(&mut self, saved: &Saved) {
-        for &(index, written, superseded, session) in &saved.parts {
-            self.written[index] += written;
-            self.superseded[index] += superseded;
-            self.session = self.session.merge(session);
+        let mut not_taken = HashSet::new();
+        for (index, written, loaded) in &saved.parts {
+            self.written[*index] += written;
+            self.superseded[*index] += loaded.superseded.len() as u64;
+            self.session = self.session.merge(loaded.session);
+            not_taken.extend(&loaded.superseded);
         }
+        self.not_taken += not_taken.len() as u64;
     }
 }

@@ -60,7 +60,7 @@ pub enum Error {
     Rejected(Vec<BadInput>),
     #[error("nothing was imported: the input holds no filings")]
     Empty,
-    #[error("{0}. What came before is saved")]
+    #[error("{0}. What came before is saved; run the same command again to resume")]
     Stopped(#[from] BadInput),
     #[error("the input changed during the import; run it again")]
     Changed,
@@ -73,6 +73,16 @@ pub enum Error {
          and --redact need a key that also has the role search"
     )]
     Uncompared(Box<tidemark_client::Error>),
+    #[error(
+        "another writer changed {id} after the input was compared with the cluster, so the import stopped at {from}. \
+         What came before is saved. Run the same command again to compare anew"
+    )]
+    Overtaken { id: String, from: Place },
+    #[error(
+        "the import stopped at {from}, because the {index} index could not be read: {cause}. Text files, --redact and \
+         --blank-vectors need a key that also has the role search. Run the same command again to resume"
+    )]
+    Unread { index: Index, from: Place, cause: Box<tidemark_client::Error> },
     #[error(transparent)]
     Cluster(#[from] tidemark_client::Error),
 }

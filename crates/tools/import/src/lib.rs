@@ -4,13 +4,16 @@
 //! [`Import::run`] then sends it, from where an earlier run of the same input stopped.
 
 mod batch;
+mod blanks;
 mod bookmark;
 mod columns;
 mod conflicts;
 mod deliver;
 mod error;
 mod filing;
+mod memory;
 mod options;
+mod resume;
 mod source;
 mod survey;
 mod unfinished;

@@ -2,13 +2,15 @@
 
 use std::{
     fs::{self, File},
+    io::Write,
     path::{Path, PathBuf},
 };
 
 /// A file in a cluster's own folder, which is locked for as long as its import runs. It stays unless it is removed.
+/// It has a line for each `land_within` that the import's requests have grown to.
 pub struct Mark {
     path: PathBuf,
-    _lock: File,
+    file: File,
 }
 
 impl Mark {
@@ -17,19 +19,27 @@ impl Mark {
         fs::create_dir_all(folder).ok()?;
         let (file, path) = tempfile::NamedTempFile::new_in(folder).ok()?.keep().ok()?;
         file.lock().ok()?;
-        Some(Self { path, _lock: file })
+        Some(Self { path, file })
     }
 
     /// The marks of imports that failed or were killed.
     pub fn abandoned(folder: &Path) -> Vec<Self> {
         let take = |path: PathBuf| {
             let file = File::open(&path).ok()?;
-            file.try_lock_shared().ok().map(|()| Self { path, _lock: file })
+            file.try_lock_shared().ok().map(|()| Self { path, file })
         };
         fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|entry| take(entry.path())).collect()
     }
 
-    pub fn remove(self) {
+    pub fn note_land_within(&self, commits: u64) {
+        let _ = writeln!(&self.file, "{commits}");
+    }
+
+    pub fn land_within(&self) -> Option<u64> {
+        fs::read_to_string(&self.path).ok()?.lines().filter_map(|line| line.parse().ok()).max()
+    }
+
+    pub fn remove(&self) {
         let _ = fs::remove_file(&self.path);
     }
 }

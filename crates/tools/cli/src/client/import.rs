@@ -10,8 +10,8 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tidemark_client::{
-    Client, ClientOptions,
-    api::{MadeBy, Status, Tokens, Vector},
+    Client, ClientOptions, Method, Request,
+    api::{MadeBy, MissingResponse, Status, Tokens, Vector},
 };
 use tidemark_core::{Index, PerIndex};
 use tidemark_import::{Encode, Import, Input, Outcome, Survey};
@@ -45,7 +45,7 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Vectors")]
 struct VectorArgs {
-    /// On a cluster with no models, give filings that lack vectors zeros, so that keyword search finds them
+    /// On a cluster with no models, give zeros to filings that have no vectors yet, so that keyword search finds them
     #[arg(long)]
     blank_vectors: bool,
     /// The model that made the files' `vector`, for a cluster that records its models
@@ -159,7 +159,6 @@ impl VectorArgs {
 
 impl Report {
     fn warn_of_losses(&mut self, survey: &Survey) {
-        let superseded = self.outcome.superseded.values().copied().max().unwrap_or_default();
         for (number, noun, what) in [
             (survey.other_files, "file", "skipped: in a folder, only .txt and .md files are read"),
             (survey.empty, "filing", "had no text"),
@@ -169,7 +168,11 @@ impl Report {
                 "filing",
                 "in the cluster replaced by a file of the same name and a higher revision",
             ),
-            (superseded, "filing", "not taken: that revision is sealed, or the cluster holds a higher one"),
+            (
+                self.outcome.not_taken,
+                "filing",
+                "not taken: that revision is sealed, or the cluster holds a higher one",
+            ),
         ] {
             self.warnings.extend((number > 0).then(|| format!("{} {what}.", count(number, noun))));
         }
@@ -178,10 +181,13 @@ impl Report {
     /// Asks the cluster, since other writers or an earlier import may have sent what this input lacks.
     async fn warn_of_gaps(&mut self, client: &Client, short: &[Index], has_bare_text: bool) {
         for &index in short {
-            let (number, has_more) = match client.missing(index, None).await {
-                Ok(page) => (page.documents.len() as u64, page.cursor.is_some()),
-                Err(_) => (self.filings - self.outcome.written[index], false),
-            };
+            // Without the session, another gateway than the one that took the writes may not see them yet.
+            let path = format!("/v1/indexes/{index}/missing?session={}", self.outcome.session);
+            let (number, has_more) =
+                match client.call::<MissingResponse>(&Request::new(Method::GET, path)).await {
+                    Ok(page) => (page.documents.len() as u64, page.cursor.is_some()),
+                    Err(_) => (self.filings - self.outcome.written[index], false),
+                };
             self.missing[index] = number;
             if number > 0 {
                 let (over, filings) = (if has_more { "over " } else { "" }, count(number, "filing"));

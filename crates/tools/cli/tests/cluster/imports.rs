@@ -2,7 +2,10 @@
 
 use std::{
     fs,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use axum::{
@@ -76,19 +79,172 @@ async fn a_redaction_leaves_nothing_of_the_old_text_under_a_hold() {
     assert_eq!(cluster.get("/v1/documents/a").await.unwrap()["text"], "immunity for a minor");
 }
 
+#[tokio::test]
+async fn a_redaction_is_refused_at_a_revision_that_a_plain_import_has_corrected() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let run = async |line| desk.run(&cluster, line).await;
+    desk.write("named.jsonl", [json!({"id": "a", "text": "Jane Doe"})]);
+    desk.write("redacted.jsonl", [json!({"id": "a", "text": "a minor"})]);
+    run("import named.jsonl").await.unwrap();
+    run("import redacted.jsonl --revision 2 --redact").await.unwrap();
+    run("import named.jsonl --revision 2").await.unwrap();
+    run("import redacted.jsonl --revision 2").await.unwrap();
+    assert_says(
+        &run("import redacted.jsonl --revision 2 --redact").await.unwrap_err(),
+        &["give it revision 3"],
+    );
+    run("import redacted.jsonl --revision 3 --redact").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_redaction_is_refused_under_an_unknown_id_and_under_another_filings() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let run = async |line| desk.run(&cluster, line).await;
+    let write = |name: &str, text: &str| fs::write(desk.path().join(name), text).unwrap();
+    fs::create_dir_all(desk.path().join("all/24")).unwrap();
+    write("all/24/complaint.txt", "Jane Doe");
+    run("import all").await.unwrap();
+    write("all/24/complaint.txt", "a minor");
+    let alone = "import all/24/complaint.txt --revision 2 --redact";
+    assert_says(&run(alone).await.unwrap_err(), &["never held \"complaint.txt\"", "--id-prefix"]);
+
+    write("complaint.txt", "another case");
+    run("import complaint.txt").await.unwrap();
+    assert_says(&run(alone).await.unwrap_err(), &["another text under the id"]);
+    run("import all/24/complaint.txt --revision 2 --redact --id-prefix 24/").await.unwrap();
+    assert_eq!(text_of(&cluster, "24/complaint.txt").await, "a minor");
+    assert_eq!(text_of(&cluster, "complaint.txt").await, "another case");
+
+    desk.write("early.jsonl", [json!({"id": "b", "revision": 2, "text": "a minor"})]);
+    assert_says(&run("import early.jsonl --redact").await.unwrap_err(), &["seal ID --through 1"]);
+    run("seal b --through 1").await.unwrap();
+    run("import early.jsonl --redact").await.unwrap();
+}
+
+#[tokio::test]
+async fn blank_vectors_replace_no_real_ones_but_those_that_are_redacted() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let vectors = |id| json!({"id": id, "vector": [1, 0, 0, 0], "tokens": [[1, 0, 0, 0]]});
+    desk.write("earlier.jsonl", [vectors("a")]);
+    desk.write("vectors.jsonl", [vectors("b")]);
+    desk.write("text.jsonl", ["a", "b", "c"].map(|id| json!({"id": id, "text": "filing"})));
+    desk.run(&cluster, "import earlier.jsonl").await.unwrap();
+    for (line, expected) in [
+        ("import vectors.jsonl text.jsonl --blank-vectors", [1.0, 1.0, 0.0]),
+        ("import text.jsonl --blank-vectors --revision 2", [1.0, 1.0, 0.0]),
+        ("import text.jsonl --blank-vectors --revision 3 --redact", [0.0, 0.0, 0.0]),
+    ] {
+        let session = desk.json(&cluster, line).await["session"].take();
+        for (index, first) in [("dense", "/vector/0"), ("token", "/tokens/0/0")] {
+            let read = cluster.read(index, json!({"ids": ["a", "b", "c"], "session": session})).await;
+            let firsts =
+                [0, 1, 2].map(|n| read["documents"][n].pointer(first).unwrap().as_f64().unwrap().round());
+            assert_eq!(firsts, expected, "{line}");
+        }
+    }
+}
+
+/// Imports `first.jsonl` and `second.jsonl` through a proxy that moves the second away once both were checked.
+async fn import_while_a_file_goes_away(cluster: &Gateway, desk: &Desk, first: Vec<Value>) {
+    desk.write("first.jsonl", first);
+    desk.write("second.jsonl", [json!({"id": "last", "text": "right"})]);
+    // The next import waits for this one's requests, which gives the proxy its turn between the check and the puts.
+    let refusing = proxy(cluster, |_, body| body.windows(5).any(|it| it == b"right").then_some(400)).await;
+    desk.run(&refusing, "import second.jsonl").await.unwrap_err();
+    let (here, away) = (desk.path().join("second.jsonl"), desk.path().join("away"));
+    let paths = (here.clone(), away.clone());
+    let moving = proxy(cluster, move |path, _| {
+        let _ = path.ends_with("/write").then(|| fs::rename(&paths.0, &paths.1));
+        None
+    })
+    .await;
+    let stopped = desk.run(&moving, "import first.jsonl second.jsonl").await.unwrap_err();
+    assert_says(&stopped, &["second.jsonl", "What came before is saved"]);
+    fs::rename(away, here).unwrap();
+}
+
+fn numbered(count: usize) -> Vec<Value> {
+    (0..count).map(|id| json!({"id": id, "text": "right", "vector": [0.3, 0.7, 0.1, id]})).collect()
+}
+
+#[tokio::test]
+async fn an_import_that_loses_a_file_has_saved_all_before_it_and_resumes() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    import_while_a_file_goes_away(&cluster, &desk, numbered(10)).await;
+    assert_eq!(text_of(&cluster, "9").await, "right");
+    cluster.write("keyword", json!([{"op": "delete", "id": "3", "revision": 1}])).await;
+    let report = desk.json(&cluster, "import first.jsonl second.jsonl").await;
+    assert_eq!(report["resumed_after"], 10);
+    assert_says(&report["warnings"].to_string(), &["1 filing not taken"]);
+}
+
+#[tokio::test]
+async fn an_import_resumes_at_the_first_filing_that_has_changed_since_it_stopped() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    for (index, put, unchanged) in [
+        ("keyword", json!({"op": "put", "id": "700", "revision": 1, "text": "wrong"}), 700),
+        ("dense", json!({"op": "put", "id": "5", "revision": 1, "vector": [1, 0, 0, 0]}), 5),
+    ] {
+        import_while_a_file_goes_away(&cluster, &desk, numbered(2000)).await;
+        cluster.write(index, json!([put])).await;
+        assert_eq!(desk.json(&cluster, "import first.jsonl second.jsonl").await["resumed_after"], unchanged);
+        assert_eq!(text_of(&cluster, "700").await, "right");
+    }
+}
+
+#[tokio::test]
+async fn a_text_file_does_not_replace_one_that_arrived_after_the_comparison() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    fs::write(desk.path().join("motion.txt"), "Smith v. Jones").unwrap();
+    // The other import runs as soon as the first read has been answered.
+    let (gateway, has_read) = (Arc::new(Gateway::new(cluster.url.clone())), Arc::new(AtomicBool::new(false)));
+    let racing = proxy_after(&cluster, move |path| {
+        let (gateway, is_first_read) =
+            (gateway.clone(), path.ends_with("/read") && !has_read.swap(true, SeqCst));
+        async move {
+            if is_first_read {
+                let put = json!({"op": "put", "id": "motion.txt", "revision": 1, "text": "Doe v. Acme"});
+                gateway.write("keyword", json!([put])).await;
+            }
+        }
+    })
+    .await;
+    assert_says(&desk.run(&racing, "import motion.txt").await.unwrap_err(), &["another writer changed"]);
+    assert_eq!(text_of(&cluster, "motion.txt").await, "Doe v. Acme");
+}
+
 /// A proxy in front of a gateway. It answers in the gateway's place where `intercept` gives a status.
 async fn proxy(
     gateway: &Gateway,
     intercept: impl Fn(&str, &Bytes) -> Option<u16> + Send + Sync + 'static,
 ) -> Gateway {
-    let (client, intercept) = (gateway.client.clone(), Arc::new(intercept));
+    serve_proxy(gateway, intercept, |_| async {}).await
+}
+
+/// A proxy that keeps each answer back until `after` is done with its path.
+async fn proxy_after<F: Future<Output = ()> + Send + 'static>(
+    gateway: &Gateway,
+    after: impl Fn(&str) -> F + Send + Sync + 'static,
+) -> Gateway {
+    serve_proxy(gateway, |_, _| None, after).await
+}
+
+async fn serve_proxy<F: Future<Output = ()> + Send + 'static>(
+    gateway: &Gateway,
+    intercept: impl Fn(&str, &Bytes) -> Option<u16> + Send + Sync + 'static,
+    after: impl Fn(&str) -> F + Send + Sync + 'static,
+) -> Gateway {
+    let (client, intercept, after) = (gateway.client.clone(), Arc::new(intercept), Arc::new(after));
     let app = axum::Router::new().fallback(move |request: Request| async move {
         let (head, body) = request.into_parts();
         let (path, body) = (head.uri.to_string(), to_bytes(body, usize::MAX).await.unwrap());
         let (status, body) = match intercept(&path, &body) {
             Some(status) => (status, "<html>No.</html>".into()),
             None => match client
-                .send(&tidemark_client::Request { body, ..tidemark_client::Request::new(head.method, path) })
+                .send(&tidemark_client::Request {
+                    body,
+                    ..tidemark_client::Request::new(head.method, path.clone())
+                })
                 .await
             {
                 Ok(body) => (200, body),
@@ -98,6 +254,7 @@ async fn proxy(
                 Err(_) => (502, Bytes::new()),
             },
         };
+        after(&path).await;
         (StatusCode::from_u16(status).unwrap(), body)
     });
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -114,6 +271,39 @@ async fn a_request_that_a_frozen_gateway_kept_cannot_undo_a_correction() {
 #[tokio::test]
 async fn a_request_of_an_import_that_gave_up_cannot_undo_a_correction() {
     correct_after_a_kept_request("import a.jsonl --patience 0s", false).await;
+}
+
+#[tokio::test]
+async fn a_request_that_was_given_longer_to_land_cannot_undo_a_correction_either() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let (kept, has_failed) = (Arc::new(Mutex::new(Vec::new())), Arc::new(AtomicBool::new(false)));
+    let (keeper, failed, gateway) =
+        (kept.clone(), has_failed.clone(), Arc::new(Gateway::new(cluster.url.clone())));
+    // The first put is answered only once its commits have passed. The second is kept, and the import gives up.
+    let keep = move |_: &str, body: &Bytes| {
+        let write =
+            serde_json::from_slice::<Value>(body).ok().filter(|write| write["ops"][0]["text"] == "draft")?;
+        let mut kept = keeper.lock().unwrap();
+        kept.push(write);
+        failed.store(kept.len() == 1, SeqCst);
+        Some(if kept.len() == 1 { 504 } else { 400 })
+    };
+    let stall = move |_: &str| {
+        let (gateway, commits) = (gateway.clone(), if has_failed.swap(false, SeqCst) { 101 } else { 0 });
+        async move {
+            for _ in 0..commits {
+                gateway.write("keyword", json!([])).await;
+            }
+        }
+    };
+    let stalling = serve_proxy(&cluster, keep, stall).await;
+    desk.write("a.jsonl", [json!({"id": "a", "text": "draft"})]);
+    desk.run(&stalling, "import a.jsonl").await.unwrap_err();
+    desk.write("a.jsonl", [json!({"id": "a", "text": "corrected"})]);
+    desk.run(&cluster, "import a.jsonl").await.unwrap();
+    let draft = kept.lock().unwrap().pop().unwrap();
+    assert_eq!(draft["land_within"], 200);
+    assert_eq!(cluster.try_write("keyword", draft).await.unwrap_err().status, 503);
 }
 
 async fn correct_after_a_kept_request(first_import: &str, succeeds: bool) {

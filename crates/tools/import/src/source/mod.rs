@@ -16,12 +16,17 @@ use std::{
 
 use flate2::read::MultiGzDecoder;
 use tidemark_core::limits::MAX_BATCH_BYTES;
+use tokio::sync::mpsc;
 
 pub use self::text::other_files;
 use crate::{BadInput, Filing, Format, Input, Place, filing::Row};
 
 /// No larger row could be sent. It bounds the memory that a file with no line ends takes.
 const MAX_ROW_BYTES: u64 = MAX_BATCH_BYTES as u64;
+
+/// What one group may hold, apart from its last filing.
+const GROUP_BYTES: usize = 16 << 20;
+const GROUP_FILINGS: usize = 2000;
 
 type Reader = BufReader<Box<dyn Read>>;
 
@@ -39,6 +44,30 @@ impl Input {
                 Ok(Filing { is_whole_file, ..Filing::new(row, self, place)? })
             })
         })
+    }
+
+    /// The wanted filings, a few at a time, read on a thread of their own.
+    pub(crate) fn groups(
+        &self,
+        is_wanted: impl Fn(&Self, &Filing) -> bool + Send + 'static,
+    ) -> mpsc::Receiver<Result<Vec<Filing>, BadInput>> {
+        let (input, (sender, groups)) = (self.clone(), mpsc::channel(1));
+        tokio::task::spawn_blocking(move || {
+            let wanted = |filing: &Result<_, _>| filing.as_ref().map_or(true, |it| is_wanted(&input, it));
+            let mut filings = input.filings().filter(wanted).peekable();
+            while filings.peek().is_some() {
+                let mut bytes = 0;
+                let group = iter::from_fn(|| {
+                    let filing = filings.next_if(|_| bytes < GROUP_BYTES)?;
+                    bytes += filing.as_ref().map_or(0, Filing::bytes);
+                    Some(filing)
+                });
+                if sender.blocking_send(group.take(GROUP_FILINGS).collect()).is_err() {
+                    return;
+                }
+            }
+        });
+        groups
     }
 
     fn format_of(&self, path: &Path) -> Option<Format> {
