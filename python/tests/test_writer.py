@@ -11,13 +11,18 @@ from itertools import count
 import numpy as np
 import pytest
 
-from tidemark import ApiError, Client, Delete, Put
+from tidemark import ApiError, Client, Delete, Put, Unreachable
 
 NOON = datetime(2027, 1, 5, 12, tzinfo=UTC)
 CODES = {400: "invalid_request", 429: "index_lagging", 503: "unavailable"}
 
 
 class Gateway(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(b"<h1>Back soon</h1>")
+
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         if len(body) > self.server.proxy_limit:
@@ -169,3 +174,8 @@ def test_ops_that_are_kept_do_not_change_with_the_callers_buffers(gateway):
     fields["parties"][0], vector[0], tokens[0][0] = "b", 2, 2.0
     [kept] = writer.discard()
     assert (kept.fields, list(kept.vector), kept.tokens) == ({"parties": ["a"]}, [1, 1], [[1, 1]])
+
+
+def test_a_proxys_page_is_no_answer(gateway):
+    with pytest.raises(Unreachable, match="not as a Tidemark gateway"):
+        gateway.client.status()

@@ -82,6 +82,14 @@ impl Condition {
         }
     }
 
+    /// Whether it is a range from a date to text such as `now`, which has no date in it. A stored rule may be one,
+    /// so [`Self::check`] lets it pass.
+    pub fn has_lone_date(&self) -> bool {
+        let Self::Range(low, high) = self else { return false };
+        let is_date = |end: &Scalar| end.number().is_none() && Period::of(end).is_some();
+        [low, high].into_iter().filter_map(end).any(is_date) && Between::new(low, high).dates.is_none()
+    }
+
     /// Refuses a range that would be compared as something other than what its writer meant.
     pub fn check(&self) -> Result<(), String> {
         let Self::Range(low, high) = self else { return Ok(()) };

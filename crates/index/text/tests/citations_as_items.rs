@@ -90,3 +90,46 @@ fn a_hyphen_in_a_sentence_is_refused_but_excludes_among_terms() {
         assert!(parse(query).matches(found) && !parse(query).matches(not_found), "{query}");
     }
 }
+
+#[test]
+fn a_citation_is_recognised_as_courts_print_it() {
+    for (query, citing, other) in [
+        ("12 How. 299", "12 How. 299", "how 12 of 299"),
+        ("2 Black 635", "2 Black 635", "635 black 2"),
+        ("100 Or. 525", "100 Or. 525", "525 or 100"),
+        ("8 Johns. Ch. 119", "8 Johns. Ch. 119", "Johns at 119"),
+        ("12 I. & N. Dec. 866", "12 I. & N. Dec. 866", "12 Dec. I saw"),
+        ("28 U. S. C. § 1257 (2)", "28 U.S.C. § 1257(2)", "28 U.S.C. § 1257(3)"),
+        ("23 (b) (3)", "Rule 23(b)(1) and (3)", "23 b 2 3"),
+        ("18 U. S. C. § 924 (c)(1)(A)(ii)", "18 U.S.C. § 924(c)(1)(A)(ii)", "18 U.S.C. § 924(c)(1)(A)(i)"),
+        ("42 U.S.C. §§ 1981-1985", "42 U.S.C. § 1985", "in 1985"),
+        ("42 U.S.C. §§ 1981-1985", "42 U.S.C. § 1981", "in 1981"),
+    ] {
+        assert!(
+            parse(query).binds() && parse(query).matches(citing) && !parse(query).matches(other),
+            "{query}"
+        );
+    }
+    for prose in ["5 Mar. 2010", "12 Plaintiffs. 13", "3 or 4", "(a) (b)"] {
+        assert!(!parse(prose).binds(), "{prose}");
+    }
+    assert_eq!(parse("lien /5 (a OR b)"), parse("lien /5 a OR b"));
+    assert_eq!(parse("1983 U.S. & F.B.I."), parse("1983 U.S. AND F.B.I."));
+}
+
+#[test]
+fn a_connector_with_a_space_too_many_or_too_few_is_refused() {
+    for query in [
+        "breach / 5 contract",
+        "breach + s contract",
+        "negligen!/s rail",
+        "warrant/p car",
+        "warrant w/ 5 car",
+    ] {
+        let problem = Query::parse(query, Syntax::Legal).map_err(|error| error.problem);
+        assert_eq!(problem, Err(Problem::UnknownConnector), "{query}");
+    }
+    for prose in ["a 1 / 2 share", "2 + 2 years", "buyer / seller", "the defendant/s", "w/ counsel"] {
+        assert!(!parse(prose).binds(), "{prose}");
+    }
+}

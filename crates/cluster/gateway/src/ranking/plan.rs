@@ -73,6 +73,12 @@ fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, Api
 pub fn checked_filter(mut filter: Filter) -> Result<Filter, ApiError> {
     let bytes = postcard::serialize_with_flavor(&filter, postcard::ser_flavors::Size::default());
     check_at_most("`filter`", bytes.expect("a filter is plain data"), MAX_FILTER_BYTES, "bytes")?;
+    if let Some((field, _)) = filter.0.iter().find(|(_, condition)| condition.has_lone_date()) {
+        return Err(ApiError::invalid(format!(
+            "`filter`: field {field:?}: one end of the range is a date and the other is not; for an open end, leave \
+             that bound out"
+        )));
+    }
     // A cursor must not depend on the order in which a client writes an object's keys.
     filter.0.sort_by(|a, b| a.0.cmp(&b.0));
     Ok(filter)

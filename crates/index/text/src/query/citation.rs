@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::terms::Written;
 use crate::{
     Mark,
-    words::{is_abbreviation, nominative_end},
+    words::{EARLY_REPORTERS, is_abbreviation, nominative_end},
 };
 
 /// Names of reporters and codes that count in any case and without dots.
@@ -25,8 +25,9 @@ const REPORTER_PARTS: &[&str] = &[
 ];
 /// Abbreviations that stand between numbers in prose.
 const NOT_REPORTERS: &[&str] = &[
-    "am", "apr", "art", "aug", "dec", "doc", "dr", "ex", "feb", "fig", "i", "ibid", "id", "jan", "mr", "mrs",
-    "ms", "no", "nos", "nov", "oct", "para", "pm", "pp", "sec", "sept", "v", "vol", "vs",
+    "am", "apr", "art", "aug", "dec", "doc", "dr", "ex", "feb", "fig", "i", "ibid", "id", "jan", "jul",
+    "july", "jun", "june", "mar", "march", "may", "mr", "mrs", "ms", "no", "nos", "nov", "oct", "para", "pm",
+    "pp", "sec", "sep", "sept", "v", "vol", "vs",
 ];
 /// The kinds of case in a federal docket number.
 const CASE_TYPES: &[&str] =
@@ -41,6 +42,8 @@ pub(super) const AUTHORITY_LEADS: &[&str] = &["rule", "sec", "section", "see", "
 pub(super) const SECTION_WORDS: &[&str] = &["sec", "secs", "section", "sections"];
 /// The longest names, such as `U.S. Code Cong. & Admin. News`, have about this many words.
 const MAX_NAME_WORDS: usize = 6;
+/// A longer word before a dot more likely ends a sentence than abbreviates a reporter.
+const MAX_SHORT_NAME_BYTES: usize = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Kind {
@@ -134,8 +137,9 @@ pub(super) fn part_initials(words: &mut Vec<Written<'_>>) {
 /// The end of the number that begins at `start`, with all that is attached to it, as in `2000e-2(a)`.
 fn number_end(words: &[Written<'_>], start: usize) -> Option<usize> {
     words.get(start).filter(|word| word.starts_with_digit())?;
-    let parts =
-        words[start + 1..].iter().take_while(|word| word.is_attached() && !word.gap.contains([',', ';']));
+    let parts = words[start + 1..].iter().take_while(|word| {
+        word.is_attached() && !word.gap.contains([',', ';']) && !word.marks.has(Mark::LaterSection)
+    });
     let end = start + 1 + parts.count();
     words[start..end].iter().all(|word| !word.root && !word.is_unspaced()).then_some(end)
 }
@@ -146,7 +150,7 @@ fn is_capitalised(word: &Written<'_>) -> bool {
 
 /// Whether only what can stand inside a citation parts the word from the one before.
 fn continues(word: &Written<'_>) -> bool {
-    !word.root && word.gap.chars().all(|sign| sign.is_whitespace() || ".'’§".contains(sign))
+    !word.root && word.gap.chars().all(|sign| sign.is_whitespace() || ".'’§&".contains(sign))
 }
 
 /// Whether the word shows that the name that it is part of is a reporter's or a code's.
@@ -157,6 +161,35 @@ fn is_telling(word: &Written<'_>, next: &Written<'_>) -> bool {
             && is_abbreviation(word.raw)
             && !word.is_one_of(NOT_REPORTERS)
             && (is_dotted || word.text.len() > 1))
+}
+
+/// Whether the word may be a reporter's name that no list has. That counts only between a volume and a page.
+fn is_short_name(word: &Written<'_>, next: &Written<'_>) -> bool {
+    let is_abbreviated = next.gap.starts_with('.') && (2..=MAX_SHORT_NAME_BYTES).contains(&word.text.len());
+    let is_early = EARLY_REPORTERS.iter().any(|&(name, _)| word.is_one_of(&[name]));
+    is_capitalised(word) && !word.is_one_of(NOT_REPORTERS) && (is_abbreviated || is_early)
+}
+
+/// Whether an `&` with this text on its two sides is inside a reporter's name, as in `12 I. & N. Dec. 866`.
+pub(super) fn joins_reporter(before: &str, after: &str) -> bool {
+    let is_abbreviated = |word: &str| {
+        word.strip_suffix('.').is_some_and(|letters| {
+            letters.starts_with(char::is_uppercase) && letters.chars().all(char::is_alphabetic)
+        })
+    };
+    let mut before = before.split_whitespace().rev();
+    before.next().is_some_and(is_abbreviated)
+        && before.next().is_some_and(|volume| volume.ends_with(|last: char| last.is_ascii_digit()))
+        && after.split_whitespace().next().is_some_and(is_abbreviated)
+}
+
+/// Whether the text may name a subsection: `b`, `12` or `iii`.
+pub(super) fn is_label(text: &str) -> bool {
+    let is_all =
+        |most: usize, fits: fn(u8) -> bool| (1..=most).contains(&text.len()) && text.bytes().all(fits);
+    is_all(1, |byte| byte.is_ascii_alphabetic())
+        || is_all(2, |byte| byte.is_ascii_digit())
+        || is_all(4, |byte| b"ivx".contains(&byte))
 }
 
 /// Whether the words begin with a number such as `12,345`.
@@ -170,12 +203,18 @@ fn is_district(name: &str, inside: &str) -> bool {
     name == "app" && matches!(inside, "1st" | "2d" | "2nd" | "3d" | "3rd" | "4th" | "5th")
 }
 
-/// The place of the `)` that ends a district or a reporter's own name, if the `(` at `open` begins one and not a group.
+/// The place of the `)` that ends a district, a subsection or a reporter's own name, if the `(` at `open` begins one and not a group.
 pub(super) fn insert_end(query: &str, open: usize) -> Option<usize> {
     const NEARBY_BYTES: usize = 24;
     nominative_end(query, open).or_else(|| {
         let close = open + query[open..].bytes().take(NEARBY_BYTES).position(|byte| byte == b')')?;
-        let before = crate::words(&query[query.floor_char_boundary(open.saturating_sub(NEARBY_BYTES))..open]);
+        let before = &query[query.floor_char_boundary(open.saturating_sub(NEARBY_BYTES))..open];
+        let follows_section =
+            before.trim_end().ends_with(|last: char| last.is_ascii_alphanumeric() || last == ')');
+        if follows_section && is_label(&query[open + 1..close]) {
+            return Some(close);
+        }
+        let before = crate::words(before);
         let has_page = query[close + 1..].trim_start().starts_with(|first: char| first.is_ascii_digit());
         (has_page && is_district(before.last()?, &crate::words(&query[open..close]).join(" ")))
             .then_some(close)
@@ -214,6 +253,8 @@ fn reported(words: &[Written<'_>]) -> Option<Citation> {
     let is_neutral = words[0].text.len() == 4 && NEUTRAL_COURTS.contains(&words[1].raw);
     let is_name = !words[1].starts_with_digit()
         && (is_neutral
+            || (!name.is_empty() && name.clone().all(|at| is_short_name(&words[at], &words[at + 1])))
+            || (name.len() > 1 && words[2].marks.has(Mark::Ampersand))
             || name.clone().any(|at| has_series(&words[at]) || is_telling(&words[at], &words[at + 1]))
             || (name.len() > 1 && words[name.clone()].iter().all(|word| word.is_one_of(REPORTER_PARTS))));
     is_name.then_some(Citation { kind: Kind::Authority, length, variable: name })

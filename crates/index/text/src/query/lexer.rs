@@ -20,7 +20,7 @@ use crate::Mark;
 const MAX_TOKENS: usize = 16 * MAX_QUERY_WORDS;
 /// How far to look for the end of a parenthesis inside a word. It keeps `a(a(a(…` from taking square time.
 const MAX_INNER_BYTES: usize = 256;
-/// How far to look back for a space. It does the same for `(.)(.)(.)…`.
+/// How far to look for a space. It does the same for `(.)(.)(.)…`.
 const MAX_STRETCH_BYTES: usize = 256;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -90,9 +90,15 @@ pub(super) fn is_quote(character: char) -> bool {
 
 /// The last stretch of `text` that has no space in it.
 pub(super) fn last_stretch(text: &str) -> &str {
-    let text = text.trim_end();
-    let near = &text[text.ceil_char_boundary(text.len().saturating_sub(MAX_STRETCH_BYTES))..];
-    near.split_whitespace().next_back().unwrap_or_default()
+    nearby_end(text.trim_end()).split_whitespace().next_back().unwrap_or_default()
+}
+
+pub(super) fn nearby_end(text: &str) -> &str {
+    &text[text.ceil_char_boundary(text.len().saturating_sub(MAX_STRETCH_BYTES))..]
+}
+
+pub(super) fn nearby_start(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_STRETCH_BYTES)]
 }
 
 pub(super) fn tokenize(text: &str) -> Result<(Vec<(usize, Token)>, Terms), QueryError> {

@@ -5,8 +5,8 @@
 //! them, such as `5%`, `AT&T`, `Held: no` and `why?`, stay punctuation.
 
 use super::{
-    Connector, Problem, Reach,
-    lexer::{Token, is_quote, last_stretch},
+    Connector, Problem, Reach, citation,
+    lexer::{Token, is_quote, last_stretch, nearby_end, nearby_start},
     spelling::VERSUS,
 };
 use crate::Unit;
@@ -94,6 +94,7 @@ fn is_any_of(text: &str, names: &[&str]) -> bool {
 pub(super) fn read(context: Context<'_>) -> Result<Option<(Token, usize)>, Problem> {
     let Context { chunk, after, .. } = context;
     let token = match chunk {
+        "&" if citation::joins_reporter(nearby_end(context.before), nearby_start(after)) => return Ok(None),
         "AND" | "&" | "&&" | "＆" => Token::And,
         "OR" | "|" | "||" => Token::Or,
         "NOT" => Token::Not,
@@ -189,12 +190,19 @@ fn foreign(context: Context<'_>) -> Option<Problem> {
     let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
     let has_word = chunk.contains(char::is_alphanumeric);
 
-    let is_connector = match rest.strip_prefix('/') {
+    // As in `breach / 5 contract`, but not in `1 / 2`.
+    let is_parted = (chunk == "+" || (rest == "/" && (name.is_empty() || is_any_of(name, CONNECTOR_NAMES))))
+        && reach(context.next()).is_some()
+        && !context.previous().ends_with(|last: char| last.is_ascii_digit());
+    let is_connector = match rest.trim_start_matches(['!', '*']).strip_prefix('/') {
+        _ if is_parted => true,
         Some("") => is_any_of(name, &["s", "p"]) && context.previous() != "",
         Some(distance) if is_any_of(name, CONNECTOR_NAMES) => {
             reach(distance).is_some()
                 || is_any_of(distance, &["sent", "para", "seg", "sentence", "paragraph"])
         }
+        // At the end, `defendant/s` is a plural.
+        Some("s" | "p" | "S" | "P") => name.len() > 2 && !after.trim_start().is_empty(),
         Some(distance) => name.len() > 2 && (1..=3).contains(&distance.len()) && is_digits(distance),
         // "NEAR v. MINNESOTA" is a case.
         None => {

@@ -7,6 +7,7 @@ use tidemark_core::limits::MAX_QUERY_WORDS;
 
 use super::{
     Pattern, Problem, QueryError, Term, TermId,
+    citation::is_label,
     error::{MAX_ROOTS, MIN_ROOT_CHARACTERS},
 };
 use crate::{Mark, Marks, Words, words::is_unspaced_word};
@@ -62,7 +63,7 @@ impl Terms {
     /// The words at `place` in the query, which count toward its limit.
     pub fn read<'a>(&mut self, query: &'a str, place: Range<usize>) -> Result<Vec<Written<'a>>, QueryError> {
         let text = &query[place.clone()];
-        let (mut words, mut all, mut previous_end) = (Words::new(text), Vec::new(), 0);
+        let (mut words, mut all, mut previous_end) = (Words::new(text), Vec::<Written<'a>>::new(), 0);
         let mut broken_end = 0;
         while let Some((word, marks)) = words.next_with_marks() {
             let at = place.start + word.start;
@@ -76,6 +77,15 @@ impl Terms {
                 previous_end = word.end;
             }
             let (raw, place) = (&text[word.start..word.end], at..place.start + word.end);
+            // Courts print `§ 924 (c) (1)` for `§ 924(c)(1)`.
+            let is_subsection = is_label(raw) && text[word.end..].starts_with(')');
+            gap = match (all.last(), gap) {
+                (Some(last), " (") if is_subsection && last.starts_with_digit() => "(",
+                (Some(last), ") (") if is_subsection && matches!(last.gap, "(" | ")(") && all.len() > 1 => {
+                    ")("
+                }
+                _ => gap,
+            };
             all.push(Written { text: word.text.to_owned(), raw, gap, place, marks, root: false });
         }
         Ok(all)

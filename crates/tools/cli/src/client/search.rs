@@ -43,8 +43,8 @@ pub struct Args {
     #[arg(long = "facet", value_name = "FIELD")]
     facets: Vec<String>,
     /// List all those filings in the order of this field, such as filed or filed:desc
-    #[arg(long, value_name = "FIELD[:asc|:desc]")]
-    sort: Option<String>,
+    #[arg(long, value_name = "FIELD[:asc|:desc]", value_parser = order)]
+    sort: Option<(String, Direction)>,
     /// Take the text as words alone, with no operators or quotes
     #[arg(long)]
     plain: bool,
@@ -101,7 +101,7 @@ pub async fn run(args: Args) -> Result<()> {
         receipt: args.receipt.is_some(),
         total: args.total,
         facets: Some(args.facets).filter(|fields| !fields.is_empty()),
-        sort: args.sort.map(|sort| [order(&sort)].into()),
+        sort: args.sort.map(|sort| [sort].into()),
         ..SearchRequest::default()
     };
     let response = Client::new(&args.client)?.search(&request).await?;
@@ -126,10 +126,18 @@ pub async fn run(args: Args) -> Result<()> {
     })
 }
 
-fn order(sort: &str) -> (String, Direction) {
-    match sort.strip_suffix(":desc") {
-        Some(field) => (field.into(), Direction::Desc),
-        None => (sort.strip_suffix(":asc").unwrap_or(sort).into(), Direction::Asc),
+/// A direction that went unread would be taken for part of the field's name, and the hits would be in no order.
+fn order(sort: &str) -> Result<(String, Direction)> {
+    let Some((field, direction)) = sort.rsplit_once([':', ' ']) else {
+        return Ok((sort.into(), Direction::Asc));
+    };
+    match direction.to_lowercase().as_str() {
+        "asc" | "ascending" => Ok((field.trim_end_matches(':').into(), Direction::Asc)),
+        "desc" | "descending" => Ok((field.trim_end_matches(':').into(), Direction::Desc)),
+        _ if !sort.contains(':') => Ok((sort.into(), Direction::Asc)),
+        _ => {
+            anyhow::bail!("the direction is :asc or :desc; if the whole is the field's name, add one of them")
+        }
     }
 }
 
@@ -214,4 +222,19 @@ fn left_out(response: &SearchResponse) -> String {
         warnings += &format!("{}\n", super::import::NO_VECTORS_ADVICE);
     }
     warnings
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_direction_is_read_or_refused() {
+        for sort in ["filed:desc", "filed:DESC", "filed:descending", "filed desc", "filed: desc"] {
+            assert_eq!(order(sort).unwrap(), ("filed".into(), Direction::Desc), "{sort}");
+        }
+        assert_eq!(order("date filed").unwrap(), ("date filed".into(), Direction::Asc));
+        assert_eq!(order("dc:date:asc").unwrap(), ("dc:date".into(), Direction::Asc));
+        assert!(order("filed:newest").is_err());
+    }
 }

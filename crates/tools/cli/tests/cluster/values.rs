@@ -60,3 +60,18 @@ async fn a_seal_fails_and_names_the_filings_that_it_could_not_judge() {
     seal(&cluster, &["--forever", &name(1)]).await.unwrap();
     seal(&cluster, &in_1950).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_range_from_a_date_to_other_text_is_refused() {
+    let cluster = Cluster::start().await;
+    let session =
+        cluster.load(&[Filing { fields: json!({"filed": "2020-01-01"}), ..Filing::ranked(0) }]).await;
+    let until = |end| json!({"filter": {"filed": {"gte": "2010-01-01", "lte": end}}, "session": session});
+    for end in ["now", "", "*", "20301231", "2030-13"] {
+        cluster.try_search(until(end)).await.unwrap_err().assert(400, "invalid_request", "filed");
+    }
+    for end in ["2030", "9999-12-31T23:59:59Z"] {
+        assert_eq!(ids(&cluster.search(until(end)).await), names([0]));
+    }
+    seal(&cluster, &["--forever", "--where", "filed>=2010-01", "--where", "filed<=today"]).await.unwrap_err();
+}
