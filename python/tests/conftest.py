@@ -26,6 +26,9 @@ def running_cluster(folder, *options):
             yield f"http://{address}"
         finally:
             up.terminate()
+    # A release build would have aborted. Here a panic ends one task, and can pass for a retry.
+    for log in Path(folder).glob("*.log"):
+        assert " panicked at " not in log.read_text(), log
 
 
 @pytest.fixture(scope="module")

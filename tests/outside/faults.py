@@ -293,7 +293,10 @@ def main() -> None:
             node.kill()
         print(json.dumps(cluster.counts, sort_keys=True))
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    raise SystemExit(not judge(history, sorted(options.folder.glob("*.scan"))) or driver.returncode)
+    # In a debug build a panic ends one task, and can pass for a retry.
+    panicked = [log.name for log in options.folder.glob("*.log") if b" panicked at " in log.read_bytes()]
+    is_kept = judge(history, sorted(options.folder.glob("*.scan")))
+    raise SystemExit(f"a node panicked; see {panicked}" if panicked else not is_kept or driver.returncode)
 
 
 if __name__ == "__main__":

@@ -6,13 +6,18 @@
 //!
 //! While a key is being replaced, the file has several in a row. The node presents the first and trusts them all.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use rustls::{
     ClientConfig, CommonState, RootCertStore, ServerConfig,
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem, pem::PemObject},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem, pem::PemObject},
     server::{VerifierBuilderError, WebPkiClientVerifier},
+    time_provider::TimeProvider,
     version::TLS13,
 };
 use tidemark_env::Stream;
@@ -70,11 +75,11 @@ impl ClusterKey {
         trusted.iter().try_for_each(|certificate| roots.add(certificate.clone()))?;
         let (roots, chain) = (Arc::new(roots), trusted[..1].to_vec());
 
-        let client = ClientConfig::builder_with_provider(provider())
+        let client = ClientConfig::builder_with_details(provider(), Arc::new(KeyClock))
             .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), private_key.clone_key())?;
-        let mut server = ServerConfig::builder_with_provider(provider())
+        let mut server = ServerConfig::builder_with_details(provider(), Arc::new(KeyClock))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(
                 WebPkiClientVerifier::builder_with_provider(roots, provider()).build()?,
@@ -106,6 +111,23 @@ impl ClusterKey {
         let stream = self.acceptor.accept(BufReader::with_capacity(SOCKET_READ_BYTES, stream)).await?;
         let peer = presented(stream.get_ref().1);
         Ok((Box::new(stream), peer))
+    }
+}
+
+/// The wall clock, but never before the certificates of cluster keys begin, which is in 1975.
+#[derive(Debug)]
+struct KeyClock;
+
+impl KeyClock {
+    fn reading(wall: SystemTime) -> UnixTime {
+        const YEAR_1980: Duration = Duration::from_secs(315_532_800);
+        UnixTime::since_unix_epoch(wall.duration_since(UNIX_EPOCH).unwrap_or_default().max(YEAR_1980))
+    }
+}
+
+impl TimeProvider for KeyClock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Self::reading(SystemTime::now()))
     }
 }
 
@@ -142,4 +164,24 @@ fn read_identity(
 
 fn provider() -> Arc<CryptoProvider> {
     Arc::new(aws_lc_rs::default_provider())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cluster_key_is_valid_on_a_clock_that_has_been_reset() {
+        let certificate =
+            ClusterKey::from_pem(ClusterKey::generate_pem().unwrap().as_bytes()).unwrap().trusted.remove(0);
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.clone()).unwrap();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider()).build().unwrap();
+        let hour = Duration::from_secs(3600);
+        for wall in [UNIX_EPOCH - hour, UNIX_EPOCH + hour] {
+            verifier.verify_client_cert(&certificate, &[], KeyClock::reading(wall)).unwrap();
+        }
+        let unadjusted = UnixTime::since_unix_epoch(hour);
+        assert!(verifier.verify_client_cert(&certificate, &[], unadjusted).is_err());
+    }
 }

@@ -4,7 +4,7 @@ use std::{
     fs,
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
@@ -39,10 +39,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Cluster { file } => {
             let pem = ClusterKey::generate_pem()?;
-            let created = fs::File::options().write(true).create_new(true).mode(0o600).open(&file);
-            created
-                .and_then(|mut out| out.write_all(pem.as_bytes()))
-                .with_context(|| format!("cannot make {}", file.display()))?;
+            write_secret(&file, &pem).with_context(|| format!("cannot make {}", file.display()))?;
             print(format_args!("Wrote {}. Copy it to every node, and keep it secret.", file.display()))
         }
         Command::Api { file, name, roles } => {
@@ -54,4 +51,12 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Revoke { file, name } => Ok(keys::revoke(&file, &name)?),
     }
+}
+
+/// Once this returns, the file survives a power cut.
+fn write_secret(path: &Path, secret: &str) -> io::Result<()> {
+    let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(secret.as_bytes())?;
+    file.sync_all()?;
+    fs::File::open(fs::canonicalize(path)?.with_file_name("."))?.sync_all()
 }

@@ -116,6 +116,14 @@ impl Drop for Cluster {
                     lines[lines.len().saturating_sub(12)..].join("\n")
                 );
             }
+            return;
+        }
+        // A release build would have aborted. Here a panic ends one task, and can pass for a retry.
+        for node in &self.local.nodes {
+            let log = std::fs::read_to_string(&node.log_file).unwrap_or_default();
+            if let Some((_, panic)) = log.split_once(" panicked at ") {
+                panic!("{} panicked at {}", node.plan.name, &panic[..panic.floor_char_boundary(2000)]);
+            }
         }
     }
 }
