@@ -255,19 +255,26 @@ class Calls:
         With `wait`, returns once every node that is up has done so. The result names those that are away.
         """
         erasure = yield from self.send("POST", "/v1/erasures")
-        return (yield from self.erasure(wait=True, timeout=timeout)) if wait else erasure
+        return (yield from self._await_erasure(erasure, timeout)) if wait else erasure
 
     def erasure(self, *, wait: bool = False, timeout: timedelta | None = None) -> Call[Json]:
         """The latest erasure, with each node's state. A wait past `timeout` raises; the erasure goes on."""
+        erasure = yield from self.send("GET", "/v1/erasures/latest")
+        return (yield from self._await_erasure(erasure, timeout)) if wait else erasure
+
+    def _await_erasure(self, erasure: Json, timeout: timedelta | None) -> Call[Json]:
         began = time.monotonic()
-        while True:
-            erasure = yield from self.send("GET", "/v1/erasures/latest")
-            if not wait or erasure["phase"] == "finished":
-                return erasure
+        while erasure["phase"] != "finished":
             if timeout is not None and time.monotonic() - began >= timeout.total_seconds():
                 unfinished = [node for node in erasure["nodes"] if node["state"] != "erased"]
                 raise TimeoutError(f"the erasure is still {erasure['phase']}: {unfinished}")
             yield ERASURE_POLL_SECONDS
+            latest = yield from self.send("GET", "/v1/erasures/latest")
+            is_same = (latest["number"], latest["began"]) == (erasure["number"], erasure["began"])
+            if not is_same and latest["number"] <= erasure["number"]:
+                raise TidemarkError(f"a forced recovery has lost erasure {erasure['number']}; erase again")
+            erasure = latest
+        return erasure
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:
         """Stops counting the watermark of a writer that has stopped for good."""

@@ -3,6 +3,7 @@
 //! A request with an unknown key is an error, so that a misspelt option is never ignored. A response may
 //! gain keys, so that an old client works with a newer cluster.
 
+mod closure;
 mod erasure;
 mod error;
 mod filter;
@@ -19,6 +20,7 @@ mod vector;
 mod waiver;
 mod write;
 
+pub use closure::{Closed, OpenRequest};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use filter::SearchFilter;

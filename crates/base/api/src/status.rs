@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, Models, PerIndex, Timestamp};
 use utoipa::ToSchema;
 
-use crate::{ByIndex, models::RecordedModels};
+use crate::{ByIndex, Closed, models::RecordedModels};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
@@ -25,6 +25,8 @@ pub struct Status {
     pub models: Option<Models>,
     /// The id that `init` gave the cluster.
     pub cluster: String,
+    /// Null unless analysts are kept out.
+    pub closed: Option<Closed>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

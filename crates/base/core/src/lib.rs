@@ -23,7 +23,7 @@ pub use document::{DocKey, Revision, SLOTS, SlotRange};
 pub use filter::{Between, Condition, Dates, Filter, Scalar};
 pub use index::{Index, PerIndex, UnknownIndex};
 pub use models::{Model, Models};
-pub use read_terms::{Fence, ReadTerms};
+pub use read_terms::{Closure, Fence, ReadTerms};
 pub use rounding::round_to_bytes;
 pub use time::{InvalidTime, Timestamp};
 pub use view::View;

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Commit, Index, PerIndex};
+use crate::{Commit, Commits, Index, PerIndex, Timestamp};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTerms {
@@ -17,6 +17,18 @@ pub struct ReadTerms {
     pub lost: Vec<(Index, Range<Commit>)>,
     /// A forced recovery has yet to skip the lost commits' numbers, so the newest commit says nothing.
     pub is_interrupted: bool,
+    pub closure: Option<Closure>,
+    /// The commits that ended a restore. Earlier views have only a part of the backup.
+    pub restored_at: Commits,
+}
+
+/// Why analysts get no content. Where there are several reasons, the greatest is reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Closure {
+    /// A forced recovery or a restore, at this commit time, may have lost seals. An admin ends it.
+    SealsMayBeLost(Timestamp),
+    /// It ends with the restore.
+    Restoring,
 }
 
 impl ReadTerms {
@@ -28,6 +40,8 @@ impl ReadTerms {
             era,
             lost: each.values().flat_map(|terms| terms.lost.clone()).collect(),
             is_interrupted: each.values().any(|terms| terms.is_interrupted),
+            closure: each.values().filter_map(|terms| terms.closure).max(),
+            restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
         }
     }
 

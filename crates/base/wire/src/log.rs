@@ -125,10 +125,21 @@ pub enum Action {
         partition: u16,
         basis: Box<crate::recovery::Basis>,
     },
+    /// Keeps analysts out, because seals may be missing.
+    Close,
+    /// Lets them in again, unless the index has been closed after this commit time.
+    Open(Timestamp),
 }
 
 /// The writer that stands for the backup which an index was restored from. Only an admin may remove it.
 pub const RESTORED_BACKUP: &str = "restored-backup";
+
+/// While a restore runs, it is a writer of each index, with this before its name and a watermark of 0.
+pub const RESTORE_PREFIX: &str = "restore-";
+
+pub fn is_restores_mark(writer: &str, watermark: Timestamp) -> bool {
+    writer.starts_with(RESTORE_PREFIX) && watermark == Timestamp(0)
+}
 
 /// What must happen before a restored index counts as fresher than its backup.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
     map::{Administer, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings, WatchMap},
+    receipts::Loss,
 };
 use tokio::time::Instant;
 
@@ -132,7 +133,7 @@ pub async fn set_voter_count(
 
 /// Carries on with only these log nodes. If it is cut short, running it again finishes the job.
 ///
-/// The receipts' key is marked with the loss first, since no receipt can be opened until the indexes restart.
+/// The receipts' keys are marked with the loss first, since no receipt can be opened until the indexes restart.
 pub async fn force_recovery(
     env: &Env,
     rpc: &Rpc,
@@ -142,9 +143,11 @@ pub async fn force_recovery(
     let voters = survivors.iter().cloned().collect();
     let recovery = ForcedRecovery::begin(rpc, &voters, deadline).await?;
     if let Some(loss) = recovery.loss {
-        let mut own = receipt_keys(env, rpc, survivors, Vec::new(), deadline).await?.swap_remove(0);
-        own.losses.add(loss);
-        receipt_keys(env, rpc, survivors, vec![own], deadline).await?;
+        let mut keys = receipt_keys(env, rpc, survivors, Vec::new(), deadline).await?;
+        keys[0].losses.add(loss);
+        // The others were inherited, and their receipts' eras are another cluster's.
+        keys[1..].iter_mut().for_each(|key| key.losses.add(Loss { before_era: u64::MAX, ..loss }));
+        receipt_keys(env, rpc, survivors, keys, deadline).await?;
     }
     recovery.finish(deadline).await?;
     // No barrier passes until every index has resumed.

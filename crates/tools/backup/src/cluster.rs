@@ -125,6 +125,11 @@ impl Cluster {
         Ok(self.barrier.pass_now(deadline).await.map_err(Failure::passing)?.stamps)
     }
 
+    /// Whether analysts are kept out, because the cluster may lack seals.
+    pub async fn is_closed(&self) -> Result<bool> {
+        Ok(self.passed().await?.terms.closure.is_some())
+    }
+
     /// All that a barrier reports.
     pub(crate) async fn passed(&self) -> Result<Arc<Passed>> {
         let pass = async |deadline| self.barrier.pass_now(deadline).await.map_err(Failure::passing);

@@ -4,13 +4,14 @@
 //! put replaces nothing of its own revision or above, so it is harmless to send everything again, and writers may work meanwhile.
 //!
 //! While it runs, the restore is a writer of each index, with a watermark in 1970. That tells a second run that
-//! the documents it finds are its own, and tells every search that the indexes are not complete.
+//! the documents it finds are its own, and keeps the cluster closed to analysts.
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
 use tidemark_core::{Commit, Index, Model, Timestamp, record::Put};
 use tidemark_log::Submission;
 use tidemark_wire::{
+    log::RESTORE_PREFIX,
     map::Settings,
     receipts::Loss,
     shard::{Progress, Room},
@@ -23,8 +24,6 @@ use crate::{
     error::{Error, Result},
     rules,
 };
-
-const WRITER_PREFIX: &str = "restore-";
 
 /// The offset of commit numbers grows by this much for each second of the time of day, and an index makes 50 commits
 /// a second at most. So a later restore starts above all that an earlier one has reached, even from the same backup.
@@ -67,10 +66,14 @@ impl<'a> Restore<'a> {
     /// Returns, once everything is readable, the time that the restored seals reach.
     pub async fn run(self, progress: &ProgressBar) -> Result<Timestamp> {
         self.offset_commits().await?;
-        let writer = format!("{WRITER_PREFIX}{}", self.backup.manifest.id);
+        let writer = format!("{RESTORE_PREFIX}{}", self.backup.manifest.id);
         let mark = Submission { watermarks: vec![(writer.clone(), Timestamp(0))], ..Submission::default() };
         try_join_all(Index::ALL.map(|index| self.submit(index, mark.clone()))).await?;
         self.backup.mark_restored(self.cluster).await?;
+        if self.seals_missing {
+            let close = async |deadline| Ok(self.cluster.log.close(deadline).await?);
+            self.cluster.retry("close the cluster", close).await?;
+        }
 
         self.backup.begin("restoring", progress);
         self.send_seals(self.backup, progress).await?;
@@ -137,7 +140,7 @@ impl<'a> Restore<'a> {
         let mut is_rerun = false;
         for index in Index::ALL {
             for (writer, _) in self.cluster.sequencer(index).await?.writers {
-                match writer.strip_prefix(WRITER_PREFIX) {
+                match writer.strip_prefix(RESTORE_PREFIX) {
                     Some(id) if id == self.backup.manifest.id => is_rerun = true,
                     Some(id) => return Err(Error::OtherRestore(id.escape_debug().to_string())),
                     None => {}

@@ -52,6 +52,8 @@ enum Command {
     Seal(client::seal::Args),
     /// List and lift seal rules, or carry seals and rules to another cluster
     Seals(client::seals::Args),
+    /// Let searches in after a forced recovery or a restore, once the lost seals have been made again
+    Open(client::open::Args),
     /// Remove all that is sealed from every node's files
     Erase(client::erase::Args),
     /// Show each index's commits and lag, and each node's state
@@ -118,6 +120,7 @@ async fn main() -> ExitCode {
         Command::Receipt(args) => client::receipt::run(args).await,
         Command::Seal(args) => client::seal::run(args).await,
         Command::Seals(args) => client::seals::run(args).await,
+        Command::Open(args) => client::open::run(args).await,
         Command::Erase(args) => client::erase::run(args).await,
         Command::Status(args) => client::status::run(args).await,
         Command::Staleness(args) => client::staleness::run(args).await,

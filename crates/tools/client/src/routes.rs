@@ -125,6 +125,10 @@ impl Client {
         self.delete(format!("/v1/holds/{}", escaped(id))).await
     }
 
+    pub async fn open(&self, request: &tidemark_api::OpenRequest) -> Result<(), Error> {
+        self.send(&Request::post("/v1/open", request)).await.map(drop)
+    }
+
     pub async fn status(&self) -> Result<Status, Error> {
         self.get("/v1/status").await
     }

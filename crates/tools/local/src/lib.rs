@@ -54,18 +54,20 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits until every running gateway answers searches and sees every running node ready.
+    /// Waits until every running gateway answers searches, or finds the cluster closed, and sees every running node ready.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         let running = || self.nodes.iter().filter(|node| node.pid().is_some());
         let addresses: Vec<String> = running().map(|node| node.plan.address.clone()).collect();
         for url in running().filter_map(Node::url).collect::<Vec<_>>() {
             let client = Client::new(&ClientOptions::new([url]))?;
             let all_ready = async || {
-                let nodes = client.status().await.map_or(Vec::new(), |status| status.nodes);
+                let Ok(status) = client.status().await else { return false };
+                let (nodes, is_closed) = (status.nodes, status.closed.is_some());
                 let ready = |address: &String| {
                     nodes.iter().any(|node| node.address == *address && node.state == NodeState::Ready)
                 };
-                addresses.iter().all(ready) && client.wait_until_ready(Duration::ZERO).await.is_ok()
+                addresses.iter().all(ready)
+                    && (is_closed || client.wait_until_ready(Duration::ZERO).await.is_ok())
             };
             self.while_all_run(async {
                 while !all_ready().await {

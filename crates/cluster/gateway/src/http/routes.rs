@@ -14,7 +14,10 @@ use bytes::Bytes;
 use serde_json::json;
 use tidemark_api::{self as api, ApiError, ErrorBody};
 use tidemark_core::{Index, UnknownIndex};
-use tidemark_wire::{log::RESTORED_BACKUP, map::NodeAction};
+use tidemark_wire::{
+    log::{RESTORE_PREFIX, RESTORED_BACKUP},
+    map::NodeAction,
+};
 use tracing::Instrument;
 use utoipa::{
     OpenApi,
@@ -59,6 +62,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .route("/v1/indexes/{index}/writers/{*name}", delete(remove_writer))
         .route("/v1/holds", get(holds).post(place_hold))
         .route("/v1/holds/{id}", delete(release_hold))
+        .route("/v1/open", post(open))
         .route("/v1/status", get(status))
         .route("/v1/usage", get(usage))
         .route("/v1/nodes/{address}", delete(forget))
@@ -74,7 +78,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
     paths(
         open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
-        waive, lift_waiver, forget, drain, undrain, readyz, metrics,
+        open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::export_seals, seals::import_seals
     ),
@@ -187,10 +191,19 @@ async fn write(State(service): Shared, Path(index): Path<String>, request: Reque
 async fn read(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
     let (key, read): (_, api::ReadRequest) = service.query(request).await?;
-    service.answer(service.read_json(index, read, &key).await?)
+    service.answer(service.closed_to_analysts(&key, service.read_json(index, read, &key)).await?)
 }
 
 impl Service {
+    /// Imports and seals need some reads, so a key that may write gets them from a closed cluster too.
+    async fn closed_to_analysts<T>(
+        &self,
+        key: &Key,
+        call: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        if key.may_only_search() { self.gateway.unless_closed(call).await } else { call.await }
+    }
+
     async fn read_json(&self, index: Index, read: api::ReadRequest, key: &Key) -> Result<Vec<u8>, ApiError> {
         if read.ids.len() <= FEW_IDS {
             return Ok(to_json(&as_shown_to(key, self.gateway.read(index, read).await?)));
@@ -211,8 +224,8 @@ impl Service {
     responses((status = 200, description = "One page", body = api::ListResponse))
 )]
 async fn list(State(service): Shared, request: Request) -> Answer {
-    let (_, list) = service.query(request).await?;
-    service.answer(to_json(&service.gateway.list(list).await?))
+    let (key, list) = service.query(request).await?;
+    service.answer(to_json(&service.closed_to_analysts(&key, service.gateway.list(list)).await?))
 }
 
 /// Lists the documents that another index holds and this one has not received, oldest first.
@@ -227,8 +240,8 @@ async fn missing(
     request: Request,
 ) -> Answer {
     let index = index_named(&index)?;
-    service.allow(&request, &[Role::Search, Role::Write(index)])?;
-    service.answer(to_json(&service.gateway.missing(index, query).await?))
+    let key = service.allow(&request, &[Role::Search, Role::Write(index)])?;
+    service.answer(to_json(&service.closed_to_analysts(&key, service.gateway.missing(index, query)).await?))
 }
 
 /// Stops the documents that an index has lacked since some time or earlier from counting as staleness.
@@ -254,7 +267,7 @@ async fn lift_waiver(State(service): Shared, Path(index): Path<String>, request:
     done(&json!({ "waived_through": null }))
 }
 
-/// Stops a writer's watermark from counting. Removing `restored-backup` takes an admin.
+/// Stops a writer's watermark from counting. Removing `restored-backup`, or a restore's own mark, takes an admin.
 #[utoipa::path(
     delete, path = "/v1/indexes/{index}/writers/{name}", params(("index" = String, Path), ("name" = String, Path)),
     responses((status = 200, description = "The commit that removed it", body = api::WriteResponse))
@@ -265,7 +278,11 @@ async fn remove_writer(
     request: Request,
 ) -> Answer {
     let index = index_named(&index)?;
-    let role = if name == RESTORED_BACKUP { Role::Admin } else { Role::Write(index) };
+    let role = if name == RESTORED_BACKUP || name.starts_with(RESTORE_PREFIX) {
+        Role::Admin
+    } else {
+        Role::Write(index)
+    };
     let key = service.allow(&request, &[role])?;
     done(&service.gateway.remove_writer(index, &name).instrument(caller(&key)).await?)
 }
@@ -295,6 +312,16 @@ async fn release_hold(State(service): Shared, Path(id): Path<String>, request: R
     let key = service.allow(&request, &[Role::Search])?;
     service.gateway.release_hold(&key, &id).instrument(caller(&key)).await?;
     done(&json!({ "id": id }))
+}
+
+/// Lets analysts into a cluster that was closed because it may have lost seals.
+#[utoipa::path(
+    post, path = "/v1/open", request_body = api::OpenRequest, responses((status = 200, description = "It is open"))
+)]
+async fn open(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Admin).await?;
+    service.gateway.open(service.parse(body).await?).instrument(caller(&key)).await?;
+    done(&json!({ "closed": null }))
 }
 
 /// The state of each index and node.

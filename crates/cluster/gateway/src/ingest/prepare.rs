@@ -47,6 +47,16 @@ impl Target {
         if request.writer.as_deref() == Some(tidemark_wire::log::RESTORED_BACKUP) {
             return Err(ApiError::invalid("that `writer` name stands for a restored backup; choose another"));
         }
+        if request
+            .writer
+            .as_deref()
+            .zip(request.complete_through)
+            .is_some_and(|(name, time)| tidemark_wire::log::is_restores_mark(name, time))
+        {
+            return Err(ApiError::invalid(
+                "that `writer` and `complete_through` stand for an unfinished restore",
+            ));
+        }
         if request.clock_lead_ms.is_some() && request.complete_through.is_none() {
             return Err(ApiError::invalid("`clock_lead_ms` needs `complete_through`, which it qualifies"));
         }

@@ -28,7 +28,7 @@ impl Gateway {
 
     pub async fn document(&self, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
         let views = &self.services()?.views;
-        views.numbered(query, |query| document(views, id, query)).await
+        self.unless_closed(views.numbered(query, |query| document(views, id, query))).await
     }
 
     /// Each page is of the newest readable commits, so a long listing never expires.

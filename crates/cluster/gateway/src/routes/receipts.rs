@@ -17,6 +17,10 @@ use crate::{
 
 impl Gateway {
     pub async fn open_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
+        self.unless_closed(self.sort_out_receipt(request)).await
+    }
+
+    async fn sort_out_receipt(&self, request: ReceiptRequest) -> Result<OpenedReceipt, ApiError> {
         let Services { views, ingest, ring, .. } = self.services()?;
         let wanted = Wanted::within(READ_TIMEOUT);
         let turn = timeout_at(wanted.deadline, ring.openings.acquire()).await;

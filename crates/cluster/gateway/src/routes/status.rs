@@ -45,6 +45,7 @@ impl Gateway {
         if views.barriers.seen().is_none_or(|seen| seen.started.elapsed() > BARRIER_AGE) {
             return Err(views.barriers.no_barrier());
         }
+        views.check_open()?;
         if !views.barriers.knows_ages() {
             return Err(unavailable("this gateway has not seen every index commit yet; see /v1/status"));
         }
@@ -102,6 +103,7 @@ pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<Sequen
         token_dims: settings.token_dims.into(),
         models: settings.models.clone(),
         cluster: format!("{cluster:032x}"),
+        closed: views.closed(),
     };
     (status, sequencers)
 }

@@ -73,6 +73,9 @@ impl<'a> Pin<'a> {
         if self.at.iter().any(|(index, &commit)| seen.terms.is_lost(index, commit)) {
             return Err(unavailable("the shards have yet to pass a forced recovery; see /v1/status").into());
         }
+        if !self.at.reaches(&seen.terms.restored_at) && self.wanted.at.values().all(Option::is_none) {
+            return Err(unavailable("the shards have yet to apply the end of the restore").into());
+        }
         let named = self.at.merge(self.wanted.seals);
         // What the watermark names exists, though perhaps only since the barrier began.
         let watermark = self.seat.wave.survey.watermark;

@@ -1,10 +1,10 @@
-//! Finding out what a forced recovery has lost, and agreeing on what the partitions go on from.
+//! Finding out what a forced recovery has lost, and agreeing on what the partitions go on from, and closing the cluster.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tidemark_core::{
-    Commit, Index, SlotRange,
+    Commit, Index, SlotRange, Timestamp,
     record::{BatchId, BatchRef},
 };
 use tidemark_wire::{
@@ -39,6 +39,18 @@ impl LogClient {
     pub async fn offer_basis(&self, partition: u16, basis: Basis, deadline: Instant) -> Result<(), LogError> {
         let offer = Action::OfferBasis { partition, basis: Box::new(basis) };
         self.order(Index::Keyword, offer, deadline).await.map(drop)
+    }
+
+    /// Keeps analysts out until [`Self::open`].
+    pub async fn close(&self, deadline: Instant) -> Result<(), LogError> {
+        self.order(Index::Keyword, Action::Close, deadline).await.map(drop)
+    }
+
+    /// Ends the closures that began at this commit time or earlier.
+    pub async fn open(&self, through: Timestamp, deadline: Instant) -> Result<(), LogError> {
+        try_join_all(Index::ALL.map(|index| self.order(index, Action::Open(through), deadline)))
+            .await
+            .map(drop)
     }
 
     /// The batches of which no log node has a sound copy. It waits for the survivors, and not for the others.

@@ -1,6 +1,7 @@
 //! One index's replicated state: a pure function of the ticks that its Raft group has committed.
 
 mod clocks;
+mod door;
 mod erasures;
 pub mod format1;
 mod history;
@@ -25,13 +26,14 @@ use tidemark_wire::{
     erasure::Erasures,
     log::{
         Action, Hold, Kept, Leads, Order, Owner, RESTORED_BACKUP, Records, Rejection, SequencerStatus, Write,
+        is_restores_mark,
     },
     recovery::Recoveries,
     seals::RuleBook,
 };
 
 use self::{
-    clocks::Clocks, history::History, holds::Holds, recoveries::RecoveryBook, restored::Restored,
+    clocks::Clocks, door::Door, history::History, holds::Holds, recoveries::RecoveryBook, restored::Restored,
     retention::Retention, seal_rules::SealRules,
 };
 pub use self::{
@@ -104,11 +106,13 @@ pub struct State {
     /// Only the keyword index's is used, as with the next two.
     commit_offset: u64,
     fence: Fence,
-    /// Older snapshots end before this field or the next, so new ones go last.
+    /// Older snapshots end before this field or a later one, so new ones go last.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     erasures: Erasures,
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     recoveries: RecoveryBook,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    door: Door,
 }
 
 impl State {
@@ -160,6 +164,7 @@ impl State {
         record.floor = self.retention.advance(&record.stamp, tick.retention_ms);
         record.held = self.holds.advance(tick.rules, tick.index, record.stamp.elapsed_ms);
         if resumed.is_some() {
+            self.door.close(record.stamp.time);
             // Replicas that come from the lost commits know of other holds.
             record.held = HeldChange::All(self.holds.announced.iter().copied().collect());
         }
@@ -200,7 +205,11 @@ impl State {
                     self.restored.end();
                 }
                 self.clocks.remove_writer(name);
-                self.writers.remove(name).map(drop).ok_or(Rejection::NotFound)
+                let watermark = self.writers.remove(name).ok_or(Rejection::NotFound)?;
+                if is_restores_mark(name, watermark) {
+                    self.door.restored_at[index] = record.stamp.commit;
+                }
+                Ok(())
             }
             Action::Waive(waiver) => {
                 self.clocks.allowances.waiver = *waiver;
@@ -249,6 +258,14 @@ impl State {
             }
             Action::OfferBasis { partition, basis } => {
                 self.recoveries.offer_basis(*partition, **basis);
+                Ok(())
+            }
+            Action::Close => {
+                self.door.close(record.stamp.time);
+                Ok(())
+            }
+            Action::Open(through) => {
+                self.door.open(*through);
                 Ok(())
             }
             // These act before the commit is numbered.
@@ -342,7 +359,9 @@ impl State {
             fence: self.fence,
             lost: self.recoveries.past.iter().map(|it| (it.index, it.lost.clone())).collect(),
             is_interrupted: self.survivors().is_some(),
-            ..ReadTerms::default()
+            closure: self.door.closure(&self.writers),
+            restored_at: self.door.restored_at,
+            era: 0,
         }
     }
 

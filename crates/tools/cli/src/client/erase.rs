@@ -78,7 +78,10 @@ pub async fn run(args: Args) -> Result<()> {
         }
         sleep(POLL).await;
         match client.erasure().await {
-            Ok(latest) => erasure = latest,
+            Ok(latest) if covers(&latest, &erasure) => erasure = latest,
+            Ok(_) => {
+                bail!("a forced recovery has lost erasure {}; run `tidemark erase` again", erasure.number)
+            }
             Err(error) if error.is_transient() => progress = format!("The cluster does not answer: {error}"),
             Err(error) => return Err(error.into()),
         }
@@ -91,6 +94,14 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     args.format.print(&Erasure { ended_holds, ..erasure }, describe)
+}
+
+/// Whether `latest` is the awaited erasure or a later one. After a forced recovery, it may be neither.
+fn covers(latest: &Erasure, awaited: &Erasure) -> bool {
+    match latest.number == awaited.number {
+        true => latest.began == awaited.began,
+        false => latest.number > awaited.number,
+    }
 }
 
 /// Whether a shard is away, and only log nodes have yet to finish. They keep what a lone replica has.

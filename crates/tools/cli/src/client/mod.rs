@@ -5,6 +5,7 @@ pub mod erase;
 mod filter;
 pub mod hold;
 pub mod import;
+pub mod open;
 pub mod output;
 pub mod receipt;
 pub mod seal;

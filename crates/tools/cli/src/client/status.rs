@@ -73,6 +73,7 @@ fn describe(status: &Status) -> String {
         ),
     ];
     parts.extend(status.nodes.iter().filter_map(|node| waiting_drain(node, &status.nodes, status.replicas)));
+    parts.extend(status.closed.iter().map(|closed| format!("Searches are refused: {}.", closed.message)));
     parts.extend(status.zone_shortfalls.iter().map(describe_shortfall));
     parts.extend(describe_archive(status));
     parts.extend(status.indexes.iter().filter_map(|(index, of)| describe_late_writer(index, of)));

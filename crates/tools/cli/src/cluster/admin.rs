@@ -57,7 +57,11 @@ pub async fn run(command: Command) -> Result<()> {
             );
             let (env, rpc, deadline) = caller.connect()?;
             tidemark_map::force_recovery(&env, &rpc, &caller.link.join, deadline).await?;
-            print("The surviving log nodes now make up the cluster.")
+            print(
+                "The surviving log nodes now make up the cluster. It may have lost seals, so it is closed to searches.\n\
+                 Make the recent seals again, have the writers deliver their recent changes, and run `tidemark open`.\n\
+                 Until then /readyz fails, so name a gateway directly, not a load balancer.",
+            )
         }
     }
 }

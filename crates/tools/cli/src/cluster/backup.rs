@@ -131,11 +131,19 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     );
     let (cluster, progress) = (connect(&args.caller).await?, progress());
     let restore = Restore::prepare(&cluster, &backup, &progress).await?;
-    let restore = restore.with_seals_missing(args.accept_missing_seals).with_seals_from(old_cluster.as_ref());
+    let seals_missing = match &old_cluster {
+        Some(old_cluster) => args.accept_missing_seals || old_cluster.is_closed().await?,
+        None => true,
+    };
+    let restore = restore.with_seals_missing(seals_missing).with_seals_from(old_cluster.as_ref());
     let reach = restore.run(&progress).await?;
     drop(progress);
+    let opening = match cluster.is_closed().await? {
+        true => " The cluster is closed to searches until you have done that and run `tidemark open`.",
+        false => "",
+    };
     print(format_args!(
-        "Restored. Any filing that was sealed after {reach} must be sealed again.\nSearches count as no fresher than \
+        "Restored. Any filing that was sealed after {reach} must be sealed again.{opening}\nSearches count as no fresher than \
          the backup until the writers have delivered again and sent watermarks, or you run `tidemark staleness \
          accept-backup`."
     ))

@@ -7,6 +7,7 @@ mod backup;
 mod bad_input;
 mod bench;
 mod check;
+mod closure;
 mod commands;
 mod erasure;
 mod exhaustive;

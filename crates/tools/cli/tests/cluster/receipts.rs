@@ -71,6 +71,7 @@ async fn restored(folder: &Path, partitions: u16, flag: &str) -> Cluster {
     // The gateway learns the ring as it is before the restore.
     cluster.search(json!({"receipt": true})).await;
     on_backup(&cluster, &["restore", flag], folder).await;
+    crate::closure::open(&cluster).await;
     cluster
 }
 

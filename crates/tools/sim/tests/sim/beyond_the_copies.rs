@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_api::{ErrorCode, Op, ReceiptRequest, SearchRequest};
+use tidemark_api::{ErrorCode, Op, OpenRequest, ReceiptRequest, SearchRequest};
 use tidemark_check::{Failure, Gateway};
 use tidemark_core::{Index, Revision};
 use tidemark_env::disk::DiskImage;
@@ -20,9 +20,17 @@ fn swap_disks(cluster: &Arc<Cluster>, nodes: &[Address], images: &[DiskImage]) {
     }
 }
 
-pub async fn force_recovery(cluster: &Cluster, survivors: &[Address]) {
+/// Also opens the cluster.
+pub async fn force_recovery(cluster: &Arc<Cluster>, survivors: &[Address]) {
     let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
     tidemark_map::force_recovery(&env, &cluster.operator, survivors, deadline).await.unwrap();
+    let client = cluster.clients().remove(0);
+    let open = async || {
+        let status = client.call(|gateway| async move { gateway.status().await }).await.map_err(drop)?;
+        let since = status.closed.and_then(|closed| closed.since).ok_or(())?;
+        client.call(|gateway| async move { gateway.open(OpenRequest { since }).await }).await.map_err(drop)
+    };
+    within(seconds(20), open).await.unwrap();
 }
 
 #[track_caller]

@@ -11,7 +11,6 @@ use attempt::Attempt;
 
 use crate::{
     encoder,
-    error::unavailable,
     fanout::Admitted,
     gateway::Gateway,
     heavy::off_thread,
@@ -48,14 +47,14 @@ impl Gateway {
         };
         let request =
             encoder::complete(request, self.env(), settings.models.as_ref(), self.encoder()).await?;
-        let era = issuer.is_some().then(|| views.era());
-        let answer = views.numbered(request, |request| self.plan_and_search(request)).await?;
-        match issuer.zip(era) {
-            // The answer may be from before a forced recovery, and its receipt must not claim to be from after it.
-            Some((_, era)) if era != views.era() => {
-                Err(unavailable("the cluster has just been recovered; try again"))
-            }
-            Some((issuer, era)) => Box::pin(issuer.issue(self.env(), answer, era)).await,
+        let search = async {
+            // The answer is refused if the era changes meanwhile, so a receipt never claims a later one.
+            let era = views.era();
+            Ok((views.numbered(request, |request| self.plan_and_search(request)).await?, era))
+        };
+        let (answer, era) = self.unless_closed(search).await?;
+        match issuer {
+            Some(issuer) => Box::pin(issuer.issue(self.env(), answer, era)).await,
             None => Ok(answer),
         }
     }

@@ -58,7 +58,11 @@ impl Place {
     }
 
     async fn run(&self, words: &str, cluster: Option<&Cluster>) -> Result<String, String> {
-        outcome(&mut self.command(words, cluster)).await
+        let said = outcome(&mut self.command(words, cluster)).await?;
+        if let Some(closed) = cluster.filter(|_| words.contains("--accept-missing-seals")) {
+            crate::closure::open(closed).await;
+        }
+        Ok(said)
     }
 
     /// Waits until the backup's seals reach a session.

@@ -110,8 +110,7 @@ async fn an_interrupted_restore_can_be_run_again_but_not_mixed_with_another() {
     // A seal that the backup lacks can go in first.
     target.write("keyword", deletes([1], 1)).await;
     restore_in_part(folders[0].path(), &target).await;
-    let fresh = json!({"session": settled(&target).await, "max_staleness_ms": 3_600_000, "timeout_ms": 1000});
-    assert_eq!(target.try_search(fresh).await.unwrap_err().status, 503);
+    target.try_search(json!({})).await.unwrap_err().assert(503, "unavailable", "until its restore ends");
     refused(other.run(RESTORE, Some(&target)).await, "holds part of backup");
 
     place.run(RESTORE, Some(&target)).await.unwrap();

@@ -1,0 +1,86 @@
+//! Keeping analysts out of a cluster that may have lost seals or is half restored, and letting them in again.
+//!
+//! Only the routes that show content refuse. Writes, rules and seals by filter are how the seals come back.
+
+use tidemark_api::{ApiError, Closed, OpenRequest};
+use tidemark_core::Closure;
+use tokio::time::Instant;
+
+use crate::{
+    audit::Audit,
+    error::{from_log, unavailable},
+    gateway::Gateway,
+    ingest::SUBMIT_TIMEOUT,
+    services::Services,
+    view::{READ_TIMEOUT, Views},
+};
+
+fn described(closure: Closure) -> Closed {
+    match closure {
+        Closure::SealsMayBeLost(since) => Closed {
+            since: Some(since),
+            message: format!(
+                "the cluster is closed, because a forced recovery or a restore at {since} may have lost seals. Once \
+                 they have been made again, an admin runs `tidemark open`"
+            ),
+        },
+        Closure::Restoring => Closed {
+            since: None,
+            message: "the cluster is closed until its restore ends. If `tidemark restore` has stopped, run it again"
+                .into(),
+        },
+    }
+}
+
+impl Views {
+    /// As of the latest barrier.
+    pub(super) fn closed(&self) -> Option<Closed> {
+        self.barriers.seen()?.terms.closure.map(described)
+    }
+
+    pub(super) fn check_open(&self) -> Result<(), ApiError> {
+        self.closed().map_or(Ok(()), |closed| Err(unavailable(closed.message)))
+    }
+}
+
+impl Gateway {
+    /// Makes a call that passes a barrier, and returns its answer only if the cluster was open throughout.
+    pub(crate) async fn unless_closed<T>(
+        &self,
+        call: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        let views = &self.services()?.views;
+        // The latest barrier may be from just before the opening.
+        if views.barriers.seen().is_none_or(|seen| seen.terms.closure.is_some()) {
+            Box::pin(views.pass_within(READ_TIMEOUT)).await?;
+            views.check_open()?;
+        }
+        let era = views.era();
+        let answer = call.await;
+        // The call's own barrier may have been the first to show a closure, which a later one may have ended.
+        views.check_open()?;
+        if views.era() != era {
+            return Err(unavailable("the cluster has just been recovered; try again"));
+        }
+        answer
+    }
+
+    pub async fn open(&self, OpenRequest { since }: OpenRequest) -> Result<(), ApiError> {
+        let audit = Audit::begin("open the cluster", format!("closed since {since}"));
+        let Services { log, views, .. } = self.services()?;
+        let open = async {
+            match views.pass_within(READ_TIMEOUT).await?.terms.closure {
+                None => Ok("it was open"),
+                // It is earlier if a first try has reached only some of the indexes.
+                Some(Closure::SealsMayBeLost(closed)) if closed <= since => {
+                    log.open(closed, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
+                    // So that /readyz on this gateway agrees at once.
+                    views.pass_within(READ_TIMEOUT).await?;
+                    Ok("opened")
+                }
+                Some(closure) => Err(ApiError::invalid(described(closure).message)),
+            }
+        };
+        audit.around(open, |outcome| (*outcome).into()).await.map(drop)
+    }
+}
