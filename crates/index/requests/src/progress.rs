@@ -16,6 +16,8 @@ pub struct Progress {
     /// The shard has all its data and has caught up since it started.
     pub ready: bool,
     pub applied: PerIndex<CommitStamp>,
+    /// How far it knows the deletes, which may be well past `applied`.
+    pub sealed: PerIndex<CommitStamp>,
     /// Every commit from here to `applied` is readable.
     pub oldest: Commits,
     pub documents: PerIndex<u64>,

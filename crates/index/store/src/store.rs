@@ -199,6 +199,7 @@ impl Store {
             with_index!(self, index, |store| {
                 let snapshot = store.snapshot();
                 progress.applied[index] = snapshot.applied;
+                progress.sealed[index] = store.sealed_stamp();
                 progress.oldest[index] = snapshot.retention.floor;
                 progress.documents[index] = snapshot.documents;
                 progress.disk_bytes += snapshot.bytes();

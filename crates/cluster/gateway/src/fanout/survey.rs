@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_core::{CommitStamp, Commits, Index};
+use tidemark_core::{CommitStamp, Commits, Index, PerIndex};
 use tidemark_wire::shard::{Progress, Room};
 use tokio::time::Instant;
 
@@ -93,6 +93,14 @@ impl Survey {
     /// The first partition that has no live replica.
     pub fn dead_partition(&self) -> Option<usize> {
         self.standings.iter().position(|partition| !partition.iter().any(Standing::is_ready))
+    }
+
+    /// The first partition in which every live replica's seals trail `newest` by more than `lag_ms`.
+    pub fn partition_without_seals(&self, newest: &PerIndex<CommitStamp>, lag_ms: u64) -> Option<usize> {
+        let keeps_up = |report: &Progress| {
+            newest.iter().all(|(index, newest)| newest.elapsed_ms <= report.sealed[index].elapsed_ms + lag_ms)
+        };
+        self.standings.iter().position(|partition| !live_reports(partition).any(keeps_up))
     }
 
     pub fn replicas(&self) -> impl Iterator<Item = (&Arc<Replica>, &Standing)> {

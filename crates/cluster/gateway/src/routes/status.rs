@@ -26,6 +26,9 @@ pub(super) const PATIENCE: Duration = Duration::from_millis(400);
 /// A gateway whose last barrier is older is not ready.
 const BARRIER_AGE: Duration = Duration::from_secs(1);
 
+/// A search needs a replica that knows the newest seals. One that trails by this is not merely slow to report.
+const SEALS_LAG_MS: u64 = 3000;
+
 pub(super) async fn for_each_index<T, F: Future<Output = T>>(ask: impl Fn(Index) -> F) -> PerIndex<T> {
     let (keyword, dense, token) = join3(ask(Index::Keyword), ask(Index::Dense), ask(Index::Token)).await;
     PerIndex { keyword, dense, token }
@@ -52,6 +55,12 @@ impl Gateway {
         let survey = &views.waves.latest().survey;
         if let Some(partition) = survey.dead_partition() {
             return Err(unavailable(format!("partition {partition} has no ready replica; see /v1/status")));
+        }
+        let newest = views.barriers.seen().map(|seen| seen.newest).unwrap_or_default();
+        if let Some(partition) = survey.partition_without_seals(&newest, SEALS_LAG_MS) {
+            return Err(unavailable(format!(
+                "no replica of partition {partition} has the newest seals; check that they reach the log nodes"
+            )));
         }
         match survey.watermark.reaches(&Commits::from_fn(|_| Commit(1))) {
             true => Ok(()),

@@ -11,6 +11,7 @@ mod full_disks;
 mod growth;
 mod one_log;
 mod placement;
+mod readiness;
 mod returning;
 mod seeds;
 mod staleness;
