@@ -4,7 +4,7 @@
 //! that only another index has sealed is first ended like any other, by a delete that comes through the log.
 //!
 //! A hold can see a dense or token row that was already sealed at its commits. Such a row takes no part in any score, so
-//! it stays, with zeros for its vectors.
+//! it stays, with zeros for its vectors and no id.
 
 use std::collections::BTreeSet;
 
@@ -118,8 +118,8 @@ impl Store {
         Commits::from_fn(|index| with_index!(self, index, |store| store.erased()))
     }
 
-    /// Takes one step through the index's files, the first from commit 0. The floor and the checkpoint must have
-    /// reached `cut`, and every index must have noted the deletes that are to be erased.
+    /// Takes one step through the index's files, the first from commit 0. Every index must have noted the deletes
+    /// that are to be erased.
     /// No hold may be left at which a row that `forced` seals can be scored.
     pub fn erase_step(
         &self,
@@ -163,6 +163,7 @@ impl Store {
         content: Bytes,
     ) -> Blanks {
         let sealed = held.filter(|&row| self.sealed_row(segment, row, forced).is_some());
-        Blanks { rows: sealed.filter(|&row| segment.format.encode(row) != content).collect(), content }
+        let is_blank = |row| segment.catalog.id(row).is_empty() && segment.format.encode(row) == content;
+        Blanks { rows: sealed.filter(|&row| !is_blank(row)).collect(), content }
     }
 }

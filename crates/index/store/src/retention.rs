@@ -12,20 +12,19 @@ pub struct Retention {
     pub floor: Commit,
     /// Ascending.
     pub held: Arc<[Commit]>,
-    /// The last record that has been followed. After a restart it can be ahead of the applied commit.
+    /// The record whose holds those are. After a restart, or on a full disk, it can be ahead of the applied commit.
     as_of: Commit,
 }
 
 impl Retention {
     pub fn follow(&mut self, record: &Record) {
-        if record.stamp.commit <= self.as_of {
-            return;
-        }
-        if let Some(held) = record.held.applied_to(&self.held) {
-            self.held = held.into_iter().filter(|&commit| self.keeps(commit)).collect();
+        if record.stamp.commit > self.as_of {
+            if let Some(held) = record.held.applied_to(&self.held) {
+                self.held = held.into_iter().filter(|&commit| self.keeps(commit)).collect();
+            }
+            self.as_of = record.stamp.commit;
         }
         self.floor = self.floor.max(record.floor.min(record.stamp.commit));
-        self.as_of = record.stamp.commit;
     }
 
     pub fn keeps(&self, commit: Commit) -> bool {

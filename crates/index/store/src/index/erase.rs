@@ -21,7 +21,7 @@ use crate::{
 pub enum Erasing {
     /// One more file is clean. The next step starts at this commit.
     Next(Commit),
-    /// A merge or a search is using the files. Take the same step again shortly.
+    /// A merge or a search is using the files, or the floor or the checkpoint has yet to reach the cut. Take the same step again shortly.
     Busy,
     /// The disk needs this many free bytes for the step.
     NeedsRoom(u64),
@@ -44,7 +44,10 @@ impl<F: IndexFormat> IndexStore<F> {
         let Some(turn) = self.large_merge_turn.try_lock() else { return Ok(Erasing::Busy) };
         let (retention, next) = {
             let (checkpointed, snapshot) = (self.checkpointed(), self.snapshot());
-            assert!(cut <= checkpointed.min(snapshot.retention.floor), "the cut has been saved and passed");
+            // A manifest's floor is at most its checkpoint, so after a restart it may pass the cut only as the log is replayed.
+            if cut > checkpointed.min(snapshot.retention.floor) {
+                return Ok(Erasing::Busy);
+            }
             let next = snapshot.segments.iter().find(|segment| segment.span().last >= from);
             (snapshot.retention.keeping(checkpointed), next.filter(|it| it.span().first <= cut).cloned())
         };

@@ -44,7 +44,7 @@ pub fn build<F: Format>(
         .map_err(io::Error::other)
 }
 
-/// Rows of a merge's first input that keep their lives, and get this content in place of their own.
+/// Rows of a merge's first input that keep their lives and keys, lose their ids, and get this content in place of their own.
 #[derive(Default)]
 pub struct Blanks {
     /// Ascending.
@@ -53,6 +53,10 @@ pub struct Blanks {
 }
 
 impl Blanks {
+    fn has(&self, input: usize, row: u32) -> bool {
+        input == 0 && self.rows.binary_search(&row).is_ok()
+    }
+
     fn build<F: Format>(&self) -> io::Result<F> {
         let mut bytes = Vec::new();
         let mut out = SectionWriter::new(&mut bytes);
@@ -86,7 +90,7 @@ impl<'a, F: Format> Merge<'a, F> {
             (0..input.rows()).filter(|&row| self.retention.sees(input.born(row), input.died(row))).collect()
         };
         let mut kept: Vec<Vec<u32>> = self.inputs.iter().map(visible).collect();
-        kept[0].retain(|row| self.blanks.rows.binary_search(row).is_err());
+        kept[0].retain(|&row| !self.blanks.has(0, row));
         let mut formats: Vec<_> =
             self.inputs.iter().zip(&kept).map(|(input, rows)| (&input.format, &rows[..])).collect();
         let blank_rows = Vec::from_iter(0..self.blanks.rows.len() as u32);
@@ -101,7 +105,9 @@ impl<'a, F: Format> Merge<'a, F> {
         let versions: Vec<_> = versions.collect::<Result<_, _>>().map_err(io::Error::other)?;
         let rows = || self.origins.iter().map(|origin| (origin.segment as usize, origin.row));
         let keys = rows().map(|(input, row)| self.inputs[input].catalog.key(row));
-        let ids = rows().map(|(input, row)| self.inputs[input].catalog.id(row));
+        let id =
+            |(input, row)| if self.blanks.has(input, row) { "" } else { self.inputs[input].catalog.id(row) };
+        let ids = rows().map(id);
         let versions = rows().map(|(input, row)| &versions[input][row as usize]);
         let span = Span { first: self.inputs[0].span().first, last: self.inputs[kept.len() - 1].span().last };
         Catalog::write(span, keys, versions, ids, &mut out)?;

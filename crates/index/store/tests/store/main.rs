@@ -2,6 +2,7 @@
 
 mod crashes;
 mod crowds;
+mod erasure;
 mod exhaustive;
 mod filtered;
 mod history;

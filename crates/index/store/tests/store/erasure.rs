@@ -1,0 +1,80 @@
+//! What an erasure leaves in the files, and when it may begin.
+
+use tidemark_core::{Commit, Commits, Index};
+use tidemark_env::MemoryDisk;
+use tidemark_store::{Erasing, Store, Tier};
+
+use crate::{
+    history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, id, open, put, restart},
+    queries::Search,
+};
+
+fn erase(store: &Store, cut: Commits) {
+    for index in Index::ALL {
+        let mut from = Commit::ZERO;
+        loop {
+            match store.erase_step(index, cut[index], cut, from).unwrap() {
+                Erasing::Next(next) => from = next,
+                Erasing::Done => break,
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+}
+
+fn files_with(disk: &MemoryDisk, text: &str) -> Vec<String> {
+    let has_text = |bytes: &[u8]| bytes.windows(text.len()).any(|window| window == text.as_bytes());
+    disk.snapshot().into_iter().filter(|(_, bytes)| has_text(bytes)).map(|(path, _)| path).collect()
+}
+
+#[test]
+fn a_sealed_row_that_a_hold_sees_loses_its_id() {
+    const SEALED: u32 = 777;
+    // An id beside zeros is also what 0.2.0's erasures left.
+    let zeros =
+        Filing { vector: vec![0.0; DENSE_DIMS], tokens: vec![0.0; TOKEN_DIMS], ..Filing::from_seed(0) };
+    for sealed in [put(SEALED, 1), Op::Put(SEALED, 1, zeros)] {
+        let (disk, mut history) = (MemoryDisk::new(0), History::new());
+        let store = open(&disk);
+        history.commit_to_all((0..20).map(|document| put(document, 1)).chain([sealed]));
+        history.commit(Index::Keyword, [Op::Delete(SEALED, 1)]);
+        let held = history.view();
+        history.hold(held.at);
+        history.commit_to_all([Op::Delete(SEALED, 1)]);
+        history.expire();
+        history.feed(&store);
+        compact(&store);
+        let answer = Search::default().run(&store, held);
+        assert_eq!(files_with(&disk, &id(SEALED)).len(), 2);
+
+        erase(&store, history.newest());
+        assert_eq!(files_with(&disk, &id(SEALED)), [""; 0]);
+        assert_eq!(Search::default().run(&restart(store, &disk), held), answer);
+    }
+}
+
+#[test]
+fn an_erasure_waits_for_the_floor_of_a_store_that_restarted_from_an_old_checkpoint() {
+    let (disk, mut history) = (MemoryDisk::new(0), History::new());
+    let store = open(&disk);
+    for revision in 1..3 {
+        history.commit_to_all((0..20).map(|document| put(document, revision)));
+        history.feed(&store);
+        store.checkpoint(Index::Token).unwrap();
+    }
+    history.commit_to_all([Op::Delete(3, 2)]);
+    let cut = history.newest();
+    history.expire();
+    let settled = history.newest().token.0 as usize;
+    history.expire();
+    history.feed(&store);
+    // This saves the old checkpoint again, with the holds of the newest commit.
+    assert!(store.maintain(Index::Token, Tier::Disk).unwrap());
+
+    let store = restart(store, &disk);
+    let step = || store.erase_step(Index::Token, cut.token, cut, Commit::ZERO).unwrap();
+    assert_eq!(step(), Erasing::Busy);
+    store.apply(Index::Token, &history.commits.token[2..settled]);
+    store.checkpoint(Index::Token).unwrap();
+    assert!(matches!(step(), Erasing::Next(_)));
+}
