@@ -10,12 +10,8 @@ use tidemark_keyword::Ranking;
 use tidemark_requests::{Gather, LeftOut};
 use tidemark_segment::{Collector, Scored, Stopped};
 
-use super::{Reader, check, gone::Weeded, scarce::Pass};
-use crate::{
-    formats::IndexFormat,
-    segment::Segment,
-    table::{Ordinal, Version},
-};
+use super::{Reader, check, gone::Weeded, needs::Needs, scarce::Pass};
+use crate::{formats::IndexFormat, segment::Segment, table::Ordinal};
 
 /// A gathering stage's best documents, and those that it left out.
 pub(super) type Stage = (Vec<Ranked>, Vec<LeftOut>);
@@ -31,7 +27,7 @@ pub struct Ranked {
     pub score: f32,
     pub key: DocKey,
     pub ordinal: Ordinal,
-    /// The birth of the unsealed version in each pinned view. Under `same_revision`, only the newest revision counts.
+    /// The birth of the unsealed version in each pinned view, if it meets the search's [`Needs`].
     pub born: PerIndex<Option<Commit>>,
 }
 
@@ -97,7 +93,7 @@ pub struct StageCollector<'a, F> {
     pub segments: &'a [Arc<Segment<F>>],
     /// The rows offered have been tested by their keyword rows, if they have any.
     pub has_conditions: bool,
-    same_revision: bool,
+    needs: Needs,
     stop: &'a dyn Fn() -> bool,
     /// A test was cut short, so the list may be wrong.
     pub is_stopped: bool,
@@ -125,7 +121,7 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             reader,
             segments,
             has_conditions: false,
-            same_revision: request.same_revision,
+            needs: reader.needs(request),
             stop,
             is_stopped: false,
             pass: Pass::All,
@@ -177,16 +173,12 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
             self.sealed_since += usize::from(table.sight(ordinal, &self.as_pinned()).born != born);
         }
         born[F::INDEX]?;
-        // Adding zero turns -0.0 into 0.0, so that scores which compare equal also tie.
-        let mut ranked = Ranked { score: score + 0.0, key: document.key, ordinal, born };
-        if !self.pass.takes(&born) {
+        let usable = self.reader.usable(ordinal, &document, &view, self.needs);
+        if !self.pass.takes(&usable) {
             return None;
         }
-        if self.same_revision && document.has_mixed_revisions {
-            let revisions = table.lock(ordinal).unsealed(&view).map(|version| version.map(Version::revision));
-            let newest = revisions.values().max().copied().flatten();
-            ranked.born = PerIndex::from_fn(|index| born[index].filter(|_| revisions[index] == newest));
-        }
+        // Adding zero turns -0.0 into 0.0, so that scores which compare equal also tie.
+        let ranked = Ranked { score: score + 0.0, key: document.key, ordinal, born: usable };
 
         // With no keyword row, nobody can say that it would have passed.
         (!self.has_conditions || born.keyword.is_some()).then_some(ranked)
@@ -205,7 +197,8 @@ impl<'a, F: IndexFormat> StageCollector<'a, F> {
         let is_past = |index| self.left_out[index].last_if_full().is_some_and(|last| at_most < last.score);
         let mut lacking = Index::ALL.into_iter().filter(|&index| born[index].is_none()).peekable();
         matches!(self.pass, Pass::All)
-            && !self.same_revision
+            && !self.needs.same_revision
+            && (!self.needs.real_tokens || is_past(Index::Token))
             && lacking.peek().is_some()
             && lacking.all(is_past)
     }

@@ -23,7 +23,7 @@ impl Store {
         self.with_view(request.view, |reader| {
             let gaps = reader.oldest_gaps(request.gaps)?;
             let filters = SegmentFilters::new(&reader.keyword, &request.filter);
-            let scarcity = reader.scarcity(self.config.scarce_documents);
+            let scarcity = reader.scarcity(self.config.scarce_documents, reader.needs(request));
             let (mut keyword, mut dense) = (Stage::default(), Stage::default());
             let mut required = None;
             if let Some(stage) = &request.keyword {

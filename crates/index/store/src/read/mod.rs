@@ -16,6 +16,7 @@ mod keyword;
 mod links;
 mod listing;
 mod missing;
+mod needs;
 mod prepare;
 mod scarce;
 mod selection;

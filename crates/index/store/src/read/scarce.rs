@@ -3,7 +3,8 @@
 //! Too few documents are then eligible for a threshold to form, and a stage would test every row. So it runs
 //! twice. The first pass scores only the *rare* documents, which are listed beforehand: the eligible ones, and
 //! those lacking from an index that lacks few. The second is for all the others, which can only be left out.
-//! There are plenty of them, so the lists of those left out fill up, and give it a threshold.
+//! There are plenty of them, so the lists of those left out fill up, and give it a threshold. Throughout, an index lacks
+//! a document if its version does not meet the search's [`Needs`].
 //!
 //! The candidates are those of a single pass, but an approximate dense search may find other rows left out. So the
 //! choice rests on exact counts at the view, never on how rows happen to be stored.
@@ -13,7 +14,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use fixedbitset::FixedBitSet;
 use tidemark_core::{Commit, Index, PerIndex, Timestamp};
 
-use super::{Pinned, Reader};
+use super::{Pinned, Reader, needs::Needs};
 use crate::{
     formats::IndexFormat,
     segment::{self, Segment},
@@ -83,7 +84,7 @@ impl<F> Pinned<F> {
 
 impl Reader<'_> {
     /// Nothing, unless one index holds at most `few` documents and another far more.
-    pub(super) fn scarcity(&self, few: usize) -> Option<Scarcity> {
+    pub(super) fn scarcity(&self, few: usize, needs: Needs) -> Option<Scarcity> {
         let enough = PLENTY * few + 1;
         let rows = |index| -> usize {
             with_index!(self, index, |pinned| pinned
@@ -96,27 +97,47 @@ impl Reader<'_> {
         if rows(Index::Keyword).max(rows(Index::Dense)) < enough {
             return None;
         }
-        let counts = PerIndex::from_fn(|index| with_index!(self, index, |pinned| pinned.count_up_to(enough)));
+        let real_tokens = || self.token.held_rows(false);
+        let counts = PerIndex::from_fn(|index| match index {
+            Index::Token if needs.real_tokens => {
+                sum_up_to(enough, real_tokens().map(|(_, rows)| rows.count_ones(..)))
+            }
+            _ => with_index!(self, index, |pinned| pinned.count_up_to(enough)),
+        });
         let smallest = Index::ALL.into_iter().min_by_key(|&index| counts[index])?;
         if counts[smallest] > few || counts.keyword.max(counts.dense) < enough {
             return None;
         }
-        let mut rare = with_index!(self, smallest, |pinned| pinned.ordinals());
+        let mut rare = match smallest {
+            Index::Token if needs.real_tokens => real_tokens()
+                .flat_map(|(segment, rows)| rows.into_ones().map(|row| segment.ordinal(row as u32)))
+                .collect(),
+            _ => with_index!(self, smallest, |pinned| pinned.ordinals()),
+        };
         let lacks_plenty = PerIndex::from_fn(|index| {
-            let lacked = (counts[index] + few >= enough).then(|| self.lacked_by(index, few)).flatten();
+            let lacked = (counts[index] + few >= enough).then(|| self.lacked_by(index, few, needs)).flatten();
             lacked.map(|lacked| rare.extend(lacked)).is_none()
         });
         Some(Scarcity { lacks_plenty, is_large: counts.map(|&count| count == enough), rare })
     }
 
     /// The documents that another index has and this one lacks, unless there are more than `most`.
-    fn lacked_by(&self, index: Index, most: usize) -> Option<BTreeSet<Ordinal>> {
+    fn lacked_by(&self, index: Index, most: usize, needs: Needs) -> Option<BTreeSet<Ordinal>> {
         let mut lacked = BTreeSet::new();
-        self.documents.gaps.visit(index, &self.view, self.times(), Timestamp(0), |_, ordinal| {
-            if self.documents.table.lock(ordinal).missing_since(index, &self.view).is_some() {
+        let mut are_too_many = |ordinal| {
+            let document = self.documents.table.sight(ordinal, &self.view);
+            if document.born.values().any(Option::is_some)
+                && self.usable(ordinal, &document, &self.view, needs)[index].is_none()
+            {
                 lacked.insert(ordinal);
             }
-            (lacked.len() > most).then_some(Timestamp(-1))
+            lacked.len() > most
+        };
+        if self.maybe_unusable(index, needs).any(&mut are_too_many) {
+            return None;
+        }
+        self.documents.gaps.visit(index, &self.view, self.times(), Timestamp(0), |_, ordinal| {
+            are_too_many(ordinal).then_some(Timestamp(-1))
         });
         (lacked.len() <= most).then_some(lacked)
     }

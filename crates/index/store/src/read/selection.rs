@@ -11,10 +11,10 @@ use tidemark_keyword::{Source, matching_rows};
 use tidemark_requests::Selection;
 use tidemark_segment::Stopped;
 
-use super::{Reader, check};
+use super::{Reader, check, needs::Needs};
 use crate::{
     segment::{self, Location},
-    table::{Ordinal, Version},
+    table::Ordinal,
 };
 
 /// Documents that are looked up together, between two checks for a stop.
@@ -105,14 +105,9 @@ impl Reader<'_> {
         let table = &self.documents.table;
         let ordinal = self.keyword.snapshot.segments[location.segment].ordinal(location.row);
         let document = table.sight(ordinal, &self.view);
-        let mut lacks = document.born.map(Option::is_none);
-        let is_sealed = lacks.keyword;
-        if same_revision && document.has_mixed_revisions {
-            let revisions =
-                table.lock(ordinal).unsealed(&self.view).map(|version| version.map(Version::revision));
-            let newest = revisions.values().max().copied().flatten();
-            lacks = revisions.map(|&revision| revision != newest);
-        }
+        let is_sealed = document.born.keyword.is_none();
+        let needs = Needs { same_revision, real_tokens: false };
+        let lacks = self.usable(ordinal, &document, &self.view, needs).map(Option::is_none);
         if is_sealed || lacks.values().any(|&lacks| lacks) {
             rows.remove(location.row as usize);
         }

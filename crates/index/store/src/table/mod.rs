@@ -20,7 +20,8 @@ use std::sync::{
 };
 
 pub use document::{Born, Document};
-use entry::{Entry, Locked, Sighting};
+pub use entry::Sighting;
+use entry::{Entry, Locked};
 use key_map::KeyMap;
 use parking_lot::{Mutex, RwLock};
 use tidemark_core::{Commit, DocKey, Index, View};

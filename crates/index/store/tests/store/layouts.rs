@@ -11,7 +11,9 @@ use tidemark_store::{Store, StoreConfig};
 use tidemark_vector::{Corpus, Directive, Sample};
 
 use crate::{
-    history::{DENSE_DIMS, Filing, History, Op, coarse_vector, compact, eager_config, key, open, restart},
+    history::{
+        DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, coarse_vector, compact, eager_config, key, open, restart,
+    },
     queries::{Search, keys},
 };
 
@@ -60,6 +62,7 @@ impl Filings {
             let filing = Filing {
                 text: "court".into(),
                 vector: (0..DENSE_DIMS).map(|_| self.random.random_range(-1.0..1.0)).collect(),
+                tokens: vec![1.0; TOKEN_DIMS],
                 other_field: (self.layout)(self.random.random()),
                 ..Filing::from_seed(self.random.random())
             };

@@ -7,6 +7,7 @@ mod exhaustive;
 mod filtered;
 mod history;
 mod layouts;
+mod left_out;
 mod missing_since;
 mod model;
 mod queries;

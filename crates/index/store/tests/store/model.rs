@@ -145,8 +145,9 @@ impl Model {
             let has = self.unsealed(view, document);
             let newest = has.values().flatten().map(|held| held.revision).max();
             if let Some(score) = score(&has) {
-                let has = has
+                let mut has = has
                     .map(|held| held.filter(|held| !search.same_revision || Some(held.revision) == newest));
+                has.token = has.token.filter(|held| held.filing.tokens.iter().any(|&value| value != 0.0));
                 expected.insert(key(document), (score, has));
             }
         }

@@ -103,6 +103,10 @@ impl World {
         match self.random.random_range(0..10) {
             0 => Op::Delete(document, revision),
             1 => Op::Delete(document, (revision - 1).max(1)),
+            2 => {
+                let filing = Filing::from_seed(self.random.random());
+                Op::Put(document, revision, Filing { tokens: vec![0.0; filing.tokens.len()], ..filing })
+            }
             _ => Op::Put(document, revision, Filing::from_seed(self.random.random())),
         }
     }

@@ -91,6 +91,10 @@ impl<'a> Document<'a> {
         scales.extend(self.scales.iter().map(|scale| scale.get()));
     }
 
+    pub fn is_blank(&self) -> bool {
+        self.rows.iter().all(|&byte| byte == 0)
+    }
+
     pub fn vectors(&self) -> Vectors {
         let (mut values, mut scales, dims) = (Vec::new(), Vec::new(), usize::from(self.header.dims.get()));
         self.widen(&mut values, &mut scales);

@@ -6,22 +6,34 @@ use std::{
 };
 
 use bytes::Bytes;
+use fixedbitset::FixedBitSet;
 use tidemark_segment::{Damaged, Format, Origin, Paged, SectionWriter, Sections};
-use zerocopy::{IntoBytes, little_endian::U64};
+use zerocopy::{
+    IntoBytes,
+    little_endian::{U32, U64},
+};
 
 use super::document::Document;
-use crate::Vectors;
+use crate::{Vectors, entries};
 
 const CONTENTS: &str = "t.data";
 /// Where each row's content starts, and then where the last ends.
 const BOUNDS: &str = "t.bounds";
+/// The rows whose vectors are all zeros. A file of version 1 lacks it, and opening goes through the contents.
+const BLANK: &str = "t.blank";
 
 pub struct TokenSegment {
     contents: Paged,
     bounds: Paged,
+    blank: FixedBitSet,
 }
 
 impl TokenSegment {
+    /// The rows whose vectors are all zeros, and so say nothing of their documents. It has no length if there are none.
+    pub fn blank_rows(&self) -> &FixedBitSet {
+        &self.blank
+    }
+
     /// A row's token vectors, as stored.
     pub fn vectors(&self, row: u32) -> Vectors {
         stored(self.bytes(row)).vectors()
@@ -55,15 +67,23 @@ pub(super) fn stored(content: &[u8]) -> Document<'_> {
     Document::read(content).expect("contents are checked when a segment is built")
 }
 
+fn is_blank(content: &[u8]) -> bool {
+    Document::read(content).is_some_and(|document| document.is_blank())
+}
+
 fn write<'a>(contents: impl Iterator<Item = &'a [u8]>, out: &mut SectionWriter<'_>) -> io::Result<()> {
-    let (mut bounds, mut end) = (vec![U64::ZERO], 0);
+    let (mut bounds, mut end, mut blank) = (vec![U64::ZERO], 0, Vec::new());
     out.begin(CONTENTS)?;
-    for content in contents {
+    for (row, content) in (0..).zip(contents) {
+        if is_blank(content) {
+            blank.push(U32::new(row));
+        }
         out.write_all(content)?;
         end += content.len() as u64;
         bounds.push(end.into());
     }
-    out.section(BOUNDS, bounds.as_bytes())
+    out.section(BOUNDS, bounds.as_bytes())?;
+    out.section(BLANK, blank.as_bytes())
 }
 
 impl Format for TokenSegment {
@@ -91,7 +111,16 @@ impl Format for TokenSegment {
         {
             return Err(Damaged::Malformed(BOUNDS));
         }
-        Ok(Self { contents, bounds })
+        let rows = bounds.count::<U64>() as u32 - 1;
+        let segment = Self { contents, bounds, blank: FixedBitSet::new() };
+        let blank: Vec<u32> = match sections.get(BLANK) {
+            Ok(listed) => entries::<U32>(&listed).iter().map(|row| row.get()).collect(),
+            Err(_) => (0..rows).filter(|&row| is_blank(segment.bytes(row))).collect(),
+        };
+        if blank.iter().any(|&row| row >= rows) {
+            return Err(Damaged::Malformed(BLANK));
+        }
+        Ok(Self { blank: blank.into_iter().map(|row| row as usize).collect(), ..segment })
     }
 
     fn row_bytes(&self, row: u32) -> u64 {

@@ -57,7 +57,7 @@ impl Attempt<'_> {
             self.merge(replies, Gather { view: first_view, ..gather.clone() }).await?;
         let (ranking, cut_at) = (merged.rank(plan.order()), merged.is_cut().then_some(plan.candidates));
         if first_view != view {
-            let again = Gather { view, tokens: None, ..gather };
+            let again = Gather { view, ..gather };
             (replies, merged) = self.merge(pin.ask_all(&again).await?, again).await?;
         }
         end_step("gather");

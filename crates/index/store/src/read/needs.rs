@@ -1,0 +1,91 @@
+//! What a search needs of a document, beyond an unsealed version in each index.
+//!
+//! An index whose version will not do counts as lacking the document for that search. So the document is left out and
+//! counted, but it is not missing, and has no part in staleness.
+
+use fixedbitset::FixedBitSet;
+use tidemark_core::{Commit, Index, PerIndex, View};
+use tidemark_requests::Gather;
+use tidemark_vector::TokenSegment;
+
+use super::{Pinned, Reader};
+use crate::{
+    segment::{self, Segment},
+    table::{Ordinal, Sighting, Version},
+};
+
+#[derive(Clone, Copy)]
+pub struct Needs {
+    /// Only the newest revision will do.
+    pub same_revision: bool,
+    /// Blank token vectors will not do, as they would score zero. It is not set if the index has none.
+    pub real_tokens: bool,
+}
+
+impl Reader<'_> {
+    pub(super) fn needs(&self, request: &Gather) -> Needs {
+        let has_blanks = self.token.snapshot.segments.iter().any(|own| !own.format.blank_rows().is_empty());
+        Needs { same_revision: request.same_revision, real_tokens: request.tokens.is_some() && has_blanks }
+    }
+
+    /// The births of those of a document's versions in `view` that will do.
+    #[inline]
+    pub(super) fn usable(
+        &self,
+        ordinal: Ordinal,
+        document: &Sighting,
+        view: &View,
+        needs: Needs,
+    ) -> PerIndex<Option<Commit>> {
+        let mut born = document.born;
+        if needs.same_revision && document.has_mixed_revisions {
+            let revisions = self
+                .documents
+                .table
+                .lock(ordinal)
+                .unsealed(view)
+                .map(|version| version.map(Version::revision));
+            let newest = revisions.values().max().copied().flatten();
+            born = PerIndex::from_fn(|index| born[index].filter(|_| revisions[index] == newest));
+        }
+        if needs.real_tokens {
+            born.token = born.token.filter(|&born| !self.token.is_blank(ordinal, born));
+        }
+        born
+    }
+
+    /// Includes every document of which `index` has a version that will not do.
+    pub(super) fn maybe_unusable(&self, index: Index, needs: Needs) -> impl Iterator<Item = Ordinal> {
+        let revised = needs.same_revision.then(|| self.documents.table.unusual.revised.members());
+        let blank = (needs.real_tokens && index == Index::Token).then(|| {
+            self.token
+                .held_rows(true)
+                .flat_map(|(segment, rows)| rows.into_ones().map(|row| segment.ordinal(row as u32)))
+        });
+        blank.into_iter().flatten().chain(revised.into_iter().flatten())
+    }
+}
+
+impl Pinned<TokenSegment> {
+    fn is_blank(&self, ordinal: Ordinal, born: Commit) -> bool {
+        let segments = &self.snapshot.segments;
+        let location = segment::locate(segments, ordinal, born);
+        location.is_some_and(|found| segments[found.segment].format.blank_rows().contains(found.row as usize))
+    }
+
+    /// Each segment with the rows that the index holds there: the blank ones, or the others.
+    pub(super) fn held_rows(
+        &self,
+        are_blank: bool,
+    ) -> impl Iterator<Item = (&Segment<TokenSegment>, FixedBitSet)> {
+        self.snapshot.segments.iter().map(move |segment| {
+            let (mut rows, blank) = (segment.visible_set(self.stamp.commit), segment.format.blank_rows());
+            if are_blank {
+                rows.intersect_with(blank)
+            } else {
+                rows.difference_with(blank)
+            }
+            (&**segment, rows)
+        })
+    }
+}
