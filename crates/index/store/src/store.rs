@@ -271,9 +271,4 @@ impl Store {
         scrubbed.clone_from(&path);
         with_index!(self, index, |store| store.scrub(&path))
     }
-
-    pub(crate) fn prune_gaps(&self) {
-        let oldest = |index| with_index!(self, index, |store| store.snapshot().retention.oldest());
-        self.documents.gaps.prune(PerIndex::from_fn(oldest));
-    }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use parking_lot::RwLock;
 use tidemark_core::{Commit, Commits, Index, Timestamp, View};
 
+use super::Horizon;
 use crate::table::{Ordinal, packed::PackedCommit};
 
 /// Open gaps are copied out this many at a time at most, to keep the lock short.
@@ -165,8 +166,7 @@ struct State {
     open: BTreeSet<(Timestamp, Ordinal)>,
     closed: BTreeMap<i64, Second>,
     recent: Recent,
-    /// No readable view is older.
-    oldest: Commits,
+    horizon: Horizon,
     /// Where pruning goes on from, and how many seconds have been added since it last ran.
     next_pruned: i64,
     new_seconds: usize,
@@ -174,7 +174,8 @@ struct State {
 
 impl State {
     fn add_closed(&mut self, since: Timestamp, ordinal: Ordinal, by: Event) {
-        if by.is_in(&View { at: self.oldest, seals: self.oldest }) {
+        let floor = self.horizon.floor;
+        if by.is_in(&View { at: floor, seals: floor }) && by.is_in(&self.horizon.oldest_for(since)) {
             return;
         }
         let gap = Closed { ordinal, millisecond: (since.0 % 1000) as u16, by };
@@ -204,21 +205,19 @@ impl GapLog {
         self.0.write().add_closed(since, ordinal, by);
     }
 
-    pub fn prune(&self, oldest: Commits) {
-        let mut state = self.0.write();
-        if !state.oldest.reaches(&oldest) {
-            state.oldest = state.oldest.merge(oldest);
-            let view = View { at: state.oldest, seals: state.oldest };
-            let (from, count) =
-                (state.next_pruned, PRUNED_SECONDS + 2 * std::mem::take(&mut state.new_seconds));
-            let end = state.closed.range(from..).nth(count).map(|(&start, _)| start);
-            state
-                .closed
-                .extract_if(from..end.unwrap_or(i64::MAX), |_, second| !second.prune(&view))
-                .for_each(drop);
-            state.next_pruned = end.unwrap_or(0);
-            state.recent.prune(&view);
+    pub fn prune(&self, horizon: &Horizon) {
+        let State { closed, recent, horizon: known, next_pruned, new_seconds, .. } = &mut *self.0.write();
+        if known.floor.reaches(&horizon.floor) {
+            return;
         }
+        known.clone_from(horizon);
+        let (from, count) = (*next_pruned, PRUNED_SECONDS + 2 * std::mem::take(new_seconds));
+        let end = closed.range(from..).nth(count).map(|(&start, _)| start);
+        let is_emptied =
+            |start: &i64, second: &mut Second| !second.prune(&horizon.oldest_for(Timestamp(start * 1000)));
+        closed.extract_if(from..end.unwrap_or(i64::MAX), is_emptied).for_each(drop);
+        *next_pruned = end.unwrap_or(0);
+        recent.prune(&View { at: horizon.floor, seals: horizon.floor });
     }
 
     /// Visits the gaps from `from` to `until` that are not closed in `view`, with no lock held.
@@ -283,13 +282,41 @@ impl GapLog {
 
 #[cfg(test)]
 mod tests {
-    use tidemark_core::PerIndex;
+    use tidemark_core::{CommitStamp, PerIndex};
 
     use super::*;
 
     fn view(commit: u64) -> View {
         let at = PerIndex::from_fn(|_| Commit(commit));
         View { at, seals: at }
+    }
+
+    fn floor(commit: u64) -> Horizon {
+        Horizon { floor: view(commit).at, ..Horizon::default() }
+    }
+
+    #[test]
+    fn a_hold_keeps_the_gaps_of_its_own_time_and_none_for_later_filings() {
+        let (log, time) = (GapLog::default(), |commit: u64| Timestamp(commit as i64 * 1000));
+        let stamp = CommitStamp { commit: Commit(50), time: time(50), ..CommitStamp::default() };
+        for commit in 1..=2000 {
+            log.add_closed(
+                time(commit),
+                Ordinal(commit as u32),
+                Event::put(Index::Dense, Commit(commit + 3)),
+            );
+            log.prune(&Horizon {
+                held: PerIndex::from_fn(|_| [stamp].into()),
+                ..floor(commit.saturating_sub(10))
+            });
+        }
+        assert!(log.0.read().closed.len() < 30, "{}", log.0.read().closed.len());
+        let mut leads = Vec::new();
+        log.visit(&view(50), Timestamp(0), time(50), |_, ordinal| {
+            leads.push(ordinal.0);
+            time(50)
+        });
+        assert_eq!(leads, [48, 49, 50]);
     }
 
     #[test]
@@ -322,10 +349,10 @@ mod tests {
                 let since = Timestamp((commit * 50 + gap).pow(2) as i64 % 1_000_003 * 1000);
                 log.add_closed(since, Ordinal(0), Event::put(Index::Dense, Commit(commit)));
             }
-            log.prune(view(commit.saturating_sub(100)).at);
+            log.prune(&floor(commit.saturating_sub(100)));
             assert!(seconds(&log) <= 3 * 100 * 50, "{}", seconds(&log));
         }
-        (2000..4000).for_each(|commit| log.prune(view(commit).at));
+        (2000..4000).for_each(|commit| log.prune(&floor(commit)));
         assert_eq!(seconds(&log), 0);
     }
 
@@ -338,7 +365,7 @@ mod tests {
             log.add_closed(since, Ordinal(gap), Event::put(Index::Dense, Commit(commit(gap))))
         });
         for at in (0..110).chain([899]) {
-            log.prune(view(at / 2).at);
+            log.prune(&floor(at / 2));
             let mut leads = Vec::new();
             log.visit(&view(at), since, since, |_, ordinal| {
                 leads.push(ordinal.0);

@@ -11,14 +11,19 @@
 //! Two things make a document go missing, and each adds gaps: an arrival in H, and a delete, which may take
 //! L's revision away and leave H's.
 
+mod horizon;
 mod log;
 #[cfg(test)]
 mod tests;
 
-use log::{Event, GapLog};
-use tidemark_core::{Commit, Commits, Index, PerIndex, Revision, Timestamp, View};
+use std::sync::Arc;
 
-use crate::table::{Born, Document, Ordinal, Version};
+use horizon::Horizon;
+use log::{Event, GapLog};
+use parking_lot::RwLock;
+use tidemark_core::{Commit, CommitStamp, Commits, Index, PerIndex, Revision, Timestamp, View};
+
+use crate::table::{Born, Document, Ordinal, Table, Version};
 
 /// By the index that lacks the document, and then the one that has it.
 type PerPair<T> = PerIndex<PerIndex<T>>;
@@ -33,6 +38,17 @@ pub struct Gaps {
     logs: PerPair<GapLog>,
     /// The same again for the documents that have had a delete. A waiver's time does not settle whether it covers those.
     after_deletes: PerPair<GapLog>,
+    /// No log has been pruned by a later one.
+    horizon: RwLock<Horizon>,
+}
+
+/// Asks for the documents that a view finds missing from one index.
+pub struct Wanted<'a> {
+    pub table: &'a Table,
+    pub view: View,
+    /// Those of the pinned commits.
+    pub times: PerIndex<Timestamp>,
+    pub lacking: Index,
 }
 
 /// A document's open gaps, taken just before a change to it.
@@ -198,53 +214,73 @@ impl Gaps {
         }
     }
 
-    /// Forgets the gaps that are closed in every view from `oldest` on.
-    pub fn prune(&self, oldest: Commits) {
+    /// Notes an index's floor, and the held commits below it if they have changed.
+    pub fn follow(&self, index: Index, floor: Commit, held: Option<Arc<[CommitStamp]>>) {
+        let mut horizon = self.horizon.write();
+        horizon.floor[index] = floor;
+        if let Some(held) = held {
+            horizon.held[index] = held;
+        }
+    }
+
+    /// Forgets some of the closed gaps that are past the [`horizon`].
+    pub fn prune(&self) {
+        let horizon = self.horizon.read().clone();
         for lacking in Index::ALL {
             for logs in [&self.logs, &self.after_deletes] {
-                others(lacking).for_each(|holder| logs[lacking][holder].prune(oldest));
+                others(lacking).for_each(|holder| logs[lacking][holder].prune(&horizon));
             }
         }
     }
 
-    /// Visits every lead for documents missing from `lacking` since `from` or later; some perhaps twice.
-    /// `times` are those of the pinned commits. `visit` returns the latest time that still interests it.
+    /// Visits every lead for documents that are missing since `from` or later; some perhaps twice.
+    /// `visit` returns the latest time that still interests it.
     pub fn visit(
         &self,
-        lacking: Index,
-        view: &View,
-        times: PerIndex<Timestamp>,
+        wanted: &Wanted<'_>,
         from: Timestamp,
         visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
     ) {
-        visit_logs(&self.logs, lacking, view, times, from, visit);
+        self.visit_logs(&self.logs, wanted, (from, Timestamp(i64::MAX)), visit);
     }
 
-    /// Like [`Self::visit`] from the beginning, but only for documents that have had a delete.
+    /// Like [`Self::visit`] from the beginning to `until`, but it may pass over documents that have had no delete.
     pub fn visit_after_deletes(
         &self,
-        lacking: Index,
-        view: &View,
-        times: PerIndex<Timestamp>,
+        wanted: &Wanted<'_>,
+        until: Timestamp,
         visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
     ) {
-        visit_logs(&self.after_deletes, lacking, view, times, Timestamp(0), visit);
+        self.visit_logs(&self.after_deletes, wanted, (Timestamp(0), until), visit);
     }
-}
 
-fn visit_logs(
-    logs: &PerPair<GapLog>,
-    lacking: Index,
-    view: &View,
-    times: PerIndex<Timestamp>,
-    from: Timestamp,
-    mut visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
-) {
-    let mut wanted = Timestamp(i64::MAX);
-    for holder in others(lacking) {
-        logs[lacking][holder].visit(view, from, wanted.min(times[holder]), |since, ordinal| {
-            wanted = visit(since, ordinal).map_or(wanted, |until| until.min(wanted));
-            wanted
-        });
+    fn visit_logs(
+        &self,
+        logs: &PerPair<GapLog>,
+        &Wanted { table, view, times, lacking }: &Wanted<'_>,
+        (from, mut until): (Timestamp, Timestamp),
+        mut visit: impl FnMut(Timestamp, Ordinal) -> Option<Timestamp>,
+    ) {
+        for holder in others(lacking) {
+            logs[lacking][holder].visit(&view, from, until.min(times[holder]), |since, ordinal| {
+                until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
+                until
+            });
+        }
+
+        // Only now, as the floor may have passed a held commit while the logs were read.
+        let Some(complete) = self.horizon.read().complete_through(&view, times) else { return };
+        until = others(lacking).map(|holder| until.min(times[holder])).max().unwrap_or(until);
+        for ordinal in (0..table.length()).map(Ordinal) {
+            if until <= complete {
+                break;
+            } else if table.sight(ordinal, &view).born[lacking].is_some() {
+                continue;
+            }
+            let since = table.lock(ordinal).missing_since(lacking, &view);
+            if let Some(since) = since.filter(|&since| since > complete && (from..=until).contains(&since)) {
+                until = visit(since, ordinal).map_or(until, |wanted| wanted.min(until));
+            }
+        }
     }
 }

@@ -56,15 +56,17 @@ fn every_view_that_lacks_a_document_gets_a_lead_to_it() {
         restored.restore(ordinal, &document, &Default::default());
         for (view, index) in all_views().flat_map(|view| Index::ALL.map(|index| (view, index))) {
             let Some(since) = document.missing_since(index, &view) else { continue };
+            let wanted =
+                Wanted { table: &documents.table, view, times: PerIndex::from_fn(|_| since), lacking: index };
             for gaps in [&documents.gaps, &restored] {
                 let mut is_found = false;
-                gaps.visit(index, &view, PerIndex::from_fn(|_| since), since, |_, _| {
+                gaps.visit(&wanted, since, |_, _| {
                     is_found = true;
                     None
                 });
                 assert!(is_found, "seed {seed}: {index} at {view:?}");
                 let mut is_found = document.sealed(&view.seals) == Revision(0);
-                gaps.visit_after_deletes(index, &view, PerIndex::from_fn(|_| since), |lead, _| {
+                gaps.visit_after_deletes(&wanted, since, |lead, _| {
                     is_found |= lead == since;
                     None
                 });

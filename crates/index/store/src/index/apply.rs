@@ -198,7 +198,10 @@ impl<F: IndexFormat> IndexStore<F> {
         // Rows that a codebook moves were read from files.
         tidemark_segment::verify_reads();
         self.snapshot.store(Arc::new(next));
-        self.timeline.write().prune(&retention);
+        let mut timeline = self.timeline.write();
+        let held = timeline.prune(&retention).then(|| timeline.held());
+        drop(timeline);
+        self.documents.gaps.follow(F::INDEX, retention.floor, held);
         outcome.superseded.iter().for_each(|&(commit, ordinal)| pruner.note(commit, ordinal));
         pruner.prune(&self.documents.table, F::INDEX, &retention, outcome.span.last);
         drop(pruner);

@@ -69,7 +69,12 @@ pub fn reopen(shared: &Shared) -> Result<Reopened, StoreError> {
     spread(threads, mapped, |file| file.bytes().len() as u64, |file| file.verify_cached());
 
     let retentions = manifests.map(|manifest| manifest.retention.clone());
-    documents.gaps.prune(retentions.map(|retention| retention.oldest()));
+    for (index, retention) in retentions.iter() {
+        let mut timeline = manifests[index].timeline.clone();
+        timeline.prune(retention);
+        documents.gaps.follow(index, retention.floor, Some(timeline.held()));
+    }
+    documents.gaps.prune();
     let mut sorted = Vec::from_iter(files.iter_mut().map(|file| &mut file.sorted));
     join::sort_tombstones(&mut sorted, |files, work| {
         _ = spread(threads, files, |file| file.rows() as u64, |file| work(file))

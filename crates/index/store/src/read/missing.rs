@@ -12,6 +12,7 @@ use tidemark_requests::{Gap, GapsWanted, Missing, MissingDocument, OldestGaps, R
 use super::{Halt, Reader};
 use crate::{
     Store,
+    gaps::Wanted,
     store::with_index,
     table::{Document, Ordinal},
 };
@@ -41,8 +42,9 @@ impl RecentViews {
 }
 
 impl Reader<'_> {
-    pub(super) fn times(&self) -> PerIndex<Timestamp> {
-        self.stamps().map(|stamp| stamp.time)
+    pub(super) fn missing_from(&self, lacking: Index) -> Wanted<'_> {
+        let times = self.stamps().map(|stamp| stamp.time);
+        Wanted { table: &self.documents.table, view: self.view, times, lacking }
     }
 
     pub(super) fn oldest_gaps(&self, wanted: GapsWanted) -> Result<OldestGaps, Halt> {
@@ -76,13 +78,13 @@ impl Reader<'_> {
             }
             oldest.last().filter(|_| oldest.len() == count).map(|last| Timestamp(last.0.0 - 1))
         };
-        let (gaps, times) = (&self.documents.gaps, self.times());
+        let (gaps, wanted) = (&self.documents.gaps, self.missing_from(index));
         let mut from = Timestamp(0);
         if let Some(Waiver { through, .. }) = waiver {
-            gaps.visit_after_deletes(index, &self.view, times.map(|&time| time.min(through)), &mut check);
+            gaps.visit_after_deletes(&wanted, through, &mut check);
             from = from.max(through.plus_millis(1));
         }
-        gaps.visit(index, &self.view, times, from, check);
+        gaps.visit(&wanted, from, check);
         oldest
     }
 
@@ -112,7 +114,7 @@ impl Store {
             let from = Timestamp(request.after.map_or(0, |after| after.0.0.max(0)));
             let limit = request.limit as usize;
             let mut page = BTreeMap::new();
-            self.documents.gaps.visit(request.index, &reader.view, reader.times(), from, |since, ordinal| {
+            self.documents.gaps.visit(&reader.missing_from(request.index), from, |since, ordinal| {
                 let document = self.documents.table.lock(ordinal);
                 let place = (since, document.key);
                 if request.after < Some(place)

@@ -136,7 +136,7 @@ impl Reader<'_> {
         if self.maybe_unusable(index, needs).any(&mut are_too_many) {
             return None;
         }
-        self.documents.gaps.visit(index, &self.view, self.times(), Timestamp(0), |_, ordinal| {
+        self.documents.gaps.visit(&self.missing_from(index), Timestamp(0), |_, ordinal| {
             are_too_many(ordinal).then_some(Timestamp(-1))
         });
         (lacked.len() <= most).then_some(lacked)

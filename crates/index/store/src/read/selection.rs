@@ -89,7 +89,7 @@ impl Reader<'_> {
         let revised = same_revision.then(|| unusual.revised.members()).into_iter().flatten();
         let mut suspects = Vec::from_iter(unusual.deleted.members().chain(revised).take(most + 1));
         for index in [Index::Dense, Index::Token] {
-            self.documents.gaps.visit(index, &self.view, self.times(), Timestamp(0), |_, ordinal| {
+            self.documents.gaps.visit(&self.missing_from(index), Timestamp(0), |_, ordinal| {
                 suspects.push(ordinal);
                 (suspects.len() > most).then_some(Timestamp(-1))
             });

@@ -103,7 +103,7 @@ impl Store {
                     self.tally.apply(record.stamp.commit, change);
                 }
             });
-            self.prune_gaps();
+            self.documents.gaps.prune();
         })
     }
 }

@@ -44,7 +44,7 @@ impl Store {
                 commits.chunk_by(|_, next| next.1.directives.is_empty()).for_each(|run| self.apply_dense(run))
             }),
         };
-        self.prune_gaps();
+        self.documents.gaps.prune();
     }
 
     /// Applies commits of which only the first may have directives.
