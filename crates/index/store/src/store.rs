@@ -257,7 +257,10 @@ impl Store {
     /// Makes the index's applied commits durable, and returns the last of them.
     pub fn checkpoint(&self, index: Index) -> Result<Commit, StoreError> {
         self.ensure_sound()?;
-        with_index!(self, index, |store| store.checkpoint())
+        let percent = self.config.max_garbage_percent;
+        let merges = Index::ALL
+            .map(|index| with_index!(self, index, |store| store.snapshot().freeing_merge_bytes(percent)));
+        with_index!(self, index, |store| store.checkpoint(merges.into_iter().max().unwrap_or(0)))
     }
 
     /// Verifies one file against its checksum, on the device and as it is mapped. Successive calls go round them all.

@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeSet,
-    io::Write,
+    io::{self, Write},
     sync::{Arc, atomic::Ordering},
 };
 
@@ -15,7 +15,7 @@ use tidemark_env::{File, state_file};
 use tidemark_segment::SectionWriter;
 
 use super::{
-    IndexStore,
+    IndexStore, Snapshot,
     files::{self, Manifest, PageWriter},
     soundness::checked_in_order,
 };
@@ -23,8 +23,14 @@ use crate::{
     StoreError,
     assignments::Assignments,
     formats::IndexFormat,
+    retention::Retention,
     segment::{Merge, Segment},
 };
+
+/// For the manifest, and for what a file takes beyond its rows.
+const MERGE_SLACK_BYTES: u64 = 1 << 20;
+/// Half of the most that a shard has free when it begins to refuse puts. The other half is for those already saved in the log.
+const MOST_KEPT_FREE_ONE_IN: u64 = 20;
 
 pub struct Saved {
     /// The last one known to be on disk.
@@ -42,9 +48,23 @@ impl Saved {
 }
 
 impl<F: IndexFormat> IndexStore<F> {
-    /// Makes every applied commit durable. It writes only what is new since the last time.
-    pub fn checkpoint(&self) -> Result<Commit, StoreError> {
+    /// Makes every applied commit durable. It writes only what is new since the last time. New rows may not take the room
+    /// that a merge of `merge_bytes` needs.
+    pub fn checkpoint(&self, merge_bytes: u64) -> Result<Commit, StoreError> {
         let _checkpointing = self.checkpointing.lock();
+        self.save_applied(merge_bytes).inspect_err(|_| self.keep_only_promised())
+    }
+
+    /// Takes the floor and the holds from the last sealed commit, not the last applied one. Applying may be waiting for a
+    /// checkpoint, and that for the room which only expiry can make.
+    fn keep_only_promised(&self) {
+        let _writer = self.writer.lock();
+        let mut next = Snapshot::clone(&self.snapshot());
+        next.retention = self.sealing.lock().keeping(next.applied.commit);
+        self.snapshot.store(Arc::new(next));
+    }
+
+    fn save_applied(&self, merge_bytes: u64) -> Result<Commit, StoreError> {
         let (snapshot, timeline) = {
             let mut frozen = self.frozen.lock();
             let _writer = self.writer.lock();
@@ -63,6 +83,7 @@ impl<F: IndexFormat> IndexStore<F> {
             let mut merge = Merge::new(unsaved, &snapshot.retention);
             // After a failure they go back to the merges in memory, or a full disk would pile them up.
             let thaw = |_: &StoreError| *self.frozen.lock() = Commit(unsaved[0].span().first.0 - 1);
+            self.leave_room(unsaved, &snapshot.retention, merge_bytes).inspect_err(thaw)?;
             let merged = self.write_file(&mut merge).inspect_err(thaw)?;
             self.replace(&mut merge, Arc::new(merged));
         }
@@ -76,6 +97,33 @@ impl<F: IndexFormat> IndexStore<F> {
         self.write_manifest(manifest, &mut saved)?;
         self.checkpointed.store(commit.0, Ordering::Release);
         Ok(commit)
+    }
+
+    /// Fails as a full disk would, if saving these rows would leave too little for the merge that is to free dead ones.
+    /// Deletes are always saved, since only then can their rows be freed.
+    fn leave_room(
+        &self,
+        unsaved: &[Arc<Segment<F>>],
+        retention: &Retention,
+        merge_bytes: u64,
+    ) -> Result<(), StoreError> {
+        if merge_bytes == 0 || unsaved.iter().all(|segment| segment.rows() == 0) {
+            return Ok(());
+        }
+        let folder = files::folder(F::INDEX);
+        let space = self.disk.space().map_err(StoreError::io(&folder))?;
+        let kept_free =
+            (merge_bytes / 7 * 8 + MERGE_SLACK_BYTES).min(space.total_bytes / MOST_KEPT_FREE_ONE_IN);
+        let new_bytes = unsaved
+            .iter()
+            .map(|segment| segment.bytes.saturating_sub(segment.waste(retention).garbage_bytes));
+        if space.free_bytes >= kept_free + new_bytes.sum::<u64>() {
+            return Ok(());
+        }
+        let cause = format!(
+            "the disk is full, but for up to {kept_free} bytes that are kept for freeing replaced rows"
+        );
+        Err(StoreError::io(&folder)(io::Error::new(io::ErrorKind::StorageFull, cause)))
     }
 
     /// Writes a merge's result to a durable file, which no manifest names yet.

@@ -99,6 +99,17 @@ impl<F: IndexFormat> Snapshot<F> {
         self.segments.iter().filter(|segment| segment.file.is_none()).map(|segment| segment.bytes).sum()
     }
 
+    /// About the most that a merge would write to rid one file of its dead rows, once those have expired. Zero, unless some
+    /// file has more of them than `percent`.
+    pub fn freeing_merge_bytes(&self, percent: u64) -> u64 {
+        let files = self.segments.iter().filter(|segment| segment.file.is_some());
+        let merge_bytes = |segment: &Arc<Segment<F>>| {
+            let (live, rows) = (segment.live_rows() as u64, u64::from(segment.rows()));
+            ((rows - live) * 100 > rows * percent).then(|| 1 + segment.bytes / rows * live)
+        };
+        files.filter_map(merge_bytes).max().unwrap_or(0)
+    }
+
     fn mapped(&self, path: &str) -> Option<&Arc<GuardedFile>> {
         self.segments.iter().filter_map(|segment| segment.mapped.as_ref()).find(|file| file.path() == path)
     }
@@ -126,8 +137,9 @@ pub struct IndexStore<F> {
     frozen: Mutex<Commit>,
     saved: Mutex<Saved>,
     writer: Mutex<Pruner>,
-    /// Held while one commit's deletes are noted, and never across other work.
-    sealing: Mutex<()>,
+    /// What the log promises as of the last sealed commit. Held while one commit's deletes are noted, and never across
+    /// other work.
+    sealing: Mutex<Retention>,
     timeline: RwLock<Timeline>,
 
     snapshot: ArcSwap<Snapshot<F>>,
@@ -175,10 +187,11 @@ impl<F: IndexFormat> IndexStore<F> {
         if commit <= self.sealed() {
             return;
         }
-        let _sealing = self.sealing.lock();
+        let mut promised = self.sealing.lock();
         if commit > self.sealed() {
             assert!(record.may_follow(self.sealed()), "{} commits are sealed in order", F::INDEX);
             self.documents.delete(F::INDEX, commit, &own_deletes(record, self.config.shape.slots));
+            promised.follow(record);
             self.timeline.write().push(record.stamp);
             self.sealed.store(commit.0, Ordering::Release);
         }

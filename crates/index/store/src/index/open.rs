@@ -66,7 +66,7 @@ impl<F: IndexFormat> IndexStore<F> {
             compacting: Mutex::default(),
             frozen: Mutex::new(applied.commit),
             writer: Mutex::new(pruner),
-            sealing: Mutex::new(()),
+            sealing: Mutex::new(manifest.retention.clone()),
             timeline: RwLock::new(manifest.timeline.clone()),
             snapshot: ArcSwap::from_pointee(snapshot),
             sealed: AtomicU64::new(applied.commit.0),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidemark_core::{Index, View};
 use tidemark_env::MemoryDisk;
 use tidemark_requests::{HoldCosts, ReadError};
-use tidemark_store::{Store, StoreConfig};
+use tidemark_store::{Store, StoreConfig, Tier};
 
 use crate::{
     history::{History, Op, compact, eager_config, key, put, restart},
@@ -162,4 +162,39 @@ fn repeated_deletes_leave_one_tombstone_for_each_document() {
     history.feed(&store);
     compact(&store);
     assert_eq!((rows(&store), store.layout(Index::Token).tombstones), ([50; 3], 50));
+}
+
+#[test]
+fn a_store_whose_edits_have_filled_the_disk_frees_what_has_expired_since_it_last_applied() {
+    let (mut history, disk, store) = loaded(200);
+    let (held, kept) = (history.view(), Search::default().run(&store, history.view()));
+    history.hold(held.at);
+    compact(&store);
+    disk.set_capacity(30 * disk.used_bytes());
+    // Small edits, under a hold that keeps each, go on until no index can save any more.
+    for revision in 2.. {
+        history.commit_to_all((0..20).map(|document| put((revision as u32 * 20 + document) % 200, revision)));
+        history.hold(history.newest());
+        history.feed(&store);
+        if Index::ALL.map(|index| store.checkpoint(index)).iter().all(Result::is_err) {
+            break;
+        }
+    }
+
+    // A shard then applies nothing more, but it goes on sealing.
+    history.held = held.at.map(|&commit| vec![commit]);
+    history.expire();
+    for index in Index::ALL {
+        store.seal(index, &history.commits[index].last().unwrap().0);
+    }
+    assert!(Index::ALL.map(|index| store.checkpoint(index)).iter().all(Result::is_err));
+    for index in Index::ALL {
+        while store.maintain(index, Tier::Disk).unwrap() {}
+    }
+    compact(&store);
+    assert_eq!((store.checkpointed(), rows(&store)), (store.applied(), [400; 3]));
+
+    let store = restart(store, &disk);
+    history.feed(&store);
+    assert_eq!(Search::default().run(&store, held), kept);
 }
