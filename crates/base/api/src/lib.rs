@@ -34,6 +34,7 @@ pub use read::{
 pub use receipts::{OpenedReceipt, ReceiptRequest};
 pub use seals::{
     Seal, SealImport, SealPage, SealQuery, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, Sweep,
+    WithholdRequest,
 };
 pub use search::{Direction, Hit, Scores, SearchRequest, SearchResponse, Snippet, Stage, Stages, Syntax};
 pub use session::Session;

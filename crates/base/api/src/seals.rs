@@ -57,6 +57,16 @@ pub struct SealRuleList {
     pub rules: Vec<SealRule>,
 }
 
+/// `POST /v1/receipts/withhold`
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WithholdRequest {
+    pub filter: SearchFilter,
+    /// The highest keyword revision to withhold.
+    #[schema(value_type = u64)]
+    pub through: Revision,
+}
+
 /// One index's highest delete of one document.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -188,6 +188,10 @@ pub enum Rejection {
         "there may be {limit} seal rules, of {bytes} bytes in all; lift some, or list several values in one"
     )]
     TooManyRules { limit: u32, bytes: u32 },
+    #[error(
+        "the records of past seals by filter have reached their limit of {bytes} bytes; seal by id or by rule"
+    )]
+    TooManyPastSeals { bytes: u32 },
 }
 
 /// Keeps one commit of each index readable past the retention floor.

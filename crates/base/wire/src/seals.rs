@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, num::ParseIntError, str::FromStr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Filter, Timestamp};
+use tidemark_core::{Filter, HashedFilter, Revision, Timestamp};
 
 use crate::Call;
 
@@ -63,6 +63,18 @@ pub struct RuleBook {
     pub edition: u64,
 }
 
+/// A seal by filter that left no rule, or whose rule was lifted. It could not delete the matching revisions that had
+/// expired, and receipts may still cite those.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PastSeal {
+    /// That of a rule with its filter.
+    pub id: RuleId,
+    pub filter: Arc<HashedFilter>,
+    pub through: Revision,
+    /// It binds the receipts of keyword commits up to this time.
+    pub ended: Timestamp,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RuleChange {
     /// Leaves a rule that exists as it is. A new one is dated now, unless `created` says otherwise.
@@ -76,6 +88,7 @@ pub enum RuleChange {
         created: Timestamp,
     },
     Lift(RuleId),
+    AddPastSeal(PastSeal),
 }
 
 /// Asks the keyword index's leader for its rules. The reply covers every change that has been acknowledged.
@@ -87,5 +100,5 @@ pub struct GetRules {
 impl Call for GetRules {
     const METHOD: u16 = 340;
     /// `None` if the caller's edition is the newest.
-    type Reply = Option<RuleBook>;
+    type Reply = Option<(RuleBook, Vec<PastSeal>)>;
 }

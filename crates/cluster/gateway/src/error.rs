@@ -92,7 +92,9 @@ pub fn from_log(error: LogError) -> ApiError {
             ApiError::new(ErrorCode::HoldBudget, rejection.to_string())
         }
         LogError::Rejected(
-            rejection @ (Rejection::TooManyWriters { .. } | Rejection::TooManyRules { .. }),
+            rejection @ (Rejection::TooManyWriters { .. }
+            | Rejection::TooManyRules { .. }
+            | Rejection::TooManyPastSeals { .. }),
         ) => ApiError::too_large(rejection.to_string()),
         LogError::DiskFull => disks_full(),
         LogError::TooLarge { bytes } => {

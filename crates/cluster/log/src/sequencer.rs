@@ -22,7 +22,7 @@ use tidemark_wire::{
     erasure::Erasures,
     log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus},
     recovery::Recoveries,
-    seals::{RuleBook, RuleChange},
+    seals::{PastSeal, RuleBook, RuleChange},
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -211,10 +211,13 @@ impl Sequencer {
     }
 
     /// Reflects every order that has been acknowledged. `None` if that is the edition `known`.
-    pub async fn seal_rules(&self, known: u64) -> Result<Option<RuleBook>, Refusal> {
+    pub async fn seal_rules(&self, known: u64) -> Result<Option<(RuleBook, Vec<PastSeal>)>, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(|state| Some(state.seal_rules()).filter(|book| book.edition != known).cloned()))
+        Ok(self.group.read(|state| {
+            let book = state.seal_rules();
+            (book.edition != known).then(|| (book.clone(), state.past_seals()))
+        }))
     }
 
     /// Reflects every order that has been acknowledged.

@@ -79,6 +79,7 @@ impl From<LogError> for Failure {
                 | LogError::Rejected(
                     Rejection::TooManyFollowers { .. }
                         | Rejection::TooManyRules { .. }
+                        | Rejection::TooManyPastSeals { .. }
                         | Rejection::TooManyHolds { .. }
                 )
         );

@@ -101,6 +101,7 @@ impl<'a> Restore<'a> {
         let backup = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
         if backup.seals.contents() != self.backup.seals.contents() {
             self.send_seals(&backup, &ProgressBar::hidden()).await?;
+            backup.lift_rules_of(self.backup, self.cluster).await?;
         }
         Ok(backup.seals.reach())
     }

@@ -1,6 +1,6 @@
 //! The seal rules in a backup, and what they do to the filings of a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use tidemark_core::{
 };
 use tidemark_log::{Screen, Submission};
 use tidemark_wire::{
-    seals::{Rule, RuleChange, RuleId},
+    seals::{PastSeal, Rule, RuleChange, RuleId},
     shard::List,
 };
 
@@ -29,6 +29,19 @@ pub struct RulesFile {
     pub rules: u64,
 }
 
+/// What that file has.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Rules {
+    standing: Vec<Rule>,
+    /// Format 2 ends before this field.
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    past: Vec<PastSeal>,
+}
+
+fn id_of(rule: &Rule) -> RuleId {
+    RuleId::of(&rule.filter)
+}
+
 impl Backup {
     /// Saves the cluster's rules if they have changed. They belong to the backup once the seals file is saved.
     pub(crate) async fn copy_rules(&mut self, cluster: &Cluster) -> Result<()> {
@@ -37,50 +50,45 @@ impl Backup {
         let book = cluster.seal_rules().await?;
         if book.edition != self.seals.rules.as_ref().map_or(0, |file| file.edition) {
             let is_recovered = cluster.passed().await?.terms.era != self.seals.era;
-            let lost = self.lost_rules(&book, is_recovered).await?;
-            let rules = Vec::from_iter(book.rules.values().chain(lost.values()));
+            let Rules { standing: mut lost, past: own_past } = self.rules().await?;
+            // A rule that is gone after a forced recovery may never have been lifted. It stays until it is made again.
+            lost.retain(|rule| {
+                let id = id_of(rule);
+                !book.rules.contains_key(&id) && (is_recovered || self.seals.lost_rules.contains(&id))
+            });
+            let mut past = Vec::from_iter(own_past.iter().chain(&book.past_seals));
+            past.sort_by_key(|seal| seal.ended);
+            let past: BTreeMap<_, _> =
+                past.into_iter().map(|seal| ((seal.id, seal.through), seal.clone())).collect();
+            let standing = book.rules.values().chain(&lost).cloned().collect();
+            let rules = Rules { standing, past: past.into_values().collect() };
+
             let name = format!("{}/rules/{}", self.manifest.id, cluster.unique_name());
             self.archive.write(&name, &rules).await?;
-            self.seals.rules = Some(RulesFile { name, edition: book.edition, rules: rules.len() as u64 });
-            self.seals.lost_rules = lost.into_keys().collect();
+            self.seals.rules =
+                Some(RulesFile { name, edition: book.edition, rules: rules.standing.len() as u64 });
+            self.seals.lost_rules = lost.iter().map(id_of).collect();
         }
         self.seals.era = era;
         Ok(())
     }
 
-    /// A rule that is gone after a forced recovery may never have been lifted. It stays until the cluster has it again.
-    async fn lost_rules(&self, book: &Screen, is_recovered: bool) -> Result<BTreeMap<RuleId, Rule>> {
-        if !is_recovered && self.seals.lost_rules.is_empty() {
-            return Ok(BTreeMap::new());
-        }
-        let is_lost = |id: &RuleId| {
-            !book.rules.contains_key(id) && (is_recovered || self.seals.lost_rules.contains(id))
-        };
-        let own = self.rules().await?.into_iter().map(|rule| (RuleId::of(&rule.filter), rule));
-        Ok(own.filter(|(id, _)| is_lost(id)).collect())
-    }
-
-    pub(crate) async fn rules(&self) -> Result<Vec<Rule>> {
-        let Some(file) = &self.seals.rules else { return Ok(Vec::new()) };
+    pub(crate) async fn rules(&self) -> Result<Rules> {
+        let Some(file) = &self.seals.rules else { return Ok(Rules::default()) };
         self.archive.read(&file.name).await
     }
 
     /// Adds the rules to a cluster, and sweeps up what it holds already. The old cluster's sweep does not stand in for
     /// that: it may have had other revisions than the backup has.
     pub(crate) async fn restore_rules(&self, cluster: &Cluster) -> Result<()> {
-        let rules = self.rules().await?;
-        let add = |rule: &Rule| {
-            cluster.change_rule(RuleChange::Add { filter: rule.filter.clone(), created: Some(rule.created) })
-        };
-        stream::iter(&rules).map(add).buffer_unordered(CHANGES_AT_ONCE).try_collect::<()>().await?;
+        let Rules { standing: rules, past } = self.rules().await?;
+        let add = |rule: &Rule| RuleChange::Add { filter: rule.filter.clone(), created: Some(rule.created) };
+        cluster
+            .change_rules(rules.iter().map(add).chain(past.into_iter().map(RuleChange::AddPastSeal)))
+            .await?;
 
         let book = cluster.seal_rules().await?;
-        // One that was made here as well is left to whoever made it.
-        let is_unswept = |rule: &&Rule| {
-            book.rules
-                .get(&RuleId::of(&rule.filter))
-                .is_some_and(|it| it.created == rule.created && !it.swept)
-        };
+        let is_unswept = |rule: &&Rule| restored_copy(&book, rule).is_some_and(|own| !own.swept);
         let least = cluster.newest().await?.map(|stamp| stamp.commit);
         let partitions = (0..).zip(cluster.current_progress().await?);
         let filled = &Vec::from_iter(partitions.filter(|(_, it)| it.documents.keyword > 0).map(|it| it.0));
@@ -90,15 +98,33 @@ impl Backup {
             }
             let place = async |deadline| Ok(cluster.log.place_fence(deadline).await?);
             cluster.retry("end a rule's sweep", place).await?;
-            let (rule, created) = (RuleId::of(&rule.filter), rule.created);
+            let (rule, created) = (id_of(rule), rule.created);
             cluster.change_rule(RuleChange::MarkSwept { rule, created }).await
         };
         let sweeps = stream::iter(rules.iter().filter(is_unswept)).map(sweep);
         sweeps.buffer_unordered(CHANGES_AT_ONCE).try_collect::<()>().await
     }
+
+    /// Lifts the rules that were restored from an earlier state of this backup, and that it has dropped since.
+    pub(crate) async fn lift_rules_of(&self, earlier: &Self, cluster: &Cluster) -> Result<()> {
+        let kept = BTreeSet::from_iter(self.rules().await?.standing.iter().map(id_of));
+        let (book, restored) = (cluster.seal_rules().await?, earlier.rules().await?.standing);
+        let is_lifted = |rule: &&Rule| !kept.contains(&id_of(rule)) && restored_copy(&book, rule).is_some();
+        cluster.change_rules(restored.iter().filter(is_lifted).map(id_of).map(RuleChange::Lift)).await
+    }
+}
+
+/// One that was made in the new cluster as well is left to whoever made it.
+fn restored_copy<'a>(book: &'a Screen, rule: &Rule) -> Option<&'a Rule> {
+    book.rules.get(&id_of(rule)).filter(|own| own.created == rule.created)
 }
 
 impl Cluster {
+    async fn change_rules(&self, changes: impl Iterator<Item = RuleChange>) -> Result<()> {
+        let sends = stream::iter(changes).map(|change| self.change_rule(change));
+        sends.buffer_unordered(CHANGES_AT_ONCE).try_collect().await
+    }
+
     async fn change_rule(&self, change: RuleChange) -> Result<()> {
         let send =
             async |deadline| Failure::unless_gone(self.log.change_seal_rules(change.clone(), deadline).await);

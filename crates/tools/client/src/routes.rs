@@ -8,7 +8,7 @@ use tidemark_api::{
     DocumentResponse, Erasure, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse,
     OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage, SealRule, SealRuleList,
     SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session, Status, Usage, WaiverRequest,
-    WaiverResponse, WriteRequest, WriteResponse,
+    WaiverResponse, WithholdRequest, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -85,6 +85,10 @@ impl Client {
 
     pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, Error> {
         self.call(&Request::new(Method::DELETE, format!("/v1/seal-rules/{}", escaped(id)))).await
+    }
+
+    pub async fn withhold(&self, seal: &WithholdRequest) -> Result<(), Error> {
+        self.send(&Request::post("/v1/receipts/withhold", seal)).await.map(drop)
     }
 
     pub async fn export_seals(&self, cursor: Option<&str>) -> Result<SealPage, Error> {

@@ -80,7 +80,8 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
         open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
-        seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::export_seals, seals::import_seals
+        seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
+        seals::export_seals, seals::import_seals
     ),
     components(schemas(ErrorBody)),
     security((), ("key" = []))

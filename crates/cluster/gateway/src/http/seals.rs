@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{
     Router,
     extract::{Path, Query, Request, State},
-    routing::{delete, get},
+    routing::{delete, get, post},
 };
 use serde_json::json;
 use tidemark_api as api;
@@ -19,6 +19,7 @@ pub fn routes() -> Router<Arc<Service>> {
     Router::new()
         .route("/v1/seal-rules", get(seal_rules).post(add_seal_rule))
         .route("/v1/seal-rules/{id}", delete(lift_seal_rule))
+        .route("/v1/receipts/withhold", post(withhold))
         .route("/v1/seals", get(export_seals).post(import_seals))
 }
 
@@ -50,6 +51,18 @@ async fn seal_rules(State(service): Shared, request: Request) -> Answer {
 async fn lift_seal_rule(State(service): Shared, Path(id): Path<String>, request: Request) -> Answer {
     let key = service.allow(&request, &[Role::Admin])?;
     done(&service.gateway.lift_seal_rule(&id).instrument(caller(&key)).await?)
+}
+
+/// Makes every receipt so far withhold the hits that match, whether or not an index still holds their revisions.
+#[utoipa::path(
+    post, path = "/v1/receipts/withhold", request_body = api::WithholdRequest,
+    responses((status = 200, description = "Saved"))
+)]
+async fn withhold(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Write(Index::Keyword)).await?;
+    let seal = service.parse(body).await?;
+    service.gateway.withhold(seal).instrument(caller(&key)).await?;
+    done(&json!({}))
 }
 
 /// Lists every index's deletes.

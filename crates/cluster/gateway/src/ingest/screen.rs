@@ -30,11 +30,16 @@ const INLINE_TESTS: usize = 64;
 /// Longer than the index may lag before its puts are throttled.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Splits off the puts that match a rule.
-fn split(book: &Screen, puts: Vec<Put>) -> (Vec<Put>, Vec<Put>) {
-    puts.into_iter().partition(|put| {
-        book.seals(tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it"))
-    })
+/// Takes out the puts that match a rule, each with the time at which the oldest such rule was made.
+fn split(book: &Screen, puts: Vec<Put>) -> (Vec<(Put, Timestamp)>, Vec<Put>) {
+    let (mut matching, mut rest) = (Vec::new(), Vec::with_capacity(puts.len()));
+    for put in puts {
+        match book.sealed_since(tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it")) {
+            Some(since) => matching.push((put, since)),
+            None => rest.push(put),
+        }
+    }
+    (matching, rest)
 }
 
 pub fn lifted_meanwhile() -> ApiError {
@@ -104,17 +109,26 @@ impl Ingest {
         if matching.is_empty() {
             return Ok(());
         }
-        let mut highest = self.highest_revisions(matching.iter().map(|put| put.key).collect()).await?;
+        let mut highest = self.highest_revisions(matching.iter().map(|(put, _)| put.key).collect()).await?;
         let puts = submission.puts.iter().map(|put| (put.key, put.revision));
         for (key, revision) in puts.chain(submission.deletes.iter().map(|it| (it.key, it.revision))) {
             highest.entry(key).and_modify(|highest| *highest = revision.max(*highest));
         }
-        for put in matching {
-            let revision = last_revision_to_seal(put.revision, Others::UpTo(highest[&put.key]));
+        let delivered_again = self.delivered_again_through();
+        for (put, rule_made) in matching {
+            // The filing may have stopped matching before the rule, in a revision that only the old cluster has yet.
+            let is_replay = delivered_again.is_some_and(|through| through < rule_made);
+            let others = if is_replay { Others::MayBeLater } else { Others::UpTo(highest[&put.key]) };
+            let revision = last_revision_to_seal(put.revision, others);
             listed.push(&put.id, revision);
             submission.deletes.push(Delete { key: put.key, revision });
         }
         Ok(())
+    }
+
+    /// How far the writers have come, if this cluster was restored.
+    fn delivered_again_through(&self) -> Option<Timestamp> {
+        self.views.barriers.seen().filter(|seen| seen.terms.commit_offset > 0)?.newest.keyword.source_time
     }
 
     /// Each document's highest revision that the keyword index holds or any index has deleted, or 0.

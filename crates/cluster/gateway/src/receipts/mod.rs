@@ -5,6 +5,7 @@
 
 mod contents;
 mod envelope;
+pub mod past_seals;
 mod ring;
 
 pub use contents::{Contents, Issuer, read};

@@ -1,6 +1,9 @@
 //! Opening a receipt: its answer, less the hits that may no longer be shown.
 
+use std::collections::BTreeMap;
+
 use futures::future::try_join;
+use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
 use tidemark_core::{DocKey, PerIndex, Timestamp};
 use tidemark_wire::shard::{GetStandings, Standing};
@@ -10,7 +13,7 @@ use crate::{
     error::overloaded,
     gateway::Gateway,
     heavy::off_thread,
-    receipts::{Contents, read},
+    receipts::{Contents, past_seals, read},
     services::Services,
     view::{READ_TIMEOUT, Wanted},
 };
@@ -38,9 +41,14 @@ impl Gateway {
 
         let kept_through = PerIndex::from_fn(|index| key.losses.kept_through(index, era));
         let sort_out = move || {
+            let request = without_sort_cursor(request);
             let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
-            for (rank, (hit, standing)) in (1..).zip(hits.into_iter().zip(standings)) {
-                match is_withheld(&hit, &stages, &standing, &kept_through) || rules.seals(hit.fields.json()) {
+            let was_sealed = past_seals::covered(&rules.past_seals, &hits, stages.keyword.commit_time);
+            for (rank, ((hit, standing), was_sealed)) in
+                (1..).zip(hits.into_iter().zip(standings).zip(was_sealed))
+            {
+                let is_filtered = was_sealed || rules.seals(hit.fields.json());
+                match is_filtered || is_withheld(&hit, &stages, &standing, &kept_through) {
                     true => opened.withheld.push(rank),
                     false => opened.hits.push(hit),
                 }
@@ -49,6 +57,18 @@ impl Gateway {
         };
         off_thread(self.env(), wanted.deadline, sort_out).await
     }
+}
+
+/// A sorted page's cursor has the key and the sort value of the hit before the page, which may be sealed by now.
+fn without_sort_cursor(request: Box<RawValue>) -> Box<RawValue> {
+    let withheld = to_raw_value("withheld").expect("text is plain data");
+    let mut keys: BTreeMap<String, &RawValue> = serde_json::from_str(request.get()).unwrap_or_default();
+    let lacks = |key| keys.get(key).is_none_or(|value| value.get() == "null");
+    if !keys.is_empty() && (lacks("sort") || lacks("cursor")) {
+        return request;
+    }
+    keys.entry("cursor".into()).and_modify(|cursor| *cursor = &withheld);
+    to_raw_value(&keys).expect("it was JSON")
 }
 
 /// Whether any of a hit's revisions is sealed, or might be under a seal that a restore or a forced recovery lost.

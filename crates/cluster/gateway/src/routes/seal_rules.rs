@@ -7,17 +7,18 @@ use std::sync::Arc;
 
 use tidemark_api::{
     ApiError, ErrorCode, ListRequest, SealRule, SealRuleList, SealRuleRequest, SealRuleResponse,
-    SearchFilter, Sweep,
+    SearchFilter, Sweep, WithholdRequest,
 };
 use tidemark_core::{
-    DocKey, Filter,
+    DocKey, Filter, HashedFilter, Index, Revision,
+    limits::MAX_REVISION,
     record::Delete,
     sealing::{Others, last_revision_to_seal},
 };
-use tidemark_log::{LogClient, LogError};
+use tidemark_log::{LogClient, LogError, Submission};
 use tidemark_wire::{
     log::Rejection,
-    seals::{Rule, RuleChange, RuleId},
+    seals::{PastSeal, Rule, RuleChange, RuleId},
 };
 use tokio::time::Instant;
 
@@ -39,6 +40,14 @@ fn as_json(filter: &SearchFilter) -> String {
     serde_json::to_string(filter).expect("a filter is plain data")
 }
 
+fn sealing_filter(filter: SearchFilter) -> Result<Filter, ApiError> {
+    let filter = checked_filter(filter.0)?;
+    if filter.0.is_empty() {
+        return Err(ApiError::invalid("an empty filter would seal every filing"));
+    }
+    Ok(filter)
+}
+
 impl Gateway {
     pub async fn seal_rules(&self) -> Result<SealRuleList, ApiError> {
         let book = self.services()?.ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
@@ -51,10 +60,7 @@ impl Gateway {
     /// goes on from there, on any gateway.
     pub async fn add_seal_rule(&self, request: SealRuleRequest) -> Result<SealRuleResponse, ApiError> {
         let Services { log, ingest, .. } = self.services()?;
-        let filter = checked_filter(request.filter.0)?;
-        if filter.0.is_empty() {
-            return Err(ApiError::invalid("an empty filter would seal every filing"));
-        }
+        let filter = sealing_filter(request.filter)?;
         let id = RuleId::of(&filter);
         // The leader may have a rule that the sweep's barrier would not cover yet. An acknowledgement rules that out.
         match request.created {
@@ -104,11 +110,34 @@ impl Gateway {
             let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
             let found = id.parse().ok().and_then(|id| book.rules.get_key_value(&id));
             let (&id, rule) = found.ok_or_else(no_such_rule)?;
+            // A rule that is lifted before its sweep ends is a mistake, and what it has not reached stays readable.
+            if rule.swept {
+                add_past_seal(log, &rule.filter, Revision(MAX_REVISION)).await?;
+            }
             change_rules(log, RuleChange::Lift(id)).await?;
             Ok(described(id, rule))
         };
         audit.around(lift, |rule| format!("lifted {}", as_json(&rule.filter))).await
     }
+
+    pub async fn withhold(&self, request: WithholdRequest) -> Result<(), ApiError> {
+        let (filter, through) = (sealing_filter(request.filter)?, request.through);
+        if !(1..=MAX_REVISION).contains(&through.0) {
+            return Err(ApiError::invalid("`through` must be from 1 to 2^53-1"));
+        }
+        // An erasure leaves the audit log alone, so the filter's values stay out of it.
+        let audit =
+            Audit::begin("withhold from receipts", format!("{} through {through}", RuleId::of(&filter)));
+        audit.around(add_past_seal(&self.services()?.log, &filter, through), |()| "done".into()).await
+    }
+}
+
+/// Makes every receipt so far withhold the hits that match.
+async fn add_past_seal(log: &LogClient, filter: &Filter, through: Revision) -> Result<(), ApiError> {
+    let now = log.submit(Index::Keyword, Submission::default(), Instant::now() + SUBMIT_TIMEOUT).await;
+    let (id, ended) = (RuleId::of(filter), now.map_err(from_log)?.time);
+    let seal = PastSeal { id, filter: Arc::new(HashedFilter::of(filter)), through, ended };
+    change_rules(log, RuleChange::AddPastSeal(seal)).await
 }
 
 async fn make_rule(log: &LogClient, ingest: &Ingest, filter: Filter) -> Result<(), ApiError> {

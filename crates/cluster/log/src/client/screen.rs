@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, ops::Deref};
 
-use tidemark_core::{Condition, Filter, Scalar};
-use tidemark_wire::seals::{RuleBook, RuleId};
+use tidemark_core::{Condition, Filter, Scalar, Timestamp};
+use tidemark_wire::seals::{PastSeal, RuleBook, RuleId};
 
 /// A filter's day also finds the times on that day, which begin with it.
 const DAY_BYTES: usize = "2010-01-31".len();
@@ -12,6 +12,8 @@ const DAY_BYTES: usize = "2010-01-31".len();
 #[derive(Debug, Default)]
 pub struct Screen {
     book: RuleBook,
+    /// Of the same edition.
+    pub past_seals: Vec<PastSeal>,
     /// By field and spelled value. A rule is listed under all the values of one of its conditions.
     by_value: BTreeMap<String, BTreeMap<String, Vec<RuleId>>>,
     /// Those that have only ranges.
@@ -19,7 +21,7 @@ pub struct Screen {
 }
 
 impl Screen {
-    pub fn new(book: RuleBook) -> Self {
+    pub fn new(book: RuleBook, past_seals: Vec<PastSeal>) -> Self {
         let mut screen = Self::default();
         for (&id, rule) in &book.rules {
             let lists = rule.filter.0.iter().filter_map(|(field, condition)| match condition {
@@ -37,7 +39,7 @@ impl Screen {
             let by_value = screen.by_value.entry(field.clone()).or_default();
             values.into_iter().for_each(|value| by_value.entry(value).or_default().push(id));
         }
-        Self { book, ..screen }
+        Self { book, past_seals, ..screen }
     }
 
     fn listed(&self, field: &str, value: &str) -> &[RuleId] {
@@ -46,8 +48,13 @@ impl Screen {
 
     /// Whether any rule matches a document's fields, which are a JSON object.
     pub fn seals(&self, fields: &str) -> bool {
+        self.sealed_since(fields).is_some()
+    }
+
+    /// When the oldest of the rules that match was made.
+    pub fn sealed_since(&self, fields: &str) -> Option<Timestamp> {
         if self.book.rules.is_empty() {
-            return false;
+            return None;
         }
         let fields = Filter::read_fields(fields);
         let mut candidates = self.others.clone();
@@ -59,7 +66,8 @@ impl Screen {
         }
         candidates.sort_unstable();
         candidates.dedup();
-        candidates.iter().any(|id| self.book.rules[id].filter.matches(&fields))
+        let rules = candidates.iter().map(|id| &self.book.rules[id]);
+        rules.filter(|rule| rule.filter.matches(&fields)).map(|rule| rule.created).min()
     }
 }
 
@@ -76,7 +84,6 @@ mod tests {
     use std::{ops::Bound, sync::Arc};
 
     use serde_json::json;
-    use tidemark_core::Timestamp;
     use tidemark_wire::seals::Rule;
 
     use super::*;
@@ -117,7 +124,7 @@ mod tests {
                 swept: true,
             };
             let rules = filters.iter().map(|filter| (RuleId::of(filter), rule(filter))).collect();
-            let screen = Screen::new(RuleBook { rules, ..RuleBook::default() });
+            let screen = Screen::new(RuleBook { rules, ..RuleBook::default() }, Vec::new());
             for (docket, court) in values.iter().flat_map(|docket| [(docket, "ca1"), (docket, "ca2")]) {
                 let fields = json!({"docket": docket, "court": court}).to_string();
                 let expected = filters.iter().any(|filter| filter.matches_json(&fields));

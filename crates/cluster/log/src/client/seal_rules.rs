@@ -17,10 +17,11 @@ impl LogClient {
     pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<Screen>, Refusal> {
         let known = self.last_seal_rules();
         let request = GetRules { known_edition: known.edition };
-        let Some(newer) = self.ask_leader(Index::Keyword, &request, deadline).await.reply? else {
+        let Some((book, past_seals)) = self.ask_leader(Index::Keyword, &request, deadline).await.reply?
+        else {
             return Ok(known);
         };
-        let newer = Arc::new(Screen::new(newer));
+        let newer = Arc::new(Screen::new(book, past_seals));
         *self.rule_book.lock() = newer.clone();
         Ok(newer)
     }

@@ -6,6 +6,7 @@ mod erasures;
 pub mod format1;
 mod history;
 mod holds;
+mod past_seals;
 mod recoveries;
 mod restored;
 mod retention;
@@ -29,12 +30,12 @@ use tidemark_wire::{
         is_restores_mark,
     },
     recovery::Recoveries,
-    seals::RuleBook,
+    seals::{PastSeal, RuleBook},
 };
 
 use self::{
-    clocks::Clocks, door::Door, history::History, holds::Holds, recoveries::RecoveryBook, restored::Restored,
-    retention::Retention, seal_rules::SealRules,
+    clocks::Clocks, door::Door, history::History, holds::Holds, past_seals::PastSeals,
+    recoveries::RecoveryBook, restored::Restored, retention::Retention, seal_rules::SealRules,
 };
 pub use self::{
     clocks::Readings,
@@ -113,6 +114,8 @@ pub struct State {
     recoveries: RecoveryBook,
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     door: Door,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    past_seals: PastSeals,
 }
 
 impl State {
@@ -240,7 +243,7 @@ impl State {
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
             Action::ChangeRules(change) => {
-                self.seal_rules.change(change, &record.stamp, record.previous_hash)
+                self.seal_rules.change(change, &mut self.past_seals, &record.stamp, record.previous_hash)
             }
             Action::PlaceFence => {
                 self.fence = Fence { commit: record.stamp.commit, floor: self.retention.floor() };
@@ -347,6 +350,10 @@ impl State {
 
     pub fn seal_rules(&self) -> &RuleBook {
         self.seal_rules.book()
+    }
+
+    pub fn past_seals(&self) -> Vec<PastSeal> {
+        self.past_seals.list()
     }
 
     pub fn erasures(&self) -> &Erasures {

@@ -12,7 +12,7 @@ use tidemark_client::{
     Client, ClientOptions, Error,
     api::{
         HeldDocument, ListRequest, ListedDocument, Op, ReadRequest, SealRule, SealRuleRequest, SearchFilter,
-        Sweep, WriteRequest,
+        Sweep, WithholdRequest, WriteRequest,
     },
 };
 use tidemark_core::{
@@ -34,6 +34,7 @@ const LISTING_ATTEMPTS: u32 = 30;
 /// For each call that looks filings up after their seal, which only makes the report fuller.
 const LOOK_UP_PATIENCE: Duration = Duration::from_secs(6);
 const SHOWN_FILINGS: usize = 50;
+const UNFINISHED: &str = "the seal did not finish, so don't rely on it; run it again";
 const FOREVER: Revision = Revision(MAX_REVISION);
 
 #[derive(clap::Args)]
@@ -129,8 +130,13 @@ pub async fn run(args: Args) -> Result<()> {
                 sweep(&client, rule, Sweep::Forever, |page| swept.extend(page)).await
             };
             let rule = rule.await;
-            report.rule = Some(rule.context("the seal did not finish, so don't rely on it; run it again")?);
+            report.rule = Some(rule.context(UNFINISHED)?);
             report.add(swept);
+        }
+        // Before the deletes, after which a second run would find nothing to seal.
+        if by_filter && !report.leaves_rule {
+            let request = WithholdRequest { filter: args.filter.filter(), through };
+            patiently(async || client.withhold(&request).await).await.context(UNFINISHED)?;
         }
         report.seal(&client).await?;
     }

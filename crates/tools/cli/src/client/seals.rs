@@ -1,6 +1,6 @@
 //! `tidemark seals`: listing and lifting rules, and carrying seals and rules to another cluster.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -55,8 +55,8 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
         }
         Command::Import { file } => {
             let (totals, entries) = seal_file::read(&file).context("nothing was imported")?;
-            import(&client, entries).await.context("the import did not finish; run it again")?;
-            format.print(&totals, did("Imported"))
+            let others = import(&client, entries).await.context("the import did not finish; run it again")?;
+            format.print(&totals, |totals| did("Imported")(totals) + &warn_of(&others))
         }
     }
 }
@@ -78,7 +78,9 @@ async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> 
 
 /// The rules come last, so that their sweeps find only what the seals have left. The seals have what the old cluster
 /// sealed for ever. It may show a later revision of anything else that matches here.
-async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<()> {
+///
+/// Returns this cluster's other rules.
+async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<Vec<SealRule>> {
     let (mut filters, mut batch) = (Vec::new(), SealImport { seals: Vec::new() });
     for entry in entries {
         match entry? {
@@ -95,8 +97,20 @@ async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -
     // A sweep starts over whenever the rules change, so all are made first.
     let rules = stream::iter(filters).map(|filter| make_rule(client, filter));
     let rules: Vec<_> = rules.buffer_unordered(RULES_AT_ONCE).try_collect().await?;
+    let imported = BTreeSet::from_iter(rules.iter().map(|rule| rule.id.clone()));
     let sweeps = stream::iter(rules).map(|rule| sweep(client, rule, Sweep::Matching, drop));
-    Ok(sweeps.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect().await?)
+    sweeps.buffer_unordered(RULES_AT_ONCE).map_ok(drop).try_collect::<()>().await?;
+    let mut others = patiently(async || client.seal_rules().await).await?;
+    others.retain(|rule| !imported.contains(&rule.id));
+    Ok(others)
+}
+
+fn warn_of(others: &[SealRule]) -> String {
+    if others.is_empty() {
+        return String::new();
+    }
+    let advice = "Lift any that the old cluster has lifted.";
+    format!("\nWarning: the file lacks these rules, which go on sealing here. {advice}\n{}", describe(others))
 }
 
 fn json(value: &impl Serialize) -> String {

@@ -149,7 +149,7 @@ async fn a_seal_rule_withholds_a_cited_revision_that_no_index_holds_any_more() {
 }
 
 #[tokio::test]
-async fn after_a_rule_is_lifted_a_receipt_withholds_exactly_what_it_sealed() {
+async fn after_a_rule_is_lifted_a_receipt_still_withholds_what_matched() {
     let cluster = Cluster::start_with(Settings { retention_ms: 1000, ..SETTINGS }, |_| {}).await;
     let filing = |rank, docket, revision| Filing {
         revision,
@@ -165,7 +165,7 @@ async fn after_a_rule_is_lifted_a_receipt_withholds_exactly_what_it_sealed() {
     cluster.load(&[filing(2, "26-77", 3)]).await;
     assert_reopens(&cluster, &answer, &[1, 2, 3]).await;
     run(&cluster, &["seals", "lift", made["rule"]["id"].as_str().unwrap()]).await.unwrap();
-    assert_reopens(&cluster, &answer, &[1, 3]).await;
+    assert_reopens(&cluster, &answer, &[1, 2, 3]).await;
 }
 
 #[tokio::test]

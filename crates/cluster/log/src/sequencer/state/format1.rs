@@ -163,6 +163,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         history: history.into(),
         retention,
         seal_rules: Default::default(),
+        past_seals: Default::default(),
         commit_offset: 0,
         fence: Default::default(),
         erasures: Default::default(),

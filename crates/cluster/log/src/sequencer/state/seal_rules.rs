@@ -7,11 +7,13 @@
 use std::collections::btree_map::Entry;
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{CommitStamp, Filter};
+use tidemark_core::CommitStamp;
 use tidemark_wire::{
     log::{Rejection, Write},
     seals::{Rule, RuleBook, RuleChange, RuleId},
 };
+
+use super::past_seals::PastSeals;
 
 /// Each put is tested against every rule.
 const MAX_RULES: usize = 10_000;
@@ -25,7 +27,7 @@ pub struct SealRules {
     bytes: usize,
 }
 
-fn encoded_size(filter: &Filter) -> usize {
+pub fn encoded_size(filter: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(filter, postcard::ser_flavors::Size::default())
         .expect("a filter is plain data")
 }
@@ -47,6 +49,7 @@ impl SealRules {
     pub fn change(
         &mut self,
         change: &RuleChange,
+        past: &mut PastSeals,
         stamp: &CommitStamp,
         previous_hash: u64,
     ) -> Result<(), Rejection> {
@@ -79,6 +82,7 @@ impl SealRules {
                 book.version.toggle(*id);
                 self.bytes -= encoded_size(&rule.filter);
             }
+            RuleChange::AddPastSeal(seal) => past.add(seal.clone())?,
         }
         // Not a count, which two histories could share after a forced recovery.
         book.edition = previous_hash.max(1);
@@ -91,7 +95,7 @@ mod tests {
     use std::sync::Arc;
 
     use tidemark_core::{
-        Condition, Scalar,
+        Condition, Filter, Scalar,
         record::{BatchId, BatchRef},
     };
     use tidemark_wire::seals::RulesVersion;
@@ -103,7 +107,12 @@ mod tests {
     }
 
     fn add(rules: &mut SealRules, number: usize) -> Result<(), Rejection> {
-        rules.change(&RuleChange::Add { filter: docket(number), created: None }, &CommitStamp::default(), 1)
+        rules.change(
+            &RuleChange::Add { filter: docket(number), created: None },
+            &mut PastSeals::default(),
+            &CommitStamp::default(),
+            1,
+        )
     }
 
     #[test]
@@ -122,7 +131,14 @@ mod tests {
             assert_eq!(rules.check(&puts(stale)), Err(Rejection::RulesChanged));
         }
 
-        rules.change(&RuleChange::Lift(RuleId::of(&docket(1))), &CommitStamp::default(), 2).unwrap();
+        rules
+            .change(
+                &RuleChange::Lift(RuleId::of(&docket(1))),
+                &mut PastSeals::default(),
+                &CommitStamp::default(),
+                2,
+            )
+            .unwrap();
         let deletes_by_rule = Write { screened: with_rule, ..Write::default() };
         assert_eq!(rules.check(&deletes_by_rule), Err(Rejection::RulesChanged));
     }

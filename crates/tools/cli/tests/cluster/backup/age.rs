@@ -7,7 +7,7 @@ use serde_json::json;
 use tidemark_core::Index;
 
 use super::{Place, bucket::Bucket, settled};
-use crate::{harness::*, staleness::staleness_command};
+use crate::{analyst::Desk, harness::*, staleness::staleness_command};
 
 async fn send_watermark(gateway: &Gateway, index: &str, writer: &str) {
     let now = gateway.write(index, json!([])).await["commit_time"].take();
@@ -96,4 +96,27 @@ async fn a_writer_that_is_removed_during_the_copy_is_awaited() {
     let target = restore(&bucket.place, &source).await;
     send_watermark(&target, "dense", "live").await;
     assert!(staleness_ms(&target, "dense").await >= 3_600_000);
+}
+
+#[tokio::test]
+async fn an_index_that_has_no_leader_is_not_skipped_when_the_backup_is_accepted() {
+    let (source, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+    let mut target = restore(&place, &source).await;
+
+    ["log-1", "log-2"].into_iter().for_each(|name| target.node(name).pause());
+    let gateway = Gateway::new(target.url.clone());
+    let has_no_leader = async || {
+        let status = gateway.client.status().await.ok()?;
+        status.indexes.values().all(|index| index.writers.is_empty()).then_some(())
+    };
+    eventually("the status lists no writers", has_no_leader).await;
+    let (desk, resume) = (Desk::new(), async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        ["log-1", "log-2"].into_iter().for_each(|name| target.node(name).resume());
+    });
+    tokio::join!(desk.run(&gateway, "staleness accept-backup"), resume).0.unwrap();
+    let answer = target.search_through_faults(json!({"session": settled(&target).await})).await.unwrap();
+    assert!(INDEXES.iter().all(|index| answer["stages"][index]["source_time"].is_null()), "{answer}");
 }

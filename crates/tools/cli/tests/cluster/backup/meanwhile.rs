@@ -98,3 +98,14 @@ async fn a_restore_replaces_nothing_that_a_writer_has_put_at_the_same_revision()
     assert_eq!(dockets, ["corrected", "corrected", "open"]);
     assert_eq!([0, 1, 2].map(|rank| vectors["documents"][rank]["vector"][0] == 0.0), [true, true, false]);
 }
+
+#[tokio::test]
+async fn a_rule_that_the_old_cluster_lifts_meanwhile_is_lifted_in_the_new_one() {
+    let (job, desk) = (Move::prepare().await, Desk::new());
+    let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
+    let restore = job.restore_until("dense/0/puts-000000").await;
+    let own = desk.json(&job.target, "seal --where docket=own --forever").await["rule"].take();
+    desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    job.finish(restore).await;
+    assert_eq!(desk.json(&job.target, "seals rules").await["rules"], json!([own]));
+}

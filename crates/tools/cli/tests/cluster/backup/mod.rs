@@ -5,6 +5,7 @@ mod bucket;
 mod closed_output;
 mod meanwhile;
 mod outages;
+mod receipts;
 mod refusals;
 mod s3;
 mod seals;

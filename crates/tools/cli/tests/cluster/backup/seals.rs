@@ -126,3 +126,65 @@ async fn a_backup_of_format_1_is_restored_with_its_seals() {
     Place::folder(folder.path()).run(RESTORE, Some(&target)).await.unwrap();
     assert_eq!(shown(&target).await, names(2..6));
 }
+
+#[tokio::test]
+async fn writers_that_deliver_again_do_not_make_a_rule_seal_a_filing_which_had_left_its_docket() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let place = Place::folder(folder.path());
+    let source = Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    // The backup has neither revision, and no tombstone tells of the first.
+    let history = [in_docket(0, 1, "sealed"), in_docket(0, 2, "open")];
+    source.load(&history[..1]).await;
+    let session = source.load(&history[1..]).await;
+    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
+    assert_eq!(desk.json(&source, "seal --where docket=sealed --forever").await["documents"], json!([]));
+
+    let target = Cluster::start_with(SMALL, |_| {}).await;
+    place.run(&format!("restore --seals-from={}", source.local.layout.seeds()), Some(&target)).await.unwrap();
+    target.load(&history[..1]).await;
+    assert_eq!(shown(&target).await, names([]));
+    target.load(&history[1..]).await;
+    assert_eq!(shown(&target).await, names([0]));
+
+    desk.run(&target, "staleness accept-backup").await.unwrap();
+    target.load(&[in_docket(1, 1, "sealed")]).await;
+    target.load(&[in_docket(1, 2, "open")]).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
+
+#[tokio::test]
+async fn a_rule_that_a_forced_recovery_loses_stays_in_the_backup() {
+    let (folder, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::start_with(SMALL, |_| {}).await);
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&cluster)).await.unwrap();
+    let make = async |cluster: &Cluster, docket: &str| {
+        let request = json!({"filter": {"docket": docket}, "sweep": "none"});
+        eventually("the rule is made", async || cluster.post("/v1/seal-rules", request.clone()).await.ok())
+            .await
+    };
+    let follow = async |cluster: &Cluster| {
+        place.run("backup follow --once", Some(cluster)).await.unwrap();
+        place.run("backup verify", None).await.unwrap()
+    };
+    cluster.node("log-3").kill().await;
+    let lost = make(&cluster, "lost").await["rule"]["id"].as_str().unwrap().to_owned();
+    assert_says(&follow(&cluster).await, &["1 seal rule"]);
+
+    cluster.kill_all().await;
+    for name in ["log-3", "shard-1", "gateway-1"] {
+        cluster.node(name).start().unwrap();
+    }
+    let survivor = cluster.node("log-3").plan.address.to_string();
+    crate::commands::tidemark(&["admin", "force-recovery", "--accept-data-loss", "--join", &survivor])
+        .await
+        .unwrap();
+    assert_says(&follow(&cluster).await, &["1 seal rule", &lost]);
+    make(&cluster, "later").await;
+    assert_says(&follow(&cluster).await, &["2 seal rules", &lost]);
+
+    make(&cluster, "lost").await;
+    assert!(!follow(&cluster).await.contains(&lost));
+    cluster.delete(&format!("/v1/seal-rules/{lost}")).await.unwrap();
+    assert_says(&follow(&cluster).await, &["1 seal rule"]);
+}

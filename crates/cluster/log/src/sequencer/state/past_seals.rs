@@ -1,0 +1,40 @@
+//! The seals by filter that are over. They are kept for ever, since receipts never expire.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::Revision;
+use tidemark_wire::{
+    log::Rejection,
+    seals::{PastSeal, RuleId},
+};
+
+use super::seal_rules::encoded_size;
+
+/// They travel with the rules, and are in every snapshot. This is room for 700,000 seals of one docket each.
+const MAX_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PastSeals {
+    seals: BTreeMap<(RuleId, Revision), PastSeal>,
+    bytes: usize,
+}
+
+impl PastSeals {
+    pub fn add(&mut self, seal: PastSeal) -> Result<(), Rejection> {
+        let (key, bytes) = ((seal.id, seal.through), self.bytes + encoded_size(&seal));
+        if let Some(earlier) = self.seals.get_mut(&key) {
+            earlier.ended = earlier.ended.max(seal.ended);
+        } else if bytes > MAX_BYTES {
+            return Err(Rejection::TooManyPastSeals { bytes: MAX_BYTES as u32 });
+        } else {
+            self.seals.insert(key, seal);
+            self.bytes = bytes;
+        }
+        Ok(())
+    }
+
+    pub fn list(&self) -> Vec<PastSeal> {
+        self.seals.values().cloned().collect()
+    }
+}

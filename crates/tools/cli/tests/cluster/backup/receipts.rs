@@ -1,0 +1,62 @@
+//! Nothing that was sealed comes out of a receipt, on its own cluster or a restored one.
+
+use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
+
+use super::{Place, settled};
+use crate::{analyst::Desk, harness::*, seals::in_docket};
+
+async fn cite(cluster: &Cluster, search: Value) -> Value {
+    cluster.search(with(search, json!({"receipt": true, "session": settled(cluster).await}))).await
+}
+
+async fn open(cluster: &Cluster, answer: &Value) -> Value {
+    cluster.post("/v1/receipts/open", json!({"receipt": answer["receipt"]})).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_seal_by_filter_withholds_a_cited_revision_that_had_expired() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let source = Cluster::start_with(Settings { retention_ms: 1000, ..SETTINGS }, |_| {}).await;
+    let cited = [(0, 1, "quixotic"), (1, 2, "quixotic"), (2, 1, "quixotic"), (3, 1, "ruled"), (4, 1, "open")];
+    source.load(&cited.map(|(rank, revision, docket)| in_docket(rank, revision, docket))).await;
+    let before = cite(&source, json!({})).await;
+    source.load(&[0, 1, 3].map(|rank| in_docket(rank, 3, "open"))).await;
+    source.outlive(&commits(&cite(&source, json!({})).await)).await;
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+
+    desk.run(&source, "seal --where docket=quixotic --through 1").await.unwrap();
+    let rule = desk.json(&source, "seal --where docket=ruled --forever").await["rule"]["id"].take();
+    desk.run(&source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    source.load(&[in_docket(5, 1, "quixotic"), in_docket(6, 1, "ruled")]).await;
+    let after = cite(&source, json!({})).await;
+
+    let target = Cluster::start().await;
+    place.run(&format!("restore --seals-from={}", source.local.layout.seeds()), Some(&target)).await.unwrap();
+    for cluster in [&source, &target] {
+        assert_eq!(ids(&open(cluster, &before).await), names([1, 4]));
+        assert_eq!(ids(&open(cluster, &after).await), names([0, 1, 3, 4, 5, 6]));
+    }
+    let has_value = |bytes: &Vec<u8>| bytes.windows(8).any(|word| word == b"quixotic");
+    let files = files_under(folder.path());
+    assert!(!files.iter().any(|(path, bytes)| path.iter().any(|part| part == "rules") && has_value(bytes)));
+}
+
+#[tokio::test]
+async fn a_sorted_pages_receipt_does_not_give_out_the_last_hit_of_the_page_before() {
+    let cluster = Cluster::start().await;
+    cluster.load(&[in_docket(0, 1, "a"), in_docket(1, 1, "b")]).await;
+    let sorted = json!({"sort": {"docket": "asc"}, "limit": 1});
+    let search = async |extra| {
+        let body = with(json!({"text": "immunity", "receipt": true}), with(sorted.clone(), extra));
+        cluster.post("/v1/search", body).await.unwrap()
+    };
+    let first = search(json!({"session": settled(&cluster).await})).await;
+    let opened = open(&cluster, &search(json!({"cursor": first["cursor"]})).await).await;
+    assert_eq!(ids(&opened), names([1]));
+    assert_eq!(
+        (&opened["request"]["cursor"], &opened["request"]["sort"]),
+        (&json!("withheld"), &sorted["sort"])
+    );
+}

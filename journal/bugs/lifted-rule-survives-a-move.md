@@ -1,0 +1,24 @@
+# A rule that was lifted during a restore went on sealing in the new cluster
+
+## Found by
+An independent test of the operator's tools.
+
+## How it showed
+A rule was lifted while `restore --seals-from` ran. The new cluster kept it, and sealed for ever a filing that the old one showed, in 3 runs of 3.
+
+## Cause
+The restore's last step only added rules.
+
+## Fix
+It lifts the rules that it restored earlier and that the old cluster no longer has. `seals import` lists the rules that its file lacks.
+
+## Test
+`backup::meanwhile::a_rule_that_the_old_cluster_lifts_meanwhile_is_lifted_in_the_new_one`.
+
+## Cost
+None.
+
+## What failed
+A lift after the restore has ended can't be carried over in time: the two clusters are not linked, and the filing is sealed on arrival,
+before any later import. The runbook says to lift on both. A second run of a restore can't tell a rule that was lifted between the runs from
+one that was made in the new cluster, and keeps it.
