@@ -48,7 +48,8 @@ impl Cluster {
     }
 
     /// The age of commits that have just been put under a hold, from all that a search's staleness counts.
-    pub(crate) async fn age(&self, at: &PerIndex<CommitStamp>) -> Result<Age> {
+    /// `asked` is a time before them by this machine's clock.
+    pub(crate) async fn age(&self, at: &PerIndex<CommitStamp>, asked: Timestamp) -> Result<Age> {
         let mut awaited = self.writers().await?;
         let allowances = &self.passed().await?.allowances;
         let gaps = GapsWanted { waivers: allowances.map(|it| it.waiver), ..GapsWanted::default() };
@@ -65,10 +66,12 @@ impl Cluster {
             if missing_since.is_some_and(|since| vouched.is_none_or(|vouched| since < vouched)) {
                 awaited[index] = Awaited::Admin;
             }
-            let oldest = vouched.into_iter().chain(missing_since).fold(stamp.time, Timestamp::min);
+            let ahead_ms = at.values().map(|stamp| stamp.time.millis_since(asked)).max().unwrap_or(0);
+            let by_log = missing_since.map_or(stamp.time, |since| since.min(stamp.time));
+            let oldest = vouched.map_or(by_log, |vouched| vouched.min(by_log));
             // Another index's clock stamped a missing filing's time.
             let lost_ms = allowances.values().map(|it| it.lost_since_ms(oldest)).max().unwrap_or(0);
-            oldest.minus_millis(lost_ms)
+            oldest.minus_millis(lost_ms).min(by_log.minus_millis(ahead_ms))
         });
         Ok(Age { complete_through, awaited })
     }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, UpdateVersion,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     local::LocalFileSystem,
     path::Path,
@@ -128,6 +128,31 @@ impl Archive {
         }
         let (time, bytes) = (transfer_time(bytes.len() as u64), PutPayload::from(bytes));
         self.patiently(async || within(time, self.store.put(&name.into(), bytes.clone())).await).await?;
+        Ok(())
+    }
+
+    /// As [`Self::write`], for a file that is written again and again. S3 may carry out a request long after it was given
+    /// up, so each names the version that it replaces.
+    pub(crate) async fn replace<T: Serialize>(&self, name: &str, value: &T) -> Result<()> {
+        if self.is_folder() {
+            return self.write(name, value).await;
+        }
+        let (path, bytes) =
+            (name.into(), PutPayload::from(state_file::encode(FORMAT_VERSION, &(name, value))));
+        let if_unchanged = async || {
+            let found = self.store.get(&path).await?;
+            let mode = PutMode::Update(UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None });
+            // Read to its end, the connection serves the next request.
+            found.bytes().await?;
+            self.store.put_opts(&path, bytes.clone(), mode.into()).await
+        };
+        // The file may be new, another follower may have come between, or the store may have no conditional writes.
+        let put = async || match if_unchanged().await {
+            Err(_) => self.store.put(&path, bytes.clone()).await,
+            saved => saved,
+        };
+        let time = transfer_time(2 * bytes.content_length() as u64);
+        self.patiently(async || within(time, put()).await).await?;
         Ok(())
     }
 

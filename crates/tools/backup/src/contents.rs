@@ -61,6 +61,9 @@ pub struct Seals {
     /// Those of the rules that the cluster has lacked since a forced recovery.
     #[serde(deserialize_with = "or_default")]
     pub lost_rules: BTreeSet<RuleId>,
+    /// By the command's own clock, a time before it asked for the commits in `through`.
+    #[serde(deserialize_with = "or_default")]
+    pub(crate) asked: Option<Timestamp>,
 }
 
 #[derive(Deserialize)]
@@ -126,9 +129,10 @@ impl Manifest {
 }
 
 impl Seals {
-    /// Every delete that was acknowledged before this time is in the backup.
+    /// Every delete that was acknowledged before this time is in the backup. Commit times never go back, so they stay
+    /// ahead for as long as the log nodes' clocks once were.
     pub fn reach(&self) -> Timestamp {
-        self.through.values().map(|stamp| stamp.time).min().unwrap_or_default()
+        self.through.values().map(|stamp| stamp.time).chain(self.asked).min().unwrap_or_default()
     }
 
     /// Differs once a follower has added anything.
@@ -187,7 +191,7 @@ impl Backup {
     }
 
     pub(crate) async fn save_seals(&self) -> Result<()> {
-        self.archive.write(&seals_name(&self.manifest), &self.seals).await
+        self.archive.replace(&seals_name(&self.manifest), &self.seals).await
     }
 
     /// Makes the backup whole.

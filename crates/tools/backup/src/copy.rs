@@ -38,8 +38,9 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     archive.begin_backup(&id)?;
     // A writer may be removed between the commits to copy and any later look.
     let earlier_writers = cluster.writers().await?;
+    let asked = cluster.env.now();
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
-    let (Copied { at, puts, deletes }, mut age) = copier.run(async |at| cluster.age(at).await).await?;
+    let (Copied { at, puts, deletes }, mut age) = copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
     age.await_also(cluster.writers().await?);
     let commit_offset = cluster.passed().await?.terms.commit_offset;
@@ -54,6 +55,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
             receipt_keys,
             writers: Some(age.awaited),
             complete_through: Some(age.complete_through),
+            asked: Some(asked),
             ..Seals::default()
         },
     };

@@ -5,13 +5,18 @@
 //! shards' tombstones again. Those are kept for ever, so no absence can leave a gap, and the log need not wait
 //! for a follower that has died.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, Index, PerIndex, limits::MAX_BATCH_OPS};
+use tidemark_core::{
+    Commit, CommitStamp, Index, PerIndex,
+    limits::MAX_BATCH_OPS,
+    record::{Delete, Record},
+};
 use tidemark_log::LogError;
 use tidemark_wire::{Refusal, log::Rejection};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use crate::{
     Backup, Cluster,
@@ -26,6 +31,15 @@ const ROUND: Duration = Duration::from_secs(1);
 
 /// An index's deletes move from the seals file to a file of their own at about 80 kB.
 const MAX_RECENT: usize = 4096;
+
+/// Between two reads of the log beside a copy. Each brings up to 20,000 deletes.
+const TAIL_PAUSE: Duration = Duration::from_millis(100);
+
+/// An index's deletes since the commit that is being copied.
+struct Tail {
+    through: CommitStamp,
+    deletes: Vec<Delete>,
+}
 
 pub struct Follower<'a> {
     cluster: &'a Cluster,
@@ -86,6 +100,7 @@ impl<'a> Follower<'a> {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
+        let asked = self.cluster.env.now();
         let newest = self.cluster.newest().await?;
         for (index, stamp) in newest.iter() {
             if !self.read_log(index, stamp.commit).await? {
@@ -94,8 +109,9 @@ impl<'a> Follower<'a> {
             }
         }
         self.backup.copy_rules(self.cluster).await?;
+        self.backup.seals.asked = Some(asked);
         self.backup.save_seals().await?;
-        futures::future::try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
+        try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
     }
 
     /// Adds the deletes up to `newest` at least. Returns false if the log does not go on from the backup.
@@ -105,17 +121,9 @@ impl<'a> Follower<'a> {
             return Ok(false);
         }
         loop {
-            let through = self.backup.seals.through[index];
-            let read =
-                async |deadline| match self.cluster.log.kept_records(index, through.commit, deadline).await {
-                    Ok(reply) => Ok(reply.records),
-                    Err(Refusal::Expired { .. }) => Ok(Vec::new()),
-                    Err(refusal) => Err(Failure::passing(refusal)),
-                };
-            let records = self.cluster.retry("read the log", read).await?;
-            if records.first().is_none_or(|first| first.previous_hash != through.hash) {
+            let Some(records) = self.records_after(index, self.backup.seals.through[index]).await? else {
                 return Ok(false);
-            }
+            };
             for record in records {
                 self.backup.seals.recent[index].extend(&record.deletes);
                 self.backup.seals.through[index] = record.stamp;
@@ -127,6 +135,18 @@ impl<'a> Follower<'a> {
                 return Ok(true);
             }
         }
+    }
+
+    /// The next records, unless the log does not go on from `through`.
+    async fn records_after(&self, index: Index, through: CommitStamp) -> Result<Option<Vec<Arc<Record>>>> {
+        let read = async |deadline| match self.cluster.log.kept_records(index, through.commit, deadline).await
+        {
+            Ok(reply) => Ok(reply.records),
+            Err(Refusal::Expired { .. }) => Ok(Vec::new()),
+            Err(refusal) => Err(Failure::passing(refusal)),
+        };
+        let records = self.cluster.retry("read the log", read).await?;
+        Ok(Some(records).filter(|all| all.first().is_some_and(|first| first.previous_hash == through.hash)))
     }
 
     async fn file_recent(&mut self, index: Index) -> Result<()> {
@@ -144,13 +164,49 @@ impl<'a> Follower<'a> {
     }
 
     /// What the backup already has stays, because a forced recovery may have lost some of it.
+    ///
+    /// The copy may take longer than the log keeps its records, and the next round would then have to copy again. So the
+    /// log is read meanwhile.
     async fn copy_tombstones(&mut self) -> Result<()> {
         let (cluster, archive, progress) = (self.cluster, &self.backup.archive, &ProgressBar::hidden());
         let copier = Copier { cluster, archive, folder: self.new_folder(), with_puts: false, progress };
-        let (Copied { at, deletes, .. }, ()) = copier.run(async |_| Ok(())).await?;
+        let tails = PerIndex::<RefCell<Option<Tail>>>::default();
+        let begin_tails = async |at: &PerIndex<CommitStamp>| {
+            at.iter().for_each(|(index, &through)| {
+                _ = tails[index].replace(Some(Tail { through, deletes: Vec::new() }))
+            });
+            Ok(())
+        };
+        let read_tails = try_join_all(Index::ALL.map(|index| self.read_tail(index, &tails[index])));
+        let (Copied { deletes, .. }, ()) = tokio::select! {
+            copied = copier.run(begin_tails) => copied?,
+            Err(error) = read_tails => return Err(error),
+        };
         self.backup.seals.deletes.extend(deletes.into_iter().filter(|series| series.files > 0));
-        self.backup.seals.through = at;
+        for index in Index::ALL {
+            let Tail { through, deletes } = tails[index].take().expect("the copy began it");
+            self.backup.seals.recent[index].extend(deletes);
+            self.backup.seals.through[index] = through;
+            if self.backup.seals.recent[index].len() >= MAX_RECENT {
+                self.file_recent(index).await?;
+            }
+        }
         Ok(())
+    }
+
+    /// Ends if the log does not go on from the tail, which the next round finds too.
+    async fn read_tail(&self, index: Index, tail: &RefCell<Option<Tail>>) -> Result<()> {
+        loop {
+            sleep(TAIL_PAUSE).await;
+            let Some(through) = tail.borrow().as_ref().map(|tail| tail.through) else { continue };
+            let Some(records) = self.records_after(index, through).await? else { return Ok(()) };
+            let mut tail = tail.borrow_mut();
+            let tail = tail.as_mut().expect("it has begun");
+            for record in records {
+                tail.deletes.extend(&record.deletes);
+                tail.through = record.stamp;
+            }
+        }
     }
 
     fn later_folder(&self) -> String {

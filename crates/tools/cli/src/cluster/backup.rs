@@ -168,6 +168,13 @@ impl Place {
 }
 
 async fn keep_following(cluster: &Cluster, backup: Backup) -> Result<()> {
+    // It outlives changes of the cluster key, and reports them as a node does.
+    tracing_subscriber::fmt()
+        .with_env_filter("error,audit=info")
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false)
+        .init();
     let mut follower = Follower::start(cluster, backup).await?;
     let interrupted = super::interrupted()?;
     print(format_args!("{} Following; Ctrl-C stops it.", reach(follower.backup())))?;

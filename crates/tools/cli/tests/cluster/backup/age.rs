@@ -1,10 +1,16 @@
 //! A restored cluster is as stale as its backup is old.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::http::Method;
 use serde_json::json;
-use tidemark_core::Index;
+use tidemark_backup::Archive;
+use tidemark_core::{Index, Timestamp};
+use tidemark_env::{Clock, Env, MemoryDisk, SystemClock, TcpNetwork};
+use tidemark_rpc::Rpc;
 
 use super::{Place, bucket::Bucket, settled};
 use crate::{analyst::Desk, harness::*, staleness::staleness_command};
@@ -119,4 +125,30 @@ async fn an_index_that_has_no_leader_is_not_skipped_when_the_backup_is_accepted(
     tokio::join!(desk.run(&gateway, "staleness accept-backup"), resume).0.unwrap();
     let answer = target.search_through_faults(json!({"session": settled(&target).await})).await.unwrap();
     assert!(INDEXES.iter().all(|index| answer["stages"][index]["source_time"].is_null()), "{answer}");
+}
+
+/// To the command, that is how commit times look after the log nodes' clocks were ahead.
+struct HourBehind;
+
+impl Clock for HourBehind {
+    fn now(&self) -> Timestamp {
+        SystemClock.now().minus_millis(3_600_000)
+    }
+}
+
+#[tokio::test]
+async fn a_backup_is_not_dated_in_the_future() {
+    let (source, folder) = (Cluster::start().await, tempfile::tempdir().unwrap());
+    let env = Env::simulated(Arc::new(HourBehind), Arc::new(MemoryDisk::new(0)), Arc::new(TcpNetwork), 1);
+    let seeds = source.local.layout.seeds().split(',').map(Into::into).collect();
+    let cluster =
+        tidemark_backup::Cluster::connect(env.clone(), Rpc::new(env), seeds, PATIENCE).await.unwrap();
+    let archive = Archive::open(folder.path().to_str().unwrap(), PATIENCE).unwrap();
+    let backup = tidemark_backup::create(&cluster, archive, &indicatif::ProgressBar::hidden()).await.unwrap();
+    assert!(backup.seals.reach() <= HourBehind.now());
+    let follower = tidemark_backup::Follower::start(&cluster, backup).await.unwrap();
+    assert!(follower.backup().seals.reach() <= HourBehind.now());
+
+    let target = restore(&Place::folder(folder.path()), &source).await;
+    assert!(staleness_ms(&target, "keyword").await >= 3_600_000);
 }

@@ -9,7 +9,7 @@ use std::{
 use axum::{
     Router,
     body::Bytes,
-    http::{Method, StatusCode, Uri},
+    http::{HeaderMap, HeaderValue, Method, StatusCode, Uri},
 };
 use tokio::{net::TcpListener, time::sleep};
 
@@ -24,6 +24,15 @@ pub struct State {
     /// Makes the manifest appear only after the next read of it.
     pub hides_manifest: bool,
     gate: Option<Gate>,
+    /// Every write that has been carried out.
+    pub writes: Vec<Write>,
+}
+
+#[derive(Clone)]
+pub struct Write {
+    pub path: String,
+    if_match: Option<HeaderValue>,
+    body: Bytes,
 }
 
 struct Gate {
@@ -42,7 +51,13 @@ impl State {
         gate.is_reached
     }
 
-    fn answer(&mut self, method: &Method, path: &str, body: Bytes) -> Result<Bytes, StatusCode> {
+    /// Leaves out the file's own checksum, with which every file would have the same.
+    fn etag(&self, path: &str) -> String {
+        format!("\"{}\"", self.objects.get(path).map_or(0, |body| crc32fast::hash(&body[..body.len() - 4])))
+    }
+
+    pub fn answer(&mut self, method: &Method, request: Write) -> Result<Bytes, StatusCode> {
+        let path = &*request.path;
         if method == Method::GET {
             let is_hidden = path.ends_with("/manifest") && std::mem::take(&mut self.hides_manifest);
             return self.objects.get(path).filter(|_| !is_hidden).cloned().ok_or(StatusCode::NOT_FOUND);
@@ -50,7 +65,11 @@ impl State {
         if let Some((_, status)) = self.refusals.pop_if(|(ending, _)| path.ends_with(*ending)) {
             return Err(status);
         }
-        self.objects.insert(path.into(), body);
+        if request.if_match.as_ref().is_some_and(|wanted| *wanted != self.etag(path)) {
+            return Err(StatusCode::PRECONDITION_FAILED);
+        }
+        self.objects.insert(path.into(), request.body.clone());
+        self.writes.push(request);
         Ok(Bytes::new())
     }
 }
@@ -64,12 +83,17 @@ impl Bucket {
     pub async fn start() -> Self {
         let state = Arc::new(Mutex::new(State::default()));
         let served = state.clone();
-        let router = Router::new().fallback(async move |method: Method, uri: Uri, body: Bytes| {
-            while served.lock().unwrap().must_wait(&method, uri.path()) {
-                sleep(Duration::from_millis(10)).await;
-            }
-            ([("etag", "\"0\"")], served.lock().unwrap().answer(&method, uri.path(), body))
-        });
+        let router =
+            Router::new().fallback(async move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| {
+                while served.lock().unwrap().must_wait(&method, uri.path()) {
+                    sleep(Duration::from_millis(10)).await;
+                }
+                let request =
+                    Write { path: uri.path().into(), if_match: headers.get("if-match").cloned(), body };
+                let mut state = served.lock().unwrap();
+                let answer = state.answer(&method, request);
+                ([("etag", state.etag(uri.path()))], answer)
+            });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let place = Place::s3(&listener.local_addr().unwrap().to_string());
         tokio::spawn(axum::serve(listener, router).into_future());

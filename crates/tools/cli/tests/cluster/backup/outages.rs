@@ -2,7 +2,7 @@
 
 use std::{fs, process::Stdio, time::Duration};
 
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 
 use super::{
     Place,
@@ -33,7 +33,8 @@ async fn a_backup_sits_out_an_outage_and_never_replaces_another() {
 async fn a_follower_sits_out_every_kind_of_refusal() {
     let bucket = Bucket::start().await;
     let source = backed_up(&bucket.place).await;
-    bucket.state().refusals = [409, 403, 401].map(|code| ("/seals", code.try_into().unwrap())).into();
+    bucket.state().refusals =
+        [409, 409, 403, 403, 401, 401].map(|code| ("/seals", code.try_into().unwrap())).into();
     bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
     assert_eq!(bucket.state().refusals, []);
 }
@@ -79,4 +80,43 @@ async fn a_follower_mends_a_backup_that_lacks_files_of_an_earlier_one() {
     place.run(&from, Some(&target)).await.unwrap();
     let read = serde_json::json!({"ids": [name(5099)], "session": settled(&target).await});
     assert_eq!(target.read("dense", read).await["documents"][0]["deleted_revision"], 1);
+}
+
+#[tokio::test]
+async fn a_write_that_lands_late_takes_no_seal_out_of_the_backup() {
+    let bucket = Bucket::start().await;
+    let source = backed_up(&bucket.place).await;
+    bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
+    let late = bucket.state().writes.pop().unwrap();
+    assert!(late.path.ends_with("/seals"));
+    source.write("token", deletes([1], 1)).await;
+    bucket.place.run("backup follow --once", Some(&source)).await.unwrap();
+    let _ = bucket.state().answer(&Method::PUT, late);
+    assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["2 deletes"]);
+}
+
+/// Seals a filing, and waits until the log has dropped the record of that.
+async fn seal_and_trim(source: &Cluster, rank: usize) {
+    let ops = serde_json::json!([deletes([rank], 1)[0], Filing::ranked(100 + rank).put("keyword")]);
+    source.write("keyword", ops).await;
+    let has_backlog = async || {
+        !source.client.metrics().await.unwrap().contains("tidemark_log_backlog_bytes{index=\"keyword\"} 0")
+    };
+    eventually("the put is in the log", async || has_backlog().await.then_some(())).await;
+    eventually("the log is trimmed", async || (!has_backlog().await).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_follower_whose_copy_outlasts_the_log_has_the_deletes_from_meanwhile() {
+    let (source, bucket) = tokio::join!(Cluster::start(), Bucket::start());
+    bucket.place.run("backup create", Some(&source)).await.unwrap();
+    seal_and_trim(&source, 0).await;
+    bucket.close_gate(Method::PUT, "deletes-000000", 0);
+    let meanwhile = async {
+        bucket.wait_at_gate().await;
+        seal_and_trim(&source, 1).await;
+        bucket.open_gate();
+    };
+    tokio::join!(bucket.place.run("backup follow --once", Some(&source)), meanwhile).0.unwrap();
+    assert_says(&bucket.place.run("backup verify", None).await.unwrap(), &["2 deletes"]);
 }
