@@ -21,7 +21,7 @@ The list records whose dialog is open, and looks again at the moment of showing,
 is on the way. A hit says "Opening…" while it waits.
 
 ## Test
-`python/tests/test_console_seals.py`.
+`python/tests/test_console_seals.py`, and with a frozen shard `test_back_during_an_outage_hides_the_list_and_then_shows_it_without_the_sealed`.
 
 ## Cost
 A visible tab opens one receipt every 2 s for each page of results. Results can't be read offline or during an outage.

@@ -6,6 +6,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
+import httpx
 import numpy as np
 import pytest
 from playwright.sync_api import expect, sync_playwright
@@ -44,6 +45,14 @@ def wait_until(page, condition):
     while not page.evaluate(condition):
         assert time.monotonic() < deadline, condition
         page.wait_for_timeout(20)
+
+
+def wait_until_ready(url):
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    with httpx.Client(transport=httpx.HTTPTransport(retries=8)) as http:
+        while http.get(f"{url}/readyz").is_error:
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
 
 
 def stop_timers(page):

@@ -3,7 +3,6 @@
 import re
 import signal
 import subprocess
-import time
 from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
 from types import SimpleNamespace
@@ -12,7 +11,6 @@ import httpx
 import pytest
 from conftest import PROGRAM, free_address
 from console import (
-    PATIENCE_SECONDS,
     browsing,
     cases,
     cite,
@@ -23,6 +21,7 @@ from console import (
     seal,
     search,
     titles,
+    wait_until_ready,
 )
 from playwright.sync_api import expect
 
@@ -33,14 +32,6 @@ pytestmark = needs_browser
 
 def run(*arguments):
     return subprocess.run([PROGRAM, *arguments], check=True, capture_output=True, text=True).stdout.strip()
-
-
-def wait_until_ready(url):
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    with httpx.Client(transport=httpx.HTTPTransport(retries=8)) as http:
-        while http.get(f"{url}/readyz").is_error:
-            assert time.monotonic() < deadline
-            time.sleep(0.05)
 
 
 @pytest.fixture(scope="module")
@@ -229,6 +220,21 @@ def test_the_cluster_tab_keeps_current_and_shows_each_nodes_disk_and_warnings(pa
     expect(page.locator("#verdict .warning")).to_contain_text("is short of disk")
     expect(page.locator("[data-heading='Disk free']").first.locator(".bad")).to_have_text("1 GB of 100 GB")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_back_during_an_outage_hides_the_list_and_then_shows_it_without_the_sealed(cluster, page):
+    load(cluster.url, cases("socage", 3))
+    search(page, "socage")
+    expect(titles(page)).to_have_count(3)
+    search(page, "laches")
+    expect(titles(page)).to_have_count(10)
+    seal(cluster.url, "socage-2")
+    with frozen(cluster.shard):
+        page.go_back()
+        expect(page.locator("#results .doubt")).to_contain_text("Search is not available at the moment.")
+        assert "Case" not in page.locator("body").inner_text()
+    expect(titles(page).first).to_be_visible()
+    assert titles(page).all_inner_texts() == ["Case 1", "Case 3"]
 
 
 def test_an_outage_is_told_while_the_search_waits_and_on_the_cluster_tab(cluster, page):

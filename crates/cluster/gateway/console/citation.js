@@ -3,7 +3,7 @@
 import { INDEXES, call } from "./api.js";
 import { element, folded, notice, time } from "./dom.js";
 import { titleOf } from "./filing.js";
-import { describeFilter, describeOrder } from "./filter.js";
+import { describeFilter, describeOptions, describeOrder } from "./filter.js";
 import { describeFreshness } from "./freshness.js";
 import { refusal } from "./refusal.js";
 
@@ -17,6 +17,7 @@ export function citationView(hit, rank, pages, isUnsealed) {
   const link = new URLSearchParams([["rank", rank], ["pages", pages.map((page) => page.receipt).join(".")]]);
   const href = new URL(`#receipt?${link}`, location).href;
   const filter = describeFilter(request.filter);
+  const options = describeOptions(request);
   const whole = element("textarea", { readOnly: true, rows: 7, ariaLabel: "Citation" });
   const copy = element("button", { className: "primary" });
   const label = element("input", { maxLength: 200, placeholder: "Your name and matter", size: 30 });
@@ -26,6 +27,7 @@ export function citationView(hit, rank, pages, isUnsealed) {
       `${titleOf(hit)} (${hit.id}, revision ${hit.revisions.keyword}) was result ${rank} for: ${request.text ?? "a vector"}`,
       filter && `Filter: ${filter}`,
       request.sort && `Order: ${describeOrder(request.sort)}`,
+      options && `Options: ${options}`,
       label.value && `Label: ${label.value}`,
       describeFreshness(first).sentence,
       first.hold && describeHold(first.hold),

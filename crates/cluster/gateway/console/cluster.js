@@ -48,10 +48,21 @@ function verdict(status, trial) {
 
 const isLowOnDisk = (node) => node.disk_free_bytes < LOW_DISK * node.disk_total_bytes;
 
+/** Staleness is the age of the oldest of three times. Only the last has to do with the table's lag. */
+function causeOfStaleness({ missing_since, source_time, commit_time }) {
+  const causes = [
+    [missing_since, "it has not been sent a filing that another index has, and searches leave that filing out"],
+    [source_time, "its slowest writer has not sent the latest changes, so results may lack them"],
+    [commit_time, "what it has saved since can't be searched yet"],
+  ];
+  const [[, cause]] = causes.filter(([since]) => since).sort(([a], [b]) => Date.parse(a) - Date.parse(b));
+  return cause;
+}
+
 function* troublesOf({ indexes, nodes, zone_shortfalls }, answer) {
   for (const name of INDEXES) {
-    const staleness = answer?.stages[name].staleness_ms;
-    if (staleness > STALE_MS) yield `The ${name} index is ${duration(staleness)} behind, and so are all results.`;
+    const stage = answer?.stages[name];
+    if (stage?.staleness_ms > STALE_MS) yield `The ${name} index is ${duration(stage.staleness_ms)} behind: ${causeOfStaleness(stage)}.`;
     if (indexes[name].throttled) yield `The ${name} index is refusing new filings, for lag or for a full disk.`;
   }
   const kinds = [
@@ -72,7 +83,14 @@ const toned = (className, text) => element("span", { className }, text);
 const delay = (ms, most) => (ms === null ? null : toned(ms > most ? "bad" : "", duration(ms)));
 const gigabytes = (bytes) => `${(bytes / 1e9).toLocaleString("en", { maximumFractionDigits: 1 })} GB`;
 
-function indexRow(name, index) {
+function putsOf(index, nodes) {
+  const voters = nodes.filter((node) => node.voter);
+  const hasMajority = 2 * voters.filter((node) => node.state !== "down").length > voters.length;
+  if (!index.leader || !hasMajority) return toned("bad", "refused");
+  return index.throttled ? toned("bad", "throttled") : "taken";
+}
+
+function indexRow(name, index, nodes) {
   const [slowest] = index.writers.toSorted((a, b) => a.complete_through.localeCompare(b.complete_through));
   return [
     name,
@@ -82,7 +100,7 @@ function indexRow(name, index) {
     delay(index.lag_ms, LAGGING_MS),
     time(index.source_time),
     slowest?.name,
-    index.throttled ? toned("bad", "throttled") : "taken",
+    putsOf(index, nodes),
     index.leader ?? toned("bad", "none"),
   ];
 }
@@ -110,8 +128,8 @@ function figures({ indexes, nodes }) {
   return [
     element("h2", {}, "Indexes"),
     table(
-      ["Index", "Documents", "Saved commit", "Readable commit", "Lag", "Source time", "Slowest writer", "Puts", "Leader"],
-      INDEXES.map((name) => indexRow(name, indexes[name])),
+      ["Index", "Documents", "Saved commit", "Readable commit", "Lag once saved", "Source time", "Slowest writer", "Puts", "Leader"],
+      INDEXES.map((name) => indexRow(name, indexes[name], nodes)),
     ),
     element("h2", {}, `Nodes: ${nodes.filter((node) => node.state === "ready").length} of ${nodes.length} ready`),
     table(

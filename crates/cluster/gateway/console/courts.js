@@ -7,19 +7,20 @@ import { refusal } from "./refusal.js";
 
 const box = byId("query").elements.court;
 
-/** Counts all the cluster's filings by court. That is a pass over all of them, so it is done only when asked for. */
-async function countByCourt() {
+/** Counts with no regard to text. That is a pass over all filings, so it is done only when it is needed. */
+export async function countFilings(options) {
   const { dense_dims, models } = await call("v1/status");
-  // Facets with no text count everything, but a search must then have a vector. Any will do.
+  // A count with no text covers everything, but a search must then have a vector. Any will do.
   const vector = Array.from({ length: dense_dims }, (_, place) => Number(place === 0));
   const search = { vector, models: models ? { dense: models.dense.name } : undefined, limit: 1, candidates: 1 };
-  return call("v1/search", { ...search, facets: ["court"], timeout_ms: SEARCH_MS });
+  return call("v1/search", { ...search, ...options, timeout_ms: SEARCH_MS });
 }
 
 function choice([court, filings]) {
   const onchange = ({ target }) => {
     const others = splitCourts(box.value).filter((typed) => !spellings(typed).includes(court));
-    box.value = joinCourts(target.checked ? [...others, court] : others);
+    box.value = joinCourts(target.checked ? [...others, { name: court, isExact: true }] : others);
+    tickTyped();
   };
   const tick = element("input", { type: "checkbox", value: court, onchange });
   return element("label", {}, tick, ` ${court} `, element("small", {}, `(${count(filings)})`));
@@ -37,7 +38,7 @@ export async function showCourts(isShown = true) {
   if (isShown && !list.querySelector("input")) {
     list.replaceChildren(element("small", {}, "Listing the courts…"));
     try {
-      const { facets, facets_cut } = await countByCourt();
+      const { facets, facets_cut } = await countFilings({ facets: ["court"] });
       const courts = Object.entries(facets.court).sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
       list.replaceChildren(...courts.map(choice));
       if (!courts.length) list.append(notice("info", "No filing names its court."));

@@ -4,7 +4,7 @@ import { call } from "./api.js";
 import { element, notice } from "./dom.js";
 import { highlighted, marked, placesOf } from "./marks.js";
 
-export const titleOf = (hit) => String(hit.fields.title ?? hit.id);
+export const titleOf = (hit) => String(hit.fields.title ?? "").trim() || hit.id;
 
 /** Each hit's filing as the search ranked it, or if that commit is not kept, as it is. A sealed one has no `text`. */
 export function readFilings(hits, commit) {

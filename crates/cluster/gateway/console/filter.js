@@ -1,47 +1,81 @@
-// Turns the search form into a filter. What can't be applied is an error, and is never dropped.
+// Turns the search form into a filter, and a request into words. What can't be applied is an error, and is never dropped.
 
-/** The courts in a list as people type it. Quotes keep a name that has a comma whole. */
-export const splitCourts = (text) =>
-  [...text.matchAll(/\s*"([^"]+)"|[^,;]+/g)].map(([bare, quoted]) => (quoted ?? bare).trim()).filter(Boolean);
+import { count, duration } from "./dom.js";
 
-export const joinCourts = (courts) => courts.map((court) => (/[,;]/.test(court) ? `"${court}"` : court)).join(", ");
+/** What a search has unless it asks for more. */
+export const CANDIDATES = 100;
+/** A quote inside is doubled. */
+const QUOTED = String.raw`"((?:[^"]|"")*)"`;
+/** Read as part of a value, these would match nothing, where a list, a range or a pattern was meant. */
+const NEEDS_QUOTES = /[,;|*=<>"“”]|^['‘![]/;
+
+const quote = (text) => `"${text.replaceAll('"', '""')}"`;
+const unquote = (inner) => inner.replaceAll('""', '"');
+
+/** The courts in a list as people type it. Each has its `name`, and `isExact` if that is in quotes. */
+export function splitCourts(text) {
+  const items = [...text.matchAll(new RegExp(String.raw`\s*${QUOTED}|[^,;]+`, "g"))];
+  const courts = items.map(([bare, inner]) => ({ name: (inner === undefined ? bare : unquote(inner)).trim(), isExact: inner !== undefined }));
+  return courts.filter(({ name, isExact }) => name || isExact);
+}
+
+export const joinCourts = (courts) => courts.map(({ name, isExact }) => (isExact ? quote(name) : name)).join(", ");
 
 export const courtsOf = (params) => splitCourts(params.get("court") ?? "");
 
 /** Fields compare by case, which people don't keep to when they type a court. */
-export const spellings = (court) => [...new Set([court, court.toLowerCase(), court.toUpperCase()])];
+export const spellings = ({ name, isExact }) => (isExact ? [name] : [...new Set([name, name.toLowerCase(), name.toUpperCase()])]);
 
 export function filterOf(params) {
   const filter = new Map();
-  const courts = courtsOf(params);
   // A link that names its commits must give the hits that it gave when it was made.
-  if (courts.length) filter.set("court", params.has("at") ? courts : courts.flatMap(spellings));
+  const isAsWritten = params.has("at");
+  const courts = courtsOf(params);
+  if (courts.length) filter.set("court", courts.flatMap((court) => (isAsWritten ? court.name : spellings(court))));
 
-  const [gte, lte] = ["from", "to"].map((name) => params.get(name) ?? undefined);
+  const [gte, lte] = ["from", "to"].map((name) => params.get(name) || undefined);
+  // A date's box takes a year of two digits as one of the first century.
+  const odd = [gte, lte].find((date) => date && !/^[1-9]\d{3}-/.test(date));
+  if (odd && !isAsWritten) throw new Error(`A date has the year ${odd.split("-")[0]}. Write its year in four digits, such as 2010.`);
   if (gte > lte) throw new Error("“Filed from” is later than “to”, so no filing could match.");
   if (gte || lte) filter.set("filed", { gte, lte });
 
-  if (params.has("field")) {
-    const [, name, value] = params.get("field").trim().match(/^([^=]+?)\s*=\s*(.+)$/) ?? [];
-    if (!name) throw new Error("Write the other field as name=value, such as docket=24-1138.");
+  if (params.get("field")) {
+    const [, name, value] = params.get("field").trim().match(/^([^=<>!~"“”]*[^=<>!~"“”:\s])\s*=\s*(.+)$/) ?? [];
+    if (!name) throw new Error("Write the other field as name=value, such as docket=24-1138. For a range of dates, use “Filed from” and “to”.");
     if (filter.has(name)) {
       const control = name === "court" ? "Courts" : "Filed";
       throw new Error(`“${control}” and “Other field” both set ${name}. Use “${control}” alone.`);
     }
-    filter.set(name, value);
+    filter.set(name, isAsWritten ? value : valueOf(name, value));
   }
   return Object.fromEntries(filter);
 }
 
-const withoutOtherCases = (values) =>
-  values.filter((value, place) => !values.slice(0, place).some((earlier) => spellings(earlier).includes(value)));
+function valueOf(name, typed) {
+  const [, inner] = typed.match(new RegExp(`^${QUOTED}$`)) ?? [];
+  if (inner !== undefined) return unquote(inner);
+  if (!NEEDS_QUOTES.test(typed)) return typed;
+  const several = name === "court" ? " For several courts, use “Courts”." : "";
+  throw new Error(`“Other field” takes one exact value.${several} If all of this is the value, write ${name}=${quote(typed)}.`);
+}
+
+/** The courts to type for a filter's `names`. */
+function courtsNamed(names) {
+  const courts = [];
+  for (const name of names) {
+    if (courts.flatMap(spellings).includes(name)) continue;
+    courts.push({ name, isExact: !spellings({ name }).every((other) => names.includes(other)) });
+  }
+  return courts;
+}
 
 /** A request's filter, for people to read. */
 export function describeFilter(filter = {}) {
   const words = { gt: "after", gte: "from", lt: "before", lte: "to" };
   const describe = (condition) => {
-    if (typeof condition !== "object") return `is ${condition}`;
-    if (Array.isArray(condition)) return `is ${withoutOtherCases(condition.map(String)).join(" or ")}`;
+    if (typeof condition !== "object") return `is ${quote(String(condition))}`;
+    if (Array.isArray(condition)) return `is ${courtsNamed(condition.map(String)).map((court) => joinCourts([court])).join(" or ")}`;
     return Object.entries(condition).filter(([, value]) => value !== undefined).map(([bound, value]) => `${words[bound]} ${value}`).join(" ");
   };
   return Object.entries(filter).map(([name, condition]) => `${name} ${describe(condition)}`).join("; ");
@@ -52,4 +86,20 @@ export function describeOrder(sort = {}) {
   const [field, direction] = Object.entries(sort)[0] ?? [];
   if (field === "filed") return direction === "desc" ? "newest first" : "oldest first";
   return field && `by ${field}, ${direction === "desc" ? "descending" : "ascending"}`;
+}
+
+/** All else in a request that decides its hits. A link may hold the receipt of a program's search, too. */
+export function describeOptions(request) {
+  const candidates = request.candidates ?? Math.max(CANDIDATES, request.limit ?? 0);
+  const options = [
+    request.syntax === "plain" && "pasted text, no operators",
+    candidates !== CANDIDATES && `list up to ${count(candidates)}`,
+    request.max_staleness_ms && `current to within ${duration(request.max_staleness_ms)}`,
+    request.text && request.vector && "with a vector",
+    request.tokens && "reranked by token vectors",
+    request.keyword_only && "keywords only",
+    request.same_revision && "one revision in all indexes",
+    request.exact && "every vector scanned",
+  ];
+  return options.filter(Boolean).join("; ");
 }

@@ -18,7 +18,7 @@ const TITLE_CHARACTERS = 400;
 const FIELD_CHARACTERS = 100;
 const FURTHER_PASSAGES = 2;
 /** A search that joins terms so needs each of them, however far apart they stand. */
-const JOINS_TERMS = /\sAND\s|\s&&?\s|["“”]\s|\s["“”]/i;
+const JOINS_TERMS = /\s(AND|&&?|[/+](\d+|s|p))\s|["“”]\s|\s["“”]/i;
 const SEALED = "This filing has been sealed.";
 
 const shortened = (text, most) => (text.length > most ? `${text.slice(0, most).toWellFormed()}…` : text);
@@ -32,6 +32,8 @@ export class Listing {
   /** Where the reader was on leaving it. */
   scrollY = 0;
   watch = new SealWatch(this.root, () => this.#pagesOnShow(), (page, ranks) => this.#drop(page, ranks));
+  /** Called when hits have left the list. */
+  onSealed = () => {};
   #freshness;
   /** The `page` and `rank` of the hit that the dialog was last opened for. */
   #opened;
@@ -82,7 +84,9 @@ export class Listing {
   }
 
   #drop(page, ranks) {
-    for (const rank of ranks.filter((rank) => page.items.has(rank))) {
+    const sealed = ranks.filter((rank) => page.items.has(rank));
+    if (sealed.length) this.onSealed();
+    for (const rank of sealed) {
       const item = page.items.get(rank);
       if (this.#isInDialog(page) && this.#opened.rank === rank) byId("dialog-body").replaceChildren(notice("warning", SEALED));
       if (this.root.contains(item)) {

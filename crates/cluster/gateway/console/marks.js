@@ -24,15 +24,56 @@ const CONTEXT = 90;
 /** Takes accents off. Each letter keeps its place. */
 const fold = (text) => text.replace(/[\u00c0-\u024f]/g, (letter) => letter.normalize("NFD")[0]);
 
-/** A pattern for each word, root and phrase of a search. What it excludes is not in its hits, so that may stay. */
+/** A phrase, a parenthesis of a group, or a word, which may have its own as in 12(b)(6). */
+const TOKEN = /[-!]?["“”][^"“”]*["“”]|[-!]?\(|\)|[^\s"“”()]+(?:\(\w+\))*[!*]?/g;
+const CONNECTOR = /^[/+](\d+|s|p)$/i;
+
+/**
+ * The tokens of a query, less those that it excludes. A hit may have some of them, as under NOT (a AND b), but they are
+ * not why it matched. Where it is unclear how far an exclusion goes, a mark too few does less harm than one too many.
+ */
+function wantedTokens(query) {
+  const tokens = query.match(TOKEN) ?? [];
+  const hasOperators = tokens.some((token) => CONNECTOR.test(token) || /^(AND|OR|NOT)$|["“”!*]$|^\($/.test(token));
+  const is = (operator, token = "") => (hasOperators ? token.toUpperCase() : token) === operator;
+  const joins = (token = "") => is("OR", token) || /^\|\|?$/.test(token) || CONNECTOR.test(token);
+  const mayBeOfCitation = (token = "") => /[\d§.]/.test(token) && !/["“”]/.test(token);
+  const opens = (token = "") => token.endsWith("(");
+
+  let place = 0;
+  const skipItem = () => {
+    if (opens(tokens[place++])) {
+      skipRest();
+      place++;
+    }
+  };
+  const skipRest = () => {
+    while (place < tokens.length && tokens[place] !== ")") skipItem();
+  };
+  const skipExcluded = () => {
+    do skipItem();
+    while (place < tokens.length && (joins(tokens[place - 1]) || joins(tokens[place]) || mayBeOfCitation(tokens[place])));
+  };
+  const wanted = [];
+  while (place < tokens.length) {
+    const token = tokens[place];
+    if (token === "%" || (is("BUT", token) && is("NOT", tokens[place + 1]))) skipRest();
+    else if (/^[-!](?!-).*[^-]$/.test(token)) skipExcluded();
+    else if (is("NOT", token)) {
+      place++;
+      skipExcluded();
+    } else wanted.push(tokens[place++]);
+  }
+  return wanted;
+}
+
+/** A pattern for each word, root and phrase that a search looks for. */
 export function termsOf({ text, syntax }) {
-  const isPlain = syntax === "plain";
   const query = fold(text ?? "").replace(/['’]s\b/g, "");
-  const items = isPlain ? query.match(WORD) : query.match(/["“”][^"“”]*["“”]|[^\s"“”]+/g);
+  const items = syntax === "plain" ? query.match(WORD) : wantedTokens(query);
   const patterns = (items ?? []).flatMap((item) => {
     const words = item.toLowerCase().match(WORD) ?? [];
-    const isConnector = /^[/+](\d+|s|p)$/i.test(item);
-    if (!words.length || isConnector || (words.length === 1 && UNMARKED.has(words[0]))) return [];
+    if (!words.length || CONNECTOR.test(item) || (words.length === 1 && UNMARKED.has(words[0]))) return [];
     // Initials may be written with nothing between them.
     const gap = (word, place) => (place === 0 ? "" : word.length === 1 ? `(?:${GAP})?` : GAP);
     const letters = words.map((word, place) => gap(word, place) + [...word].join(BREAK)).join("");

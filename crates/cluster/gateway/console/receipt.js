@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { notice } from "./dom.js";
-import { describeFilter, describeOrder } from "./filter.js";
+import { describeFilter, describeOptions, describeOrder } from "./filter.js";
 import { markCited } from "./listing.js";
 import { refusal } from "./refusal.js";
 
@@ -10,7 +10,9 @@ export const DAMAGED = "This link is damaged: it has been cut short or changed. 
 
 export async function showReceipt(listing, params) {
   const say = (kind, message) => listing.part("notices").append(notice(kind, message));
-  const [rank, receipts] = [Number(params.get("rank")), params.get("pages")?.split(".")];
+  const rank = Number(params.get("rank"));
+  // A link that is copied from a sentence takes its punctuation along. A receipt has only letters, digits, - and _.
+  const receipts = params.get("pages")?.replace(/[^\w-]+$/, "").split(".");
   if (!receipts || !Number.isInteger(rank) || rank < 1) return say("error", DAMAGED);
   const pages = [];
   try {
@@ -27,8 +29,9 @@ export async function showReceipt(listing, params) {
   const items = pages.flatMap((page, place) => listing.add(receipts[place], page));
   const { request } = pages[0];
   const filter = describeFilter(request.filter);
+  const options = describeOptions(request);
   const search = [`“${request.text ?? "a vector"}”`, filter && `where ${filter}`, describeOrder(request.sort)];
-  say("info", `These were the first results for ${search.filter(Boolean).join(", ")}.`);
+  say("info", `These were the first results for ${search.filter(Boolean).join(", ")}.${options && ` Options: ${options}.`}`);
   listing.showFreshness();
 
   const withheld = pages.flatMap((page, place) => page.withheld.map((rank) => listing.pages[place].before + rank));

@@ -1,9 +1,10 @@
 // The search view: the form's search, page by page.
 
 import { INDEXES, SEARCH_MS, call, session } from "./api.js";
-import { showCourts } from "./courts.js";
-import { byId, count, element, notice, table, time } from "./dom.js";
-import { courtsOf, filterOf, joinCourts, spellings } from "./filter.js";
+import { COUNTING, Counts } from "./counts.js";
+import { countFilings, showCourts } from "./courts.js";
+import { byId, count, element, notice, time } from "./dom.js";
+import { CANDIDATES, courtsOf, describeFilter, filterOf, spellings } from "./filter.js";
 import { describeFreshness } from "./freshness.js";
 import { markCited } from "./listing.js";
 import { DAMAGED } from "./receipt.js";
@@ -11,10 +12,11 @@ import { UNAVAILABLE, forOperator, placeOfMistake, refusal, searchLink } from ".
 
 const PAGE = 10;
 const LARGEST_PAGE = 100;
-const CANDIDATES = 100;
 const MAX_CANDIDATES = 2000;
 /** A search waits out an outage until its deadline. This often meanwhile, the page asks whether there is one. */
 const SLOW_MS = 1500;
+/** What a link that names its commits has beside the form's controls. */
+const OF_A_LINK = ["at", "cited", "rank"];
 
 export function fillForm(params) {
   const named = [...byId("query").elements].filter((input) => input.name);
@@ -27,6 +29,17 @@ export function fillForm(params) {
   showCourts(false);
 }
 
+/** An address can be edited to hold what the form can't. Nothing may act unseen, or be dropped. */
+function checkFormShows(params) {
+  for (const [name, value] of params) {
+    const input = [...byId("query").elements].find((input) => input.name && input.name === name);
+    const isShown = input ? input.value === value : params.has("at") && OF_A_LINK.includes(name);
+    if (isShown) continue;
+    if (params.has("at")) throw new Error(DAMAGED);
+    throw new Error(`The address has “${name}=${value}”, which this form can't show. Set the search here, and press Search.`);
+  }
+}
+
 export const showSearch = (listing, params) => new Search(listing, params).start();
 
 class Search {
@@ -35,16 +48,19 @@ class Search {
   #request;
   /** The newest page's answer. */
   #last;
+  #counts;
 
   constructor(listing, params) {
     this.#listing = listing;
     this.#params = params;
     listing.part("more").onclick = () => this.#more();
+    listing.onSealed = () => this.#counts?.recount();
   }
 
   async start() {
     const notices = this.#listing.part("notices");
     try {
+      checkFormShows(this.#params);
       this.#request = requestOf(this.#params);
       const items = this.#addFirst(await this.#askFirst(notices));
       await (this.#params.has("at") ? this.#findCited(items) : this.#noteEmptyCourts());
@@ -76,23 +92,27 @@ class Search {
     }
   }
 
+  /** Only a first page has a limit, since the later ones are older. */
+  get #staleness() {
+    if (this.#request.at) return {};
+    return { session: session(), max_staleness_ms: Number(this.#params.get("limit")) || undefined };
+  }
+
   #askFirst(place) {
-    const staleness = { session: session(), max_staleness_ms: Number(this.#params.get("limit")) || undefined };
-    const counts = this.#params.has("count") && { total: true, facets: ["court"] };
-    return this.#ask(place, { ...(!this.#request.at && staleness), ...counts });
+    return this.#ask(place, { ...this.#staleness, ...(this.#params.has("count") && COUNTING) });
   }
 
   #addFirst(answer, answeredAt = Date.now()) {
     this.#listing.clear();
     const items = this.#add(answer);
     this.#listing.showFreshness(this.#request.at ? undefined : answeredAt);
-    if (this.#params.has("count")) this.#showCounts(answer);
+    if (this.#params.has("count")) this.#counts = new Counts(this.#listing, this.#params, this.#request, answer);
     return items;
   }
 
   #add(answer) {
     this.#last = answer;
-    const items = this.#listing.add(answer.receipt, { ...answer, request: this.#request });
+    const items = this.#listing.add(answer.receipt, { ...answer, request: { ...this.#request, ...this.#staleness } });
     this.#listing.part("more").hidden = !answer.cursor;
     this.#listing.part("end").replaceChildren(...this.#ending());
     return items;
@@ -103,11 +123,12 @@ class Search {
     if (this.#listing.part("hits").ariaBusy === "true") return;
     end.replaceChildren();
     try {
-      const answer = await this.#ask(end, { cursor: this.#last.cursor }).catch((error) => {
+      const answer = await this.#ask(end, { cursor: this.#last.cursor, ...(this.#counts && COUNTING) }).catch((error) => {
         if (error.code !== "view_expired" || this.#request.at) throw error;
       });
-      if (answer) this.#add(answer)[0]?.focus();
-      else await this.#searchAgain();
+      if (!answer) return await this.#searchAgain();
+      this.#counts?.show(answer);
+      this.#add(answer)[0]?.focus();
     } catch (error) {
       end.replaceChildren(this.#refusal(error));
       more.scrollIntoView({ block: "nearest" });
@@ -167,20 +188,12 @@ class Search {
       if (hits.some((hit) => [hit.fields.court].flat().some((name) => names.includes(name)))) continue;
       const alone = { ...this.#request, filter: { ...this.#request.filter, court: names }, limit: 1, snippets: false, receipt: false };
       if (this.#listing.length && (await call("v1/search", alone)).hits.length) continue;
+      const none = `No result is from the court “${court.name}”.`;
+      const { total } = await countFilings({ filter: { court: names }, total: true });
       const choose = element("button", { onclick: () => showCourts() }, "List the courts");
-      this.#listing.part("notices").append(notice("warning", `No result is from the court “${court}”. Check its spelling. `, choose));
+      const said = total ? notice("info", none) : notice("warning", `${none} No filing has that court. Check its spelling. `, choose);
+      this.#listing.part("notices").append(said);
     }
-  }
-
-  #showCounts({ total, facets, facets_cut }) {
-    this.#listing.part("notices").append(notice("info", total === 1 ? "1 filing matches." : `${count(total)} filings match.`));
-    const courts = Object.entries(facets.court).sort(([, a], [, b]) => b - a);
-    if (!courts.length) return;
-    const row = ([court, filings]) => [searchLink(this.#params, { court: joinCourts([court]) }, court), count(filings)];
-    this.#listing.part("counts").append(
-      element("h2", {}, facets_cut.length ? "The 1,000 courts with most matches" : "Matches by court"),
-      table(["Court", "Filings"], courts.map(row)),
-    );
   }
 
   /** What follows the last page. */
@@ -192,8 +205,8 @@ class Search {
       const remedy = cut_at < MAX_CANDIDATES && !params.has("at") ? [", or ", deeper] : [];
       yield notice("warning", `The list was cut at ${cut_at} candidates, and more filings may match. Narrow the search`, ...remedy, ".");
     } else if (!this.#listing.length) {
-      const isFiltered = ["court", "from", "to", "field"].some((name) => params.has(name));
-      yield notice("info", isFiltered ? "No filing matches the search and its filters." : "No filing matches.");
+      const filter = describeFilter(this.#request.filter);
+      yield notice("info", filter ? `No filing matches the search and its filters: ${filter}.` : "No filing matches.");
     }
   }
 

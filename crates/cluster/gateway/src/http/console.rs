@@ -23,6 +23,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("api.js", "text/javascript"),
     asset!("citation.js", "text/javascript"),
     asset!("cluster.js", "text/javascript"),
+    asset!("counts.js", "text/javascript"),
     asset!("courts.js", "text/javascript"),
     asset!("dialog.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
