@@ -82,6 +82,15 @@ impl Call for GetErasures {
     type Reply = Erasures;
 }
 
+/// Asks any voter for [`Erasures::required`], as far as it knows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetRequiredErasure;
+
+impl Call for GetRequiredErasure {
+    const METHOD: u16 = 362;
+    type Reply = Option<Goal>;
+}
+
 /// Asks a log node or a shard how far it is from a goal.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Clean {

@@ -126,7 +126,7 @@ pub struct Report {
     /// The commits that a shard would reopen at after a power loss, verified since it last started.
     pub checkpointed: Option<Commits>,
     pub documents: PerIndex<u64>,
-    /// The size of the store that a shard has open.
+    /// The size of the store that a shard has open, or of a log node's batches.
     pub stored_bytes: u64,
     pub claim: Claim,
     pub disk: ShardDisk,
@@ -163,6 +163,8 @@ pub struct Heartbeat {
     pub start: u64,
     /// Of the map that the node had. It shows that the heartbeat was sent after that map was made.
     pub map_version: u64,
+    /// As the last map that listed the node said. One that has left the map while it was silent returns so.
+    pub was_draining: bool,
     pub report: Report,
     pub vitals: Option<Vitals>,
 }
@@ -201,6 +203,8 @@ pub struct TrimPoint {
     pub checkpointed: Commits,
     /// So has every replica, and every one that is away. Log nodes archive what they trim beyond it.
     pub unwanted: Commits,
+    /// So has every replica that is up and has its store open. An erasure leaves them the archive beyond it.
+    pub followed: Commits,
 }
 
 impl Call for Heartbeat {

@@ -66,6 +66,13 @@ pub struct Extent {
     pub bytes: u64,
 }
 
+/// What the archive had at one moment.
+pub struct Contents {
+    /// Its last commits. No later one has a batch in its files.
+    pub through: Commits,
+    files: PerIndex<Vec<u64>>,
+}
+
 fn folder(index: Index) -> String {
     format!("archive/{index}")
 }
@@ -233,14 +240,18 @@ impl Archive {
         }
     }
 
-    /// Removes for good all that it had when the call began.
-    pub fn empty(&self) -> io::Result<()> {
-        let names = PerIndex::try_from_fn(|index| self.disk.list(&folder(index)))?;
-        self.give_way(u64::MAX);
-        for (index, names) in names.iter().filter(|(_, names)| !names.is_empty()) {
-            // Giving way only warns of a file that it cannot remove.
-            let mut batches = names.iter().filter_map(|name| batch_file_number(name));
-            batches.try_for_each(|file| self.disk.remove(&file_path(index, file)))?;
+    pub fn contents(&self) -> io::Result<Contents> {
+        let numbers = |names: Vec<String>| names.iter().filter_map(|name| batch_file_number(name)).collect();
+        let files = PerIndex::try_from_fn(|index| self.disk.list(&folder(index)).map(numbers))?;
+        Ok(Contents { through: Commits::from_fn(|index| self.newest(index)), files })
+    }
+
+    /// Removes those contents for good, and leaves what has come since.
+    pub fn remove(&self, contents: &Contents) -> io::Result<()> {
+        while self.remove_unwanted(contents.through) {}
+        for (index, files) in contents.files.iter() {
+            // That only warns of a file that it cannot remove, and leaves one that lies within a later page's range.
+            files.iter().try_for_each(|&file| self.disk.remove(&file_path(index, file)))?;
             self.disk.sync_dir(&folder(index))?;
         }
         Ok(())

@@ -10,7 +10,7 @@ use tidemark_map::{Keeper, MapClient};
 use tidemark_rpc::{Router, Rpc};
 use tidemark_wire::{
     Call, Refusal,
-    erasure::{Clean, GetErasures},
+    erasure::{Clean, GetErasures, GetRequiredErasure},
     log::{
         FetchBatches, GetArchived, GetCopies, GetHolds, GetRecords, GetSequencer, IsReady, StoreBatch, Submit,
     },
@@ -165,7 +165,12 @@ impl LogNode {
             stores.clone(),
             caretakers.clone(),
             archive.clone(),
+            self.map.trim_point(),
         );
+        let group = opened.keyword.group.clone();
+        router.route(move |_: GetRequiredErasure, _| {
+            std::future::ready(Ok(group.read(|state| state.erasures().required)))
+        });
         let asked = cleaner.clone();
         router.route(move |call: Clean, _| asked.clone().clean(call.goal).map(Ok));
         let (group, interval) = (opened.keyword.group.clone(), self.erasure_interval.subscribe());
@@ -196,7 +201,8 @@ impl LogNode {
                 && cleaner.has_caught_up()
                 && self.voter.disk_works()
                 && self.votes_if_it_should(&map);
-            self.map.set_report(Report { ready, ..Report::default() });
+            let stored_bytes = caretakers.values().map(|caretaker| caretaker.status().disk_bytes).sum();
+            self.map.set_report(Report { ready, stored_bytes, ..Report::default() });
             sleep(CHECK_INTERVAL).await;
         }
     }

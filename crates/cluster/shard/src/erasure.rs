@@ -3,7 +3,7 @@
 //! While an erasure runs, its leader gives the replicas of a partition turns, and they go on serving. A replica that
 //! has missed a finished one serves and lends nothing until it has cleaned itself.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_core::{Commit, Commits, Index};
@@ -111,6 +111,38 @@ pub(crate) async fn look_up(shard: &Shard, replica: &Replica) -> bool {
 
 /// Keeps the replica's files up to the newest goal.
 pub(crate) async fn erase(shard: &Shard, replica: &Replica) -> Ended {
+    tokio::select! {
+        biased;
+        ended = reach_goals(shard, replica) => ended,
+        never = watch_while_down(shard, replica) => match never {},
+    }
+}
+
+/// A shard that is cut from the leaders alone still follows the log and serves, while erasures finish without it.
+async fn watch_while_down(shard: &Shard, replica: &Replica) -> Infallible {
+    loop {
+        sleep(2 * PAUSE).await;
+        if shard.map().member(&shard.address).is_some_and(|me| me.state == NodeState::Down)
+            && let Some(goal) = shard.log.required_erasure(Instant::now() + CALL_TIME).await.goal
+        {
+            shard.erasure.require(goal);
+            replica.update(|state| state.owes_erasure |= shard.erasure.is_overdue(&replica.store));
+        }
+    }
+}
+
+/// Whether any erasure has finished. It waits until the log answers.
+pub(crate) async fn any_has_finished(shard: &Shard) -> bool {
+    loop {
+        let required = shard.log.required_erasure(Instant::now() + CALL_TIME).await;
+        if required.is_sure {
+            return required.goal.is_some();
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+async fn reach_goals(shard: &Shard, replica: &Replica) -> Ended {
     while !look_up(shard, replica).await {
         sleep(PAUSE).await;
     }

@@ -47,6 +47,7 @@ struct Machine {
     starts: u64,
     /// Switched off for good.
     retired: bool,
+    config: ShardConfig,
 }
 
 #[derive(Clone)]
@@ -104,7 +105,10 @@ impl Cluster {
         let address = address(role, self.ever_added(role));
         let identity = Identity { address: address.clone(), role, zone, spare };
         let mut machines = self.machines.lock();
-        machines.insert(address.clone(), Machine { identity, process: None, starts: 0, retired: false });
+        machines.insert(
+            address.clone(),
+            Machine { identity, process: None, starts: 0, retired: false, config: ShardConfig::default() },
+        );
         drop(machines);
         self.boot(&address);
         address
@@ -183,8 +187,8 @@ impl Cluster {
                     log.set(LogNode::with_retention(env, rpc, &router, membership.clone(), retention).await?);
             }
             Role::Shard => {
-                match tidemark_shard::run(env, rpc, router, membership.clone(), ShardConfig::default())
-                    .await? {}
+                let config = self.machines.lock()[&membership.identity().address].config.clone();
+                match tidemark_shard::run(env, rpc, router, membership.clone(), config).await? {}
             }
             Role::Gateway => drop(gateway.set(Gateway::start(env, rpc, membership.clone()))),
         }
@@ -231,6 +235,13 @@ impl Cluster {
     pub fn cut_power(&self, address: &Address) {
         self.kill(address);
         self.bed.crash(address);
+    }
+
+    /// Restarts a shard as `--apply-delay` would.
+    pub fn delay_applying(self: &Arc<Self>, shard: &Address, index: Index, delay: Duration) {
+        self.kill(shard);
+        self.machines.lock().get_mut(shard).expect("the machine exists").config.apply_delay[index] = delay;
+        self.boot(shard);
     }
 
     /// Retires a shard's machine, and starts its disk at a new address.

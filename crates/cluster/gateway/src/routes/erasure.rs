@@ -6,7 +6,7 @@ use tidemark_api::{ApiError, Erasure, ErasureNode, ErasurePhase, ErasureState, H
 use tidemark_wire::{
     erasure::{Cleanness, Phase, Step},
     log::Hold,
-    map::Member,
+    map::{ClusterMap, Member, NodeState},
 };
 use tokio::time::Instant;
 
@@ -33,6 +33,13 @@ fn node((member, cleanness): (&Member, Option<Cleanness>)) -> ErasureNode {
         Some(Cleanness::Waiting(cause)) => (ErasureState::Waiting, Some(cause)),
     };
     ErasureNode { address: member.address.to_string(), role: node_role(member.role), state, cause }
+}
+
+/// The shards that are down, of the partitions that can't be looked through for lack of a ready one.
+fn awaited_shards(map: &ClusterMap) -> impl Iterator<Item = &Member> {
+    let unserved =
+        (0..map.settings.partitions).filter(|&partition| map.scattered_ready(partition).len() == 0);
+    unserved.flat_map(|partition| map.replicas(partition)).filter(|shard| shard.state == NodeState::Down)
 }
 
 impl Gateway {
@@ -78,9 +85,11 @@ impl Gateway {
             Phase::Finished(_, time) => (ErasurePhase::Finished, Some(time)),
         };
         let map = map.borrow().clone();
-        let answers = match latest.phase.goal() {
-            Some(goal) => log.cleanness(goal, &map.members, |_| false).await,
-            None => Vec::new(),
+        let nodes = match latest.phase.goal() {
+            Some(goal) => {
+                map.members.iter().zip(log.cleanness(goal, &map.members, |_| false).await).map(node).collect()
+            }
+            None => awaited_shards(&map).map(|shard| node((shard, None))).collect(),
         };
         Ok(Erasure {
             number: latest.number,
@@ -89,7 +98,7 @@ impl Gateway {
             began: latest.began,
             finished,
             ended_holds: numbering.outward(listed(latest.ended_holds)).holds,
-            nodes: map.members.iter().zip(answers).map(node).collect(),
+            nodes,
         })
     }
 }

@@ -2,26 +2,55 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use tidemark_core::{Commit, Commits, Index, SlotRange};
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Address, Refusal,
-    erasure::{Clean, Cleanness, Erasures, FindSealed, GetErasures, Goal, SealedFound, Step, Survey},
+    erasure::{
+        Clean, Cleanness, Erasures, FindSealed, GetErasures, GetRequiredErasure, Goal, SealedFound, Step,
+        Survey,
+    },
     log::{Action, GetHolds, Hold, Write},
     map::{Member, NodeState, Role},
 };
 use tokio::time::Instant;
 
 use super::{LogClient, LogError};
+use crate::placement;
 
 /// A node answers from its memory, or after listing a few folders.
 const NODE_PATIENCE: Duration = Duration::from_secs(2);
 const COMMIT_PATIENCE: Duration = Duration::from_secs(10);
 
+pub struct RequiredErasure {
+    /// Of the last erasure that is known to have finished.
+    pub goal: Option<Goal>,
+    /// Most voters have answered, so no later one has.
+    pub is_sure: bool,
+}
+
 impl LogClient {
     pub async fn erasures(&self, deadline: Instant) -> Result<Erasures, Refusal> {
         self.ask_leader(Index::Keyword, &GetErasures, deadline).await.reply
+    }
+
+    /// Asks the voters until most have answered. The leader need not be within reach.
+    pub async fn required_erasure(&self, deadline: Instant) -> RequiredErasure {
+        let voters = placement::voters(&self.map());
+        let ask = |voter| self.call(voter, &GetRequiredErasure, deadline);
+        let answers = FuturesUnordered::from_iter(voters.iter().map(ask))
+            .filter_map(|reply| std::future::ready(reply.ok()));
+        let majority = voters.len() / 2 + 1;
+        let known: Vec<_> = answers.take(majority).collect().await;
+        RequiredErasure {
+            is_sure: known.len() == majority,
+            goal: known.into_iter().flatten().max_by_key(|goal| goal.cut.keyword),
+        }
     }
 
     pub async fn take_erasure_step(&self, step: Step, deadline: Instant) -> Result<(), LogError> {

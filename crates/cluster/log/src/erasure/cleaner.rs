@@ -1,20 +1,17 @@
 //! Rids one log node's disk of the batches that an erasure covers.
 //!
 //! It removes no batch that the log still needs. It closes the files that have such batches, waits until trimming has
-//! removed them, and then empties the archive. Raft's files have no content, and are left alone.
+//! removed them, and then removes what the archive has by then, once the replicas that are up have no need of it.
+//! Raft's files have no content, and are left alone.
 
-use std::{
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{io, sync::Arc, time::Duration};
 
 use tidemark_core::{Commits, Index, PerIndex};
 use tidemark_env::{Disk, Env, Lane, state_file};
-use tidemark_wire::erasure::{Cleanness, Goal};
+use tidemark_wire::{
+    erasure::{Cleanness, Goal},
+    map::TrimPoint,
+};
 use tokio::{
     sync::{Mutex, oneshot, watch},
     time::{Instant, sleep},
@@ -23,7 +20,7 @@ use tokio::{
 use super::last_expiry;
 use crate::{
     LogClient,
-    archive::Archive,
+    archive::{Archive, Contents},
     caretaker::Caretaker,
     store::{BatchStore, batch_folder},
 };
@@ -34,6 +31,17 @@ const VERSION: u32 = 1;
 
 const PAUSE: Duration = Duration::from_millis(100);
 const CALL_TIME: Duration = Duration::from_secs(2);
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// An erasure finishes without a node that is paused or cut off. One that has not asked for this long may have missed one.
+const CHECK_LASTS: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Progress {
+    /// What [`FILE`] says, once it has been read.
+    erased: Option<Commits>,
+    /// A cut, and what the archive had once no other file had a batch from before it.
+    to_remove: Option<(Commits, Arc<Contents>)>,
+}
 
 #[derive(Clone)]
 pub struct Cleaner {
@@ -41,9 +49,11 @@ pub struct Cleaner {
     stores: PerIndex<BatchStore>,
     caretakers: PerIndex<Caretaker>,
     archive: Arc<Archive>,
-    /// What [`FILE`] says, once it has been read. Held through each attempt.
-    erased: Arc<Mutex<Option<Commits>>>,
-    has_caught_up: Arc<AtomicBool>,
+    trim_point: watch::Receiver<TrimPoint>,
+    /// Held through each attempt.
+    progress: Arc<Mutex<Progress>>,
+    /// When the node last asked which erasure had finished, if it has carried that one out.
+    checked: watch::Sender<Option<Instant>>,
     /// When the last batches in the closed files expire.
     expiries: watch::Sender<Commits>,
 }
@@ -56,44 +66,61 @@ impl Cleaner {
         stores: PerIndex<BatchStore>,
         caretakers: PerIndex<Caretaker>,
         archive: Arc<Archive>,
+        trim_point: watch::Receiver<TrimPoint>,
     ) -> Self {
         let cleaner = Self {
             env,
             stores,
             caretakers,
             archive,
-            erased: Arc::default(),
-            has_caught_up: Arc::default(),
+            trim_point,
+            progress: Arc::default(),
+            checked: watch::Sender::default(),
             expiries: watch::Sender::default(),
         };
         cleaner.env.spawn(hurry(client.clone(), cleaner.expiries.subscribe()));
-        cleaner.env.spawn(cleaner.clone().catch_up(client));
+        cleaner.env.spawn(cleaner.clone().keep_up(client));
         cleaner
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up.load(Relaxed)
+        self.checked.borrow().is_some_and(|asked| asked.elapsed() < CHECK_LASTS)
     }
 
-    async fn catch_up(self, client: LogClient) {
-        let required = loop {
-            match client.erasures(Instant::now() + CALL_TIME).await {
-                Ok(erasures) => break erasures.required,
-                Err(_) => sleep(PAUSE).await,
+    async fn keep_up(self, client: LogClient) {
+        let mut reached = None;
+        loop {
+            let asked = Instant::now();
+            let answer = client.required_erasure(asked + CALL_TIME).await;
+            let required = answer.goal;
+            if !answer.is_sure {
+                sleep(PAUSE).await;
+                continue;
             }
-        };
-        while let Some(goal) = required
-            && self.clone().clean(goal).await != Cleanness::Clean
-        {
-            sleep(5 * PAUSE).await;
+            if let Some(goal) = required.filter(|_| required != reached) {
+                if !self.progress.lock().await.erased.is_some_and(|erased| erased.reaches(&goal.cut)) {
+                    self.checked.send_replace(None);
+                }
+                // A node that is not ready costs more than a replica that has to copy a peer.
+                if self.clone().reach(goal, false).await != Cleanness::Clean {
+                    sleep(5 * PAUSE).await;
+                    continue;
+                }
+                reached = required;
+            }
+            self.checked.send_replace(Some(asked));
+            sleep(CHECK_EVERY).await;
         }
-        self.has_caught_up.store(true, Relaxed);
     }
 
     /// Does what can be done by now. It runs to its end even if the caller stops waiting.
     pub async fn clean(self, goal: Goal) -> Cleanness {
+        self.reach(goal, true).await
+    }
+
+    async fn reach(self, goal: Goal, spares_replicas: bool) -> Cleanness {
         let (done, outcome) = oneshot::channel();
-        self.env.clone().spawn(async move { drop(done.send(self.attempt(goal.cut).await)) });
+        self.env.clone().spawn(async move { drop(done.send(self.attempt(goal.cut, spares_replicas).await)) });
         match outcome.await {
             Ok(Ok(cleanness)) => cleanness,
             Ok(Err(error)) => Cleanness::Waiting(format!("its disk failed: {error}")),
@@ -101,10 +128,11 @@ impl Cleaner {
         }
     }
 
-    async fn attempt(&self, cut: Commits) -> io::Result<Cleanness> {
-        let Ok(mut erased) = self.erased.try_lock() else {
+    async fn attempt(&self, cut: Commits, spares_replicas: bool) -> io::Result<Cleanness> {
+        let Ok(mut progress) = self.progress.try_lock() else {
             return Ok(Cleanness::Waiting("it is removing files".into()));
         };
+        let Progress { erased, to_remove } = &mut *progress;
         if erased.is_none() {
             let load = |disk: &dyn Disk| state_file::load(disk, FILE, VERSION).ok().flatten();
             *erased = Some(self.on_disk(load).await.unwrap_or_default());
@@ -123,22 +151,39 @@ impl Cleaner {
                     .into(),
             ));
         }
+        let contents = match to_remove.clone().filter(|(listed_for, _)| listed_for.reaches(&cut)) {
+            Some((_, contents)) => contents,
+            None => match self.list_archive().await? {
+                Some(contents) => to_remove.insert((cut, Arc::new(contents))).1.clone(),
+                None => return Ok(Cleanness::Waiting("it is removing files".into())),
+            },
+        };
+        if spares_replicas && !self.trim_point.borrow().followed.reaches(&contents.through) {
+            return Ok(Cleanness::Waiting("a replica that is behind still reads its archive".into()));
+        }
+        let archive = self.archive.clone();
+        self.on_disk(move |disk| {
+            archive.remove(&contents).and_then(|()| state_file::save(disk, FILE, VERSION, &cut))
+        })
+        .await?;
+        *to_remove = None;
+        *erased = Some(cut);
+        Ok(Cleanness::Clean)
+    }
+
+    /// None while a file that the batch stores have released is still among theirs.
+    async fn list_archive(&self) -> io::Result<Option<Contents>> {
         let (stores, archive) = (self.stores.clone(), self.archive.clone());
-        let remove = move |disk: &dyn Disk| {
+        let list = move |disk: &dyn Disk| {
             for index in Index::ALL {
                 if stores[index].has_released_files()? {
-                    return Ok(false);
+                    return Ok(None);
                 }
                 disk.sync_dir(&batch_folder(index))?;
             }
-            archive.empty()?;
-            state_file::save(disk, FILE, VERSION, &cut).map(|()| true)
+            archive.contents().map(Some)
         };
-        if !self.on_disk(remove).await? {
-            return Ok(Cleanness::Waiting("it is removing files".into()));
-        }
-        *erased = Some(cut);
-        Ok(Cleanness::Clean)
+        self.on_disk(list).await
     }
 
     async fn on_disk<T: Send + 'static>(&self, job: impl FnOnce(&dyn Disk) -> T + Send + 'static) -> T {

@@ -19,14 +19,22 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) async fn run(shared: &Shared) -> JoinError {
     let mut finder = LeaderFinder::new(shared.rpc.clone(), shared.log_nodes());
     let mut quiet_since = Instant::now();
+    let (mut map_version, mut was_draining) = (0, false);
     loop {
         let (report, vitals) = (shared.report.lock().clone(), *shared.vitals.lock());
-        let map_version = match &*shared.joined.borrow() {
-            Some(Ok(map)) => map.borrow().version,
-            _ => 0,
+        if let Some(Ok(map)) = &*shared.joined.borrow() {
+            let map = map.borrow();
+            map_version = map.version;
+            was_draining = map.member(&shared.me.address).map_or(was_draining, |me| me.draining);
+        }
+        let heartbeat = Heartbeat {
+            identity: shared.me.clone(),
+            start: shared.start,
+            map_version,
+            was_draining,
+            report,
+            vitals,
         };
-        let heartbeat =
-            Heartbeat { identity: shared.me.clone(), start: shared.start, map_version, report, vitals };
         match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
             Ok(reply) => {
                 quiet_since = Instant::now();

@@ -50,9 +50,12 @@ pub(crate) fn next_roster(roster: &Roster, seen: &Observations, voters: &BTreeSe
 
     let voters_changing = next.voters_changing;
     next.nodes.retain(|address, node| {
+        // A log node's drain goes on until it has no batches, and a restart must not end it.
+        let has_batches = seen.last_report(address).is_none_or(|report| report.stored_bytes > 0);
         let is_needed = node.member.partition.is_some()
             || node.member.voter
-            || (node.member.role == Role::Log && voters_changing);
+            || (node.member.role == Role::Log
+                && (voters_changing || (has_batches && !seen.is_dead(address))));
         let is_abandoned = node.member.role == Role::Gateway && seen.silence(address) >= FORGET_GATEWAY_AFTER;
         node.is_up() || is_needed || !(node.member.draining || is_abandoned)
     });
@@ -61,8 +64,12 @@ pub(crate) fn next_roster(roster: &Roster, seen: &Observations, voters: &BTreeSe
 
 /// A node is known by its address, so it keeps its partition or vote even with an empty disk. A shard whose disk
 /// holds another partition gets that one.
-fn admit(roster: &mut Roster, Heartbeat { identity, start, report, .. }: &Heartbeat) {
-    let node = roster.nodes.entry(identity.address.clone()).or_insert_with(|| Node::new(identity.clone()));
+fn admit(roster: &mut Roster, Heartbeat { identity, start, report, was_draining, .. }: &Heartbeat) {
+    let node = roster.nodes.entry(identity.address.clone()).or_insert_with(|| {
+        let mut node = Node::new(identity.clone());
+        node.member.draining = *was_draining;
+        node
+    });
     if node.member.role != identity.role {
         // The vote stays on the books, as one that needs replacing.
         let vote = (node.member.voter, node.outgoing);

@@ -52,7 +52,14 @@ impl Cluster {
             };
             self.running.insert(
                 name.into(),
-                Heartbeat { identity, start: 1, map_version: 0, report: Report::default(), vitals: None },
+                Heartbeat {
+                    identity,
+                    start: 1,
+                    map_version: 0,
+                    was_draining: false,
+                    report: Report::default(),
+                    vitals: None,
+                },
             );
         }
         self.wait(0);
@@ -146,7 +153,7 @@ impl Cluster {
     }
 
     fn trim_point(&self) -> [String; 2] {
-        let TrimPoint { checkpointed, unwanted } = trim_point(&self.roster, &self.seen);
+        let TrimPoint { checkpointed, unwanted, .. } = trim_point(&self.roster, &self.seen);
         [checkpointed, unwanted].map(|commits: Commits| commits.to_string())
     }
 }

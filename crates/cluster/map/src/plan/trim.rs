@@ -17,10 +17,14 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
     // One that this leader has never heard may want anything.
     let awaited =
         awaited.map(|it| seen.last_report(&it.address).map(|report| usable(it, report)).unwrap_or_default());
-    let (points, awaited) = (partition_points(roster, &Copies::count(roster, seen)), Vec::from_iter(awaited));
+    let copies = Copies::count(roster, seen);
+    let (points, awaited) = (partition_points(roster, &copies), Vec::from_iter(awaited));
+    let following =
+        Vec::from_iter(copies.by_partition().flatten().map(|it| it.checkpointed.unwrap_or_default()));
     TrimPoint {
         checkpointed: reached_by(&points, points.len()),
         unwanted: reached_by(&awaited, awaited.len()),
+        followed: reached_by(&following, following.len()),
     }
 }
 

@@ -55,6 +55,10 @@ impl<'a> Custody<'a> {
         Ok(())
     }
 
+    pub async fn has_files(&self) -> bool {
+        !self.shard.on_disk(Shelf::folders).await.is_ok_and(|folders| !folders.has_store && !folders.has_kept)
+    }
+
     /// Treats the store of a shard that has no partition as a kept copy, so that it comes to be removed.
     pub async fn put_away(&self) {
         let mut shelf = self.shelf.lock().await;

@@ -45,10 +45,23 @@ pub(crate) async fn run(shard: &Shard) -> Result<Infallible, StoreError> {
 
 async fn use_disk(shard: &Shard) -> Result<Infallible, StoreError> {
     let custody = Custody::claim_disk(shard).await?;
+    let run = async {
+        clean_if_drained(shard, &custody).await;
+        keep_open(shard, &custody).await
+    };
     tokio::select! {
         biased;
-        outcome = keep_open(shard, &custody) => outcome,
+        outcome = run => outcome,
         never = custody.tend_kept_copies() => match never {},
+    }
+}
+
+/// A shard that starts with files and no partition opens no store, so it can't tell whether its disk is from before an
+/// erasure. It is not ready until the files are gone.
+async fn clean_if_drained(shard: &Shard, custody: &Custody<'_>) {
+    while shard.partition().is_none() && custody.has_files().await && erasure::any_has_finished(shard).await {
+        custody.put_away().await;
+        sleep(RETRY_PAUSE).await;
     }
 }
 

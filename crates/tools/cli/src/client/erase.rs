@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let (mut ended_holds, mut shown) = (erasure.ended_holds.clone(), String::new());
     let mut last_unblocked = Instant::now();
-    while args.wait && erasure.phase != ErasurePhase::Finished {
+    while args.wait && !is_done(&erasure) {
         let mut progress = progress(&erasure);
         if !needs_an_absent_shard(&erasure) {
             last_unblocked = Instant::now();
@@ -109,6 +109,12 @@ fn needs_an_absent_shard(erasure: &Erasure) -> bool {
     let shards = || erasure.nodes.iter().filter(|node| node.role == NodeRole::Shard);
     shards().any(|shard| shard.state == ErasureState::Away)
         && shards().all(|shard| matches!(shard.state, ErasureState::Away | ErasureState::Erased))
+}
+
+/// The cluster finishes without a node that its leaders cannot reach, though the gateway may see it still at work.
+fn is_done(erasure: &Erasure) -> bool {
+    let is_settled = |node: &ErasureNode| matches!(node.state, ErasureState::Erased | ErasureState::Away);
+    erasure.phase == ErasurePhase::Finished && erasure.nodes.iter().all(is_settled)
 }
 
 fn holds_to_end(holds: &[Hold]) -> String {

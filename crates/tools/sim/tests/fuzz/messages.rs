@@ -33,7 +33,14 @@ async fn frames() {
     let bed = Testbed::new(0);
     let identity =
         Identity { address: "shard:1".into(), role: Role::Shard, zone: Some("a".into()), spare: false };
-    let request = Heartbeat { identity, start: 1, map_version: 1, report: Report::default(), vitals: None };
+    let request = Heartbeat {
+        identity,
+        start: 1,
+        map_version: 1,
+        was_draining: false,
+        report: Report::default(),
+        vitals: None,
+    };
     let (caller, router) = (Rpc::new(bed.env("caller:1")), Router::new());
     router.route(|_: Heartbeat, _| ready(Ok(HeartbeatReply { version: 7, trim_point: Default::default() })));
     let server = Rpc::new(bed.env("server:1")).listen("server:1", router).await.unwrap();

@@ -70,6 +70,24 @@ async fn a_log_node_shows_as_drained_only_once_its_batches_are_not_needed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_drain_outlasts_a_restart_and_a_long_cut() {
+    let (cluster, _, old, _) = with_the_vote_moved().await;
+    let is_draining = async || cluster.map().await.unwrap().member(&old).map(|member| member.draining);
+    cluster.kill(&old);
+    sleep(seconds(10)).await;
+    cluster.boot(&old);
+    sleep(seconds(5)).await;
+    assert_eq!(is_draining().await, Some(true));
+
+    cluster.bed.network.isolate(&old);
+    sleep(seconds(60)).await;
+    assert_eq!(is_draining().await, None);
+    cluster.bed.network.heal();
+    sleep(seconds(5)).await;
+    assert_eq!(is_draining().await, Some(true));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_seed_no_longer_votes_still_joins() {
     let (cluster, ..) = with_the_vote_moved().await;
     cluster.add(Role::Gateway, false);

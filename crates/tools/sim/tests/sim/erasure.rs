@@ -10,7 +10,10 @@ use tidemark_check::Gateway;
 use tidemark_core::{Index, Revision};
 use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Load, Secret, Shape, block_on, filings, simulate, within};
-use tidemark_wire::{Address, map::Role};
+use tidemark_wire::{
+    Address,
+    map::{NodeState, Role},
+};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{FILINGS, assert_repeats, count_held, loaded, replicas, seconds};
@@ -272,6 +275,115 @@ fn a_drained_shard_that_still_runs_gives_up_its_files() {
         begin(&client).await;
         finished(&client).await;
         SECRET.ensure_gone(&cluster).unwrap();
+    });
+}
+
+#[test]
+fn a_drained_shard_that_starts_on_an_old_disk_cleans_itself_first() {
+    block_on(async {
+        let (cluster, client) =
+            loaded(Shape { replicas: 2, spare_shards: 1, retention: seconds(5), ..small() }).await;
+        file(&client, SECRET).await;
+        let drained = replicas(&cluster, 0).await.remove(0);
+        let old_disk = cluster.bed.disk(&drained).snapshot();
+        cluster.administer(&drained, NodeAction::Drain).await.unwrap();
+        seal(&client, Index::Keyword, SECRET).await;
+        begin(&client).await;
+        finished(&client).await;
+        sleep(seconds(2)).await;
+        cluster.cut_power(&drained);
+        cluster.bed.disk(&drained).restore(&old_disk);
+        cluster.boot(&drained);
+        assert_cleans_itself_first(&cluster, &drained).await;
+    });
+}
+
+#[test]
+fn a_log_node_that_was_cut_off_through_an_erasure_cleans_itself_first() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { retention: seconds(5), ..small() }).await;
+        let (shards, logs) = (replicas(&cluster, 0).await, cluster.with_role(Role::Log));
+        cluster.cut_power(&shards[0]);
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        sleep(seconds(90)).await;
+        let leader = keyword_leader(&client).await;
+        let away = logs.iter().find(|log| **log != leader).unwrap();
+        assert_found(&cluster, away, &[("archive/keyword", "the text")]);
+        cluster.bed.network.isolate(away);
+        sleep(seconds(5)).await;
+        begin(&client).await;
+        finished(&client).await;
+        // Each of the leader's roll calls waits for a silent node.
+        cluster.bed.network.isolate(&shards[0]);
+        sleep(seconds(1)).await;
+        cluster.bed.network.reconnect(away);
+        assert_cleans_itself_first(&cluster, away).await;
+    });
+}
+
+async fn keyword_leader(client: &Client) -> Address {
+    let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+    status.indexes.keyword.leader.unwrap().into()
+}
+
+#[test]
+fn a_shard_that_is_cut_from_the_leaders_alone_cleans_itself_when_an_erasure_finishes_without_it() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { retention: seconds(5), ..small() }).await;
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        let (shard, leader) = (replicas(&cluster, 0).await.remove(0), keyword_leader(&client).await);
+        // No call says which node leads the map.
+        for other in cluster.with_role(Role::Log).into_iter().filter(|log| *log != leader) {
+            cluster.bed.network.heal();
+            for log in [&leader, &other] {
+                cluster.bed.network.cut(&shard, log);
+                cluster.bed.network.cut(log, &shard);
+            }
+            sleep(seconds(7)).await;
+            if cluster.map().await.unwrap().member(&shard).unwrap().state == NodeState::Down {
+                break;
+            }
+        }
+        begin(&client).await;
+        finished(&client).await;
+        assert!(!traces(&cluster, &shard).is_empty());
+        sleep(seconds(3)).await;
+        assert_cleans_itself_first(&cluster, &shard).await;
+    });
+}
+
+#[test]
+fn an_erasure_leaves_the_archive_to_a_replica_that_is_up_but_behind() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { retention: seconds(5), ..small() }).await;
+        let slow = replicas(&cluster, 0).await.remove(2);
+        cluster.delay_applying(&slow, Index::Token, seconds(60));
+        file(&client, SECRET).await;
+        seal(&client, Index::Keyword, SECRET).await;
+        cluster.until_healthy(seconds(200)).await.unwrap();
+        begin(&client).await;
+        for revision in 2..600 {
+            client.write(Index::Token, vec![filings::put(Index::Token, 0, revision)].into()).await.unwrap();
+            sleep(seconds(1) / 2).await;
+            assert!(cluster.is_ready(&slow), "{revision}");
+        }
+        finished(&client).await;
+        SECRET.ensure_gone(&cluster).unwrap();
+    });
+}
+
+#[test]
+fn an_erasure_that_waits_for_a_partition_names_its_shards() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { partitions: 2, replicas: 1, ..small() }).await;
+        let away = replicas(&cluster, 1).await.remove(0);
+        cluster.cut_power(&away);
+        begin(&client).await;
+        sleep(seconds(10)).await;
+        let nodes = Vec::from_iter(latest(&client).await.nodes.into_iter().map(|it| (it.address, it.state)));
+        assert_eq!(nodes, [(away.to_string(), ErasureState::Away)]);
     });
 }
 

@@ -1,0 +1,29 @@
+# `erase --wait` waited for ever for a partition with no replica
+
+## Found by
+
+Independent tests of the store and of the operator's tools.
+
+## How it showed
+
+With a partition's only shard down, the command was still waiting after 165 s, and named neither partition nor shard.
+
+## Cause
+
+It gives up a minute after it first sees a shard that is away, but an erasure listed no nodes until it began to clean them.
+
+## Fix
+
+Before that, an erasure lists as away the shards that are down of each partition with no ready replica.
+
+## Test
+
+`an_erasure_that_waits_for_a_partition_names_its_shards` in the simulation.
+
+## Cost
+
+None.
+
+## What failed
+
+Nothing.

@@ -1,0 +1,45 @@
+# Nodes were ready with erased content
+
+## Found by
+
+Independent tests of the store, of the operator's tools, and of a record of clients' requests.
+
+## How it showed
+
+A drained shard that restarted on an old disk kept a sealed filing for good. A log node that was paused through an erasure
+was `ready` for 2 s before its archive was clean. A shard that was cut from the leaders, but not from another voter, went on
+serving from files that an erasure had passed over.
+
+## Cause
+
+Each asked which erasure had finished only at a start or after a silence, and a shard with no partition never did.
+
+## Fix
+
+Any voter now answers that question, and a node takes the newest answer. A log node asks every second, and
+is ready only on an answer from the last 10 s. A shard asks while the map has it down. One that starts with files and no
+partition gives them up first.
+
+`erase --wait` also waits for each node that the gateway sees at work.
+
+A shard with a partition is still ready while it keeps an old copy of another. That copy is never served, and goes 5 s after
+its partition is whole. Two traders that each waited for that would wait for ever.
+
+## Test
+
+In the simulation: `a_drained_shard_that_starts_on_an_old_disk_cleans_itself_first`,
+`a_log_node_that_was_cut_off_through_an_erasure_cleans_itself_first` and
+`a_shard_that_is_cut_from_the_leaders_alone_cleans_itself_when_an_erasure_finishes_without_it`.
+
+## Cost
+
+One small call a second from each log node to each voter. A node that an erasure passes over learns of it within a second,
+not at once.
+
+## What failed
+
+Taking a shard out of service whenever it cannot ask the leader was dropped, since one cut link would then stop a partition
+that has one replica.
+
+At first a shard too believed only a majority of the voters. That passed a scenario with five, and failed on real processes
+with three, where the two leaders are a majority. Any one voter's word is enough to show that an erasure has finished.
