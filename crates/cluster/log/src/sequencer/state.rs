@@ -62,6 +62,7 @@ const TRIMMING_BLOCKED_MS: u64 = 120_000;
 pub enum Rules {
     Format1,
     Format2,
+    Format3,
 }
 
 /// What the leader proposes. Each tick but an interruption makes exactly one commit.
@@ -290,7 +291,8 @@ impl State {
             return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
         }
         for (name, time) in &write.watermarks {
-            self.clocks.note_watermark(name, *time, leads.get(name).copied().unwrap_or(0), record.stamp.time);
+            let lead_ms = leads.get(name).copied().unwrap_or(0);
+            self.clocks.note_watermark(rules, name, *time, lead_ms, record.stamp.time);
             let watermark = self.writers.entry(name.clone()).or_insert(*time);
             *watermark = if rules == Rules::Format1 { (*watermark).max(*time) } else { *time };
             // The restore's own mark, in 1970, is no sign of the writers' return.

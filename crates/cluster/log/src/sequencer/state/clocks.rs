@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Allowances, CommitStamp, Timestamp};
 use tidemark_wire::Address;
 
+use super::Rules;
+
 /// Stands for an outage that nothing measured: ten years.
 const UNKNOWN_GAP_MS: u64 = 10 * 365 * 24 * 3600 * 1000;
 
@@ -72,27 +74,40 @@ impl Clocks {
     }
 
     /// Notes a watermark that arrived by `now`, from a clock that is said to be at most `lead_ms` ahead.
-    /// Whatever it says, it stands for no later moment than its arrival.
+    ///
+    /// It stands for no later moment than itself less that lead, or than its first arrival. A name can pass to
+    /// another machine at any time, so what came before under it may raise the lead but never lowers it.
     ///
     /// The writer measured its lead against an answer no older than that to its last watermark, if it had one.
     /// Whatever commit times have lost since then has added to the lead.
-    pub fn note_watermark(&mut self, writer: &str, watermark: Timestamp, lead_ms: u64, now: Timestamp) {
+    pub fn note_watermark(
+        &mut self,
+        rules: Rules,
+        writer: &str,
+        watermark: Timestamp,
+        lead_ms: u64,
+        now: Timestamp,
+    ) {
         let known = self.writers.get(writer).copied();
+        let lost_ms = self.allowances.lost_since_ms(known.map(|known| known.arrived).unwrap_or_default());
+        let is_older_format = rules != Rules::Format3;
         let clock = match known {
             // Sent again, a watermark is no fresher than it was the first time.
             Some(known) if watermark == known.highest => {
-                WriterClock { lead_ms: known.highest_lead_ms, ..known }
+                let lead_ms = if is_older_format { 0 } else { lead_ms }.max(known.highest_lead_ms);
+                WriterClock { highest_lead_ms: lead_ms, lead_ms, ..known }
             }
             // An older one may be a late duplicate, or come from another machine with a lead of its own.
             Some(known) if watermark < known.highest => {
+                let lead_ms = if is_older_format { lead_ms } else { lead_ms.saturating_add(lost_ms) };
                 WriterClock { lead_ms: lead_ms.max(known.highest_lead_ms), ..known }
             }
             _ => {
-                let answered = known.map(|known| known.arrived).unwrap_or_default();
-                let lead_ms = lead_ms.saturating_add(self.allowances.lost_since_ms(answered));
-                let vouched = watermark.minus_millis(lead_ms).min(now);
-                let earlier = known.map(|known| known.highest.minus_millis(known.highest_lead_ms));
-                let lead_ms = watermark.millis_since(earlier.map_or(vouched, |earlier| earlier.max(vouched)));
+                let mut vouched = watermark.minus_millis(lead_ms.saturating_add(lost_ms)).min(now);
+                if let Some(known) = known.filter(|_| is_older_format) {
+                    vouched = vouched.max(known.highest.minus_millis(known.highest_lead_ms));
+                }
+                let lead_ms = watermark.millis_since(vouched);
                 WriterClock { highest: watermark, highest_lead_ms: lead_ms, lead_ms, arrived: now }
             }
         };
@@ -112,5 +127,43 @@ impl Clocks {
 
     fn vouched(&self, writer: &str, watermark: Timestamp) -> Timestamp {
         watermark.minus_millis(self.writers.get(writer).map_or(0, |clock| clock.lead_ms))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        /// Machines with any clock and any backlog take turns under one name, and their batches take any time.
+        /// The figures are whole seconds, so that watermarks often repeat.
+        #[test]
+        fn a_watermark_never_stands_for_more_than_its_writer_has_delivered(
+            sends in vec((0..3i64, -9..9i64, 0..9i64, 0..3i64), 1..40),
+        ) {
+            let (mut clocks, mut now) = (Clocks::default(), 1000);
+            let time = |seconds: i64| Timestamp(1000 * seconds);
+            for (pause, skew, behind, delay) in sends {
+                now += pause;
+                let delivered = now - delay - behind;
+                let (watermark, lead_ms) = (time(delivered + skew), 1000 * skew.max(0) as u64);
+                clocks.note_watermark(Rules::Format3, "fleet", watermark, lead_ms, time(now));
+                prop_assert!(clocks.vouched("fleet", watermark) <= time(delivered));
+            }
+        }
+    }
+
+    #[test]
+    fn a_fast_machine_that_takes_over_with_a_backlog_is_as_far_behind_as_it_says() {
+        let vouched = |rules| {
+            let mut clocks = Clocks::default();
+            clocks.note_watermark(rules, "fleet", Timestamp(100_000), 0, Timestamp(100_000));
+            clocks.note_watermark(rules, "fleet", Timestamp(130_000), 60_000, Timestamp(100_000));
+            clocks.vouched("fleet", Timestamp(130_000))
+        };
+        assert_eq!(vouched(Rules::Format3), Timestamp(70_000));
+        assert_eq!(vouched(Rules::Format2), Timestamp(100_000), "old ticks replay as they ran");
     }
 }

@@ -24,7 +24,7 @@ impl Log {
     fn next_tick(&self, passed_ms: u64, orders: &[Arc<Order>]) -> Tick {
         let newest = self.state.newest();
         Tick {
-            rules: Rules::Format2,
+            rules: Rules::Format3,
             index: INDEX,
             time: newest.time.plus_millis(passed_ms),
             since: Some((newest.commit, passed_ms)),
