@@ -13,6 +13,9 @@
 //!
 //! Where a long gap between barriers leaves the second measure loose, as after a pause, the third may replace it.
 //!
+//! A tick that a cut holds up is stamped long before any barrier can show it. So a commit that follows a stall is also
+//! placed from an earlier one, by the time between their stamps.
+//!
 //! A source time or `missing_since` is placed against commit times, again with the sequencer's [`Allowances`].
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -75,6 +78,8 @@ struct Timeline {
     arrivals: VecDeque<(Commit, Instant)>,
     /// Nothing after the commit existed at the instant. Both strictly ascend.
     ceilings: VecDeque<(Commit, Instant)>,
+    /// Commits whose arrival was timed to within [`TIGHT`], each with the earliest that it was stamped. They ascend.
+    anchors: VecDeque<(CommitStamp, Instant)>,
 }
 
 /// Rounded up, since an age is never understated.
@@ -110,6 +115,7 @@ impl History {
                 }
                 timeline.arrivals.push_back((timeline.newest.commit, now.monotonic));
                 timeline.allowances = sighting.allowances[index].clone();
+                timeline.note_anchor(now.monotonic);
             }
             timeline.note_ceiling(sighting.ceiling[index], sighting.started);
         }
@@ -159,6 +165,7 @@ impl History {
                 age.max(present.map_or(0, since)).min(absent.map_or(u64::MAX, since))
             }
         };
+        let by_monotonic = by_monotonic.max(timeline.stamped_in_stall(stamp).map_or(0, since));
         Some(by_monotonic.max(self.wall(now).millis_since(stamp.time)))
     }
 
@@ -198,6 +205,12 @@ impl History {
         let complete = timeline.complete_through(stamp, missing_since);
         let trailing = complete.map_or(0, |complete| timeline.between(complete, stamp.time));
         let mut staleness = self.age_ms(index, stamp, now)?.saturating_add(trailing);
+        let newest = timeline.newest;
+        // The allowances don't yet say what commit times lost after the newest commit that a barrier showed.
+        if let Some(complete) = complete.filter(|&it| stamp.commit > newest.commit && it <= newest.time) {
+            let age = self.age_ms(index, &newest, now)?;
+            staleness = staleness.max(age.saturating_add(timeline.between(complete, newest.time)));
+        }
         if let Some(since) = missing_since {
             // It is the time of another index's commit, which another leader's clock may have stamped.
             let has_reached = |other: &(Index, &Timeline)| other.0 != index && other.1.newest.time >= since;
@@ -249,6 +262,32 @@ impl Timeline {
             self.ceilings.pop_front();
         }
         self.ceilings.push_back((ceiling, at));
+    }
+
+    fn note_anchor(&mut self, arrived: Instant) {
+        let Some(absent) = self.absent_at(self.newest.commit).filter(|&absent| arrived - absent <= TIGHT)
+        else {
+            return;
+        };
+        let stamped = self.stamped_in_stall(&self.newest).unwrap_or(absent);
+        if self.anchors.len() == MAX_CEILINGS {
+            self.anchors.pop_front();
+        }
+        self.anchors.push_back((self.newest, stamped));
+    }
+
+    /// When a commit was stamped, if it was slow to follow the one before. A tick is proposed only once the last has
+    /// committed, so otherwise it can't have been held up for long.
+    fn stamped_in_stall(&self, stamp: &CommitStamp) -> Option<Instant> {
+        let absent = self.absent_at(stamp.commit)?;
+        let earliest =
+            self.absent_at(Commit(stamp.commit.0 - 1)).filter(|&earliest| absent - earliest > TIGHT)?;
+        let earlier = self.anchors.partition_point(|(anchor, _)| anchor.commit < stamp.commit).checked_sub(1);
+        let (anchor, stamped) = self.anchors[earlier?];
+        // Elapsed time leaves out elections, and commit times stand still while clocks are set back.
+        let gap_ms =
+            stamp.elapsed_ms.saturating_sub(anchor.elapsed_ms).max(stamp.time.millis_since(anchor.time));
+        Some((stamped + Duration::from_millis(gap_ms)).clamp(earliest, absent))
     }
 
     /// The first moment at which the commit is known to have existed.

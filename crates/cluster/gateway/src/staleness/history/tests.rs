@@ -248,3 +248,34 @@ fn a_gap_in_the_barriers_leaves_ages_in_doubt_only_if_the_newest_commit_was_made
         }
     }
 }
+
+#[test]
+fn a_tick_that_a_cut_held_up_hides_none_of_the_cut_though_every_clock_was_set_back() {
+    let before = healthy();
+    let mut history = before.history_until(5000);
+    let after = World { gateway_skew: -20_000, voter_skew: -20_000, lone_voter: true, ..before };
+    // Commit 21 is stamped at 5250, but no voter that answers has it until 8250.
+    for (time, commit) in [(8150, 20), (8200, 20), (8250, 21)] {
+        after.observe(&mut history, time, before.stamp(commit)).unwrap();
+    }
+    // The shards may already have the next, whose time stood still.
+    let next = CommitStamp { commit: Commit(22), elapsed_ms: 8250, ..before.stamp(21) };
+    let missing_since = Some(before.stamp(8).time);
+    for stamp in [before.stamp(21), next] {
+        let staleness =
+            |missing_since| history.staleness_ms(Index::Dense, &stamp, missing_since, after.now(8260));
+        assert!((6260..6400).contains(&staleness(missing_since).unwrap()), "{:?}", staleness(missing_since));
+        assert!((3010..3150).contains(&staleness(None).unwrap()), "{:?}", staleness(None));
+    }
+}
+
+#[test]
+fn an_election_adds_nothing_to_the_age_of_the_commit_that_ends_it() {
+    let world = healthy();
+    let mut history = world.history_until(5000);
+    let first = CommitStamp { commit: Commit(21), elapsed_ms: 5000, ..world.stamp(32) };
+    for (time, stamp) in [(7950, world.stamp(20)), (8000, first)] {
+        world.observe(&mut history, time, stamp).unwrap();
+    }
+    assert_eq!(history.age_ms(Index::Dense, &first, world.now(8000)), Some(50));
+}
