@@ -130,6 +130,10 @@ impl Outgoing for MissingResponse {
     fn renumber(&mut self, _: Numbering) {}
 }
 
+impl Outgoing for () {
+    fn renumber(&mut self, _: Numbering) {}
+}
+
 impl Outgoing for HoldList {
     fn renumber(&mut self, numbering: Numbering) {
         self.holds.iter_mut().for_each(|hold| hold.renumber(numbering));

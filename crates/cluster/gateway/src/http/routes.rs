@@ -212,10 +212,12 @@ impl Service {
         let _turn = tokio::time::timeout(crate::view::READ_TIMEOUT, self.bulk_reads.acquire())
             .await
             .map_err(|_| crate::error::overloaded("too many reads are waiting"))?;
-        let has_limit = read.max_staleness_ms.is_some();
-        let response = as_shown_to(key, self.gateway.read(index, read).await?);
+        let (response, judged) = self.gateway.read_to_encode(index, read).await?;
+        let response = as_shown_to(key, response);
         // A staleness limit holds when the answer is sent, so such an answer waits for no thread.
-        if has_limit { Ok(to_json(&response)) } else { self.off_thread(move || to_json(&response)).await }
+        let encode = move || to_json(&response);
+        let json = if judged.is_some() { encode() } else { self.off_thread(encode).await? };
+        self.gateway.check_fresh(judged).map(|()| json)
     }
 }
 

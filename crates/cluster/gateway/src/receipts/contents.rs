@@ -1,8 +1,10 @@
 //! Making a receipt of an answer, and reading the answer back.
 
+use std::{sync::Arc, time::Duration};
+
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
-use tidemark_api::{ApiError, ErrorCode, Hit, SearchRequest, SearchResponse, Stages};
+use serde_json::value::{RawValue, to_raw_value};
+use tidemark_api::{ApiError, Hit, SearchRequest, SearchResponse, Stages};
 use tidemark_env::Env;
 use tidemark_wire::receipts::ReceiptKey;
 use tokio::time::Instant;
@@ -11,10 +13,14 @@ use super::{
     envelope::{self, Envelope},
     ring::Ring,
 };
-use crate::{error::unavailable, heavy::off_thread};
+use crate::{error::unavailable, heavy::off_thread, staleness::Judged};
 
 /// A larger answer is made into a receipt off the threads that serve other searches.
 const INLINE_BYTES: usize = 64 << 10;
+
+/// What making a larger receipt is expected to take, with room to spare.
+const FIRST_ALLOWANCE: Duration = Duration::from_millis(20);
+const TIME_PER_BYTE: Duration = Duration::from_nanos(30);
 
 /// What a receipt holds, as JSON, so that these types can gain optional keys and still open old receipts.
 #[derive(Serialize, Deserialize)]
@@ -55,27 +61,37 @@ impl Issuer {
         mut answer: SearchResponse,
         era: u64,
     ) -> Result<SearchResponse, ApiError> {
-        let (Self { request, max_staleness_ms, deadline, key }, began) = (self, Instant::now());
-        let contents = Contents { request, hits: &answer.hits, stages: answer.stages, era };
-        let contents = serde_json::to_vec(&contents).expect("an answer is plain data");
-        let (is_small, nonce) = (contents.len() <= INLINE_BYTES, env.random_bytes());
-        let close = move || envelope::close(&contents, &key, nonce);
-        if is_small {
-            return Ok(SearchResponse { receipt: Some(close()?), ..answer });
+        let Self { request, max_staleness_ms, deadline, key } = self;
+        let judged = Judged::now(answer.stages, None, max_staleness_ms);
+        let hits = to_raw_value(&answer.hits).expect("an answer is plain data");
+        let bytes = hits.get().len() + request.get().len();
+        let close = move |stages, nonce| {
+            let contents = Contents { request: request.clone(), hits: &hits, stages, era };
+            envelope::close(&serde_json::to_vec(&contents).expect("an answer is plain data"), &key, nonce)
+        };
+        if bytes <= INLINE_BYTES {
+            return Ok(SearchResponse { receipt: Some(close(answer.stages, env.random_bytes())?), ..answer });
         }
-        answer.receipt = Some(off_thread(env, deadline, close).await??);
-        // A staleness limit holds when the answer is sent.
-        let staleness_ms = answer.staleness_ms + began.elapsed().as_millis() as u64;
-        match max_staleness_ms.filter(|&limit| staleness_ms > limit) {
-            None => Ok(answer),
-            Some(limit) => {
-                let message = format!(
-                    "the answer was {staleness_ms} ms stale once its receipt was made, over the limit of \
-                     {limit} ms; try again, or lower `limit`"
-                );
-                let stages = Some(Box::new(answer.stages));
-                Err(ApiError { stages, ..ApiError::new(ErrorCode::TooStale, message) })
+        // The receipt has the answer's own figures, so they must allow for its making. If that takes longer than
+        // they allow, it is made again.
+        let (close, mut allowed) = (Arc::new(close), FIRST_ALLOWANCE + TIME_PER_BYTE * bytes as u32);
+        loop {
+            let (close, nonce) = (close.clone(), env.random_bytes());
+            let work = move || {
+                let began = judged.elapsed();
+                (began, close(judged.after(began + allowed), nonce))
+            };
+            let (began, receipt) = off_thread(env, deadline, work).await?;
+            answer.receipt = Some(receipt?);
+            let took = judged.elapsed() - began;
+            judged.check_after(began + allowed.max(took))?;
+            if took <= allowed {
+                answer.stages = judged.after(began + allowed);
+                answer.staleness_ms =
+                    answer.stages.values().map(|stage| stage.staleness_ms).fold(0, u64::max);
+                return Ok(answer);
             }
+            allowed = 2 * took;
         }
     }
 }

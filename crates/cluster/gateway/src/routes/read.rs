@@ -15,6 +15,7 @@ use crate::{
     gateway::Gateway,
     ranking::Cursors,
     services::Services,
+    staleness::Judged,
     view::{READ_TIMEOUT, Views, Wanted, session_after, stored_fields},
 };
 
@@ -22,8 +23,31 @@ const MISSING_PAGE: usize = 1000;
 
 impl Gateway {
     pub async fn read(&self, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {
-        let views = &self.services()?.views;
-        views.numbered((index, request), |(index, request)| read(views, index, request)).await
+        let (response, judged) = self.read_to_encode(index, request).await?;
+        self.check_fresh(judged).map(|()| response)
+    }
+
+    /// For a caller with more work to do on the answer, which ends with [`Self::check_fresh`].
+    pub(crate) async fn read_to_encode(
+        &self,
+        index: Index,
+        request: ReadRequest,
+    ) -> Result<(ReadResponse, Option<Judged>), ApiError> {
+        let (views, mut judged) = (&self.services()?.views, None);
+        let kept = &mut judged;
+        let response = views.numbered((index, request), |(index, request)| async move {
+            let (response, judged) = read(views, index, request).await?;
+            *kept = judged;
+            Ok(response)
+        });
+        Ok((response.await?, judged))
+    }
+
+    /// Refuses a read that has passed its limit since it was judged.
+    pub(crate) fn check_fresh(&self, judged: Option<Judged>) -> Result<(), ApiError> {
+        let numbering = self.services()?.views.numbering();
+        let checked = judged.map_or(Ok(()), |judged| judged.check_after(judged.elapsed()));
+        numbering.outward(checked)
     }
 
     pub async fn document(&self, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {
@@ -66,7 +90,11 @@ async fn missing(
     Ok(MissingResponse { documents: documents.collect(), waived_through, cursor })
 }
 
-async fn read(views: &Views, index: Index, request: ReadRequest) -> Result<ReadResponse, ApiError> {
+async fn read(
+    views: &Views,
+    index: Index,
+    request: ReadRequest,
+) -> Result<(ReadResponse, Option<Judged>), ApiError> {
     check_at_most("`ids`", request.ids.len(), MAX_READ_IDS, "ids")?;
     for (place, id) in request.ids.iter().enumerate().filter(|(_, id)| id.len() > MAX_ID_BYTES) {
         check_at_most(&format!("`ids[{place}]`"), id.len(), MAX_ID_BYTES, "bytes")?;
@@ -77,28 +105,30 @@ async fn read(views: &Views, index: Index, request: ReadRequest) -> Result<ReadR
     (wanted.session[index], wanted.at[index], wanted.seals) = (session[index], request.at, session);
     let keys: &Vec<_> = &request.ids.iter().map(|id| DocKey::of(id)).collect();
 
-    let (stamp, held) = views
+    let (stamp, judged, held) = views
         .pinned(&wanted, |pin| async move {
             let view = pin.view().await?;
             let held = pin.read(index, Some(view.seals), keys).await?;
-            let stamp = if pin.wanted.max_staleness_ms.is_some() {
+            let (stamp, judged) = if pin.wanted.max_staleness_ms.is_some() {
                 let (evidence, _) = pin.get_document(view, None, pin.gaps_wanted()).await?;
-                pin.stages(&evidence, &[index]).await?;
-                evidence.stamps[index]
+                let stages = pin.stages(&evidence, &[index]).await?;
+                (evidence.stamps[index], Some(Judged::now(stages, Some(index), pin.wanted.max_staleness_ms)))
             } else {
                 let partition = keys.first().map_or(0, |key| key.partition(pin.partitions()));
-                pin.ask(partition, &Prepare { at: view.at, query: None, gaps: None }).await?.stamps[index]
+                let prepared = pin.ask(partition, &Prepare { at: view.at, query: None, gaps: None }).await?;
+                (prepared.stamps[index], None)
             };
-            Ok((stamp, held))
+            Ok((stamp, judged, held))
         })
         .await?;
     let documents = request.ids.into_iter().zip(held).map(|(id, held)| held_document(index, id, held));
-    Ok(ReadResponse {
+    let response = ReadResponse {
         commit: stamp.commit,
         commit_time: stamp.time,
         session: session_after(session, index, stamp.commit),
         documents: documents.collect(),
-    })
+    };
+    Ok((response, judged))
 }
 
 async fn document(views: &Views, id: &str, query: DocumentQuery) -> Result<DocumentResponse, ApiError> {

@@ -2,8 +2,10 @@
 
 mod evidence;
 mod history;
+mod judged;
 mod verdict;
 
 pub use evidence::Evidence;
 pub use history::{Diverged, History, Now, Sighting};
+pub use judged::Judged;
 pub use verdict::{Judge, Verdict};

@@ -1,8 +1,9 @@
-//! The remedies for a document that never reaches one index.
+//! The remedies for a document that never reaches one index, and limits on large answers.
 
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidemark_wire::map::Settings;
 use tokio::{process::Command, time::sleep};
 
 use crate::harness::*;
@@ -56,4 +57,23 @@ async fn a_missing_document_is_named_and_can_be_tolerated_waived_sealed_or_deliv
     assert_eq!(search(0).await.unwrap()["stages"]["token"]["missing_since"], Value::Null);
     staleness_command(&cluster, "unwaive token").await.unwrap();
     is_refused_for(0, 3).await;
+}
+
+#[tokio::test]
+async fn a_read_that_passes_its_limit_while_it_is_encoded_is_refused() {
+    let cluster = Cluster::start_with(Settings { replicas: 1, token_dims: 32, ..SETTINGS }, |_| {}).await;
+    // 1,000 vectors of 32 bytes, and a scale for each, in base64.
+    let (int8, scales) = ("ITFB".repeat(10_666) + "ITE=", "KUtLOylLSzspS0s7".repeat(333) + "KUtLOw==");
+    for first in (0..300).step_by(30) {
+        let put =
+            |id| json!({"op": "put", "id": id, "revision": 1, "tokens": {"int8": int8, "scales": scales}});
+        let ops = Vec::from_iter(names(first..first + 30).into_iter().map(put));
+        cluster.try_write("token", json!({"ops": ops, "wait": "searchable"})).await.unwrap();
+    }
+    let read = json!({"ids": names(0..300), "max_staleness_ms": 400});
+    eventually("the encoding takes a read past its limit", async || {
+        let refused = cluster.post("/v1/indexes/token/read", read.clone()).await.err()?;
+        format!("{refused:?}").contains("large answer").then(|| refused.assert(503, "too_stale", "token"))
+    })
+    .await;
 }

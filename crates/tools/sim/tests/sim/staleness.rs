@@ -2,9 +2,11 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use tidemark_api::{ErrorCode, SearchRequest, SearchResponse, Wait, WaiverRequest, WriteRequest};
+use tidemark_api::{
+    ErrorCode, Op, ReceiptRequest, SearchRequest, SearchResponse, Wait, WaiverRequest, WriteRequest,
+};
 use tidemark_check::Gateway;
-use tidemark_core::{Index, Timestamp};
+use tidemark_core::{Index, Revision, Timestamp};
 use tidemark_env::Clock;
 use tidemark_sim::{Client, Cluster, Shape, block_on, filings};
 use tidemark_wire::{Call, map::Role, shard::Gather};
@@ -221,5 +223,27 @@ fn a_waiver_outlasts_a_restart_of_everything_and_covers_nothing_later() {
         put(&client, Index::Keyword, 300..301, 1).await;
         sleep(seconds(3)).await;
         assert_about(search(&client).await.staleness_ms, 3000);
+    });
+}
+
+#[test]
+fn the_time_that_a_large_receipt_takes_counts_in_the_answer_and_in_the_receipt() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        let fields = || serde_json::from_value(serde_json::json!({"title": "v. ".repeat(400)})).ok();
+        let ops = FILINGS.map(|number| Op::put_text(filings::id(number), Revision(2), "word0", fields()));
+        let request = WriteRequest { wait: Some(Wait::Searchable), ..Vec::from_iter(ops).into() };
+        client.write(Index::Keyword, request).await.unwrap();
+        cluster.bed.speed(&client.address).set_cpu_time(seconds(1));
+        for _ in 0..10 {
+            let (limit, timeout_ms) = (Some(100), Some(20_000));
+            let request = SearchRequest { limit, timeout_ms, receipt: true, ..filings::query(0) };
+            let answer = client.search(request).await.unwrap();
+            let age_ms = true_time(&cluster).millis_since(answer.oldest_commit_time);
+            assert!(answer.staleness_ms + 2 >= age_ms, "{} ms for {age_ms}", answer.staleness_ms);
+            let open = ReceiptRequest { receipt: answer.receipt.unwrap() };
+            let opened = client.call(|gateway| async move { gateway.open_receipt(open).await }).await;
+            assert_eq!(opened.unwrap().stages, answer.stages);
+        }
     });
 }
