@@ -22,3 +22,7 @@ pub const MAX_READ_IDS: usize = 1000;
 pub const MAX_TIMEOUT_MS: u64 = 60_000;
 /// Each partition sends the times of one more missing document than a search tolerates.
 pub const MAX_TOLERATED_MISSING: u8 = 100;
+
+/// How much longer than the retention commits are kept for a partition that is behind. It is bounded so that a dead
+/// partition stops neither expiry nor erasure.
+pub const MAX_HOLDBACK_MS: u64 = 10 * 60 * 1000;

@@ -125,6 +125,8 @@ pub struct Report {
     pub partition: Option<u16>,
     /// The commits that a shard would reopen at after a power loss, verified since it last started.
     pub checkpointed: Option<Commits>,
+    /// The `elapsed_ms` of the commits that a shard has applied.
+    pub applied_ms: PerIndex<u64>,
     pub documents: PerIndex<u64>,
     /// The size of the store that a shard has open, or of a log node's batches.
     pub stored_bytes: u64,
@@ -205,6 +207,16 @@ pub struct TrimPoint {
     pub unwanted: Commits,
     /// So has every replica that is up and has its store open. An erasure leaves them the archive beyond it.
     pub followed: Commits,
+    pub served: PerIndex<Served>,
+}
+
+/// How far the slowest partitions have applied one index, by `elapsed_ms`. Zero while that is not known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Served {
+    /// Every partition has a replica that has come this far, and that is no worse in the other indexes.
+    pub by_best_ms: u64,
+    /// Every ready replica has.
+    pub by_all_ms: u64,
 }
 
 impl Call for Heartbeat {

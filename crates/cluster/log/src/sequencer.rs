@@ -2,6 +2,7 @@
 
 mod commit_clock;
 mod driver;
+mod holdback;
 mod resumption;
 mod slack;
 mod state;

@@ -112,6 +112,7 @@ pub(crate) async fn report(shard: &Shard, replica: &Replica) -> Ended {
             ready: replica.is_ready(),
             partition: Some(replica.partition),
             checkpointed: Some(checkpointed),
+            applied_ms: progress.applied.map(|stamp| stamp.elapsed_ms),
             documents: progress.documents,
             stored_bytes: progress.disk_bytes,
             ..Report::default()

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tidemark_core::{CommitStamp, Commits, Index, PerIndex};
+use tidemark_api::ApiError;
+use tidemark_core::{CommitStamp, Commits, Index, PerIndex, limits::MAX_HOLDBACK_MS};
 use tidemark_wire::shard::{Progress, Room};
 use tokio::time::Instant;
 
@@ -11,6 +12,7 @@ use super::{
     rotation::Rotation,
     shards::Shards,
 };
+use crate::error::unavailable;
 
 /// Several times what a gather takes, and well short of where searches are shed.
 const CROWDED_WAIT: Duration = Duration::from_millis(15);
@@ -92,7 +94,33 @@ impl Survey {
 
     /// The first partition that has no live replica.
     pub fn dead_partition(&self) -> Option<usize> {
-        self.standings.iter().position(|partition| !partition.iter().any(Standing::is_ready))
+        (0..self.standings.len()).find(|&partition| !self.is_live(partition))
+    }
+
+    pub fn is_live(&self, partition: usize) -> bool {
+        self.standings[partition].iter().any(Standing::is_ready)
+    }
+
+    /// Fails if one partition is so far behind that another has dropped the watermark's commit.
+    pub fn check_overlap(&self) -> Result<(), ApiError> {
+        for index in Index::ALL {
+            let has_dropped = |partition: &Vec<Standing>| {
+                live_reports(partition).map(|report| report.oldest[index]).min() > Some(self.watermark[index])
+            };
+            let applied = self
+                .furthest(index)
+                .enumerate()
+                .filter_map(|(number, it)| Some((it?.applied[index].commit, number)));
+            if let Some((_, slowest)) = applied.min().filter(|_| self.standings.iter().any(has_dropped)) {
+                return Err(unavailable(format!(
+                    "partition {slowest} is so far behind in the {index} index that the others no longer keep its \
+                     commit, which they do for up to {} minutes past the retention. Give its shards room or time \
+                     to catch up, or replace them; see /v1/status",
+                    MAX_HOLDBACK_MS / 60_000
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The first partition in which every live replica's seals trail `newest` by more than `lag_ms`.
@@ -107,13 +135,15 @@ impl Survey {
         self.replicas.iter().flatten().zip(self.standings.iter().flatten())
     }
 
-    /// For each partition, the last report of the replica that is furthest in `index`, preferring live ones.
+    /// For each partition, the last report of the replica that is furthest in `index`, preferring those that
+    /// take searches, and then live ones. One that is ahead in this index but behind in another takes none.
     pub fn furthest(&self, index: Index) -> impl Iterator<Item = Option<&Progress>> {
         self.standings.iter().map(move |partition| {
             let reports =
                 partition.iter().filter_map(|standing| Some((standing, standing.progress.as_deref()?)));
-            let furthest =
-                reports.max_by_key(|(standing, report)| (standing.is_ready(), report.applied[index].commit));
+            let furthest = reports.max_by_key(|(standing, report)| {
+                (standing.in_rotation, standing.is_ready(), report.applied[index].commit)
+            });
             furthest.map(|(_, report)| report)
         })
     }

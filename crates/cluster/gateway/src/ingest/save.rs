@@ -6,7 +6,8 @@ use tidemark_api::{ApiError, ErrorCode};
 use tidemark_core::{CommitStamp, Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_log::{LogClient, Screen, Submission};
-use tokio::time::Instant;
+use tidemark_wire::map::{ClusterMap, NodeState};
+use tokio::{sync::watch, time::Instant};
 
 use super::queue::{Queues, Unsaved};
 use crate::{
@@ -21,7 +22,8 @@ pub struct Ingest {
     pub(super) log: LogClient,
     pub(super) views: Arc<Views>,
     queues: PerIndex<Queues>,
-    lag_bound_ms: u64,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    started: Instant,
 }
 
 impl Ingest {
@@ -30,10 +32,10 @@ impl Ingest {
         log: LogClient,
         views: Arc<Views>,
         metrics: &Arc<Metrics>,
-        lag_bound_ms: u64,
+        map: watch::Receiver<Arc<ClusterMap>>,
     ) -> Self {
         let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, metrics, index));
-        Self { env, log, views, queues, lag_bound_ms }
+        Self { env, log, views, queues, map, started: Instant::now() }
     }
 
     pub fn queued_bytes(&self) -> PerIndex<usize> {
@@ -77,15 +79,29 @@ impl Ingest {
         if !wave.survey.has_room_for_puts() {
             return Some(disks_full());
         }
-        let lag = wave.survey.lags_ms(index, self.views.barriers.seen()?.newest[index]).flatten().max()?;
-        let bound = self.lag_bound_ms;
-        (lag > bound).then(|| {
-            let message = format!(
-                "the {index} index is readable {lag} ms behind what it has saved, over its bound of {bound} ms. \
-                 Nothing was saved. Send the batch again shortly, and its deletes alone at once"
-            );
-            ApiError::new(ErrorCode::IndexLagging, message)
-        })
+        let lags = wave.survey.lags_ms(index, self.views.barriers.seen()?.newest[index]);
+        // A partition that has never reported to this gateway has been away for at least as long as it has run.
+        let lags = lags.map(|lag| lag.unwrap_or_else(|| self.started.elapsed().as_millis() as u64));
+        let (lag, partition) = lags.zip(0..).max()?;
+        let map = self.map.borrow();
+        let bound = map.settings.lag_bound_ms;
+        if lag <= bound {
+            return None;
+        }
+        // Clients take this refusal to another gateway, but wait out a lag where they are.
+        if !wave.survey.is_live(partition.into())
+            && map.replicas(partition).any(|it| it.state == NodeState::Ready)
+        {
+            return Some(unavailable(format!(
+                "this gateway can't reach partition {partition}, so it can't tell the {index} index's lag. Nothing \
+                 was saved. Use another gateway, and check this one's network"
+            )));
+        }
+        let message = format!(
+            "the {index} index is readable {lag} ms behind what it has saved, over its bound of {bound} ms. \
+             Nothing was saved. Send the batch again shortly, and its deletes alone at once"
+        );
+        Some(ApiError::new(ErrorCode::IndexLagging, message))
     }
 
     /// The rules, with every change that has been acknowledged.

@@ -119,6 +119,10 @@ async fn place(log: &LogClient, views: &Views, key: &Key, request: HoldRequest) 
             ErrorCode::HoldBudget,
             "a log node's disk is filling; bring back any shards that are down, or add space",
         ),
+        LogError::Rejected(Rejection::CommitExpired { index, .. }) if request.at.is_none() => unavailable(format!(
+            "the shards are so far behind in the {index} index that the log no longer keeps their commit; try \
+             again when `lag_ms` in /v1/status has fallen"
+        )),
         error => from_log(error),
     })?;
     Ok(described((hold, None)))

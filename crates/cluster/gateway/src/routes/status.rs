@@ -62,6 +62,7 @@ impl Gateway {
                 "no replica of partition {partition} has the newest seals; check that they reach the log nodes"
             )));
         }
+        survey.check_overlap()?;
         match survey.watermark.reaches(&Commits::from_fn(|_| Commit(1))) {
             true => Ok(()),
             false => Err(unavailable("the shards have not applied the first commits yet; try again")),

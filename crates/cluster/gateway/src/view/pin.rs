@@ -166,9 +166,9 @@ impl<'a> Pin<'a> {
         match error {
             // Only commits that the client named can be too old for good.
             CallError::Refused(Refusal::Expired { index, .. }) if self.wanted.at[index].is_none() => {
-                Failure::Retry(unavailable(format!(
-                    "partition {partition} has moved on from the pinned commits"
-                )))
+                let moved_on =
+                    || unavailable(format!("partition {partition} has moved on from the pinned commits"));
+                Failure::Retry(self.seat.wave.survey.check_overlap().err().unwrap_or_else(moved_on))
             }
             // Clients take a plain timeout to another gateway, which would only add to the overload.
             CallError::Timeout | CallError::Refused(Refusal::DeadlinePassed)

@@ -28,6 +28,7 @@ use tokio::{
 use super::{
     Waiting,
     commit_clock::CommitClock,
+    holdback::Holdback,
     resumption,
     slack::Slack,
     state::{Outcome, Readings, Rules, State, Tick, sole_order},
@@ -90,7 +91,7 @@ pub struct Driver {
 
 impl Driver {
     pub async fn run(mut self) {
-        let mut slack = Slack::default();
+        let (mut slack, mut holdback) = (Slack::default(), None::<Holdback>);
         // This node's last commit, and the moment that its `elapsed_ms` stands for.
         let mut counted: Option<(Commit, Instant)> = None;
         let (mut commit_clock, mut watched) = (None, Watched::default());
@@ -119,6 +120,7 @@ impl Driver {
             let newest = self.group.read(State::newest);
             let continues = counted.is_some_and(|(last, _)| last == newest.commit);
             commit_clock.take_if(|_| !continues);
+            holdback.take_if(|_| !continues);
             let start_clock = || {
                 let expected = self.group.read(|state| state.expected_time(&clocks.voters));
                 CommitClock::start(expected.unwrap_or(clocks.median), proposed)
@@ -131,12 +133,15 @@ impl Driver {
             if self.refuses_deletes.load(Relaxed) {
                 trim.unwanted = checkpointed;
             }
+            let now_ms = newest.elapsed_ms + since.filter(|_| continues).map_or(0, |(_, ms)| ms);
+            let (served, retention_ms) =
+                (self.trim_point.borrow().served[self.index], self.map.borrow().settings.retention_ms);
             let tick = Tick {
-                rules: Rules::Format2,
+                rules: Rules::Format3,
                 index: self.index,
                 time,
                 since,
-                retention_ms: self.map.borrow().settings.retention_ms,
+                retention_ms: holdback.get_or_insert_default().retention_ms(now_ms, served, retention_ms),
                 trim,
                 orders: match resumption {
                     Some(action) => sole_order(action),

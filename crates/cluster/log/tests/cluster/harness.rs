@@ -112,7 +112,14 @@ impl Cluster {
 
     pub fn checkpoint_all(&self, commits: Commits) {
         let checkpointed = Some(commits);
-        self.shard.set_report(Report { ready: true, partition: Some(0), checkpointed, ..Report::default() });
+        let applied_ms = commits.map(|_| u64::MAX);
+        self.shard.set_report(Report {
+            ready: true,
+            partition: Some(0),
+            checkpointed,
+            applied_ms,
+            ..Report::default()
+        });
     }
 
     pub async fn submit(&self, submission: Submission) -> CommitStamp {

@@ -2,6 +2,7 @@
 
 mod copies;
 mod observations;
+mod served;
 mod shards;
 #[cfg(test)]
 mod tests;

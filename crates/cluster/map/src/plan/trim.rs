@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidemark_core::{Commit, Commits};
 use tidemark_wire::map::{Member, Report, TrimPoint};
 
-use super::{Observations, copies::Copies};
+use super::{Observations, copies::Copies, served::served};
 use crate::roster::Roster;
 
 /// The log is archived for a replica that is away for up to this long, if the log nodes' disks have the room.
@@ -25,6 +25,7 @@ pub(crate) fn trim_point(roster: &Roster, seen: &Observations) -> TrimPoint {
         checkpointed: reached_by(&points, points.len()),
         unwanted: reached_by(&awaited, awaited.len()),
         followed: reached_by(&following, following.len()),
+        served: served(roster, seen),
     }
 }
 

@@ -9,6 +9,7 @@ mod failover;
 mod forced_recovery;
 mod full_disks;
 mod growth;
+mod lag;
 mod one_log;
 mod placement;
 mod readiness;

@@ -1,0 +1,108 @@
+//! Partitions that are far behind, or out of a gateway's reach.
+
+use tidemark_api::{ErrorCode, HoldRequest, SearchRequest};
+use tidemark_check::Gateway;
+use tidemark_core::Index;
+use tidemark_sim::{Client, Shape, block_on, filings};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+fn small() -> Shape {
+    Shape { voters: 1, replicas: 1, gateways: 1, ..Shape::default() }
+}
+
+async fn is_ready(client: &Client) -> bool {
+    client.call(|gateway| async move { gateway.ready() }).await.is_ok()
+}
+
+#[test]
+fn searches_and_holds_work_while_one_partition_or_all_are_more_than_the_retention_behind() {
+    for lagging in [1, 2] {
+        block_on(async {
+            let (cluster, client) = loaded(small()).await;
+            for partition in 0..lagging {
+                cluster.delay_applying(&replicas(&cluster, partition).await[0], Index::Token, seconds(90));
+            }
+            sleep(seconds(120)).await;
+            let answer = client.search(filings::query(0)).await.unwrap();
+            assert!((90_000..92_000).contains(&answer.staleness_ms), "{} ms", answer.staleness_ms);
+            let limited = SearchRequest { max_staleness_ms: Some(2000), ..filings::query(0) };
+            assert_eq!(client.search(limited).await.unwrap_err().code(), Some(ErrorCode::TooStale));
+
+            sleep(seconds(55)).await;
+            for at in [None, Some(answer.at())] {
+                client
+                    .place_hold(HoldRequest { ttl_seconds: 600, at, ..HoldRequest::default() })
+                    .await
+                    .unwrap();
+            }
+            sleep(seconds(120)).await;
+            assert_repeats(&client, &filings::query(0), &answer).await;
+        });
+    }
+}
+
+#[test]
+fn past_the_longest_holdback_the_slow_partition_is_named_and_the_gateway_is_not_ready() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        let shard = &replicas(&cluster, 1).await[0];
+        cluster.delay_applying(shard, Index::Token, seconds(700));
+        sleep(seconds(730)).await;
+        let refusal = client.search(filings::query(0)).await.unwrap_err().to_string();
+        assert!(refusal.contains("partition 1 is so far behind in the token index"), "{refusal}");
+        assert!(!is_ready(&client).await);
+        let refusal =
+            client.place_hold(HoldRequest { ttl_seconds: 600, ..HoldRequest::default() }).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(ErrorCode::Unavailable));
+
+        cluster.delay_applying(shard, Index::Token, seconds(0));
+        sleep(seconds(20)).await;
+        assert!(is_ready(&client).await);
+        assert!(client.search(filings::query(0)).await.unwrap().staleness_ms < 1000);
+    });
+}
+
+async fn put(client: &Client, index: Index) -> Result<(), Option<ErrorCode>> {
+    write(client, index, filings::put(index, 0, 2)).await.map(drop).map_err(|failure| failure.code())
+}
+
+#[test]
+fn a_gateway_that_cannot_reach_a_sound_partition_sends_writers_elsewhere() {
+    block_on(async {
+        let (cluster, cut_off) = loaded(Shape { gateways: 2, ..small() }).await;
+        cluster.bed.network.cut(&cut_off.address, &replicas(&cluster, 1).await[0]);
+        sleep(seconds(15)).await;
+        assert_eq!(put(&cut_off, Index::Dense).await, Err(Some(ErrorCode::Unavailable)));
+        assert_eq!(put(&cluster.clients()[1], Index::Dense).await, Ok(()));
+    });
+}
+
+#[test]
+fn a_gateway_that_starts_while_a_partition_is_down_throttles_puts() {
+    block_on(async {
+        let (cluster, client) = loaded(small()).await;
+        cluster.kill(&replicas(&cluster, 1).await[0]);
+        cluster.kill(&client.address);
+        cluster.boot(&client.address);
+        sleep(seconds(15)).await;
+        assert_eq!(put(&client, Index::Dense).await, Err(Some(ErrorCode::IndexLagging)));
+    });
+}
+
+#[test]
+fn replicas_that_lag_in_different_indexes_show_the_lag_that_searches_have() {
+    block_on(async {
+        let (cluster, client) = loaded(Shape { partitions: 1, replicas: 2, ..small() }).await;
+        for (shard, index) in replicas(&cluster, 0).await.iter().zip([Index::Dense, Index::Token]) {
+            cluster.delay_applying(shard, index, seconds(20));
+        }
+        sleep(seconds(40)).await;
+        let stages = client.search(filings::query(0)).await.unwrap().stages;
+        let (behind, _) = stages.iter().find(|(_, stage)| stage.staleness_ms >= 20_000).unwrap();
+        let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+        assert!(status.indexes[behind].lag_ms > 19_000, "{:?}", status.indexes[behind]);
+        assert_eq!(put(&client, behind).await, Err(Some(ErrorCode::IndexLagging)));
+    });
+}
