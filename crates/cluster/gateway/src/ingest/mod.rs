@@ -3,12 +3,14 @@
 mod batch;
 mod fields;
 mod prepare;
+mod pulse;
 mod queue;
 mod save;
 mod screen;
 
 pub use batch::{Batch, Prepared};
 pub use prepare::Target;
+pub use pulse::can_undo;
 pub use queue::SUBMIT_TIMEOUT;
 pub use save::Ingest;
 pub use screen::lifted_meanwhile;

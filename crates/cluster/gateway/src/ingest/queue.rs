@@ -15,6 +15,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use super::pulse::{Pulse, can_undo};
 use crate::{
     error::{from_log, overloaded, unavailable},
     metrics::Metrics,
@@ -87,10 +88,16 @@ struct Entry {
 }
 
 impl Queues {
-    pub fn start(env: &Env, log: &LogClient, metrics: &Arc<Metrics>, index: Index) -> Self {
+    pub fn start(
+        env: &Env,
+        log: &LogClient,
+        pulse: &Arc<Pulse>,
+        metrics: &Arc<Metrics>,
+        index: Index,
+    ) -> Self {
         let start = || {
             let (sender, receiver) = mpsc::unbounded_channel();
-            env.spawn(coalesce(env.clone(), log.clone(), metrics.clone(), index, receiver));
+            env.spawn(coalesce(env.clone(), log.clone(), pulse.clone(), metrics.clone(), index, receiver));
             Queue { sender, room: Arc::new(Semaphore::new(QUEUE_BYTES)) }
         };
         Self { puts: start(), deletes: start() }
@@ -112,15 +119,16 @@ impl Queues {
             room.map_err(|_| overloaded("writes arrive faster than the log saves them; nothing was saved"))?;
         let (answer, answered) = oneshot::channel();
         let _ = queue.sender.send(Entry { submission, room, queued: Instant::now(), answer });
-        answered
-            .await
-            .unwrap_or_else(|_| Err(unavailable("the gateway is stopping; send the batch again").into()))
+        answered.await.unwrap_or_else(|_| {
+            Err(unavailable("the gateway was paused or is stopping; send the batch again").into())
+        })
     }
 }
 
 async fn coalesce(
     env: Env,
     log: LogClient,
+    pulse: Arc<Pulse>,
     metrics: Arc<Metrics>,
     index: Index,
     mut receiver: mpsc::UnboundedReceiver<Entry>,
@@ -159,9 +167,11 @@ async fn coalesce(
             entries.push(entry);
         }
         next_submission = Instant::now() + PACE;
-        let (log, metrics) = (log.clone(), metrics.clone());
+        let (log, pulse, metrics) = (log.clone(), pulse.clone(), metrics.clone());
         env.spawn(async move {
-            submit(&log, &metrics, index, entries).await;
+            let queued = entries.iter().find(|entry| can_undo(&entry.submission)).map(|entry| entry.queued);
+            // Giving up drops the entries, which wakes their requests.
+            let _ = pulse.unless_paused(queued, submit(&log, &metrics, index, entries)).await;
             drop(turn);
         });
     }

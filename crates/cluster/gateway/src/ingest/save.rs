@@ -9,7 +9,10 @@ use tidemark_log::{LogClient, Screen, Submission};
 use tidemark_wire::map::{ClusterMap, NodeState};
 use tokio::{sync::watch, time::Instant};
 
-use super::queue::{Queues, Unsaved};
+use super::{
+    pulse::Pulse,
+    queue::{Queues, Unsaved},
+};
 use crate::{
     audit::{Audit, DeleteList},
     error::{disks_full, unavailable},
@@ -21,6 +24,7 @@ pub struct Ingest {
     pub(super) env: Env,
     pub(super) log: LogClient,
     pub(super) views: Arc<Views>,
+    pub pulse: Arc<Pulse>,
     queues: PerIndex<Queues>,
     map: watch::Receiver<Arc<ClusterMap>>,
     started: Instant,
@@ -34,8 +38,9 @@ impl Ingest {
         metrics: &Arc<Metrics>,
         map: watch::Receiver<Arc<ClusterMap>>,
     ) -> Self {
-        let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, metrics, index));
-        Self { env, log, views, queues, map, started: Instant::now() }
+        let pulse = Pulse::start(&env);
+        let queues = PerIndex::from_fn(|index| Queues::start(&env, &log, &pulse, metrics, index));
+        Self { env, log, views, pulse, queues, map, started: Instant::now() }
     }
 
     pub fn queued_bytes(&self) -> PerIndex<usize> {

@@ -3,17 +3,17 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
+use tidemark_api::{ApiError, ErrorCode, Wait, WriteRequest, WriteResponse};
 use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, Revision};
 use tidemark_log::LogError;
-use tidemark_wire::log::Rejection;
+use tidemark_wire::{log::Rejection, shard::GetStandings};
 use tokio::time::Instant;
 
 use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Prepared, SUBMIT_TIMEOUT, Target},
+    ingest::{Batch, Prepared, SUBMIT_TIMEOUT, Target, can_undo},
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -53,8 +53,8 @@ impl Gateway {
             models: settings.models.clone(),
             codebooks: shards.codebooks(),
         };
-        let (throttle, mut finished) =
-            (ingest.throttle(index), self.counters().write_steps(index, Instant::now()));
+        let arrived = Instant::now();
+        let (throttle, mut finished) = (ingest.throttle(index), self.counters().write_steps(index, arrived));
         let Prepared { mut submission, session, wait, land_within, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
                 Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
@@ -68,11 +68,17 @@ impl Gateway {
         let counts = (submission.puts.len(), submission.deletes.len());
         let puts = (wait == Wait::Searchable)
             .then(|| submission.puts.iter().map(|put| (put.key, put.revision, put.id.clone())).collect());
-        let stamp = if index == Index::Keyword && !submission.puts.is_empty() {
-            ingest.save_screened(submission, deletes).await?
-        } else {
-            ingest.save(index, submission, deletes).await?
+        let at_risk_since = can_undo(&submission).then_some(arrived);
+        let save = async {
+            if index == Index::Keyword && !submission.puts.is_empty() {
+                ingest.save_screened(submission, deletes).await
+            } else {
+                Ok(ingest.save(index, submission, deletes).await?)
+            }
         };
+        let stamp = ingest.pulse.unless_paused(at_risk_since, save).await?;
+        let stamp =
+            stamp.map_err(|error| if land_within.is_some() { with_session_advice(error) } else { error })?;
         self.counters().count_saved(index, counts);
         let superseded = match puts {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
@@ -104,6 +110,14 @@ impl Gateway {
     }
 }
 
+/// The same request can never be saved once the index is past its last commit, and the log gives no other cause.
+fn with_session_advice(mut error: ApiError) -> ApiError {
+    if error.code == ErrorCode::Unavailable {
+        error.message += ". The index may be past the batch's `land_within`, so first get a newer session from an empty write";
+    }
+    error
+}
+
 async fn check_session(views: &Views, session: Commits) -> Result<(), ApiError> {
     if views.barriers.saved().reaches(&session) {
         return Ok(());
@@ -111,7 +125,7 @@ async fn check_session(views: &Views, session: Commits) -> Result<(), ApiError> 
     views.pass_within(SESSION_PATIENCE).await.map_or(Ok(()), |seen| seen.check_exists(session))
 }
 
-/// Waits until the commit is readable, and lists the puts that it does not hold.
+/// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.
 async fn superseded(
     views: &Views,
     index: Index,
@@ -127,11 +141,16 @@ async fn superseded(
         return Ok(Vec::new());
     }
     let keys: &Vec<_> = &puts.iter().map(|put| put.0).collect();
-    let held = views.pinned(&wanted, |pin| async move { pin.read(index, None, keys).await }).await?;
+    let standings = views.pinned(&wanted, |pin| async move {
+        let view = pin.view().await?;
+        pin.ask_by_key(keys.iter().copied(), |keys| GetStandings { view, keys }).await
+    });
+    let standings = standings.await?;
     let mut listed = BTreeSet::new();
     let lost = puts
         .into_iter()
-        .zip(held)
-        .filter(|((key, revision, _), held)| held.revision != Some(*revision) && listed.insert(*key));
+        .zip(standings)
+        .filter(|((_, revision, _), it)| it.held[index] != Some(*revision) || it.sealed >= *revision)
+        .filter(|((key, ..), _)| listed.insert(*key));
     Ok(lost.map(|((.., id), _)| id).collect())
 }

@@ -11,6 +11,7 @@ mod full_disks;
 mod growth;
 mod lag;
 mod one_log;
+mod paused_gateway;
 mod placement;
 mod readiness;
 mod returning;
