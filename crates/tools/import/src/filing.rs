@@ -46,6 +46,7 @@ impl Filing {
             .named_columns()
             .map(|(_, named)| row.iter().any(|(name, _)| column_name(name) == named))
             .collect();
+        let has_id_column = row.iter().any(|(name, _)| input.is_id(&column_name(name)));
         let mut columns = Map::new();
         for (name, value) in row {
             let name = column_name(&name);
@@ -63,6 +64,7 @@ impl Filing {
             Some(other) => {
                 return Err(format!("the id is {}; it must be text or a whole number", shown(&other)));
             }
+            None if has_id_column => return Err("the id is empty".into()),
             None => {
                 return Err(format!(
                     "there is no id among {}; name its column with --id-column",

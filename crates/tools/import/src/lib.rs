@@ -24,4 +24,5 @@ pub use deliver::{Import, Outcome};
 pub use error::{BadInput, Error, Place};
 pub use filing::Filing;
 pub use options::{Format, Input};
+pub use source::file_being_decoded;
 pub use survey::Survey;

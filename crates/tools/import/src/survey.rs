@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use tidemark_client::api::{MadeBy, Status};
+use tidemark_client::api::{ApiError, MadeBy, Status};
 use tidemark_core::{DocKey, Index, PerIndex, limits::MAX_DOCUMENT_TOKENS};
 
 use crate::{BadInput, Error, Filing, Input, columns::Columns, error::excerpt, source};
@@ -129,10 +129,16 @@ fn check_vectors(filing: &Filing, cluster: Option<(&Status, &MadeBy)>) -> Result
             ))
         })?;
     }
-    let vector = filing.vector.iter().map(|vector| vector.checked(status.dense_dims));
-    let tokens = filing.tokens.iter().map(|tokens| tokens.checked(status.token_dims, MAX_DOCUMENT_TOKENS));
-    vector
-        .chain(tokens)
-        .try_for_each(|checked| checked.map(drop))
-        .map_err(|error| filing.place.bad(error.message))
+    let check = |name, values: Result<&[f32], ApiError>, dims| {
+        let values = values.map_err(|error| filing.place.bad(error.message))?;
+        tidemark_vector::check(values, dims)
+            .map_err(|error| filing.place.bad(format_args!("`{name}`: {error}")))
+    };
+    if let Some(vector) = &filing.vector {
+        check("vector", vector.checked(status.dense_dims), status.dense_dims)?;
+    }
+    if let Some(tokens) = &filing.tokens {
+        check("tokens", tokens.checked(status.token_dims, MAX_DOCUMENT_TOKENS), status.token_dims)?;
+    }
+    Ok(())
 }

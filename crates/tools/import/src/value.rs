@@ -3,7 +3,7 @@
 //! A date or a number in a local spelling would be stored without complaint, and then fall outside every range.
 //! Those are refused, until an option says how to read them.
 
-use jiff::civil::Date;
+use jiff::fmt::strtime::BrokenDownTime;
 use serde_json::{Number, Value};
 use tidemark_core::spelling::{self, is_digits, is_numeral};
 
@@ -19,6 +19,27 @@ fn is_named(column: &str, words: &[&str]) -> bool {
     column
         .split(|c: char| !c.is_alphabetic())
         .any(|word| words.iter().any(|it| it.eq_ignore_ascii_case(word)))
+}
+
+/// The word that says what a column holds: `fee` in `filing_fee`, and `filed` in `filed_on`.
+fn last_word(column: &str) -> &str {
+    let is_telling = |word: &&str| !["", "on", "at"].iter().any(|it| it.eq_ignore_ascii_case(word));
+    column.rsplit(|c: char| !c.is_alphabetic()).find(is_telling).unwrap_or_default()
+}
+
+/// Whether its name says that it holds dates, as `filed_on`, `FiledOn` and `DateTerminated` do.
+fn is_for_dates(column: &str) -> bool {
+    let name = column.to_ascii_lowercase();
+    let word = last_word(&name);
+    let stem = word.strip_suffix("on").or(word.strip_suffix("at")).unwrap_or(word);
+    // Such as `date_terminated`, but not `date_note`.
+    let is_of_event = name.starts_with("date") && word.ends_with("ed");
+    is_of_event || DATE_WORDS.contains(&stem)
+}
+
+/// Whether it is a year, a month or a day in ISO's form, with at most a time that can be read.
+fn is_date(text: &str) -> bool {
+    spelling::days(text).is_some() && !spelling::has_other_time(text)
 }
 
 /// Whether the column's values name something, so that their spelling matters and their size does not.
@@ -37,6 +58,8 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
         return Ok(text.into());
     } else if text.is_empty() {
         return Ok(Value::Null);
+    } else if let Some(what) = foreign_syntax(column, text, input) {
+        return Err(unclear(column, text, &what));
     } else if input.is_id(column)
         || ["revision", "vector", "tokens", "fields"].contains(&column)
         || input.kind(column).is_some()
@@ -60,6 +83,44 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
     let loses_zero = decimals.ends_with('0') && !decimals.trim_matches('0').is_empty();
     let is_name = is_for_dockets(column) || (loses_zero && !is_named(column, &QUANTITY_WORDS));
     Ok(if is_name { text.into() } else { number.into() })
+}
+
+/// What a cell is, if another program has written its own syntax into it, which would be stored as part of the value.
+fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
+    let is_open =
+        input.kind(column).is_none() && !input.is_prose(column) && !input.null.iter().any(|it| it == text);
+    let is_within = |start, end| text.strip_prefix(start).is_some_and(|rest: &str| rest.ends_with(end));
+    if !is_open || ["vector", "tokens"].contains(&column) {
+        None
+    } else if is_within("[\"", "\"]") || is_within("['", "']") {
+        Some(format!("a list; give --type {column}=list"))
+    } else if is_within("'", "'") || is_within("=\"", "\"") {
+        Some("whose quotes may not be part of the value; remove them".into())
+    } else {
+        (text == "\\N").then(|| "a database's sign for no value; name it in --null".into())
+    }
+}
+
+/// The items of `Lynch; Stahl`, or of a JSON array. Nothing if it is a list in another syntax.
+fn list_items(text: &str) -> Option<Vec<String>> {
+    let is_bracketed =
+        text.starts_with('[') && text.ends_with(']') && (text == "[]" || text.contains([',', '"', '\'']));
+    if is_bracketed || (text.starts_with('{') && text.ends_with('}')) {
+        return serde_json::from_str(text).ok();
+    }
+    Some(text.split(';').map(String::from).collect())
+}
+
+/// The date in ISO's form, with its time and offset if the format has them. Also its year.
+fn parse_date(format: &str, text: &str) -> Option<(String, i16)> {
+    let parsed = BrokenDownTime::parse(format, text).ok()?;
+    let date = parsed.to_date().ok()?;
+    let iso = match (parsed.hour(), parsed.offset()) {
+        (None, _) => date.to_string(),
+        (Some(_), None) => parsed.to_datetime().ok()?.to_string(),
+        (Some(_), Some(_)) => format!("{}{}", parsed.to_datetime().ok()?, parsed.to_string("%:z").ok()?),
+    };
+    Some((iso, date.year()))
 }
 
 /// For a number such as `1.2505E+03`, whether all the digits of its whole part are written.
@@ -100,9 +161,15 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
     };
     let unclear = |what: &str| Err(unclear(column, &written, what));
     let local_date = |text: &str| {
-        let advice = format!("a date that is not YYYY-MM-DD; give its form, as in --type {column}=%m/%d/%Y");
+        let advice = match spelling::has_other_time(text) {
+            true => format!(
+                "whose time is not HH:MM:SS; give its form, as in --type '{column}=%Y-%m-%d %I:%M %p'"
+            ),
+            false => format!("a date that is not YYYY-MM-DD; give its form, as in --type {column}=%m/%d/%Y"),
+        };
         Err(self::unclear(column, text, &advice))
     };
+    let has_digit = value.is_string() && written.contains(|c: char| c.is_ascii_digit());
     match kind {
         _ if input.null.contains(&written) => Ok(Value::Null),
         Some(CellKind::Text) => Ok(written.into()),
@@ -113,23 +180,25 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
             None => unclear("which is no number that can be kept exactly; mend it, name it in --null"),
         },
         Some(CellKind::List) => {
-            let items = written.split(';').map(str::trim).filter(|item| !item.is_empty());
-            items
+            let Some(items) = list_items(&written) else {
+                return unclear("a list in another form; part its items by semicolons, write it as JSON");
+            };
+            (items.iter().map(|item| item.trim()).filter(|item| !item.is_empty()))
                 .map(|item| if spelling::is_other_date(item) { local_date(item) } else { Ok(item.into()) })
                 .collect()
         }
-        Some(CellKind::Date(format)) => match Date::strptime(format, &written) {
-            Ok(date) if date.year() >= 1000 => Ok(date.to_string().into()),
-            Ok(_) => unclear("whose year does not say its century; write it with four digits"),
-            Err(_) if spelling::days(&written).is_some() => Ok(written.into()),
-            Err(_) => unclear(&format!("which is no date of the form {format}; mend it, name it in --null")),
+        Some(CellKind::Date(format)) => match parse_date(format, &written) {
+            Some((iso, 1000..)) => Ok(iso.into()),
+            Some(_) => unclear("whose year does not say its century; write it with four digits"),
+            None if is_date(&written) => Ok(written.into()),
+            None => unclear(&format!("which is no date of the form {format}; mend it, name it in --null")),
         },
         None if input.is_prose(column) => Ok(if value.is_string() { written.into() } else { value }),
         None if spelling::is_other_date(&written) => local_date(&written),
         None if spelling::is_other_number(&written) => {
             unclear("a number with a comma, a unit or spaces; write it as 1234.5")
         }
-        None if is_named(column, &DATE_WORDS)
+        None if (is_named(column, &DATE_WORDS) || is_for_dates(column))
             && !is_named(column, &["by", "id"])
             && is_counted_date(&written) =>
         {
@@ -137,6 +206,12 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
                 "a spreadsheet's count of days, or another date with no clear form; save the column as dates, give its \
              form, as in --type {column}=%Y%m%d"
             ))
+        }
+        None if is_date(&written) && value.is_string() => Ok(written.into()),
+        // Whatever its spelling, it is not in the one form that filters read.
+        None if has_digit && is_for_dates(column) => local_date(&written),
+        None if has_digit && is_named(last_word(column), &QUANTITY_WORDS) && !is_numeral(&written) => {
+            unclear("which is no plain number; write it as 1234.5")
         }
         None => Ok(if value.is_string() { written.into() } else { value }),
     }

@@ -355,3 +355,95 @@ fn a_parquet_interval_is_refused_or_ignored() {
     assert_refused("f.parquet", &bytes, "", "`term`");
     assert_eq!(each("/text", "f.parquet", &bytes, "--ignore term"), json!(["Affirmed."]));
 }
+
+/// Pyarrow wrote it, with a time of 21:30 on 2019-12-31 in each column's zone, and `9999-12-31` with no zone.
+#[cfg(feature = "parquet")]
+#[test]
+fn a_parquet_time_keeps_the_day_of_its_zone() {
+    let fields = json!({
+        "york": "2019-12-31T21:30:00-05:00", "fixed": "2019-12-31T21:30:00+05:30", "utc": "2019-12-31T21:30:00Z",
+        "listed": ["2019-12-31T21:30:00-08:00"], "nested": "2019-12-31T21:30:00+09:00", "never": "9999-12-31",
+    });
+    assert_eq!(each("/fields", "f.parquet", include_bytes!("zones.parquet"), ""), json!([fields]));
+}
+
+/// Pyarrow wrote it, with two groups of four rows. Thrift writes a count of 4 as the byte 8, and of 3 as 6.
+#[cfg(feature = "parquet")]
+#[test]
+fn a_parquet_count_that_is_too_low_drops_nothing() {
+    let sound = include_bytes!("groups.parquet");
+    let (whole, mut refused) = (read("f.parquet", sound, &[]).unwrap(), 0);
+    // Each count follows a byte that says "the next field, of 64 bits".
+    for place in (1..sound.len()).filter(|&place| sound[place - 1..=place] == [0x16, 8]) {
+        let mut damaged = sound.to_vec();
+        damaged[place] = 6;
+        match read("f.parquet", damaged, &[]) {
+            Ok(filings) => assert_eq!(filings, whole),
+            Err(message) => refused += usize::from(message.contains("the file is damaged")),
+        }
+    }
+    assert!(refused >= 2);
+}
+
+#[test]
+fn a_column_of_dates_or_quantities_takes_one_form() {
+    for (column, value) in [
+        ("filed", "02APR2019"),
+        ("filed_on", "2 avril 2019"),
+        ("filing_date", "/Date(1554163200000)/"),
+        ("decided", "2019-04-02-15.15.00.000000"),
+        ("DateTerminated", "43557"),
+        ("FiledOn", "43557"),
+        ("heard", "2019-04-02 3:15 PM"),
+        ("fee", "1 250"),
+        ("filing_fee", "USD 1250"),
+        ("rate", ".5"),
+    ] {
+        assert_refused("f.csv", table(column, &[value]), "", "=text");
+        assert_refused("f.jsonl", json_lines(column, &[&format!("\"{value}\"")]), "", "=text");
+    }
+    for (column, value) in [("filed_in", "ca1"), ("date_note", "see page 3"), ("fee_status", "paid 2 of 3")] {
+        assert_eq!(each(&format!("/fields/{column}"), "f.csv", table(column, &[value]), ""), json!([value]));
+    }
+    let times = table("filed", &["2019-04-02 3:15 PM"]);
+    assert_refused("f.csv", &times, "--type filed=%m/%d/%Y", "no date of the form");
+    let filings = read("f.csv", &times, &["--type", "filed=%Y-%m-%d %I:%M %p"]).unwrap();
+    assert_eq!(filings[0]["fields"]["filed"], "2019-04-02T15:15:00");
+}
+
+#[test]
+fn another_programs_syntax_is_not_stored_as_a_value() {
+    let judges = |cell| table("judge", &[cell]);
+    let as_json = judges(r#""[""Arden"", ""Bell""]""#);
+    assert_eq!(each("/fields/judge", "f.csv", &as_json, "--type judge=list"), json!([["Arden", "Bell"]]));
+    assert_refused("f.csv", as_json, "", "--type judge=list");
+    for cell in ["\"['Arden', 'Bell']\"", "\"{Arden,Bell}\""] {
+        assert_refused("f.csv", judges(cell), "--type judge=list", "a list in another form");
+    }
+    for cell in ["'Arden'", "=\"02134\"", "\\N"] {
+        assert_refused("f.csv", judges(cell), "", "--type judge=text");
+    }
+    assert_refused("f.csv", judges(" \"Arden\""), "", "--quotes double");
+    assert_eq!(
+        each("/fields/judge", "f.csv", judges(" \"Arden, J.\""), "--quotes double"),
+        json!(["Arden, J."])
+    );
+}
+
+#[test]
+fn a_column_with_no_name_may_hold_only_row_numbers() {
+    assert_eq!(each("/id", "f.csv", ",id,text,\n0,a,x,\n", ""), json!(["a"]));
+    assert_refused("f.csv", "id,,text\na,ca1,x\n", "", "column 2 holds \"ca1\", and has no name");
+    assert_refused("f.csv", "id,text,\na,x,12\n", "", "column 3");
+}
+
+#[test]
+fn ordinary_files_that_are_refused_get_their_own_cause() {
+    for number in ["NaN", "-Infinity"] {
+        assert_refused("f.jsonl", json_lines("fee", &[number]), "", "no NaN or Infinity");
+    }
+    assert_refused("f.jsonl", JSONL.replace('\n', "\r"), "", "carriage return");
+    assert_refused("f.jsonl", gzip(JSONL), "", "gzip");
+    assert_refused("f.csv", gzip(CSV), "", "gzip");
+    assert_refused("f.csv", "id,text\n,x\n", "", "the id is empty");
+}

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, BufWriter, Write},
+    panic, process,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,7 +15,7 @@ use tidemark_client::{
     api::{MadeBy, MissingResponse, Status, Tokens, Vector},
 };
 use tidemark_core::{Index, PerIndex};
-use tidemark_import::{Encode, Import, Input, Outcome, Survey};
+use tidemark_import::{Encode, Import, Input, Outcome, Survey, file_being_decoded};
 
 use super::output::{Format, count, table, unless_reader_has_gone};
 use crate::models::{self, ModelFolders};
@@ -73,6 +74,7 @@ struct Report {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    report_panics_over_damaged_files();
     if args.dry_run {
         return unless_reader_has_gone(print_filings(&args.input));
     }
@@ -118,6 +120,16 @@ pub async fn run(args: Args) -> Result<()> {
     report.warn_of_losses(&survey);
     report.warn_of_gaps(&client, &short, survey.encodable > 0).await;
     args.output.print(&report, Report::describe)
+}
+
+fn report_panics_over_damaged_files() {
+    let usual = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        let Some(file) = file_being_decoded() else { return usual(panic) };
+        let cause = panic.payload_as_str().unwrap_or("it can't be decoded");
+        eprintln!("tidemark: {}", file.bad(format_args!("the file is damaged: {cause}")));
+        process::exit(1);
+    }));
 }
 
 fn print_filings(input: &Input) -> Result<()> {

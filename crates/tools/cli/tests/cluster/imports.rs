@@ -144,6 +144,64 @@ async fn blank_vectors_replace_no_real_ones_but_those_that_are_redacted() {
     }
 }
 
+#[tokio::test]
+async fn filings_that_any_index_has_sealed_are_reported_as_not_taken() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    for (index, id) in [("dense", "a"), ("keyword", "b")] {
+        cluster.write(index, json!([{"op": "delete", "id": id, "revision": 1}])).await;
+    }
+    desk.write("f.jsonl", [json!({"id": "a", "text": "x"}), json!({"id": "b", "vector": [1, 0, 0, 0]})]);
+    assert_says(&desk.run(&cluster, "import f.jsonl").await.unwrap(), &["2 filings not taken"]);
+}
+
+#[tokio::test]
+async fn a_vector_that_is_too_long_is_found_before_anything_is_written() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    for row in
+        [json!({"id": "b", "vector": [1e20, 0, 0, 0]}), json!({"id": "b", "tokens": [[1e20, 0, 0, 0]]})]
+    {
+        desk.write("f.jsonl", [json!({"id": "a", "text": "x"}), row]);
+        let refusal = desk.run(&cluster, "import f.jsonl").await.unwrap_err();
+        assert_says(&refusal, &["nothing was imported", "line 2", "longer than 1e18"]);
+    }
+}
+
+#[tokio::test]
+async fn the_closing_report_asks_with_the_imports_session() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let asked = Arc::new(Mutex::new(Vec::new()));
+    let noted = asked.clone();
+    let noting = proxy(&cluster, move |path, _| {
+        noted.lock().unwrap().extend(path.contains("/missing").then(|| path.to_owned()));
+        None
+    })
+    .await;
+    desk.write("f.jsonl", [json!({"id": "a", "text": "x"})]);
+    let report = desk.json(&noting, "import f.jsonl").await;
+    let session = report["session"].as_str().unwrap();
+    let paths = ["dense", "token"].map(|index| format!("/v1/indexes/{index}/missing?session={session}"));
+    assert_eq!(*asked.lock().unwrap(), paths);
+}
+
+#[cfg(feature = "parquet")]
+#[test]
+fn no_flipped_bit_in_a_parquet_page_header_crashes_import() {
+    let (desk, sound) = (Desk::new(), include_bytes!("../../../import/tests/groups.parquet"));
+    let file = desk.path().join("f.parquet");
+    for (place, bit) in (4..28).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
+        let mut bytes = sound.to_vec();
+        bytes[place] ^= 1 << bit;
+        fs::write(&file, bytes).unwrap();
+        let run =
+            std::process::Command::new(PROGRAM).args(["import", "--dry-run"]).arg(&file).output().unwrap();
+        let said = String::from_utf8_lossy(&run.stderr);
+        match run.status.code() {
+            Some(0) => assert_eq!(String::from_utf8_lossy(&run.stdout).lines().count(), 8),
+            code => assert!(code == Some(1) && said.contains("f.parquet"), "{place}.{bit}: {said}"),
+        }
+    }
+}
+
 /// Imports `first.jsonl` and `second.jsonl` through a proxy that moves the second away once both were checked.
 async fn import_while_a_file_goes_away(cluster: &Gateway, desk: &Desk, first: Vec<Value>) {
     desk.write("first.jsonl", first);
@@ -303,7 +361,9 @@ async fn a_request_that_was_given_longer_to_land_cannot_undo_a_correction_either
     desk.run(&cluster, "import a.jsonl").await.unwrap();
     let draft = kept.lock().unwrap().pop().unwrap();
     assert_eq!(draft["land_within"], 200);
-    assert_eq!(cluster.try_write("keyword", draft).await.unwrap_err().status, 503);
+    let late = cluster.try_write("keyword", draft).await.unwrap_err();
+    assert_eq!(late.status, 503);
+    assert_says(&format!("{late:?}"), &["`land_within`", "a newer session"]);
 }
 
 async fn correct_after_a_kept_request(first_import: &str, succeeds: bool) {

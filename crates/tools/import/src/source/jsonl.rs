@@ -57,7 +57,17 @@ pub fn rows(reader: Reader, file: Place, input: &Input) -> Rows<'_> {
 fn parse(line: &str, input: &Input) -> Result<Row, String> {
     let mut json = serde_json::Deserializer::from_str(line);
     let row = json.deserialize_map(Entries(input)).and_then(|row| json.end().map(|()| row));
-    row.map_err(|error| tidemark_client::api::json_problem(&error).replace(" at line 1 column", " at column"))
+    row.map_err(|error| {
+        let problem = tidemark_client::api::json_problem(&error).replace(" at line 1 column", " at column");
+        let (before, rest) = line.split_at_checked(error.column().saturating_sub(1)).unwrap_or_default();
+        if error.is_syntax() && (rest.starts_with("NaN") || rest.starts_with("Infinity")) {
+            format!("{problem}. JSON has no NaN or Infinity; write null for no value")
+        } else if before.trim_end_matches([' ', '\t']).ends_with('\r') {
+            "its lines end in a carriage return alone; save it with LF or CRLF line ends".into()
+        } else {
+            problem
+        }
+    })
 }
 
 /// Unlike a map, keeps a key that is written twice, so that it is refused.

@@ -1,5 +1,6 @@
 //! Reads each format into rows, one at a time.
 
+mod decoding;
 mod jsonl;
 #[cfg(feature = "parquet")]
 mod parquet;
@@ -18,7 +19,7 @@ use flate2::read::MultiGzDecoder;
 use tidemark_core::limits::MAX_BATCH_BYTES;
 use tokio::sync::mpsc;
 
-pub use self::text::other_files;
+pub use self::{decoding::file_being_decoded, text::other_files};
 use crate::{BadInput, Filing, Format, Input, Place, filing::Row};
 
 /// No larger row could be sent. It bounds the memory that a file with no line ends takes.
@@ -117,6 +118,9 @@ fn open(place: &Place) -> Result<Reader, BadInput> {
 }
 
 fn decode(bytes: &[u8]) -> Result<&str, &'static str> {
+    if bytes.starts_with(b"\x1f\x8b") {
+        return Err("it is compressed with gzip; end its name in .gz");
+    }
     let text = str::from_utf8(bytes).map_err(|_| "it is not UTF-8 text; save the file as UTF-8")?;
     if bytes.contains(&0) {
         return Err("it holds a NUL byte, as UTF-16 and binary files do; save the file as UTF-8 text");

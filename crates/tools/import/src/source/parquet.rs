@@ -1,8 +1,11 @@
 //! Parquet.
 
-use std::{fs::File, sync::Arc};
+mod counts;
+mod times;
 
-use jiff::{SignedDuration, Span, Timestamp, civil};
+use std::{fs::File, iter, sync::Arc};
+
+use jiff::{SignedDuration, Span, civil};
 use parquet::{
     basic::{ConvertedType, LogicalType, TimeUnit},
     file::reader::{FileReader, SerializedFileReader},
@@ -11,15 +14,22 @@ use parquet::{
 };
 use serde_json::{Map, Number, Value};
 
-use super::{Rows, decode};
+use self::times::Zones;
+use super::{Rows, decode, decoding::decoding};
 use crate::{BadInput, Input, Place, options::column_name, value};
 
 /// Rows decoded ahead in each column. A row may be megabytes long.
 const ROWS_AHEAD: usize = 64;
 
 pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
+    let mut rows = decoding(&file, || open(file.clone(), input))?;
+    Ok(Box::new(iter::from_fn(move || decoding(&file, || rows.next()))))
+}
+
+fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let opened = File::open(&file.file).map_err(|error| file.bad(error))?;
     let reader = SerializedFileReader::new(opened).map_err(|error| file.bad(error))?;
+    counts::check(&reader).map_err(|error| file.bad(format_args!("the file is damaged: {error}")))?;
     let schema = reader.metadata().file_metadata().schema();
     // Pandas saves its row numbers under the second name.
     let is_wanted = |name: &str| !input.is_ignored(&column_name(name)) && !name.starts_with("__index_level_");
@@ -30,6 +40,8 @@ pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     } else if columns.is_empty() {
         return Err(file.bad("it has no columns to read"));
     }
+    let zones =
+        Zones::of_file(reader.metadata().file_metadata(), is_wanted).map_err(|cause| file.bad(cause))?;
     let projection = Type::group_type_builder(schema.name()).with_fields(columns.clone()).build();
     let rows =
         projection.and_then(|columns| RowIter::from_file_into(Box::new(reader)).project(Some(columns)));
@@ -43,7 +55,10 @@ pub fn rows<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
         let row =
             row.map_err(|error| place.bad(format_args!("the file is damaged: {error}"))).and_then(|row| {
                 let values = row.get_column_iter().zip(&columns).map(|((name, field), column)| {
-                    Ok((name.clone(), value(field, column).ok_or_else(|| place.bad(unfit(name)))?))
+                    Ok((
+                        name.clone(),
+                        value(field, column, zones.member(name)).ok_or_else(|| place.bad(unfit(name)))?,
+                    ))
                 });
                 values.chain(ignored.iter().map(|column| Ok((column.name().into(), Value::Null)))).collect()
             });
@@ -83,13 +98,12 @@ fn innermost(column: &Type) -> &Type {
     last.map_or(column, |member| innermost(member))
 }
 
-fn value(field: &Field, column: &Type) -> Option<Value> {
+fn value(field: &Field, column: &Type, zones: &Zones) -> Option<Value> {
     // Data frames write NaN where they have no value.
     let float = |value: f64| {
         if value.is_nan() { Some(Value::Null) } else { Number::from_f64(value).map(Value::Number) }
     };
-    // Data frames keep dates as midnights.
-    let time = |time: Timestamp| Some(time.to_string().trim_end_matches("T00:00:00Z").into());
+    let time = |since_epoch| zones.write(since_epoch).map(Value::String);
     let time_of_day =
         |since: SignedDuration| Some(civil::Time::midnight().checked_add(since).ok()?.to_string().into());
     let logical = || innermost(column).get_basic_info().logical_type_ref();
@@ -102,9 +116,9 @@ fn value(field: &Field, column: &Type) -> Option<Value> {
         // The reader gives times in nanoseconds, which pandas writes, as plain numbers.
         Field::Long(count) => match logical() {
             Some(LogicalType::Timestamp(kind)) => time(match kind.unit {
-                TimeUnit::MILLIS => Timestamp::from_millisecond(*count).ok()?,
-                TimeUnit::MICROS => Timestamp::from_microsecond(*count).ok()?,
-                TimeUnit::NANOS => Timestamp::from_nanosecond((*count).into()).ok()?,
+                TimeUnit::MILLIS => SignedDuration::from_millis(*count),
+                TimeUnit::MICROS => SignedDuration::from_micros(*count),
+                TimeUnit::NANOS => SignedDuration::from_nanos(*count),
             }),
             Some(LogicalType::Time(_)) => time_of_day(SignedDuration::from_nanos(*count)),
             _ => Some((*count).into()),
@@ -137,18 +151,25 @@ fn value(field: &Field, column: &Type) -> Option<Value> {
         ),
         Field::TimeMillis(count) => time_of_day(SignedDuration::from_millis((*count).into())),
         Field::TimeMicros(count) => time_of_day(SignedDuration::from_micros(*count)),
-        Field::TimestampMillis(count) => time(Timestamp::from_millisecond(*count).ok()?),
-        Field::TimestampMicros(count) => time(Timestamp::from_microsecond(*count).ok()?),
+        Field::TimestampMillis(count) => time(SignedDuration::from_millis(*count)),
+        Field::TimestampMicros(count) => time(SignedDuration::from_micros(*count)),
         Field::Group(row) => {
             let members: &[Arc<Type>] = column.is_group().then(|| column.get_fields())?;
             let member = |(name, field): (&String, _)| {
-                Some((name.clone(), value(field, members.iter().find(|member| member.name() == name)?)?))
+                let member = members.iter().find(|member| member.name() == name)?;
+                Some((name.clone(), value(field, member, zones.member(name))?))
             };
             row.get_column_iter().map(member).collect::<Option<Map<_, _>>>().map(Value::Object)
         }
-        Field::ListInternal(list) => list.elements().iter().map(|element| value(element, column)).collect(),
+        Field::ListInternal(list) => {
+            list.elements().iter().map(|element| value(element, column, zones)).collect()
+        }
         Field::MapInternal(map) => (map.entries().iter())
-            .map(|(name, field)| Some((value(name, column)?.as_str()?.to_owned(), value(field, column)?)))
+            .map(|(name, field)| {
+                // A map's values are fields, and so are no vector's numbers.
+                let field = value(field, innermost(column), zones)?;
+                Some((value(name, column, zones)?.as_str()?.to_owned(), field))
+            })
             .collect(),
     }
 }

@@ -11,6 +11,9 @@ use crate::{BadInput, Place, options::Quotes};
 const BACKSLASH_ADVICE: &str = "a backslash stands before a quote. If the file writes inner quotes as \\\", give \
                                 --quotes backslash; if the backslash is part of the text, give --quotes double";
 
+const SPACE_ADVICE: &str = "a space stands before a cell's opening quote. Give --quotes double if the quotes enclose \
+                            the cell, or --quotes none if quotes in this file are plain text";
+
 pub struct Record {
     pub place: Place,
     pub cells: Vec<String>,
@@ -119,7 +122,13 @@ impl Records {
                         return Ok(end.is_some());
                     }
                 }
-                (State::CellStart, Some(b'"')) if self.quotes != Some(Quotes::None) => {
+                (State::CellStart | State::Bare, Some(b'"'))
+                    if self.quotes != Some(Quotes::None) && cell.iter().rev().all(|&byte| byte == b' ') =>
+                {
+                    if is_unstated && !cell.is_empty() {
+                        return Err(SPACE_ADVICE.into());
+                    }
+                    cell.clear();
                     state = State::Quoted;
                     record.quoted.push(record.cells.len());
                 }

@@ -3,6 +3,7 @@
 use std::iter;
 
 use serde_json::Value;
+use tidemark_core::spelling::is_digits;
 
 use super::{
     Rows, open,
@@ -131,6 +132,15 @@ fn row(names: &[String], cells: Vec<String>, delimiter: u8, input: &Input) -> Re
         return Err("the row is a spreadsheet's total, not a filing; remove it".into());
     }
     // A column with no name is padding, or a data frame's row numbers.
+    for (place, cell) in cells.iter().map(|cell| cell.trim()).enumerate().take(names.len()) {
+        let is_row_number = place == 0 && is_digits(cell);
+        if names[place].is_empty() && !cell.is_empty() && !is_row_number {
+            let (number, cell) = (place + 1, excerpt(cell));
+            return Err(format!(
+                "column {number} holds {cell}, and has no name; name it in the header, or remove it"
+            ));
+        }
+    }
     let value = |name: &str, cell: String| match input.is_ignored(name) {
         true => Ok(Value::Null),
         false => value::of_cell(name, &cell, delimiter, input),
