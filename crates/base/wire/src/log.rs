@@ -337,7 +337,10 @@ pub struct CopiesStatus {
 
 /// Asks a log node whether, at this moment, it has its batches and takes part in all its Raft groups.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct IsReady;
+pub struct IsReady {
+    /// The caller's map has it as a voter that stays, which the node's own may not yet.
+    pub as_voter: bool,
+}
 
 impl Call for IsReady {
     const METHOD: u16 = 307;

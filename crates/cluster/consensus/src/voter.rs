@@ -15,7 +15,7 @@ use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    AddressTaken, AdminError, Group, GroupId, OpenError, Retention, StateMachine, admin,
+    AddressTaken, AdminError, Barrier, Group, GroupId, OpenError, Retention, StateMachine, admin,
     claims::Claims,
     clock::{self, Clocks},
     messages::{Answer, Ask, Greet, Greeting, Hail},
@@ -110,9 +110,9 @@ impl Voter {
         *self.0.host.acquaintances.lock() = nodes;
     }
 
-    /// The voters' wall clocks, or `None` unless a majority has been heard lately.
-    pub fn clocks(&self) -> Option<crate::VoterClocks> {
-        self.0.clocks.read(&self.voters(), &self.0.host.me, self.0.host.env.now())
+    /// The wall clocks of one group's voters, or `None` unless a quorum of them has been heard lately.
+    pub fn clocks(&self, group: GroupId) -> Option<crate::VoterClocks> {
+        self.0.clocks.read(&self.replica(group)?.roster(), &self.0.host.me, self.0.host.env.now())
     }
 
     /// The id that [`crate::create`] gave the cluster, once this node has belonged to it.
@@ -124,6 +124,23 @@ impl Voter {
         GroupId::ALL
             .iter()
             .all(|&group| self.replica(group).is_some_and(|replica| replica.status.borrow().ready))
+    }
+
+    /// Whether the node is ready, and every group counts its vote and its copy. A voter that was retired stays ready,
+    /// and may have missed its own retirement, so its rosters must be no older than those that `barrier` has seen.
+    pub fn is_counted(&self, barrier: &Barrier) -> bool {
+        let counts = |replica: &Arc<Replica>| {
+            let seen = match replica.group {
+                GroupId::Sequencer(index) => {
+                    barrier.mandate(index).and_then(|(mandate, _)| mandate.roster_entry)
+                }
+                GroupId::Map => None,
+            };
+            let applied = replica.storage.machine.applied();
+            *applied.membership.log_id() >= seen
+                && applied.roster.halves.iter().all(|half| half.contains(&replica.me))
+        };
+        self.is_ready() && self.replicas().iter().all(counts)
     }
 
     /// Completes if another process turns out to have this node's address. This one is then never heard, and
@@ -171,20 +188,24 @@ impl Voter {
 
     /// Compares clocks and claims with the other voters, which also shows them that they can be called.
     async fn greet_voters(self) {
+        let Host { env, me, .. } = &self.0.host;
         loop {
-            let deadline = Instant::now() + clock::INTERVAL;
-            let Parts { host: Host { rpc, me, claims, contact, .. }, clocks, .. } = &*self.0;
-            let greet = |voter: Address| async move {
-                if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
-                    claims.learn(greeting.claims);
-                    if let Some(ago) = greeting.gateway_contact {
-                        contact.note(&voter, ago);
-                    }
-                    clocks.note(voter, greeting.clock);
-                }
-            };
-            join_all(self.voters().into_iter().filter(|voter| voter != me).map(greet)).await;
-            tokio::time::sleep_until(deadline).await;
+            for voter in self.voters().into_iter().filter(|voter| voter != me) {
+                env.spawn(self.clone().greet(voter));
+            }
+            tokio::time::sleep(clock::INTERVAL).await;
+        }
+    }
+
+    async fn greet(self, voter: Address) {
+        let Parts { host: Host { rpc, me, claims, contact, .. }, clocks, .. } = &*self.0;
+        let deadline = Instant::now() + clock::TIMEOUT;
+        if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
+            claims.learn(greeting.claims);
+            if let Some(ago) = greeting.gateway_contact {
+                contact.note(&voter, ago);
+            }
+            clocks.note(voter, greeting.clock);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use tidemark_consensus::{AddressTaken, Group, GroupId, Retention, Status, Voter};
+use tidemark_consensus::{AddressTaken, Barrier, Group, GroupId, Retention, Status, Voter};
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_map::{Keeper, MapClient};
@@ -48,6 +48,7 @@ pub struct LogNode {
     env: Env,
     map: MapClient,
     voter: Voter,
+    barrier: Barrier,
     erasure_interval: watch::Sender<Duration>,
 }
 
@@ -89,12 +90,17 @@ impl LogNode {
         let (keyword, dense, token) =
             tokio::try_join!(open(Index::Keyword), open(Index::Dense), open(Index::Token))?;
         voter.routes(router);
-        // The map can show the state from before a restart for as long as its own group is slow.
-        let reporter = map.clone();
-        router.route(move |_: IsReady, _| std::future::ready(Ok(reporter.is_ready())));
 
         let erasure_interval = watch::Sender::new(DEFAULT_ERASURE_INTERVAL);
-        let node = Self { env: env.clone(), map, voter, erasure_interval };
+        let barrier = Barrier::start(rpc.clone(), map.log_nodes());
+        let node = Self { env: env.clone(), map, voter, barrier, erasure_interval };
+        // The map can show the state from before a restart for as long as its own group is slow.
+        let asked = node.clone();
+        router.route(move |IsReady { as_voter }, _| {
+            std::future::ready(Ok(
+                asked.map.is_ready() && (!as_voter || asked.voter.is_counted(&asked.barrier))
+            ))
+        });
         env.spawn(node.clone().serve(rpc, router.clone(), PerIndex { keyword, dense, token }, archive));
         Ok(node)
     }
@@ -132,7 +138,7 @@ impl LogNode {
 
         // Whoever started the node gets the same error from the map client, and reports it.
         let Ok(map) = self.map.map().await else { return };
-        let mut readiness = Readiness::start(&self.env, rpc.clone(), self.map.clone());
+        let mut readiness = Readiness::start(&self.env, self.barrier.clone(), self.map.clone());
         let client = LogClient::new(self.env.clone(), rpc, map.clone());
         let caretakers = PerIndex::from_fn(|index| {
             let driver = Driver {
@@ -208,8 +214,12 @@ impl LogNode {
     }
 
     fn votes_if_it_should(&self, map: &watch::Receiver<Arc<ClusterMap>>) -> bool {
-        let is_voter = map.borrow().member(&self.map.identity().address).is_some_and(|member| member.voter);
-        !is_voter || self.voter.is_ready()
+        let map = map.borrow().clone();
+        match map.member(&self.map.identity().address).filter(|me| me.voter) {
+            None => true,
+            Some(me) if me.draining => self.voter.is_ready(),
+            Some(_) => self.voter.is_counted(&self.barrier),
+        }
     }
 }
 

@@ -33,9 +33,10 @@ pub fn log_nodes_seen_by(me: &Address, map: &ClusterMap) -> Vec<Member> {
     log_nodes(map).map(seen).collect()
 }
 
-/// Whether a copy on this node counts.
+/// Whether a copy on this node counts towards an acknowledgement, and so must be fetched again if it is lost. A
+/// draining node may be switched off at any moment once it has no vote.
 pub fn keeps_copies(member: &Member) -> bool {
-    member.state != NodeState::Down && !member.draining
+    member.voter || !member.draining
 }
 
 /// A node's place in an order that looks random but follows from `salt`, and that other nodes' coming and
@@ -58,13 +59,18 @@ pub fn spread<'a>(chosen: &mut Vec<&'a Member>, candidates: &mut Vec<&'a Member>
 /// The nodes that should have `batch` now: its surviving holders, and stand-ins for the others. Every node
 /// with the same map works out the same answer, so repair needs no coordinator.
 pub fn keepers<'a>(batch: &BatchRef, nodes: &'a [Member]) -> impl Iterator<Item = &'a Address> + use<'a> {
-    let (mut chosen, mut others): (Vec<_>, Vec<_>) = nodes
-        .iter()
-        .filter(|node| keeps_copies(node))
-        .partition(|node| batch.holders.contains(&node.address));
-    if chosen.len() < COPIES {
-        others.sort_by_cached_key(|node| rank(&batch.id.0, &node.address));
-        spread(&mut chosen, &mut others);
+    let mut chosen = Vec::new();
+    // A draining voter keeps what it was given, but the nodes that stay make up their number without it.
+    for draining in [false, true] {
+        let (holders, mut others): (Vec<_>, Vec<_>) = nodes
+            .iter()
+            .filter(|node| node.state != NodeState::Down && keeps_copies(node) && node.draining == draining)
+            .partition(|node| batch.holders.contains(&node.address));
+        chosen.extend(holders);
+        if chosen.len() < COPIES {
+            others.sort_by_cached_key(|node| rank(&batch.id.0, &node.address));
+            spread(&mut chosen, &mut others);
+        }
     }
     chosen.into_iter().map(|node| &node.address)
 }
@@ -98,6 +104,20 @@ mod tests {
     #[test]
     fn living_holders_keep_their_batch() {
         assert!(keepers(&batch(0), &nodes()).eq(&batch(0).holders));
+    }
+
+    #[test]
+    fn a_draining_voter_keeps_its_batches_and_stands_in_when_nobody_else_can() {
+        let mut nodes = nodes();
+        nodes[0].draining = true;
+        let all = Vec::from_iter(keepers(&batch(0), &nodes).map(|address| &**address));
+        assert!(all.len() == 4 && all.contains(&"a0"), "{all:?}");
+
+        nodes.retain(|node| node.voter);
+        let two_copies = BatchRef { holders: vec!["b0".into(), "c0".into()], ..batch(0) };
+        assert_eq!(keepers(&two_copies, &nodes).count(), 3);
+        nodes[0].voter = false;
+        assert_eq!(keepers(&batch(0), &nodes).count(), 2);
     }
 
     #[test]

@@ -11,7 +11,6 @@ use tidemark_consensus::{Barrier, Passed};
 use tidemark_core::{Commits, Index};
 use tidemark_env::Env;
 use tidemark_map::MapClient;
-use tidemark_rpc::Rpc;
 use tokio::time::{Instant, sleep};
 
 const BARRIER_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,9 +26,9 @@ pub struct Readiness {
 }
 
 impl Readiness {
-    pub fn start(env: &Env, rpc: Rpc, map: MapClient) -> Self {
+    pub fn start(env: &Env, barrier: Barrier, map: MapClient) -> Self {
         let awaited = Arc::<Mutex<VecDeque<Arc<Passed>>>>::default();
-        let (barrier, passes) = (Barrier::start(rpc, map.log_nodes()), awaited.clone());
+        let passes = awaited.clone();
         env.spawn(async move {
             loop {
                 barrier.set_seeds(map.log_nodes());

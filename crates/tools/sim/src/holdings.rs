@@ -46,7 +46,8 @@ pub(crate) async fn watch(cluster: &Arc<Cluster>) -> String {
 }
 
 async fn check(cluster: &Cluster, disk: DiskImage, node: Address, owed: Commits) -> Option<String> {
-    let keeps_copies = |map: ClusterMap| map.member(&node).is_some_and(|member| !member.draining);
+    let keeps_copies =
+        |map: ClusterMap| map.member(&node).is_some_and(|member| member.voter || !member.draining);
     if !cluster.map().await.is_ok_and(keeps_copies) {
         return None;
     }

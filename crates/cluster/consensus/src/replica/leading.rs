@@ -10,7 +10,10 @@ use openraft::{
     rt::WatchReceiver,
 };
 use tidemark_wire::{Address, Refusal};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::{
+    sync::MutexGuard,
+    time::{Instant, sleep, timeout, timeout_at},
+};
 
 use super::Replica;
 use crate::{
@@ -31,6 +34,15 @@ const ABANDONED_CHANGE: Duration = Duration::from_secs(5);
 const UNCALLED_ROUNDS: u32 = 10;
 
 type Written = Result<ClientWriteResponse<Types>, RaftError<Types, ClientWriteError<Types>>>;
+
+/// A change of voters counts as asked for until the call ends, however it ends.
+struct Asking<'a>(MutexGuard<'a, Instant>);
+
+impl Drop for Asking<'_> {
+    fn drop(&mut self) {
+        *self.0 = Instant::now();
+    }
+}
 
 impl Replica {
     fn not_leader(&self) -> ProposeError {
@@ -120,13 +132,16 @@ impl Replica {
         target: &BTreeSet<Address>,
         deadline: Instant,
     ) -> Result<(), Refusal> {
-        let mut last_asked = self.changing_voters.lock().await;
-        *last_asked = Instant::now();
+        // Before the change counts as asked for, so that a learner which has died is dropped.
+        for newcomer in target.difference(&self.roster().voters()) {
+            let absent = |error| Refusal::NotReady(format!("{newcomer} can't join: {error}"));
+            let answer = self.ask_holding(newcomer, deadline.min(Instant::now() + ABANDONED_CHANGE)).await;
+            self.check_not_outdated_by(&answer.map_err(absent)?)?;
+        }
+        let _asking = Asking(self.changing_voters.lock().await);
         // An earlier leader's step may still be in the log, and this node may no longer lead.
         self.catch_up(deadline).await?;
-        while self.take_step(target, deadline).await? {
-            *last_asked = Instant::now();
-        }
+        while self.take_step(target, deadline).await? {}
         Ok(())
     }
 
@@ -139,10 +154,6 @@ impl Replica {
         // Barriers go by applied rosters. So a quorum of this one must have applied it, before the next
         // lets a different quorum acknowledge writes.
         self.confirm(index, deadline).await?;
-        for learner in next.members.difference(&current.members) {
-            let absent = |error| Refusal::NotReady(format!("{learner} can't join: {error}"));
-            self.check_not_outdated_by(&self.ask_holding(learner, deadline).await.map_err(absent)?)?;
-        }
         if next.halves.len() > 1 {
             // A joint roster can't be left without a quorum of the new half, so that must be working.
             let (newcomers, new_half) = (target - &current.voters(), Roster::of(target.clone()));

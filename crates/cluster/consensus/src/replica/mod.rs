@@ -69,7 +69,7 @@ pub(crate) struct Replica {
     orders: mpsc::Sender<(Order, oneshot::Sender<()>)>,
     /// The sender of each append that came while Raft was not running.
     leader_heard: watch::Sender<Option<Address>>,
-    /// Held during a change of voters. It says when the last one was asked for.
+    /// Held during a change of voters. It says when the last call for one ended.
     changing_voters: tokio::sync::Mutex<Instant>,
     arriving_snapshot: Mutex<Option<ArrivingSnapshot>>,
 }

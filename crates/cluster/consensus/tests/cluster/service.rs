@@ -165,7 +165,7 @@ async fn one_wrong_clock_does_not_move_the_median() {
     pause(1_000).await;
     let true_time = cluster.testbed.env("operator:1").now();
     for name in "abc".chars() {
-        let median = cluster.node(name).voter.clocks().unwrap().median;
+        let median = cluster.node(name).voter.clocks(crate::harness::WRITTEN).unwrap().median;
         assert!((median.0 - true_time.0).abs() <= 2, "{name} has {median} at {true_time}");
     }
 }

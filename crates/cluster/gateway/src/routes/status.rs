@@ -123,7 +123,8 @@ pub(super) async fn look(services: &Services) -> (Status, PerIndex<Option<Sequen
 async fn log_states(rpc: &Rpc, map: &ClusterMap, deadline: Instant) -> Vec<(Address, map::NodeState)> {
     let logs = map.with_role(Role::Log).filter(|node| node.state != map::NodeState::Down);
     join_all(logs.map(|node| async move {
-        let state = match rpc.call(&node.address, &IsReady, deadline).await {
+        let request = IsReady { as_voter: node.voter && !node.draining };
+        let state = match rpc.call(&node.address, &request, deadline).await {
             Ok(true) => node.state,
             Ok(false) | Err(CallError::Refused(_)) => map::NodeState::CatchingUp,
             Err(_) => map::NodeState::Down,

@@ -189,8 +189,7 @@ impl LogClient {
     fn targets(&self, index: Index, id: BatchId) -> (VecDeque<Address>, usize) {
         let map = self.map();
         let (mut trusted, mut others) = self.indexes[index].slow_for_batches.sort(&map, &id.0);
-        // A drained node may be switched off at any moment, so a copy there would be no copy.
-        others.retain(|node| node.voter || !node.draining);
+        others.retain(|node| placement::keeps_copies(node));
         let mut chosen = Vec::new();
         placement::spread(&mut chosen, &mut trusted);
         let first = chosen.len();

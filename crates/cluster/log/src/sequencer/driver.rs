@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use tidemark_consensus::{Group, Position, Voter, VoterClocks};
+use tidemark_consensus::{Group, GroupId, Position, Voter, VoterClocks};
 use tidemark_core::{Commit, Index, Timestamp};
 use tidemark_env::{Env, warn_if_slow};
 use tidemark_wire::{
@@ -218,7 +218,7 @@ impl Driver {
     /// `None` if this node does not lead.
     async fn voter_clocks(&self) -> Option<VoterClocks> {
         while self.group.status().borrow().leading.is_some() {
-            if let Some(clocks) = self.voter.clocks() {
+            if let Some(clocks) = self.voter.clocks(GroupId::Sequencer(self.index)) {
                 return Some(clocks);
             }
             sleep(SHORTEST_GAP).await;

@@ -1,8 +1,8 @@
 //! What the map's leader does: in rounds, it turns all that it has heard into one change.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
-use tidemark_wire::{Refusal, map::TrimPoint};
+use tidemark_wire::{Address, Refusal, map::TrimPoint};
 use tokio::time::{Instant, sleep};
 
 use super::Keeper;
@@ -23,7 +23,7 @@ const ROLL_CALL: Duration = Duration::from_millis(1500);
 
 const PROPOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// After this long, a change of voters is tried afresh, with another newcomer if the first has died.
+/// After this long, a change of voters is reported and asked for again. It goes on from where it was.
 const VOTER_CHANGE_TIMEOUT: Duration = Duration::from_secs(20);
 const VOTER_CHANGE_PAUSE: Duration = Duration::from_millis(250);
 
@@ -97,15 +97,27 @@ impl Keeper {
         })
     }
 
+    /// `None` unless a change is under way.
+    fn wanted_voters(&self) -> Option<BTreeSet<Address>> {
+        self.read(|history| history.roster.voters_changing.then(|| history.roster.voters())).ok().flatten()
+    }
+
     /// Makes the four groups' voters those of the roster.
     async fn change_voters(&self) -> Infallible {
         loop {
             sleep(VOTER_CHANGE_PAUSE).await;
-            let wanted = self.read(|history| history.roster.voters_changing.then(|| history.roster.voters()));
-            let Ok(Some(voters)) = wanted else { continue };
-            if let Err(error) =
-                self.voter.change_voters(voters.clone(), Instant::now() + VOTER_CHANGE_TIMEOUT).await
-            {
+            let Some(voters) = self.wanted_voters() else { continue };
+            let outdated = async {
+                while self.wanted_voters().as_ref() == Some(&voters) {
+                    sleep(VOTER_CHANGE_PAUSE).await;
+                }
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.voter.change_voters(voters.clone(), Instant::now() + VOTER_CHANGE_TIMEOUT) => outcome,
+                () = outdated => continue,
+            };
+            if let Err(error) = outcome {
                 tracing::warn!(%error, ?voters, "the voters have not been changed yet");
                 continue;
             }

@@ -21,12 +21,17 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
             (node.member.voter, node.outgoing) = (actual.contains(address), false);
         }
     }
+    if actual.iter().any(|address| roster.nodes.get(address).is_some_and(|node| !node.member.voter)) {
+        // A recovery was forced in the midst of a change.
+        fall_back(roster, actual);
+    }
     let chosen = roster.voters();
     let votes = |member: &Member| chosen.contains(&member.address);
-    let is_unfit =
-        |member: &Member| member.role != Role::Log || member.draining || seen.is_dead(&member.address);
-    // During a change, only the newcomer can be swapped again: the change would wait for it for ever.
-    let may_leave = |member: &Member| !roster.voters_changing || !actual.contains(&member.address);
+    let is_lost = |member: &Member| member.role != Role::Log || seen.is_dead(&member.address);
+    let is_unfit = |member: &Member| member.draining || is_lost(member);
+    // A change waits for every newcomer. The map's group is the first to end it, so it can't tell who they are.
+    let may_leave =
+        |member: &Member| !roster.voters_changing || !actual.contains(&member.address) || is_lost(member);
     let unfit = roster.members().filter(|member| votes(member) && is_unfit(member) && may_leave(member));
     let is_spare =
         |member: &&Member| !votes(member) && !is_unfit(member) && seen.report(&member.address).is_some();
@@ -48,10 +53,16 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     if leaving.is_none() && (staying.len() >= roster.voter_count || roster.voters_changing) {
         return;
     }
-    spares.sort_by_key(|spare| staying.iter().filter(|voter| voter.zone == spare.zone).count());
+    let crowding = |spare: &Member| staying.iter().filter(|voter| voter.zone == spare.zone).count();
+    spares.sort_by_key(|spare| (crowding(spare), spare.state != NodeState::Ready));
     // Growing to an even number would add a node that can fail, and no failure that can be survived.
     let wanted = if leaving.is_none() && staying.len() % 2 == 1 { 2 } else { 1 };
-    let Some(joining) = spares.get(..wanted) else { return };
+    let Some(joining) = spares.get(..wanted) else {
+        if roster.voters_changing && leaving.is_some_and(|newcomer| !actual.contains(&newcomer)) {
+            fall_back(roster, actual);
+        }
+        return;
+    };
 
     for address in joining.iter().map(|spare| spare.address.clone()).collect::<Vec<_>>() {
         let node = roster.node_mut(&address);
@@ -63,12 +74,21 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     roster.voters_changing = true;
 }
 
+/// Gives up a change that can't end, and has every group take the voters of the map's.
+fn fall_back(roster: &mut Roster, actual: &BTreeSet<Address>) {
+    for (address, node) in &mut roster.nodes {
+        node.member.voter |= actual.contains(address);
+        node.outgoing = node.member.voter && !actual.contains(address);
+    }
+}
+
 /// Carries out an operator's choice of the number of voters, or says why not. [`choose`] adds any that are lacking.
 pub(crate) fn set_voter_count(roster: &mut Roster, count: usize) -> Result<(), String> {
     if ![1, 3, 5].contains(&count) {
         return Err(format!("a cluster has 1, 3 or 5 voters, not {count}"));
     }
-    if roster.voters_changing && roster.voter_count != count {
+    let waits_for_the_dead = roster.nodes.values().any(|node| node.is_chosen_voter() && !node.is_up());
+    if roster.voters_changing && roster.voter_count != count && !waits_for_the_dead {
         return Err(
             "the voters are being changed; ask again once `tidemark status` shows that to have ended".into(),
         );

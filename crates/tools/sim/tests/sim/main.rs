@@ -20,4 +20,5 @@ mod staleness;
 mod support;
 mod thin_links;
 mod training;
+mod voter_changes;
 mod waves;
