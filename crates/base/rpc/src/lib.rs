@@ -5,6 +5,7 @@
 //! caller. `docs/internals/rpc.md` describes the protocol.
 
 mod client;
+mod detour;
 mod error;
 mod frame;
 mod handshake;
@@ -31,6 +32,7 @@ use tokio::{
 };
 
 use client::{Connection, Pending};
+pub use detour::{Detoured, Detours};
 pub use error::{CallError, LinkError, ListenError};
 pub use frame::MAX_MESSAGE_BYTES;
 use frame::{ClusterTag, Header, Kind};

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tidemark_consensus::Barrier;
 use tidemark_core::{Index, PerIndex};
 use tidemark_env::{Env, Lane};
-use tidemark_rpc::{CallError, Rpc};
+use tidemark_rpc::{CallError, Detours, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
     log::{CopiesStatus, GetCopies, Rejection},
@@ -69,6 +69,7 @@ pub struct LogClient {
     rpc: Rpc,
     map: watch::Receiver<Arc<ClusterMap>>,
     barrier: Barrier,
+    detours: Detours,
     /// Gives this client its own favourite nodes, so that many clients spread evenly.
     salt: [u8; 8],
     indexes: Arc<PerIndex<Knowledge>>,
@@ -89,6 +90,7 @@ impl LogClient {
         let barrier = Barrier::start(rpc.clone(), placement::voters(&map.borrow()));
         Self {
             barrier,
+            detours: Detours::new(rpc.clone()),
             salt: env.random().to_le_bytes(),
             env,
             rpc,

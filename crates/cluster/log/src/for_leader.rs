@@ -5,7 +5,7 @@ use tidemark_consensus::Mandate;
 use tidemark_core::Index;
 use tidemark_wire::{Call, Link};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ForLeader<C> {
     pub index: Index,
     /// A node that leads a log without this refuses the call, so that no second log can acknowledge a write.

@@ -134,7 +134,7 @@ impl LogNode {
         let (archive_room_sender, archive_room) = watch::channel(0);
         route_data(&router, &sequencers, &stores);
         let parts = PerIndex::from_fn(|index| (sequencers[index].clone(), opened[index].group.clone()));
-        LeaderRoutes { router: &router, parts }.add_all(archive_room);
+        LeaderRoutes { router: &router, rpc: &rpc, parts }.add_all(archive_room);
 
         // Whoever started the node gets the same error from the map client, and reports it.
         let Ok(map) = self.map.map().await else { return };
@@ -203,12 +203,12 @@ impl LogNode {
         });
         loop {
             let has_batches = readiness.has_batches(caretakers.map(Caretaker::held_through));
-            let ready = has_batches
-                && cleaner.has_caught_up()
-                && self.voter.disk_works()
-                && self.votes_if_it_should(&map);
+            let disk_works = self.voter.disk_works();
+            let ready = has_batches && cleaner.has_caught_up() && disk_works && self.votes_if_it_should(&map);
             let stored_bytes = caretakers.values().map(|caretaker| caretaker.status().disk_bytes).sum();
-            self.map.set_report(Report { ready, stored_bytes, ..Report::default() });
+            let mut report = Report { ready, stored_bytes, ..Report::default() };
+            report.disk.is_failing = !disk_works;
+            self.map.set_report(report);
             sleep(CHECK_INTERVAL).await;
         }
     }
@@ -247,6 +247,7 @@ fn route_data(router: &Router, sequencers: &PerIndex<Sequencer>, stores: &PerInd
 /// The calls that only an index's leader answers.
 struct LeaderRoutes<'a> {
     router: &'a Router,
+    rpc: &'a Rpc,
     parts: PerIndex<(Sequencer, Group<State>)>,
 }
 
@@ -265,6 +266,7 @@ impl LeaderRoutes<'_> {
         F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
     {
         let parts = self.parts.clone();
+        self.router.pass_on::<ForLeader<C>>(self.rpc);
         self.router.route(move |ForLeader { index, mandate, request }, _| {
             let ((sequencer, group), handler) = (parts[index].clone(), handler.clone());
             async move {

@@ -157,7 +157,7 @@ pub async fn force_recovery(
     }
 }
 
-pub(crate) async fn ask_leader<C: Call>(
+pub(crate) async fn ask_leader<C: Call + Clone>(
     rpc: &Rpc,
     log_nodes: &[Address],
     request: &C,

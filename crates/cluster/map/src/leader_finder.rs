@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tidemark_rpc::{CallError, LinkError, Rpc};
+use tidemark_rpc::{CallError, Detours, LinkError, Rpc};
 use tidemark_wire::{Address, Call, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -12,7 +12,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(300);
 
 pub(crate) struct LeaderFinder {
-    rpc: Rpc,
+    detours: Detours,
     /// Never empty.
     pub candidates: Vec<Address>,
     next: usize,
@@ -26,11 +26,18 @@ pub(crate) struct LeaderFinder {
 impl LeaderFinder {
     pub fn new(rpc: Rpc, candidates: Vec<Address>) -> Self {
         assert!(!candidates.is_empty(), "a leader can't be found without candidates");
-        Self { rpc, candidates, next: 0, likely: None, pause: Duration::ZERO, mismatches: BTreeMap::new() }
+        Self {
+            detours: Detours::new(rpc),
+            candidates,
+            next: 0,
+            likely: None,
+            pause: Duration::ZERO,
+            mismatches: BTreeMap::new(),
+        }
     }
 
     /// Makes one call to the likeliest leader, after a pause if the last one failed. The error names that node.
-    pub async fn attempt<C: Call>(
+    pub async fn attempt<C: Call + Clone>(
         &mut self,
         request: &C,
         limit: Duration,
@@ -42,7 +49,8 @@ impl LeaderFinder {
             self.next += 1;
             self.candidates[self.next % self.candidates.len()].clone()
         });
-        let outcome = self.rpc.call(&target, request, Instant::now() + limit).await;
+        let helpers = || self.candidates.clone();
+        let outcome = self.detours.call(&target, helpers, request, Instant::now() + limit).await.outcome;
         self.mismatches.remove(&target);
         self.pause = (self.pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
         match &outcome {

@@ -6,13 +6,14 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tidemark_consensus::Mandate;
 use tidemark_core::{Commit, CommitStamp, Index, Timestamp, Waiver};
+use tidemark_rpc::Detoured;
 use tidemark_wire::{
     Address, Call, Refusal,
     log::{Action, Awaited, GetSequencer, Leads, Order, Rejection, SequencerStatus, Submit},
 };
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{LogClient, LogError, peers::RETRY_PAUSE};
+use super::{LogClient, LogError, peers::RETRY_PAUSE, refusal};
 use crate::{ForLeader, placement, sequencer::ORDER_LIFETIME_COMMITS};
 
 /// Several commits' time. After it, other voters are asked whether the leader has changed.
@@ -177,9 +178,14 @@ impl LogClient {
         index: Index,
         request: &C,
         deadline: Instant,
-    ) -> Result<C::Reply, Refusal> {
-        let mandate = Some(self.mandate(index, deadline).await?);
-        self.call(node, &ForLeader { index, mandate, request: request.clone() }, deadline).await
+    ) -> Asked<C::Reply> {
+        let request = match self.mandate(index, deadline).await {
+            Ok(mandate) => ForLeader { index, mandate: Some(mandate), request: request.clone() },
+            Err(refusal) => return Asked { reply: Err(refusal), in_doubt: false },
+        };
+        let Detoured { outcome, was_sent_twice } =
+            self.detours.call(node, || placement::voters(&self.map()), &request, deadline).await;
+        Asked { reply: outcome.map_err(|error| refusal(node, error)), in_doubt: was_sent_twice }
     }
 
     /// Sends `request` until a leader answers. An attempt that is merely slow is left running while the next
@@ -212,12 +218,13 @@ impl LogClient {
                 }
                 due = Instant::now() + LEADER_PATIENCE;
             }
-            let (reply, node) = tokio::select! {
+            let (Asked { reply, in_doubt: was_sent_twice }, node) = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => finished,
                 () = sleep_until(due.min(deadline)) => continue,
             };
             pending.remove(&node);
+            in_doubt |= was_sent_twice;
             match reply {
                 Ok(_) | Err(Refusal::Invalid(_) | Refusal::DiskFull) => {
                     *known.leader.address.lock() = Some(node);

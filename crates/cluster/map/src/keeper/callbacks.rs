@@ -7,9 +7,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tidemark_env::Env;
-use tidemark_rpc::Rpc;
+use tidemark_rpc::Detours;
 use tidemark_wire::{Address, map::WhichStart};
 use tokio::time::Instant;
+
+use crate::MapClient;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -31,13 +33,14 @@ struct Callback {
 
 pub(super) struct Callbacks {
     env: Env,
-    rpc: Rpc,
+    client: MapClient,
+    detours: Detours,
     by_address: Arc<Mutex<BTreeMap<Address, Callback>>>,
 }
 
 impl Callbacks {
-    pub fn new(env: Env, rpc: Rpc) -> Self {
-        Self { env, rpc, by_address: Arc::default() }
+    pub fn new(env: Env, client: MapClient) -> Self {
+        Self { env, detours: Detours::new(client.rpc().clone()), client, by_address: Arc::default() }
     }
 
     /// What is known now. Unless the process has been reached, this also calls its address again.
@@ -48,9 +51,12 @@ impl Callbacks {
             return Standing::Reached;
         }
         if !std::mem::replace(&mut callback.is_under_way, true) {
-            let (rpc, by_address, address) = (self.rpc.clone(), self.by_address.clone(), address.clone());
+            let (client, detours) = (self.client.clone(), self.detours.clone());
+            let (by_address, address) = (self.by_address.clone(), address.clone());
             self.env.spawn(async move {
-                let answer = rpc.call(&address, &WhichStart, Instant::now() + CALL_TIMEOUT).await;
+                let deadline = Instant::now() + CALL_TIMEOUT;
+                let answer =
+                    detours.call(&address, || client.log_nodes(), &WhichStart, deadline).await.outcome;
                 let mut by_address = by_address.lock();
                 let callback = by_address.entry(address).or_default();
                 callback.is_under_way = false;

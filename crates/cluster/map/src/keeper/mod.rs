@@ -14,7 +14,7 @@ use tidemark_wire::{
     Address, Refusal,
     map::{
         Administer, GetVitals, Heartbeat, HeartbeatReply, InitCluster, InitOutcome, MapUpdate, Role,
-        SetVoterCount, Vitals, WatchMap,
+        SetVoterCount, Vitals, WatchMap, WhichStart,
     },
     receipts::{CompleteRing, ReceiptKey},
 };
@@ -41,7 +41,7 @@ impl Keeper {
     pub async fn start(env: &Env, router: &Router, voter: Voter, client: MapClient) -> Result<(), OpenError> {
         acquaintances::start(env, voter.clone(), client.clone()).await;
         let group = voter.host(GroupId::Map, MapState::default()).await?;
-        let callbacks = Callbacks::new(env.clone(), client.rpc().clone());
+        let callbacks = Callbacks::new(env.clone(), client.clone());
         let keeper = Arc::new(Self { voter, group, client, callbacks, term: Mutex::default() });
         keeper.route(router, |keeper, request, _| async move { keeper.hear(request) });
         keeper.route(router, |keeper, _: GetVitals, _| async move { keeper.vitals() });
@@ -50,6 +50,9 @@ impl Keeper {
         keeper.route(router, Self::administer);
         keeper.route(router, Self::set_voter_count);
         keeper.route(router, Self::complete_ring);
+        let rpc = keeper.client.rpc();
+        router.pass_on::<Heartbeat>(rpc).pass_on::<WhichStart>(rpc).pass_on::<CompleteRing>(rpc);
+        router.pass_on::<Administer>(rpc).pass_on::<SetVoterCount>(rpc);
         env.spawn(keeper.lead());
         Ok(())
     }

@@ -27,14 +27,18 @@ pub(super) fn choose(roster: &mut Roster, seen: &Observations, actual: &BTreeSet
     }
     let chosen = roster.voters();
     let votes = |member: &Member| chosen.contains(&member.address);
-    let is_lost = |member: &Member| member.role != Role::Log || seen.is_dead(&member.address);
+    let is_changing = roster.voters_changing;
+    let is_lost = |member: &Member| {
+        let holds_up_change = is_changing && seen.has_lost_its_disk(&member.address);
+        member.role != Role::Log || seen.is_dead(&member.address) || holds_up_change
+    };
     let is_unfit = |member: &Member| member.draining || is_lost(member);
     // A change waits for every newcomer. The map's group is the first to end it, so it can't tell who they are.
     let may_leave =
         |member: &Member| !roster.voters_changing || !actual.contains(&member.address) || is_lost(member);
     let unfit = roster.members().filter(|member| votes(member) && is_unfit(member) && may_leave(member));
-    let is_spare =
-        |member: &&Member| !votes(member) && !is_unfit(member) && seen.report(&member.address).is_some();
+    let works = |member: &Member| seen.report(&member.address).is_some_and(|report| !report.disk.is_failing);
+    let is_spare = |member: &&Member| !votes(member) && !is_unfit(member) && works(member);
     let mut spares: Vec<&Member> = roster.members().filter(is_spare).collect();
     let mut leaving = unfit.max_by_key(|member| seen.silence(&member.address));
     if leaving.is_none()

@@ -3,6 +3,7 @@
 mod bad_disks;
 mod beyond_the_copies;
 mod crowds;
+mod cut_links;
 mod drains;
 mod erasure;
 mod failover;

@@ -117,6 +117,15 @@ async fn a_newcomer_that_dies_between_two_groups_stops_no_write_and_is_replaced(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_spare_whose_disk_takes_no_writes_gives_way_to_a_sound_one() {
+    let (cluster, client, logs) = start(2).await;
+    cluster.bed.disk(&logs[3]).fail_after(0);
+    cluster.retire(&logs[2]);
+    sleep(seconds(10)).await;
+    assert!(until_ready_voters(&client, 3, seconds(60)).await.contains(&logs[4]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_growth_whose_newcomer_dies_is_given_up_if_nobody_can_stand_in() {
     let (cluster, client, logs) = start(2).await;
     cluster.retire(&logs[4]);
