@@ -25,4 +25,5 @@ sequencer wanted clocks from most of the voters of all groups pooled, which was 
 None.
 
 ## What failed
-Nothing that was tried.
+The first test slowed the newcomer's link to part the groups, and passed with the fix taken out. It now cuts the newcomer from the
+keyword leader alone.

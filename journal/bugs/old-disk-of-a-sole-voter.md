@@ -22,7 +22,7 @@ between the voters, a cut of the client, and the client's restart, all at once.
 
 ## Test
 `one_log::a_voter_whose_disk_is_from_when_it_was_alone_does_not_go_on_alone`, which fails with the fix taken out, and
-`one_log::one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejoins`.
+`one_log::one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejoins`, which fails if leaders ignore mandates.
 
 ## Cost
 A cluster with one voter restarts 0.6 s later, or 1 s if a log node on its map is silent.

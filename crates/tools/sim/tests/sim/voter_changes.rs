@@ -8,7 +8,10 @@ use tidemark_core::{Index, Revision};
 use tidemark_env::disk::DiskImage;
 use tidemark_map::NodeAction;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
-use tidemark_wire::{Address, map::Role};
+use tidemark_wire::{
+    Address,
+    map::{GetVitals, Role},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::support::*;
@@ -48,6 +51,21 @@ async fn until_ready_voters(client: &Client, count: usize, patience: Duration) -
 async fn set_voter_count(cluster: &Cluster, count: u8) {
     let (logs, deadline) = (cluster.with_role(Role::Log), Instant::now() + seconds(5));
     tidemark_map::set_voter_count(&cluster.operator, &logs, count, deadline).await.unwrap();
+}
+
+/// Restarts the keyword leader until another node leads the map, and returns it.
+async fn part_keyword_leader_from_the_maps(cluster: &Arc<Cluster>, client: &Client) -> Address {
+    loop {
+        let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+        let leader = Address::from(status.indexes.keyword.leader.as_deref().unwrap());
+        if cluster.operator.call(&leader, &GetVitals, Instant::now() + seconds(1)).await.is_err() {
+            return leader;
+        }
+        cluster.kill(&leader);
+        sleep(seconds(3)).await;
+        cluster.boot(&leader);
+        sleep(seconds(3)).await;
+    }
 }
 
 fn replace_disk(cluster: &Arc<Cluster>, node: &Address) {
@@ -96,15 +114,16 @@ async fn voters_that_are_called_back_show_as_ready_only_once_a_disk_may_be_lost(
 async fn a_newcomer_that_dies_between_two_groups_stops_no_write_and_is_replaced() {
     for old_voter_dies in [true, false] {
         let (cluster, client, logs) = start(2).await;
-        add_history(&client, 5).await;
-        sleep(seconds(3)).await;
-        cluster.bed.network.set_bandwidth(&logs[3], THIN_LINK);
-        cluster.administer(&logs[2], NodeAction::Drain).await.unwrap();
+        // The map's group takes the newcomer, and the keyword group can't.
+        let keyword_leader = part_keyword_leader_from_the_maps(&cluster, &client).await;
+        cluster.bed.network.cut(&keyword_leader, &logs[3]);
+        let old = logs[..3].iter().find(|log| **log != keyword_leader).unwrap();
+        cluster.administer(old, NodeAction::Drain).await.unwrap();
         sleep(seconds(6)).await;
         assert!(cluster.map().await.unwrap().member(&logs[3]).unwrap().voter);
         cluster.retire(&logs[3]);
         if old_voter_dies {
-            cluster.retire(&logs[2]);
+            cluster.retire(old);
         }
         for number in 0..12 {
             sleep(seconds(3)).await;
