@@ -58,10 +58,11 @@ async fn a_text_file_never_silently_replaces_another_of_its_name() {
 async fn a_redaction_leaves_nothing_of_the_old_text_under_a_hold() {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
     let run = async |line| desk.run(&cluster, line).await;
-    desk.write("named.jsonl", [json!({"id": "a", "text": "immunity for Jane Doe"})]);
+    let named =
+        json!({"id": "a", "text": "immunity for Jane Doe", "vector": [1, 0, 0, 0], "tokens": [[1, 0, 0, 0]]});
+    desk.write("named.jsonl", [named]);
     desk.write("redacted.jsonl", [json!({"id": "a", "text": "immunity for a minor"})]);
-    let session =
-        desk.json(&cluster, "import named.jsonl --blank-vectors --revision 2").await["session"].take();
+    let session = desk.json(&cluster, "import named.jsonl --revision 2").await["session"].take();
     let at = commits(&cluster.search(json!({"session": session})).await);
     cluster.post("/v1/holds", json!({"ttl_seconds": 600, "label": "cited", "at": at})).await.unwrap();
 
