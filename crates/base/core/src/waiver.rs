@@ -10,6 +10,6 @@ pub struct Waiver {
     /// Earlier than every later commit of any index, so that no later put falls under it.
     pub through: Timestamp,
     /// The newest commits when it was granted. A later delete can take away this index's revision of a document
-    /// that another has had for years, so a document with such a delete is not covered.
+    /// that another has had for years, so a document of which more has been sealed since is not covered.
     pub granted_at: Commits,
 }

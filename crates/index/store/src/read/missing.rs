@@ -90,11 +90,8 @@ impl Reader<'_> {
 
     fn is_waived(&self, document: &Document, since: Timestamp, waiver: Option<Waiver>) -> bool {
         waiver.is_some_and(|waiver| {
-            let is_older = |index| {
-                let tombstone = document.tombstone_at(index, self.view.seals[index]);
-                tombstone.is_none_or(|tombstone| tombstone.commit.get() <= waiver.granted_at[index])
-            };
-            since <= waiver.through && Index::ALL.into_iter().all(is_older)
+            since <= waiver.through
+                && document.sealed(&self.view.seals) <= document.sealed(&waiver.granted_at)
         })
     }
 

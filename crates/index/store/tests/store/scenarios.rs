@@ -129,6 +129,17 @@ fn a_waiver_covers_what_was_missing_but_not_what_a_later_put_or_delete_makes_so(
 }
 
 #[test]
+fn a_waiver_outlasts_a_copy_of_a_delete_from_before_it() {
+    let (mut history, _, store) = loaded(1);
+    let through = history.commit(Index::Keyword, [Op::Delete(0, 1), put(0, 2)]).time;
+    let waiver = Some(Waiver { through, granted_at: history.view().at });
+    history.commit(Index::Token, [Op::Delete(0, 1)]);
+    history.feed(&store);
+    let request = Missing { view: history.view(), index: Index::Token, waiver, after: None, limit: 9 };
+    assert_eq!(Vec::from_iter(store.missing(&request).unwrap().iter().map(|it| it.is_waived)), [true]);
+}
+
+#[test]
 fn no_time_ends_a_missing_document() {
     let (mut history, _, store) = loaded(1);
     let arrived = history.commit(Index::Keyword, [put(1, 1)]).time;
