@@ -4,6 +4,7 @@ import asyncio
 import json
 import threading
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import httpx
@@ -13,7 +14,7 @@ from tidemark import AsyncClient, Client, Put, Unreachable
 
 
 class Proxy(ThreadingHTTPServer):
-    """Keeps the first batch that has ops, as a frozen gateway would."""
+    """Keeps the first batch that has ops or a watermark, as a frozen gateway would."""
 
     def __init__(self, gateway: str) -> None:
         super().__init__(("127.0.0.1", 0), Relay)
@@ -39,7 +40,7 @@ class Relay(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         proxy, body = self.server, self.rfile.read(int(self.headers["Content-Length"]))
-        if json.loads(body)["ops"]:
+        if json.loads(body)["ops"] or b"complete_through" in body:
             if proxy.delay_commits:
                 with Client(proxy.gateway) as other:
                     first = other.write("keyword", []).commit
@@ -114,3 +115,11 @@ def test_a_batch_on_a_slow_link_is_given_more_commits_to_land_in(url: str, proxy
     with Client(proxy.url) as client:
         client.write("keyword", [Put("slow", 1, text="landed")])
     assert held_text(url, "slow") == "landed"
+
+
+def test_a_late_copy_of_a_watermark_does_not_bring_back_a_removed_writer(url: str, proxy: Proxy) -> None:
+    with Client([proxy.url, url]) as client, Client(url) as direct:
+        client.writer("keyword", "fleet").write(complete_through=datetime.now(UTC))
+        direct.remove_writer("keyword", "fleet")
+        proxy.deliver_kept()
+        assert direct.status()["indexes"]["keyword"]["writers"] == []

@@ -4,7 +4,7 @@ import json
 import socket
 import threading
 import time
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import count
 
@@ -35,7 +35,11 @@ class Gateway(BaseHTTPRequestHandler):
             self.server.seen.append((status, [op["id"] for op in batch["ops"]], "complete_through" in batch))
             self.server.lead_ms = batch.get("clock_lead_ms")
         commit = next(self.server.commits)
-        saved = {"commit": commit, "commit_time": NOON.isoformat(), "session": f"{commit}.0.0"}
+        saved = {
+            "commit": commit,
+            "commit_time": self.server.commit_time.isoformat(),
+            "session": f"{commit}.0.0",
+        }
         self.send_response(status)
         self.end_headers()
         self.wfile.write(
@@ -51,6 +55,7 @@ def gateway():
     ):
         server.script, server.seen, server.client = [], [], client
         server.proxy_limit, server.commits = 64 << 20, count(1)
+        server.commit_time = NOON
         threading.Thread(target=server.serve_forever).start()
         yield server
         server.shutdown()
@@ -129,6 +134,16 @@ def test_a_watermark_goes_with_the_lead_of_this_machines_clock(gateway, monkeypa
     monkeypatch.setattr(time, "time", lambda: NOON.timestamp() + 60 + time.monotonic() - started)
     gateway.client.writer("keyword", "w").write(complete_through=NOON)
     assert 60_000 <= gateway.lead_ms <= 60_001 + 1000 * (time.monotonic() - started)
+
+
+def test_a_slow_answer_is_not_taken_for_a_fast_clock(gateway, monkeypatch):
+    monkeypatch.setattr(time, "time", NOON.timestamp)
+    writer = gateway.client.writer("keyword", "w")
+    gateway.commit_time = NOON - timedelta(seconds=30)
+    writer.write([put("answered late")])
+    gateway.commit_time = NOON
+    writer.write(complete_through=NOON)
+    assert gateway.lead_ms == 0
 
 
 def test_batches_grow_again_after_an_op_that_cannot_fit(gateway):

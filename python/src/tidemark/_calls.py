@@ -149,10 +149,11 @@ class Calls:
     def write_encoded(
         self, index: Index, ops: list[bytes], *, has_puts: bool = False, **options: Any
     ) -> Call[Saved]:
-        """A batch without puts is sent at once, since a late copy of a delete changes nothing."""
+        """Deletes alone are sent at once, since a late copy of them changes nothing."""
+        save = self._save_in_order if has_puts or "complete_through" in options else self._save
 
         def attempt(url: str, seconds: float) -> Call[Saved]:
-            return (self._save_puts if has_puts else self._save)(url, index, ops, options, seconds)
+            return save(url, index, ops, options, seconds)
 
         patience = ANSWER_SECONDS if options.get("wait") == "searchable" else SAVE_SECONDS
         return self._fail_over(attempt, ANSWER_SECONDS, patience, is_write=True)
@@ -165,7 +166,7 @@ class Calls:
         self._landings[index].note_commit(saved.commit)
         return saved
 
-    def _save_puts(
+    def _save_in_order(
         self, url: str, index: Index, ops: list[bytes], options: Json, seconds: float
     ) -> Call[Saved]:
         """Sends the batch once no earlier attempt can land, whether of this batch or of another."""

@@ -22,6 +22,8 @@ FIRST_PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 2.0
 # Two machines' clocks are taken to differ in rate by less than this.
 DRIFT = 0.001
+# A larger lead may only show that the last answer was slow, so it is measured again.
+DOUBTFUL_LEAD_MS = 250
 
 
 @dataclass(eq=False)
@@ -130,9 +132,9 @@ class Delivery:
 
     def _clock_lead_ms(self) -> Call[int]:
         """How far this machine's clock may be ahead of commit times: a write is stamped before its answer."""
-        commit_time, heard = self._heard or (yield from self._save([]))
-        cluster_time = commit_time + (time.monotonic() - heard) * (1 - DRIFT)
-        return max(0, math.ceil((time.time() - cluster_time) * 1000))
+        if self._heard and (lead := _lead_ms(*self._heard)) <= DOUBTFUL_LEAD_MS:
+            return lead
+        return _lead_ms(*(yield from self._save([])))
 
     def _send_deletes(self) -> Call[None]:
         """Deletes alone are never throttled, and their order among the puts makes no difference."""
@@ -147,6 +149,11 @@ class Delivery:
             for _ in batch:
                 deletes.popleft()
         self._pending = deque(op for op in self._pending if not isinstance(op, Delete))
+
+
+def _lead_ms(commit_time: float, heard: float) -> int:
+    cluster_time = commit_time + (time.monotonic() - heard) * (1 - DRIFT)
+    return max(0, math.ceil((time.time() - cluster_time) * 1000))
 
 
 def _batch(ops: Iterable[Op], most_bytes: int) -> list[bytes]:

@@ -29,9 +29,15 @@ pub struct VoterClocks {
 pub(crate) struct Clocks(Mutex<BTreeMap<Address, (Timestamp, Instant)>>);
 
 impl Clocks {
-    pub fn note(&self, voter: Address, clock: Timestamp) {
+    /// The voter read `clock` at some moment since `asked`. Its earlier reading moves only as far as that demands, so
+    /// that a slow reply does not look like a clock that was set back.
+    pub fn note(&self, voter: Address, clock: Timestamp, asked: Instant) {
         let mut readings = self.0.lock();
         readings.retain(|_, (_, heard)| heard.elapsed() < MEMORY);
+        let possible = clock..=clock.plus_millis(asked.elapsed().as_millis() as u64);
+        let carried =
+            readings.get(&voter).map(|(clock, heard)| clock.plus_millis(heard.elapsed().as_millis() as u64));
+        let clock = carried.map_or(clock, |carried| carried.clamp(*possible.start(), *possible.end()));
         readings.insert(voter, (clock, Instant::now()));
     }
 
@@ -47,5 +53,23 @@ impl Clocks {
         roster
             .is_quorum(|voter| clocks.iter().any(|(heard, _)| heard == voter))
             .then(|| VoterClocks { median: clocks[(clocks.len() - 1) / 2].1, voters: clocks })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_reply_does_not_set_a_clock_back_but_a_real_step_does() {
+        let (clocks, origin, voter) = (Clocks::default(), Instant::now(), Address::from("voter"));
+        let true_ms = || origin.elapsed().as_millis() as i64;
+        for (delay_ms, skew_ms, error_ms) in [(5, 0, -5), (120, 0, -5), (5, 0, -5), (5, -9000, -9000)] {
+            let (asked, clock) = (Instant::now(), Timestamp(true_ms() + skew_ms));
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            clocks.note(voter.clone(), clock, asked);
+            let read = clocks.read(&Roster::of([voter.clone()].into()), &"me".into(), Timestamp(0)).unwrap();
+            assert_eq!(read.median.0 - true_ms(), error_ms);
+        }
     }
 }

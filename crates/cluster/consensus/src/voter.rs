@@ -199,13 +199,14 @@ impl Voter {
 
     async fn greet(self, voter: Address) {
         let Parts { host: Host { rpc, me, claims, contact, .. }, clocks, .. } = &*self.0;
-        let deadline = Instant::now() + clock::TIMEOUT;
+        let asked = Instant::now();
+        let deadline = asked + clock::TIMEOUT;
         if let Ok(greeting) = rpc.call(&voter, &Greet { from: me.clone() }, deadline).await {
             claims.learn(greeting.claims);
             if let Some(ago) = greeting.gateway_contact {
                 contact.note(&voter, ago);
             }
-            clocks.note(voter, greeting.clock);
+            clocks.note(voter, greeting.clock, asked);
         }
     }
 

@@ -15,6 +15,9 @@ use crate::{Client, Error};
 /// Two machines' clocks are taken to differ in rate by less than one part in this many.
 const DRIFT: u32 = 1000;
 
+/// A larger lead may only show that the last answer was slow, so it is measured again.
+const DOUBTFUL_LEAD_MS: u64 = 250;
+
 /// Each index's latest commit time, and when it was heard.
 #[derive(Default)]
 pub(crate) struct CommitTimes(Mutex<PerIndex<Option<(Timestamp, Instant)>>>);
@@ -36,18 +39,22 @@ impl CommitTimes {
 
 impl Client {
     /// The `clock_lead_ms` for watermarks that are read from `clock`. Before the client's first write to the
-    /// index, this makes an empty one.
+    /// index, and if the lead seems large, this makes an empty one.
     pub async fn clock_lead_ms(
         &self,
         index: Index,
         clock: impl Fn() -> Timestamp,
         patience: Duration,
     ) -> Result<u64, Error> {
+        let mut has_asked = false;
         loop {
             // Read first, and with the clock rounded up, so that the lead errs on the high side.
-            if let Some(cluster_time) = self.commit_times().now_at_least(index) {
-                return Ok(clock().plus_millis(1).millis_since(cluster_time));
+            let cluster_time = self.commit_times().now_at_least(index);
+            let lead_ms = cluster_time.map(|time| clock().plus_millis(1).millis_since(time));
+            if let Some(lead_ms) = lead_ms.filter(|&ms| has_asked || ms <= DOUBTFUL_LEAD_MS) {
+                return Ok(lead_ms);
             }
+            has_asked = true;
             self.persist(index, &WriteRequest::default(), None, patience).await?;
         }
     }
