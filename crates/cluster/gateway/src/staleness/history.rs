@@ -67,6 +67,8 @@ pub struct History {
     median_clock: Option<Now>,
     /// How far the fastest of that barrier's clocks was ahead of the median.
     fastest_ahead_ms: u64,
+    /// How far the median of the voters' clocks alone was behind it.
+    voters_behind_ms: u64,
 }
 
 #[derive(Default)]
@@ -121,10 +123,14 @@ impl History {
         }
         if self.median_clock.is_none_or(|clock| clock.monotonic <= sighting.started) {
             let own = Timestamp(now.wall.0 - (now.monotonic - sighting.started).as_millis() as i64);
-            let mut clocks = [sighting.clocks, &[own]].concat();
+            let mut clocks = sighting.clocks.to_vec();
+            clocks.sort_unstable();
+            let of_voters = clocks.get(clocks.len() / 2).copied().unwrap_or(own);
+            clocks.push(own);
             clocks.sort_unstable();
             let median = clocks[clocks.len() / 2];
             self.median_clock = Some(Now { monotonic: sighting.started, wall: median });
+            self.voters_behind_ms = median.millis_since(of_voters);
             self.fastest_ahead_ms = clocks[clocks.len() - 1].millis_since(median);
         }
         Ok(())
@@ -142,7 +148,8 @@ impl History {
 
     /// How far this machine's clock is ahead of the others', if that is far enough to matter.
     pub fn own_clock_ahead_ms(&self, now: Now) -> Option<u64> {
-        Some(now.wall.millis_since(self.median_wall(now))).filter(|&ahead| ahead > CLOCK_TOLERANCE_MS)
+        let of_voters = self.median_wall(now).minus_millis(self.voters_behind_ms);
+        Some(now.wall.millis_since(of_voters)).filter(|&ahead| ahead > CLOCK_TOLERANCE_MS)
     }
 
     /// The age of a commit, or `None` until one has been seen to arrive: the newest may be from before an outage.

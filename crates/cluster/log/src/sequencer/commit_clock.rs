@@ -46,7 +46,11 @@ impl CommitClock {
         let then_ms = std::mem::replace(&mut self.counted_ms, now_ms);
         let (carried, drift_ms) =
             (self.ceiling.plus_millis(now_ms - then_ms), now_ms / DRIFT - then_ms / DRIFT);
-        let wanted = clocks.median.plus_millis(SMALL_STEP_MS);
+        // Of two middle clocks the earlier counts, unless only the later agrees with commit times.
+        let later = clocks.voters[clocks.voters.len() / 2].1;
+        let agrees = |clock: Timestamp| (carried.minus_millis(2 * SMALL_STEP_MS)..=carried).contains(&clock);
+        let median = if agrees(later) && !agrees(clocks.median) { later } else { clocks.median };
+        let wanted = median.plus_millis(SMALL_STEP_MS);
         self.ceiling = wanted.clamp(carried.minus_millis(drift_ms), carried.plus_millis(drift_ms));
 
         let slowest = clocks.voters.iter().map(|(_, clock)| *clock).min().unwrap_or(clocks.median);
@@ -59,7 +63,7 @@ impl CommitClock {
                 self.ceiling = clock.plus_millis(SMALL_STEP_MS);
             }
         }
-        clocks.median.min(self.ceiling)
+        median.min(self.ceiling)
     }
 }
 
@@ -90,6 +94,19 @@ mod tests {
         assert_eq!(errors_after([(4, [0, JUMP_MS, JUMP_MS]), (1, [0; 3])]), [520, 0]);
         assert_eq!(errors_after([(15, [JUMP_MS; 3]), (1, [0; 3])]), [575, 0]);
         assert!(errors_after([(290, [0, JUMP_MS, JUMP_MS])])[0] < 2000);
+    }
+
+    #[test]
+    fn of_two_voters_the_one_that_agrees_with_commit_times_counts() {
+        for errors in [[-JUMP_MS, 0], [0, JUMP_MS]] {
+            let origin = Instant::now();
+            let mut clock = CommitClock::start(Timestamp(0), origin);
+            for true_ms in (0..600_000).step_by(100) {
+                let voters = Vec::from_iter(errors.map(|error| ("voter".into(), Timestamp(true_ms + error))));
+                let now = origin + Duration::from_millis(true_ms as u64);
+                assert_eq!(clock.read(&VoterClocks { median: voters[0].1, voters }, now), Timestamp(true_ms));
+            }
+        }
     }
 
     #[test]

@@ -291,7 +291,7 @@ impl State {
             return Err(Rejection::TooManyWriters { limit: MAX_WRITERS as u32 });
         }
         for (name, time) in &write.watermarks {
-            let lead_ms = leads.get(name).copied().unwrap_or(0);
+            let lead_ms = leads.get(name).copied();
             self.clocks.note_watermark(rules, name, *time, lead_ms, record.stamp.time);
             let watermark = self.writers.entry(name.clone()).or_insert(*time);
             *watermark = if rules == Rules::Format1 { (*watermark).max(*time) } else { *time };

@@ -279,3 +279,9 @@ fn an_election_adds_nothing_to_the_age_of_the_commit_that_ends_it() {
     }
     assert_eq!(history.age_ms(Index::Dense, &first, world.now(8000)), Some(50));
 }
+
+#[test]
+fn a_gateway_knows_that_its_clock_is_ahead_of_a_lone_voters() {
+    let world = World { gateway_skew: 60_000, lone_voter: true, ..healthy() };
+    assert_eq!(world.history_until(5000).own_clock_ahead_ms(world.now(5000)), Some(60_000));
+}

@@ -38,7 +38,7 @@ pub struct Clocks {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WriterClock {
-    /// Its highest watermark so far, and how far that may be ahead of the moment that it stands for.
+    /// Its highest watermark since it last went back with a declared lead, and how far that may be ahead of the moment that it stands for.
     pub highest: Timestamp,
     pub highest_lead_ms: u64,
     /// The same for its last watermark.
@@ -73,10 +73,11 @@ impl Clocks {
         self.allowances.note_tick(previous, time, passed_ms.max(self.last.watched_ms));
     }
 
-    /// Notes a watermark that arrived by `now`, from a clock that is said to be at most `lead_ms` ahead.
+    /// Notes a watermark that arrived by `now`, from a clock that is said to be at most `declared_ms` ahead.
     ///
     /// It stands for no later moment than itself less that lead, or than its first arrival. A name can pass to
-    /// another machine at any time, so what came before under it may raise the lead but never lowers it.
+    /// another machine at any time, so what came before under it never lowers a lead, and raises only an undeclared one
+    /// or that of a repeated watermark.
     ///
     /// The writer measured its lead against an answer no older than that to its last watermark, if it had one.
     /// Whatever commit times have lost since then has added to the lead.
@@ -85,11 +86,12 @@ impl Clocks {
         rules: Rules,
         writer: &str,
         watermark: Timestamp,
-        lead_ms: u64,
+        declared_ms: Option<u64>,
         now: Timestamp,
     ) {
         let known = self.writers.get(writer).copied();
         let lost_ms = self.allowances.lost_since_ms(known.map(|known| known.arrived).unwrap_or_default());
+        let lead_ms = declared_ms.unwrap_or(0);
         let is_older_format = rules != Rules::Format3;
         let clock = match known {
             // Sent again, a watermark is no fresher than it was the first time.
@@ -97,9 +99,8 @@ impl Clocks {
                 let lead_ms = if is_older_format { 0 } else { lead_ms }.max(known.highest_lead_ms);
                 WriterClock { highest_lead_ms: lead_ms, lead_ms, ..known }
             }
-            // An older one may be a late duplicate, or come from another machine with a lead of its own.
-            Some(known) if watermark < known.highest => {
-                let lead_ms = if is_older_format { lead_ms } else { lead_ms.saturating_add(lost_ms) };
+            // An older one that gives no lead may be a late duplicate from the same fast clock.
+            Some(known) if watermark < known.highest && (is_older_format || declared_ms.is_none()) => {
                 WriterClock { lead_ms: lead_ms.max(known.highest_lead_ms), ..known }
             }
             _ => {
@@ -108,7 +109,10 @@ impl Clocks {
                     vouched = vouched.max(known.highest.minus_millis(known.highest_lead_ms));
                 }
                 let lead_ms = watermark.millis_since(vouched);
-                WriterClock { highest: watermark, highest_lead_ms: lead_ms, lead_ms, arrived: now }
+                // After a late duplicate, the writer's next lead is still measured against the earlier answer.
+                let arrived =
+                    known.filter(|known| watermark < known.highest).map_or(now, |known| known.arrived);
+                WriterClock { highest: watermark, highest_lead_ms: lead_ms, lead_ms, arrived }
             }
         };
         self.writers.insert(writer.into(), clock);
@@ -149,18 +153,26 @@ mod tests {
                 now += pause;
                 let delivered = now - delay - behind;
                 let (watermark, lead_ms) = (time(delivered + skew), 1000 * skew.max(0) as u64);
-                clocks.note_watermark(Rules::Format3, "fleet", watermark, lead_ms, time(now));
+                clocks.note_watermark(Rules::Format3, "fleet", watermark, Some(lead_ms), time(now));
                 prop_assert!(clocks.vouched("fleet", watermark) <= time(delivered));
             }
         }
     }
 
     #[test]
+    fn a_fast_clock_that_is_set_right_counts_as_right_at_once() {
+        let mut clocks = Clocks::default();
+        clocks.note_watermark(Rules::Format3, "fleet", Timestamp(640_000), Some(540_000), Timestamp(100_000));
+        clocks.note_watermark(Rules::Format3, "fleet", Timestamp(101_000), Some(0), Timestamp(101_000));
+        assert_eq!(clocks.vouched("fleet", Timestamp(101_000)), Timestamp(101_000));
+    }
+
+    #[test]
     fn a_fast_machine_that_takes_over_with_a_backlog_is_as_far_behind_as_it_says() {
         let vouched = |rules| {
             let mut clocks = Clocks::default();
-            clocks.note_watermark(rules, "fleet", Timestamp(100_000), 0, Timestamp(100_000));
-            clocks.note_watermark(rules, "fleet", Timestamp(130_000), 60_000, Timestamp(100_000));
+            clocks.note_watermark(rules, "fleet", Timestamp(100_000), Some(0), Timestamp(100_000));
+            clocks.note_watermark(rules, "fleet", Timestamp(130_000), Some(60_000), Timestamp(100_000));
             clocks.vouched("fleet", Timestamp(130_000))
         };
         assert_eq!(vouched(Rules::Format3), Timestamp(70_000));
