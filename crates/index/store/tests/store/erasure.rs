@@ -2,7 +2,9 @@
 
 use tidemark_core::{Commit, Commits, Index};
 use tidemark_env::MemoryDisk;
+use tidemark_segment::SectionWriter;
 use tidemark_store::{Erasing, Store, Tier};
+use tidemark_vector::{Directive, Generation, Reach};
 
 use crate::{
     history::{DENSE_DIMS, Filing, History, Op, TOKEN_DIMS, compact, id, open, put, restart},
@@ -22,9 +24,9 @@ fn erase(store: &Store, cut: Commits) {
     }
 }
 
-fn files_with(disk: &MemoryDisk, text: &str) -> Vec<String> {
-    let has_text = |bytes: &[u8]| bytes.windows(text.len()).any(|window| window == text.as_bytes());
-    disk.snapshot().into_iter().filter(|(_, bytes)| has_text(bytes)).map(|(path, _)| path).collect()
+fn files_with(disk: &MemoryDisk, trace: &[u8]) -> Vec<String> {
+    let has_trace = |bytes: &[u8]| bytes.windows(trace.len()).any(|window| window == trace);
+    disk.snapshot().into_iter().filter(|(_, bytes)| has_trace(bytes)).map(|(path, _)| path).collect()
 }
 
 #[test]
@@ -45,10 +47,10 @@ fn a_sealed_row_that_a_hold_sees_loses_its_id() {
         history.feed(&store);
         compact(&store);
         let answer = Search::default().run(&store, held);
-        assert_eq!(files_with(&disk, &id(SEALED)).len(), 2);
+        assert_eq!(files_with(&disk, id(SEALED).as_bytes()).len(), 2);
 
         erase(&store, history.newest());
-        assert_eq!(files_with(&disk, &id(SEALED)), [""; 0]);
+        assert_eq!(files_with(&disk, id(SEALED).as_bytes()), [""; 0]);
         assert_eq!(Search::default().run(&restart(store, &disk), held), answer);
     }
 }
@@ -77,4 +79,35 @@ fn an_erasure_waits_for_the_floor_of_a_store_that_restarted_from_an_old_checkpoi
     store.apply(Index::Token, &history.commits.token[2..settled]);
     store.checkpoint(Index::Token).unwrap();
     assert!(matches!(step(), Erasing::Next(_)));
+}
+
+/// 0.1.0's trainer could make a centroid of one row, and an erasure does not look at codebooks.
+#[test]
+#[should_panic(expected = "a known bug: the sealed vector is still in")]
+fn a_sealed_vector_that_is_a_centroid_of_a_held_codebook_is_erased() {
+    const PLANE: [u8; DENSE_DIMS] = [127, 3, 90, 17, 64, 41, 8, 111];
+    let (mut codebook, mut cells) = (Vec::new(), [1; 16 * 16]);
+    cells[..DENSE_DIMS].copy_from_slice(&PLANE);
+    let mut out = SectionWriter::new(&mut codebook);
+    out.section("c.header", &[1, 1, DENSE_DIMS as u32, 0.7_f32.to_bits()].map(u32::to_le_bytes).concat())
+        .unwrap();
+    out.section("c.cells", &cells).unwrap();
+    out.section("c.length", &1_f32.to_le_bytes().repeat(16)).unwrap();
+    out.finish().unwrap();
+
+    let (disk, mut history) = (MemoryDisk::new(0), History::new());
+    let store = open(&disk);
+    let sealed = Filing { vector: PLANE.map(f32::from).to_vec(), ..Filing::from_seed(0) };
+    history.commit_to_all((1..20).map(|document| put(document, 1)).chain([Op::Put(0, 1, sealed)]));
+    let install = Directive::Install { codebook: codebook.into(), reach: Reach::EVERYTHING };
+    history.directives =
+        vec![install.encode(), Directive::Move { generation: Generation(1), below: 256 }.encode()];
+    history.commit_to_all([Op::Delete(0, 1)]);
+    history.hold(history.newest());
+    history.expire();
+    history.feed(&store);
+    compact(&store);
+    erase(&store, history.newest());
+    let files = files_with(&disk, &PLANE);
+    assert!(files.is_empty(), "a known bug: the sealed vector is still in {files:?}");
 }

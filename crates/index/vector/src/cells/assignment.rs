@@ -204,7 +204,6 @@ impl Assignment {
         for generation in self.generations() {
             let codebook = (generation != Generation(0)).then(|| &*codebooks[&generation]);
             let settling_fit = moved.and_then(|moved| moved.settling_fit);
-            let least_fit = codebook.and_then(Codebook::rules).map(|it| settling_fit.unwrap_or(it.least_fit));
             let hinted = |row: &Row<'_>| {
                 let has_cell =
                     |place: &Place| codebook.is_none_or(|it| usize::from(place.cell()) < it.cells());
@@ -221,9 +220,12 @@ impl Assignment {
             let (mut contents, mut spans) = (Vec::new(), Vec::with_capacity(rows.len()));
             for (put, row) in &rows {
                 let places = hinted(row).or_else(|| nearest.next()).expect("every row has a cell");
-                let is_stray = codebook.zip(least_fit).is_some_and(|(codebook, least_fit)| {
-                    codebook.centroids().cosine(row.coarse, places[0].cell()) < least_fit
-                });
+                let is_stray =
+                    codebook.zip(codebook.and_then(Codebook::rules)).is_some_and(|(codebook, rules)| {
+                        let fit = codebook.centroids().cosine(row.coarse, places[0].cell());
+                        fit < settling_fit.unwrap_or(rules.least_fit)
+                            || rules.is_too_long(row.coarse, row.coarse_scale())
+                    });
                 let (places, start) =
                     (if is_stray { [Place::STRAY, Place::default()] } else { places }, contents.len());
                 row.refile(places, &mut contents);

@@ -27,6 +27,8 @@ const LENGTHS: &str = "c.length";
 const RULES: &str = "c.rules";
 /// Without it, no row has a second cell.
 const SECOND_BELOW: &str = "c.second";
+/// From version 4 on.
+const MOST_LENGTH: &str = "c.long";
 /// A cell has a 16-bit number.
 pub(crate) const MOST_CELLS: usize = u16::MAX as usize / BLOCK_CELLS * BLOCK_CELLS;
 /// A gateway sends at most this many cells with a query. A shard that needs more ranks the cells itself.
@@ -45,10 +47,12 @@ pub enum CodebookVersion {
     /// A search also stops once its cells no longer yield, most rows have a second cell, rows that fit badly
     /// are strays, and cells can be added.
     Yield = 3,
+    /// Rows that are much longer than the trained ones are strays too.
+    Lengths = 4,
 }
 
 impl CodebookVersion {
-    pub const NEWEST: Self = Self::Yield;
+    pub const NEWEST: Self = Self::Lengths;
 }
 
 pub type Codebooks = BTreeMap<Generation, Arc<Codebook>>;
@@ -62,7 +66,7 @@ struct Header {
     fit: F32,
 }
 
-/// The numbers of a version 3 codebook.
+/// The numbers of a codebook of version 3 or 4.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Rules {
     /// See [`super::stopping`].
@@ -71,6 +75,8 @@ pub(crate) struct Rules {
     pub least_fit: f32,
     /// It gets a second cell too if that cosine is below this.
     pub second_below: f32,
+    /// A longer row is a stray however well it fits, and never settles. Version 3 has no such limit.
+    pub most_length: Option<f32>,
     /// The rest were added.
     pub trained_cells: usize,
 }
@@ -84,15 +90,25 @@ struct StoredRules {
 }
 
 impl Rules {
+    /// Takes a row's coarse plane, and what one step of that is worth.
+    pub fn is_too_long(&self, coarse: &[u8], scale: f32) -> bool {
+        self.most_length.is_some_and(|most| Centroids::length(coarse) * scale > most)
+    }
+
+    fn version(&self) -> CodebookVersion {
+        if self.most_length.is_some() { CodebookVersion::Lengths } else { CodebookVersion::Yield }
+    }
+
     fn read(sections: &Sections) -> Result<Self, Damaged> {
         let stored =
             StoredRules::read_from_bytes(&sections.get(RULES)?).map_err(|_| Damaged::Malformed(RULES))?;
-        let second_below = match sections.get(SECOND_BELOW) {
-            Err(_) => f32::NEG_INFINITY,
-            Ok(bytes) => F32::read_from_bytes(&bytes).map_err(|_| Damaged::Malformed(SECOND_BELOW))?.get(),
+        let optional = |name| {
+            let read = |bytes: Bytes| F32::read_from_bytes(&bytes).map_err(|_| Damaged::Malformed(name));
+            sections.get(name).ok().map(|bytes| read(bytes).map(F32::get)).transpose()
         };
         Ok(Self {
-            second_below,
+            second_below: optional(SECOND_BELOW)?.unwrap_or(f32::NEG_INFINITY),
+            most_length: optional(MOST_LENGTH)?,
             tolerance: stored.tolerance.get(),
             least_fit: stored.least_fit.get(),
             trained_cells: stored.trained_cells.get() as usize,
@@ -113,7 +129,7 @@ pub struct Codebook {
 }
 
 impl Codebook {
-    /// A codebook of the newest version. Nothing, unless it has whole blocks of well-formed cells.
+    /// A codebook of the version that its rules call for. Nothing, unless it has whole blocks of well-formed cells.
     pub(crate) fn new(
         generation: Generation,
         dims: usize,
@@ -122,12 +138,12 @@ impl Codebook {
         rules: Rules,
     ) -> Option<Self> {
         let header = Header {
-            version: (CodebookVersion::NEWEST as u32).into(),
+            version: (rules.version() as u32).into(),
             generation: generation.0.into(),
             dims: (dims as u32).into(),
             fit: fit.into(),
         };
-        let second_below = F32::new(rules.second_below);
+        let (second_below, most_length) = (F32::new(rules.second_below), rules.most_length.map(F32::new));
         let rules = StoredRules {
             tolerance: rules.tolerance.into(),
             least_fit: rules.least_fit.into(),
@@ -144,6 +160,7 @@ impl Codebook {
             (LENGTHS, lengths.as_bytes()),
         ]
         .into_iter()
+        .chain(most_length.as_ref().map(|length| (MOST_LENGTH, length.as_bytes())))
         .try_for_each(|(name, section)| out.section(name, section))
         .and_then(|()| out.finish())
         .expect("writing to memory cannot fail");
@@ -205,7 +222,7 @@ impl Codebook {
 
     pub fn version(&self) -> CodebookVersion {
         match self.rules {
-            Some(_) => CodebookVersion::Yield,
+            Some(rules) => rules.version(),
             None if self.has_sketches() => CodebookVersion::Sketches,
             None => CodebookVersion::WholeCells,
         }

@@ -116,6 +116,11 @@ impl<'a> Row<'a> {
         })
     }
 
+    /// What one step of the coarse plane is worth.
+    pub fn coarse_scale(&self) -> f32 {
+        self.header.scale.get() * 256.0
+    }
+
     pub fn place(&self) -> Place {
         self.header.places[0]
     }

@@ -76,15 +76,17 @@ pub(super) fn centroids(
 }
 
 /// A centroid that very few rows made may be a copy of one, and would outlive that row's erasure. So it is replaced by a
-/// mean of several.
+/// mean of several, or by zeros if there are not so many. Blank rows hide nothing, and do not count.
 fn hide_lone_rows(centroids: &mut [u8], sample: &Sample) {
     const MIXED_ROWS: usize = 8;
+    let real = Vec::from_iter((0..sample.len()).filter(|&row| !sample.is_blank(row)));
     let mut counts = vec![0; centroids.len() / sample.width()];
-    sample.cells.iter().for_each(|&cell| counts[usize::from(cell)] += 1);
+    real.iter().for_each(|&row| counts[usize::from(sample.cells[row])] += 1);
+    let mixed_rows = if real.len() < MIXED_ROWS { 0 } else { MIXED_ROWS };
     for (cell, centroid) in centroids.chunks_mut(sample.width()).enumerate() {
         if counts[cell] < LEAST_ROWS {
-            let spread = |place| (cell + place * sample.len() / MIXED_ROWS) % sample.len();
-            let sum = sample.sum_of_directions(&Vec::from_iter((0..MIXED_ROWS).map(spread)));
+            let spread = |place| real[(cell + place * real.len() / MIXED_ROWS) % real.len()];
+            let sum = sample.sum_of_directions(&Vec::from_iter((0..mixed_rows).map(spread)));
             centroid.iter_mut().zip(narrowed(&sum).0).for_each(|(out, value)| *out = value as u8);
         }
     }
@@ -123,7 +125,7 @@ pub(super) fn lengths(sample: &Sample, cells: usize) -> Vec<f32> {
         let (sum, count) = &mut sums[usize::from(cell)];
         (*sum, *count) = (*sum + squared(row), *count + 1.0);
     }
-    let overall = sums.iter().map(|(sum, _)| sum).sum::<f64>() / sample.len() as f64;
+    let overall = sums.iter().map(|(sum, _)| sum).sum::<f64>() / sample.len().max(1) as f64;
     sums.iter().map(|&(sum, count)| if count > 0.0 { sum / count } else { overall }.sqrt() as f32).collect()
 }
 
@@ -148,5 +150,23 @@ mod tests {
         sample.assign(&centroids, &|| false).unwrap();
         let closest = sample.fits(&centroids).into_iter().fold(0.0, f32::max);
         assert!(closest < 0.995, "{closest}");
+    }
+
+    #[test]
+    fn no_centroid_is_a_copy_of_a_row_among_blank_ones() {
+        for one_in in [2, 10, 100, 3000] {
+            let (random, mut sample) = (&mut StdRng::seed_from_u64(1), Sample::new(64));
+            for _ in 0..6000 {
+                let spread = if random.random_ratio(1, one_in) { 100_i8 } else { 0 };
+                sample.plane.extend((0..64).map(|_| random.random_range(-spread..=spread) as u8));
+                sample.scales.push(1.0);
+                sample.cells.push(0);
+            }
+            let rows = centroids(&mut sample, 256, QUICK, random, &|| false).unwrap();
+            let centroids = Centroids::new(&rows, sample.width());
+            sample.assign(&centroids, &|| false).unwrap();
+            let closest = sample.fits(&centroids).into_iter().fold(0.0, f32::max);
+            assert!(closest < 0.995, "one in {one_in}: {closest}");
+        }
     }
 }

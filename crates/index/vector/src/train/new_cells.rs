@@ -52,7 +52,7 @@ impl<'a> NewCells<'a> {
         let sum = sample.sum_of_directions(&gaining);
         let own_fits: Vec<f32> = gaining.iter().map(|&row| fit_without(sample, row, &sum)).collect();
         gaining.iter().zip(&own_fits).for_each(|(&row, &fit)| fits[row] = fits[row].max(fit));
-        let length = mean(gaining.iter().map(|&row| Centroids::length(sample.row(row)) * sample.scales[row]));
+        let length = mean(gaining.iter().map(|&row| sample.length(row)));
         self.centroids.extend(narrowed(&sum).0.map(|value| value as u8));
         self.lengths.push(length * mean(own_fits.into_iter()).max(self.codebook.fit()));
     }

@@ -7,7 +7,7 @@ use tidemark_core::SlotRange;
 use super::{Stop, mean};
 use crate::{
     Assignment, Codebook, Codebooks, DenseSegment,
-    cells::Centroids,
+    cells::{Centroids, Rules},
     dense::{Row, row_width},
 };
 
@@ -57,10 +57,10 @@ impl Sample {
     }
 
     pub fn push(&mut self, segment: &DenseSegment, row: u32) {
-        let Row { header, coarse, .. } = segment.row(row);
+        let stored @ Row { header, coarse, .. } = segment.row(row);
         assert_eq!(coarse.len(), self.width(), "a cluster's vectors have one number of dimensions");
         self.plane.extend_from_slice(coarse);
-        self.scales.push(header.scale.get() * 256.0);
+        self.scales.push(stored.coarse_scale());
         self.cells.push(header.places[0].cell());
     }
 
@@ -78,6 +78,23 @@ impl Sample {
 
     pub(super) fn row(&self, row: usize) -> &[u8] {
         &self.plane[row * self.width()..][..self.width()]
+    }
+
+    pub(super) fn length(&self, row: usize) -> f32 {
+        Centroids::length(self.row(row)) * self.scales[row]
+    }
+
+    /// Whether the row is all zeros, and so has no direction.
+    pub(super) fn is_blank(&self, row: usize) -> bool {
+        self.row(row).iter().all(|&value| value == 0)
+    }
+
+    /// The rows that are not too long for a cell, and their share of all.
+    pub(super) fn without_long(&self, rules: &Rules) -> (Self, f64) {
+        let mut rest = Self::new(self.dims);
+        rest.extend(self, (0..self.len()).filter(|&row| !rules.is_too_long(self.row(row), self.scales[row])));
+        let share = if self.is_empty() { 1.0 } else { rest.len() as f64 / self.len() as f64 };
+        (rest, share)
     }
 
     /// A row at unit length, or zeros.

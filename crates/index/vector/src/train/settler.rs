@@ -29,6 +29,8 @@ const MOVING_STRAYS: usize = 200;
 /// A backlog of strays is settled in about this many steps.
 const MOST_STEPS: usize = 16;
 const NEWEST_ROWS: usize = 1024;
+/// So many strays tell what share of them are too long to settle, to within a hundredth.
+const MEASURED_STRAYS: usize = 4096;
 /// Bounds the rows that new cells are trained on, and so the time that it takes: a few seconds.
 const SAMPLE_BYTES: usize = 12 << 20;
 const ROWS_A_CELL: usize = 16;
@@ -68,7 +70,17 @@ impl Settler {
         // A move makes strays of a small subject's rows one by one, and they need room to gather.
         let moving = assignment.moved().map_or(0, |_| documents / MOVING_STRAYS);
         let limit = |Allowance { rows, one_in }| rows.max(documents / one_in) + moving;
-        let count = corpus.strays(0, &mut Sample::new(self.dims));
+        if corpus.strays(0, &mut Sample::new(self.dims)) <= limit(CALM_STRAYS) {
+            return None;
+        }
+        // Long rows never settle, so they do not count. The trainer sees to it that they stay few.
+        let settling = |rows| {
+            let mut all = Sample::new(self.dims);
+            let count = corpus.strays(rows, &mut all);
+            let (strays, share) = all.without_long(&rules);
+            (strays, (count as f64 * share) as usize)
+        };
+        let count = settling(MEASURED_STRAYS).1;
         if count <= limit(CALM_STRAYS) {
             return None;
         }
@@ -80,8 +92,7 @@ impl Settler {
             return None;
         }
 
-        let mut strays = Sample::new(self.dims);
-        corpus.strays(SAMPLE_BYTES / width, &mut strays);
+        let mut strays = settling(SAMPLE_BYTES / width).0;
         strays.assign(codebook.centroids(), stop)?;
         let mut fits = strays.fits(codebook.centroids());
         let least_gaining = LEAST_GAINING.max(Leaders::promised(corpus.slots()).0 / GAINING_ONE_IN);

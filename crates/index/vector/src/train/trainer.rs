@@ -11,7 +11,7 @@ use super::{
     quantile, trial::Trial,
 };
 use crate::{
-    Assignment, Codebook, Codebooks, Directive, Generation, Reach,
+    Assignment, Codebook, CodebookVersion, Codebooks, Directive, Generation, Reach,
     cells::{Centroids, Rules},
     dense::row_width,
     kernel::BLOCK_CELLS,
@@ -51,6 +51,13 @@ const DOUBTED_SHARE: f64 = 0.04;
 /// In a small index the share is larger, up to this many rows' worth, since there few rows fit well and a new subject
 /// does not stand out.
 const DOUBTED_ROWS: f64 = 65_536.0;
+/// Scores grow with length, and a cell's level supposes the usual one. So rows are strays if they are this many times as
+/// long as the middle one,
+const LONG_TIMES: f32 = 1.25;
+/// and among this share of the longest at training.
+const LONG_SHARE: f64 = 0.04;
+/// Once this share of all rows are that long, the limit is out of date.
+const MOST_LONG_SHARE: f64 = 0.1;
 /// This share of the rows get a second cell. The rest fit their first best, and are seldom missed there.
 const SECOND_SHARE: f64 = 0.85;
 /// A codebook is trained again once this many times its own cells have been added, or after this many amendments.
@@ -141,8 +148,11 @@ impl Trainer {
         if generation == Generation(0) && is_premature {
             return None;
         }
-        let Some((codebook, rules)) = codebook.zip(rules) else {
-            return self.retrain(corpus, generation, FIRST_TOLERANCE, now, stop);
+        let Some((codebook, rules)) =
+            codebook.filter(|it| it.version() == CodebookVersion::NEWEST).zip(rules)
+        else {
+            let tolerance = rules.map_or(FIRST_TOLERANCE, |rules| rules.tolerance);
+            return self.retrain(corpus, generation, tolerance, now, stop);
         };
         let rested = self.trained_at.is_none_or(|then| now >= then + self.retraining_pause);
         let is_patched = codebook.cells() > (1 + MOST_ADDED_TIMES) * rules.trained_cells.max(cells)
@@ -277,7 +287,8 @@ impl Trainer {
         corpus.sample(rows, &mut sources);
         let mut sources = sources.split().1;
         sources.assign(codebook.centroids(), stop)?;
-        self.drifted = sources.has_drifted(codebook, DRIFT);
+        let long_share = 1.0 - sources.without_long(&rules).1;
+        self.drifted = sources.has_drifted(codebook, DRIFT) || long_share > MOST_LONG_SHARE;
         if !self.drifted && self.trained_at.is_none_or(|then| now > then + 2 * self.retraining_pause) {
             self.retraining_pause = FIRST_RETRAINING_PAUSE;
         }
@@ -328,6 +339,13 @@ pub fn train(
     install(generation, sample.clone(), (cells, k_means::QUICK), (usize::MAX, FIRST_TOLERANCE), random, stop)
 }
 
+fn most_length(sample: &Sample) -> f32 {
+    let real = (0..sample.len()).filter(|&row| !sample.is_blank(row));
+    let mut lengths = Vec::from_iter(real.map(|row| sample.length(row)));
+    // Lengths are measured in the coarse plane, so equal ones differ a little, and the limit must not fall among them.
+    (LONG_TIMES * quantile(&mut lengths, 0.5)).max(1.02 * quantile(&mut lengths, 1.0 - LONG_SHARE))
+}
+
 /// Trains on most of a sample of so many documents, and measures on the rest.
 fn install(
     generation: Generation,
@@ -339,6 +357,7 @@ fn install(
 ) -> Option<Directive> {
     /// Enough for a mean and a quantile.
     const MEASURED_ROWS: usize = 1 << 15;
+    let most_length = most_length(&sample);
     let (mut training, unseen) = sample.split();
     if training.is_empty() {
         return None;
@@ -353,11 +372,14 @@ fn install(
         tolerance,
         least_fit: quantile(&mut fits, DOUBTED_SHARE.max(DOUBTED_ROWS / documents as f64)),
         second_below: quantile(&mut fits, SECOND_SHARE),
+        most_length: Some(most_length),
         trained_cells: cells,
     };
     // A row's own direction is only partly its centroid's.
-    let lengths: Vec<f32> =
-        k_means::lengths(&training, cells).into_iter().map(|length| length * fit.max(0.01)).collect();
+    let lengths: Vec<f32> = k_means::lengths(&training.without_long(&rules).0, cells)
+        .into_iter()
+        .map(|length| length * fit.max(0.01))
+        .collect();
     let codebook = Codebook::new(generation, training.dims, (&rows, &lengths), fit, rules);
     let codebook = codebook.expect("training makes whole blocks of cells").bytes().clone();
     Some(Directive::Install { codebook, reach: Reach::EVERYTHING })

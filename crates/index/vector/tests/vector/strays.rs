@@ -1,6 +1,7 @@
 //! Vectors unlike those that the codebook saw are found from their first commit on, however few they are.
 
-use rand::{SeedableRng, rngs::StdRng};
+use fixedbitset::FixedBitSet;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tidemark_vector::{Corpus, Directive, Sample, Trainer, Vectors};
 
 use crate::{
@@ -107,5 +108,55 @@ fn a_crowd_of_near_duplicates_gets_a_cell_and_is_never_missed_whole() {
         let query = Vectors::quantize(query, DIMS).unwrap();
         let recall = recall(&partition, &[Search { partitions: 2, ..Search::new(&query) }]);
         assert!(recall > 0.6, "{recall}");
+    }
+}
+
+#[test]
+fn longer_vectors_are_found_from_their_first_commit_however_many_come() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let topics = Topics::new(random, DIMS, 300);
+    let (mut partition, mut trainer) = settled(&topics, 120_000, 1, random);
+    let queries = topics.queries(random, 60);
+    let mut add = |partition: &mut Partition, rows, length: f32| {
+        let vectors = topics.vectors(random, rows, 1.0);
+        partition.add(&Vec::from_iter(vectors.into_iter().map(|value| value * length)), true);
+    };
+    add(&mut partition, 600, 1.2);
+    add(&mut partition, 9000, 1.0);
+    partition.settle_strays();
+    assert_recall(&partition, &queries, "with a few that are just short of the limit");
+
+    add(&mut partition, 600, 4.0);
+    add(&mut partition, 9000, 1.0);
+    partition.settle_strays();
+    assert_recall(&partition, &queries, "with a few");
+
+    add(&mut partition, 30_000, 4.0);
+    partition.settle_strays();
+    assert_recall(&partition, &queries, "with many");
+    // An audit finds that they are many, and the next step trains again.
+    partition.settle(&mut trainer, 600);
+    partition.settle(&mut trainer, 601);
+    assert!(strays(&partition) < 15_000, "{} strays", strays(&partition));
+    assert_recall(&partition, &queries, "once the trainer has acted");
+}
+
+#[test]
+fn recall_holds_where_some_vectors_were_longer_from_the_start() {
+    for one_in in [100, 14, 4] {
+        let random = &mut StdRng::seed_from_u64(5);
+        let topics = Topics::new(random, DIMS, 300);
+        let mut vectors = topics.vectors(random, 80_000, 1.0);
+        vectors.chunks_mut(DIMS).step_by(one_in).flatten().for_each(|value| *value *= 3.0);
+        let mut partition = Partition::new(DIMS);
+        partition.add(&vectors, true);
+        partition.settle(&mut Trainer::new(DIMS, 1), 0);
+        let queries = topics.queries(random, 60);
+        for share in [1.0, 0.5, 0.25] {
+            let eligible: FixedBitSet = (0..80_000).filter(|_| random.random_bool(share)).collect();
+            let search = |query| Search { eligible: Some(&eligible), ..Search::new(query) };
+            let recall = recall(&partition, &Vec::from_iter(queries.iter().map(search)));
+            assert!(recall >= 0.95, "one in {one_in}, {share} eligible: {recall}");
+        }
     }
 }

@@ -180,7 +180,8 @@ fn rows_that_are_put_during_a_move_do_not_move() {
     let mut sample = Sample::new(DIMS);
     partition.sample(4000, &mut sample);
     partition.apply(&train(Generation(1), &sample, 64, 1, &|| false).unwrap());
-    partition.add(&noise(random, 10_000 * DIMS, 1.0), true);
+    // The length is that of all the rows together. This makes each as long as an earlier one.
+    partition.add(&noise(random, 10_000 * DIMS, f32::sqrt(10.0 / 17.0)), true);
     let strays = partition.strays(0, &mut Sample::new(DIMS));
     let Effect::Moved(step) = partition.apply(&Directive::Move { generation: Generation(1), below: 1 })
     else {
@@ -238,7 +239,7 @@ fn identical_and_zero_vectors_can_be_trained_on() {
 
 #[test]
 fn a_codebook_of_an_earlier_version_is_replaced() {
-    for version in [1, 2] {
+    for version in [1, 2, 3] {
         let mut partition = Partition::new(DIMS);
         partition.add(&noise(&mut StdRng::seed_from_u64(8), 17_000 * DIMS, 1.0), true);
         partition.apply(&crate::released::install(DIMS, version, 1));
