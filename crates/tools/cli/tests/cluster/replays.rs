@@ -38,6 +38,26 @@ async fn answer(cluster: &Cluster, path: &str, body: &Value) -> Value {
     json!({"hits": hits.iter().map(kept).collect::<Vec<_>>(), "left_out": left_out})
 }
 
+fn counts(answer: &Value) -> [u64; 3] {
+    [0, 1, 2].map(|stage| answer["left_out"][stage].as_u64().unwrap())
+}
+
+/// By chance, about one document in 1,250 has token vectors of zeros. The recorded searches scored those, and they are
+/// now left out. Each frees a place in both stages, which may bring in two other hits. The rest must be as recorded.
+fn assert_differs_only_by_blank_tokens(answer: &Value, expected: &Value, body: &Value) {
+    /// The most that a search's 200 candidates have.
+    const MOST_BLANK: u64 = 2;
+    let [new, old] = [answer, expected].map(|answer| answer["hits"].as_array().unwrap());
+    let shared = |these: &[Value], those: &[Value]| {
+        Vec::from_iter(these.iter().filter(|it| those.contains(it)).cloned())
+    };
+    let (kept, blank) = (shared(new, old), counts(answer)[2] - counts(expected)[2]);
+    assert_eq!(kept, shared(old, new), "{body}");
+    assert!((new.len().max(old.len()) - kept.len()) as u64 <= 2 * blank.min(MOST_BLANK), "{body}");
+    assert!(counts(answer).into_iter().zip(counts(expected)).all(|(new, old)| new >= old), "{body}");
+    assert!(blank <= MOST_BLANK || body["same_revision"] == true, "{blank} more are left out of {body}");
+}
+
 #[tokio::test]
 async fn holds_around_a_codebooks_move_replay_bit_for_bit() {
     for archive in fs::read_dir(archives()).unwrap() {
@@ -50,10 +70,12 @@ async fn holds_around_a_codebooks_move_replay_bit_for_bit() {
             cluster.start_stopped().await;
             for (path, body, expected) in &record {
                 let mut answer = answer(&cluster, path, body).await;
+                if body["tokens"].is_array() && counts(&answer)[2] > counts(expected)[2] {
+                    assert_differs_only_by_blank_tokens(&answer, expected, body);
+                    continue;
+                }
                 // The recorded counts lack the documents that `same_revision` left out.
                 if body["same_revision"] == true {
-                    let counts =
-                        |answer: &Value| [0, 1, 2].map(|stage| answer["left_out"][stage].as_u64().unwrap());
                     assert!(
                         counts(&answer).into_iter().zip(counts(expected)).all(|(new, old)| new >= old),
                         "{body}"
