@@ -32,3 +32,6 @@ While any token row is blank, a search with `tokens` looks up one more row for e
 ## What failed
 
 Dropping such candidates at the rerank was rejected on paper: the lists would be short, and a crowd of blank filings would push out every real one.
+
+The fix landed before the cluster tests had run, and broke two. The recorded holds of earlier versions have a few token vectors of zeros by chance, so their searches with `tokens` now
+leave one or two more out. A test of redaction searched its blank filing with `tokens`.

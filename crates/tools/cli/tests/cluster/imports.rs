@@ -71,12 +71,12 @@ async fn a_redaction_leaves_nothing_of_the_old_text_under_a_hold() {
         &run("import redacted.jsonl --redact --revision 2").await.unwrap_err(),
         &["give it revision 3"],
     );
-    assert_eq!(ids(&cluster.search(json!({"at": at})).await), ["a"]);
+    assert_eq!(ids(&cluster.search(json!({"at": at, "tokens": null})).await), ["a"]);
     for _ in 0..2 {
         let report = desk.json(&cluster, "import redacted.jsonl --redact --revision 3 --blank-vectors").await;
         assert_eq!((&report["written"]["keyword"], &report["warnings"]), (&json!(1), &json!([])));
     }
-    assert_eq!(cluster.search(json!({"at": at})).await["hits"], json!([]));
+    assert_eq!(cluster.search(json!({"at": at, "tokens": null})).await["hits"], json!([]));
     assert_eq!(cluster.get("/v1/documents/a").await.unwrap()["text"], "immunity for a minor");
 }
 
