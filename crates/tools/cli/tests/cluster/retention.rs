@@ -43,10 +43,11 @@ async fn wait_for_disk(cluster: &mut Cluster, what: &str, wanted: impl Fn(u64) -
 #[tokio::test]
 async fn a_held_search_replays_bit_for_bit_after_rewriting_compaction_and_a_restart() {
     let mut cluster = Cluster::start_with(BRIEF, |_| {}).await;
-    cluster.load(&bulky(1)).await;
-    let live = wait_for_disk(&mut cluster, "the filings are on disk", |bytes| bytes > 500_000).await;
-    let hold =
-        cluster.post("/v1/holds", json!({"ttl_seconds": 86_400, "label": "Doe v. Roe"})).await.unwrap();
+    let session = cluster.load(&bulky(1)).await;
+    // A revision takes just over 2 MB. Less is a file that is still being written.
+    let live = wait_for_disk(&mut cluster, "the filings are on disk", |bytes| bytes > 1_900_000).await;
+    let hold = json!({"ttl_seconds": 86_400, "label": "Doe v. Roe", "session": session});
+    let hold = cluster.post("/v1/holds", hold).await.unwrap();
     let replay = json!({"at": hold["at"], "limit": 40});
     let cited = cluster.search(replay.clone()).await;
 
