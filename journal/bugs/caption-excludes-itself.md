@@ -18,7 +18,8 @@ capitalised words is part of a name, and `-word` is refused with the advice to w
 `citations_as_items.rs`, for captions, names and sentences, and for the terse queries that must go on excluding.
 
 ## Cost
-A list of over eight plain words with `-word` among them now gets 400.
+A list of over eight plain words with `-word` among them now gets 400. Of 15,408 sentences drawn from 2,000 real opinions and sent as queries,
+527 were refused before this and the other corrections to queries, and 528 after.
 
 ## What failed
 Letting a hyphen exclude when it comes last, as people type it, was considered and dropped: a pasted fragment can end there too. A short fragment such as
