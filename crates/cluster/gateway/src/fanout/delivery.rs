@@ -5,7 +5,7 @@
 
 use std::{
     future::poll_fn,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     task::{Context, Poll},
     time::Duration,
 };
@@ -17,7 +17,10 @@ use tidemark_wire::{
     Link, Refusal,
     shard::{Addressed, ShardCall, Slice},
 };
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout_at},
+};
 
 use super::{
     replica::{Replica, Replicas, Standing},
@@ -41,6 +44,21 @@ pub struct Errand {
     call: Bytes,
     deadline: Instant,
     answer: oneshot::Sender<Result<Bytes, CallError>>,
+    expired: Arc<OnceLock<CallError>>,
+}
+
+/// The caller's end of an errand. Dropping it gives the call up.
+pub struct Awaited {
+    answer: oneshot::Receiver<Result<Bytes, CallError>>,
+    /// A replica's word that a commit has expired. It stands if the others say nothing in time, as one that lags may.
+    expired: Arc<OnceLock<CallError>>,
+}
+
+impl Awaited {
+    pub async fn until(self, deadline: Instant) -> Result<Bytes, CallError> {
+        let answer = timeout_at(deadline, self.answer).await.ok().and_then(Result::ok);
+        answer.unwrap_or_else(|| Err(self.expired.get().cloned().unwrap_or(CallError::Timeout)))
+    }
 }
 
 /// What is left of a call's type once it is encoded.
@@ -54,20 +72,16 @@ struct Method {
 type SendBatch = fn(&Rpc, &Replica, Vec<Bytes>, Duration, Instant) -> Result<Parts<Slice>, CallError>;
 
 impl Errand {
-    /// `call` is an encoded `Guarded<C>`. Dropping the receiver gives the call up.
-    pub fn new<C: ShardCall>(
-        partition: u16,
-        at: Commits,
-        call: Bytes,
-        deadline: Instant,
-    ) -> (Self, oneshot::Receiver<Result<Bytes, CallError>>) {
+    /// `call` is an encoded `Guarded<C>`.
+    pub fn new<C: ShardCall>(partition: u16, at: Commits, call: Bytes, deadline: Instant) -> (Self, Awaited) {
         let send: SendBatch = |rpc, replica, calls, patience, deadline| {
             let batch = Addressed::<C>::new(replica.slots, calls).with_patience(patience);
             rpc.call_in_parts(&replica.address, &batch, deadline)
         };
         let (method, (answer, answered)) =
             (Method { number: C::METHOD, link: C::LINK, send }, oneshot::channel());
-        (Self { partition, method, at, call, deadline, answer }, answered)
+        let awaited = Awaited { answer: answered, expired: Arc::default() };
+        (Self { partition, method, at, call, deadline, answer, expired: awaited.expired.clone() }, awaited)
     }
 
     /// Calls with large replies gain nothing from company.
@@ -266,6 +280,9 @@ impl Delivery {
         let Some(call) = &mut self.calls[number] else { return };
         if matches!(error, CallError::Refused(Refusal::Invalid(_))) {
             return self.settle(number, Err(error));
+        }
+        if matches!(error, CallError::Refused(Refusal::Expired { .. })) {
+            call.errand.expired.get_or_init(|| error.clone());
         }
         call.failure = call.failure.take().into_iter().chain([error]).max_by_key(weight);
         call.owing -= 1;

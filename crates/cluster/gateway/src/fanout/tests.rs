@@ -83,7 +83,7 @@ async fn ask(seat: &Seat, work_ms: u64, at: Commits) -> Result<usize, CallError>
     let deadline = Instant::now() + Duration::from_secs(2);
     let (errand, answer) = Errand::new::<Gather>(0, at, shard::encode(&work_ms), deadline);
     seat.convoy.ask(vec![errand]);
-    Ok(shard::decode(&answer.await.unwrap()?).unwrap())
+    Ok(shard::decode(&answer.until(deadline + SLICE_EVERY).await?).unwrap())
 }
 
 impl Partition {
@@ -279,6 +279,20 @@ async fn a_commit_has_expired_only_if_no_replica_keeps_it() {
     assert_eq!(partition.call(USUAL_MS).await.unwrap().0, 2);
     partition.testbed.kill(ADDRESSES[2]);
     assert_eq!(partition.call(USUAL_MS).await, Err(CallError::Refused(expired)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_commit_is_reported_if_a_replica_that_lags_says_nothing_in_time() {
+    let partition = Partition::start().await;
+    partition.favour_the_first().await;
+    let expired = Refusal::Expired { index: Index::Dense, wanted: Commit(1), oldest: Commit(2) };
+    partition.scripts[..2].iter().for_each(|script| script.lock().refusal = Some(expired.clone()));
+    partition.scripts[2].lock().is_behind = true;
+    let (seat, deadline) = (partition.waves.join().await, Instant::now() + Duration::from_secs(2));
+    let (errand, answer) = Errand::new::<Gather>(0, Commits::default(), shard::encode(&USUAL_MS), deadline);
+    seat.convoy.ask(vec![errand]);
+    // The caller's timer wins the race with the last replica's.
+    assert_eq!(answer.until(deadline - SLICE_EVERY).await, Err(CallError::Refused(expired)));
 }
 
 #[tokio::test(start_paused = true)]

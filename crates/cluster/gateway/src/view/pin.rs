@@ -13,7 +13,6 @@ use tidemark_wire::{
     Refusal,
     shard::{self, GapsWanted, Guarded, ShardCall},
 };
-use tokio::time::timeout_at;
 
 use super::{
     barriers::{Barriers, Seen},
@@ -151,11 +150,7 @@ impl<'a> Pin<'a> {
         self.seat.convoy.ask(errands);
         let mut replies = Vec::with_capacity(answers.len());
         for (partition, answer) in answers {
-            let answer = timeout_at(deadline, answer)
-                .await
-                .ok()
-                .and_then(Result::ok)
-                .unwrap_or(Err(CallError::Timeout));
+            let answer = answer.until(deadline).await;
             let reply = answer.and_then(|reply| Ok(shard::decode(&reply).ok_or(LinkError::Malformed)?));
             replies.push(reply.map_err(|error| self.failure(partition, error))?);
         }

@@ -154,7 +154,7 @@ async fn a_replica_that_lags_shows_no_expired_revision_from_a_sealed_docket() {
     assert_eq!(desk.json(&cluster, "seal --where docket=old --forever").await["documents"], json!([]));
     let replay =
         cluster.post("/v1/indexes/keyword/read", json!({"ids": [name(0)], "at": at["keyword"]})).await;
-    assert_eq!(replay.unwrap_err().status, 410);
+    replay.unwrap_err().assert(410, "view_expired", "");
     assert_eq!(shown(&cluster).await, names([0]));
 }
 
