@@ -491,6 +491,17 @@ mod tests {
 
     #[test]
     fn a_document_that_was_edited_months_after_its_arrival_fits_its_line() {
+        let (entry, oldest) = (Entry::default(), Commits::default());
+        for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
+            entry.lock().put(index, &stamp(10, 1_800_000_000_000 + lag_ms), Revision(1), &oldest);
+            entry.lock().put(index, &stamp(90_000_000, 1_810_000_000_000 + lag_ms), Revision(40), &oldest);
+            entry.lock().prune(index, &keeping_from(Commit(90_000_000)));
+        }
+        assert!(matches!(entry.0.lock().body, Body::Inline(_)));
+    }
+
+    #[test]
+    fn a_document_whose_edits_each_reached_every_index_fits_its_line() {
         let entry = Entry::default();
         for (index, lag_ms) in Index::ALL.into_iter().zip([0, 60_000, 5_000]) {
             entry.lock().put(index, &stamp(10, 1_800_000_000_000 + lag_ms), Revision(1), &Commits::default());

@@ -35,6 +35,8 @@ struct World {
     model: Model,
     /// The highest revision that the source has given each document.
     revisions: Vec<u64>,
+    /// Whether many puts have blank token vectors. Searches take other paths as soon as a store has one.
+    has_blanks: bool,
     disk: MemoryDisk,
     config: StoreConfig,
     store: Store,
@@ -68,7 +70,7 @@ fn random_search(random: &mut StdRng) -> Search {
 }
 
 impl World {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, has_blanks: bool) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let documents = *[3, 12, 40, 150].choose(&mut random).unwrap();
         let config = StoreConfig {
@@ -82,6 +84,7 @@ impl World {
             history: History::new(),
             model: Model::new(documents),
             revisions: vec![0; documents as usize],
+            has_blanks,
             store: Store::open(Arc::new(disk.clone()), config).unwrap(),
             reference: open(&MemoryDisk::new(seed)),
             disk,
@@ -103,7 +106,7 @@ impl World {
         match self.random.random_range(0..10) {
             0 => Op::Delete(document, revision),
             1 => Op::Delete(document, (revision - 1).max(1)),
-            2 => {
+            2 if self.has_blanks => {
                 let filing = Filing::from_seed(self.random.random());
                 Op::Put(document, revision, Filing { tokens: vec![0.0; filing.tokens.len()], ..filing })
             }
@@ -328,17 +331,26 @@ fn assert_is_prefix(shallow: &Gathered, deep: &Gathered, search: &Search) {
     }
 }
 
-#[test]
-fn random_histories_agree_with_the_model() {
+fn check_random_histories(has_blanks: bool) {
     let seeds = std::env::var("STORE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
     let mut marks = BTreeMap::new();
     for seed in 0..seeds {
         println!("seed {seed}");
-        let mut world = World::new(seed);
+        let mut world = World::new(seed, has_blanks);
         (0..500).for_each(|_| world.step());
         marks.extend(world.marks);
     }
     assert_eq!(marks.len(), 10, "some path never ran: {marks:?}");
+}
+
+#[test]
+fn random_histories_agree_with_the_model() {
+    check_random_histories(false);
+}
+
+#[test]
+fn random_histories_with_blank_token_vectors_agree_with_the_model() {
+    check_random_histories(true);
 }
 
 #[test]
