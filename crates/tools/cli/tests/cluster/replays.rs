@@ -10,6 +10,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
+use tidemark_local::{Layout, LocalCluster};
 use tidemark_wire::map::Settings;
 
 use crate::{
@@ -42,38 +43,35 @@ fn counts(answer: &Value) -> [u64; 3] {
     [0, 1, 2].map(|stage| answer["left_out"][stage].as_u64().unwrap())
 }
 
-/// By chance, about one document in 1,250 has token vectors of zeros. The recorded searches scored those, and they are
-/// now left out. Each frees a place in both stages, which may bring in two other hits. The rest must be as recorded.
-fn assert_differs_only_by_blank_tokens(answer: &Value, expected: &Value, body: &Value) {
-    /// The most that a search's 200 candidates have.
-    const MOST_BLANK: u64 = 2;
-    let [new, old] = [answer, expected].map(|answer| answer["hits"].as_array().unwrap());
-    let shared = |these: &[Value], those: &[Value]| {
-        Vec::from_iter(these.iter().filter(|it| those.contains(it)).cloned())
-    };
-    let (kept, blank) = (shared(new, old), counts(answer)[2] - counts(expected)[2]);
-    assert_eq!(kept, shared(old, new), "{body}");
-    assert!((new.len().max(old.len()) - kept.len()) as u64 <= 2 * blank.min(MOST_BLANK), "{body}");
-    assert!(counts(answer).into_iter().zip(counts(expected)).all(|(new, old)| new >= old), "{body}");
-    assert!(blank <= MOST_BLANK || body["same_revision"] == true, "{blank} more are left out of {body}");
+/// Each request's path and body, and its answer.
+fn recorded(cluster: &mut Cluster) -> Vec<(String, Value, Value)> {
+    let record = fs::read(cluster.node("log-1").folder.with_file_name(RECORD)).unwrap();
+    serde_json::from_slice(&record).unwrap()
+}
+
+/// The answers that replace recorded ones, by their place. [`correct_for_blank_tokens`] makes the file.
+fn corrections_file(archive: &Path) -> PathBuf {
+    let name = Path::new(archive.file_prefix().unwrap()).with_extension("json.zst");
+    archives().with_file_name("corrected").join(name)
 }
 
 #[tokio::test]
 async fn holds_around_a_codebooks_move_replay_bit_for_bit() {
     for archive in fs::read_dir(archives()).unwrap() {
-        let (mut cluster, _turn) = unpack(&archive.unwrap().path()).await;
-        let record = fs::read(cluster.node("log-1").folder.with_file_name(RECORD)).unwrap();
-        let record: Vec<(String, Value, Value)> = serde_json::from_slice(&record).unwrap();
+        let archive = archive.unwrap().path();
+        let (mut cluster, _turn) = unpack(&archive).await;
+        let mut record = recorded(&mut cluster);
         assert!(record.len() > 300);
+        if let Ok(file) = fs::File::open(corrections_file(&archive)) {
+            let corrections: Vec<(usize, Value)> =
+                serde_json::from_reader(zstd::Decoder::new(file).unwrap()).unwrap();
+            corrections.into_iter().for_each(|(place, answer)| record[place].2 = answer);
+        }
         // The second time, the files have been written by this version.
         for _ in 0..2 {
             cluster.start_stopped().await;
             for (path, body, expected) in &record {
                 let mut answer = answer(&cluster, path, body).await;
-                if body["tokens"].is_array() && counts(&answer)[2] > counts(expected)[2] {
-                    assert_differs_only_by_blank_tokens(&answer, expected, body);
-                    continue;
-                }
                 // The recorded counts lack the documents that `same_revision` left out.
                 if body["same_revision"] == true {
                     assert!(
@@ -254,4 +252,68 @@ async fn store_holds_of_a_release() {
     archive.append_path_with_name(root.join(RECORD), RECORD).unwrap();
     let file = fs::File::create_new(archives().join(format!("{archive_name}.tar.zst"))).unwrap();
     zstd::stream::copy_encode(&archive.into_inner().unwrap()[..], file, 22).unwrap();
+}
+
+/// Those among `ids` whose token vectors are all zeros at a commit. By chance, about one document in 1,250 is.
+async fn blank_among(cluster: &Cluster, ids: &[String], at: &Value) -> Vec<String> {
+    let is_blank = |document: &&Value| {
+        let tokens: Option<Vec<Vec<f32>>> = serde_json::from_value(document["tokens"].clone()).unwrap();
+        tokens.is_some_and(|tokens| tokens.concat().iter().all(|&value| value == 0.0))
+    };
+    let mut blank = Vec::new();
+    for ids in ids.chunks(1000) {
+        let read = cluster.read("token", json!({"ids": ids, "at": at})).await;
+        let documents = read["documents"].as_array().unwrap().iter().filter(is_blank);
+        blank.extend(documents.map(|document| document["id"].as_str().unwrap().to_owned()));
+    }
+    blank
+}
+
+/// Releases up to 0.2.0 scored documents with blank token vectors, which a search with `tokens` now leaves out. The
+/// right hits are those that the release itself gives once these documents are sealed. Only the token stage's
+/// `left_out`, which a seal does not raise, is this version's. Run it as [`store_holds_of_a_release`] is run.
+#[tokio::test]
+#[ignore = "it adds a file to tests/corrected"]
+async fn correct_for_blank_tokens() {
+    let [program, archive_name] = ["STORED_PROGRAM", "STORED_NAME"].map(|name| std::env::var(name).unwrap());
+    let archive = archives().join(format!("{archive_name}.tar.zst"));
+    let (mut cluster, turn) = unpack(&archive).await;
+    let mut searches = Vec::from_iter(recorded(&mut cluster).into_iter().enumerate());
+    searches.retain(|(_, (_, body, _))| body["tokens"].is_array());
+    cluster.start_stopped().await;
+    let mut token_counts = Vec::new();
+    for (_, (path, body, _)) in &searches {
+        token_counts.push(counts(&answer(&cluster, path, body).await)[2]);
+    }
+    cluster.kill_all().await;
+    drop(turn);
+
+    let (mut cluster, _turn) = unpack(&archive).await;
+    let root = cluster.node("log-1").folder.parent().unwrap().to_owned();
+    let http = [cluster.url.trim_start_matches("http://").to_owned()];
+    cluster.local =
+        LocalCluster::new(Path::new(&program), &root, Layout::load(&root).unwrap().unwrap(), &http);
+    cluster.start_stopped().await;
+    let mut held = Vec::from_iter(searches.iter().map(|(_, (_, body, _))| &body["at"]["token"]));
+    held.dedup();
+    let blank = blank_among(&cluster, &names(0..DOCUMENTS), held[0]).await;
+    for at in held {
+        assert_eq!(blank_among(&cluster, &names(0..DOCUMENTS), at).await, blank);
+    }
+    let seals = blank.iter().map(|id| json!({"op": "delete", "id": id, "revision": 5}));
+    cluster.write("token", Vec::from_iter(seals)).await;
+
+    let mut corrections = Vec::new();
+    for ((place, (path, body, expected)), token_count) in searches.iter().zip(token_counts) {
+        let mut answer = answer(&cluster, path, body).await;
+        if body["same_revision"] != true {
+            assert!((counts(expected)[2]..=counts(expected)[2] + blank.len() as u64).contains(&token_count));
+            answer["left_out"][2] = token_count.into();
+        }
+        if answer != *expected {
+            corrections.push((place, answer));
+        }
+    }
+    let file = fs::File::create_new(corrections_file(&archive)).unwrap();
+    zstd::stream::copy_encode(json!(corrections).to_string().as_bytes(), file, 22).unwrap();
 }
