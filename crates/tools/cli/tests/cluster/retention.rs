@@ -40,12 +40,16 @@ async fn wait_for_disk(cluster: &mut Cluster, what: &str, wanted: impl Fn(u64) -
     eventually(what, settled).await
 }
 
+/// A revision takes just over 2 MB. Less is a file that is still being written.
+async fn bytes_of_one_revision(cluster: &mut Cluster) -> u64 {
+    wait_for_disk(cluster, "the filings are on disk", |bytes| bytes > 1_900_000).await
+}
+
 #[tokio::test]
 async fn a_held_search_replays_bit_for_bit_after_rewriting_compaction_and_a_restart() {
     let mut cluster = Cluster::start_with(BRIEF, |_| {}).await;
     let session = cluster.load(&bulky(1)).await;
-    // A revision takes just over 2 MB. Less is a file that is still being written.
-    let live = wait_for_disk(&mut cluster, "the filings are on disk", |bytes| bytes > 1_900_000).await;
+    let live = bytes_of_one_revision(&mut cluster).await;
     let hold = json!({"ttl_seconds": 86_400, "label": "Doe v. Roe", "session": session});
     let hold = cluster.post("/v1/holds", hold).await.unwrap();
     let replay = json!({"at": hold["at"], "limit": 40});
@@ -121,7 +125,7 @@ async fn holds_show_their_owner_and_cost_and_their_space_comes_back() {
 async fn malformed_and_abandoned_searches_keep_nothing_on_disk() {
     let mut cluster = Cluster::start_with(BRIEF, |_| {}).await;
     cluster.load(&bulky(1)).await;
-    let live = wait_for_disk(&mut cluster, "the filings are on disk", |bytes| bytes > 500_000).await;
+    let live = bytes_of_one_revision(&mut cluster).await;
     let body = json!({"text": "immunity filler", "vector": [1, 0, 0, 0], "limit": 1000, "snippets": true})
         .to_string();
     let address = cluster.url.trim_start_matches("http://").to_owned();

@@ -1,0 +1,47 @@
+# Existing tests that changed in 0.3.0
+
+A test may be replaced only by one as strict. A reviewer who had written none of these changes read each test, checker and model that lost or changed a
+line since 0.2.0. Two had become weaker and one had lost a case. All three are restored.
+
+| Test | Why it changed | Verdict |
+| --- | --- | --- |
+| Cluster `replays` | Searches with `tokens` leave out blank token vectors, and the recorded corpus has some | Weaker: four hits of any kind could differ. Exact again; see below |
+| Store `random` | A tenth of its ops became blank puts | Weaker: a store with blanks searches by other paths, so the usual ones were hardly checked. Every seed now runs both ways |
+| Store `entry`, edited months after | Three edits in place of one | The first case was lost. Both are kept, and pass |
+| Store `model` | It had copied the bug in `missing_since`; blanks count as lacking | Stricter: it follows the promise |
+| Cluster `retention`, held search | The hold takes a session, and the first size must be over 1.9 MB, not 0.5 | Justified; see below |
+| Vector `training`, put during a move | Its later rows were 30% longer by accident, which now makes them strays | Justified, with the same limits. `strays` covers longer rows |
+| Vector `training`, earlier version | Also version 3 | Stricter |
+| Cluster `receipts`, lifted rule | It asserted a leak | Stricter |
+| Cluster `imports`, redaction | Real vectors, and searches without `tokens` | As strict: no blank can explain the empty answer |
+| Backup `refusals`, interrupted restore | A half-restored cluster is closed | Stricter: a search with no limit is refused, and says why |
+| Backup and `receipts` helpers, simulation's `force_recovery` | They open the cluster | Same assertions. `closure` tests the closed state |
+| Backup `outages` | Its mock of S3 moved | The same 12 failures |
+| Newer batch versions, in `wire` and `upgrades` | Version 2 exists | As strict: `wire` tries the very next one |
+| Sequencer's unit tests | They tick under format 3 | As strict for new ticks. `clocks` and `recoveries` replay format 2 |
+| Log's and map's harnesses | Reports and heartbeats have new fields | Same assertions |
+| Cluster harness, outside check, simulation's `holdings` | They look for panics; draining voters are checked too | Stricter |
+| Console, sealed filing | Timers are stopped, or the hit leaves before the click | Same assertions |
+| Python's proxy and mock, the count of routes, the sort order's examples, calls with new arguments | They follow the code | As strict, or stricter |
+
+No promise in `docs/promises.md` became weaker. A forced recovery now needs one more step, `tidemark open`.
+
+## The recorded searches
+
+The old releases can say what the new hits must be: a sealed document gives up its place just as a blank one now does. `correct_for_blank_tokens` starts
+each release on its stored cluster, seals the 27 or 28 blank documents and asks again. Of all the recorded searches, one gets other hits. In seven more only the token stage's
+`left_out` rises, by 1 or 2. That count is taken from this version, as a seal does not raise it. The replay compares bit for bit with these corrections.
+
+## The held search under load
+
+The earlier form of the test ran about 80 times, several at once on two cores beside busy loops. Both of its faults were its own.
+
+- In 11 runs the hold had no hits. It was placed without a session, before every partition had applied the load. With a session that never happened.
+- One run never got under four times its first size. A fast poll showed the folder at 25,476, then 1,074,052, then 2,089,556 bytes: the first size was
+  taken halfway through one write. The shard had rightly kept only two revisions, 4.30 MB, a hair over the bound. Waiting for 1.9 MB gives the bound
+  that every other run had. The test of abandoned searches measured in the same way, and now shares the wait.
+
+Two wrong turns. A trial with writes of 2 MiB never showed a partial size, which seemed to rule that cause out; but one partition's file is just under
+2 MiB, and grows in steps. And compaction was suspected of starving at its low priority, but the test passed beside 45 busy loops on one core.
+
+At the highest loads the set-up's writes got 503, since the log had no leader. The harness does not repeat them.
