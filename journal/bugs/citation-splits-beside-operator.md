@@ -26,3 +26,5 @@ Held searches of these forms replay with the corrected reading.
 The first plan was to take in every word that the lexer calls incidental. That includes any word of three letters after a docket number, as it may be a judge's
 initials, so `08-1234 gun /s rifle` would have lost its `gun`. Initials now have to be attached, in capitals or in parentheses. For the same reason
 `action` leads a docket number but not a statute. A range of pages, `120-21`, has a docket number's shape and had to be told apart by its place.
+
+An independent test of the fix found that a footnote, as in `384 U. S. 436, 444, n. 4 (1966)`, still ended the item.

@@ -20,9 +20,13 @@ JSON is unchanged. The sort key has the whole distance.
 `values_sort_by_what_they_say`.
 
 ## Cost
-Filings that an earlier release indexed have only the rounded number until they are put again. A seal names them as in doubt. Ranges and sorting still
-round past 38 digits.
+A segment that has a double past 64 bits has its fields indexed again in memory when it is opened. Ranges and sorting still round past 38 digits.
+A rule that an earlier release made on such a number has only the double, and goes on sealing its neighbours until it is made again.
 
 ## What failed
 Refusing such a number would lose the deletes of its batch. Refusing large doubles in filters would have made the rules in old backups unreadable.
 Keeping them as 128-bit integers failed on the way back, as a rule's filter is written as JSON and its id would change.
+
+The first fix left old data to an upgrade step, and an independent test of it showed that this was worse than the bug: an old row was no longer found by its
+own number, `n<N` sealed it, and an old rule sealed nothing more. Old rows are now indexed again from their JSON, and old rules judge by the old reading too.
+The tests are in the store's `formats.rs` and the log's `screen.rs`.

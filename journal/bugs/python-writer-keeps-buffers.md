@@ -20,3 +20,5 @@ A call's vectors are in memory twice until it returns.
 
 ## What failed
 Encoding at once would be cheaper, but an op that can't be encoded would then drop the rest of its call, and the next watermark would pass them.
+
+An independent test of the fix found that very fault in the copying: a value that can't be copied, such as a generator, dropped the ops behind it. It is now kept as it is.

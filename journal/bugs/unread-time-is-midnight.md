@@ -23,3 +23,6 @@ Held searches with such values replay with the corrected reading.
 ## What failed
 Calling every time that failed to parse unknown would have refused `9999-12-31T23:59:59`, a common stand-in for "never", which lies past the library's
 last instant. Times are now compared as civil times in UTC.
+
+An independent test of the fix found two faults. Refusing a bound with a zone's name made every list of rules unreadable if one old rule had such a bound, so
+only new filters are refused. And the margin of three days stopped at the calendar's end, which put 9999-12-31 on the wrong side of a time on that day.

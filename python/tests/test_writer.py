@@ -194,3 +194,10 @@ def test_ops_that_are_kept_do_not_change_with_the_callers_buffers(gateway):
 def test_a_proxys_page_is_no_answer(gateway):
     with pytest.raises(Unreachable, match="not as a Tidemark gateway"):
         gateway.client.status()
+
+
+def test_an_op_that_cannot_be_copied_loses_no_other(gateway):
+    writer = gateway.client.writer("keyword")
+    with pytest.raises(TypeError):
+        writer.write([Put("a", 1, text="", fields={"parties": (name for name in "ab")}), Delete("b", 1)])
+    assert [op.id for op in writer.discard()] == ["a", "b"]

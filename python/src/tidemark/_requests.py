@@ -77,7 +77,11 @@ def _copy(value: Any) -> Any:
     if isinstance(value, list):
         is_flat = not value or isinstance(value[0], float | int | str)
         return value.copy() if is_flat else [_copy(inner) for inner in value]
-    return deepcopy(value)
+    # What can't be copied is kept as it is, so that it fails when it is sent and loses no other op.
+    try:
+        return deepcopy(value)
+    except Exception:
+        return value
 
 
 def encode(body: Mapping[str, Any]) -> bytes:

@@ -82,19 +82,34 @@ impl Condition {
         }
     }
 
-    /// Whether it is a range from a date to text such as `now`, which has no date in it. A stored rule may be one,
-    /// so [`Self::check`] lets it pass.
-    pub fn has_lone_date(&self) -> bool {
-        let Self::Range(low, high) = self else { return false };
+    /// Refuses what [`Self::check`] must let pass because a rule of an earlier release may have it.
+    pub fn check_new(&self) -> Result<(), &'static str> {
+        let Self::Range(low, high) = self else { return Ok(()) };
+        let ends = || [low, high].into_iter().filter_map(end);
         let is_date = |end: &Scalar| end.number().is_none() && Period::of(end).is_some();
-        [low, high].into_iter().filter_map(end).any(is_date) && Between::new(low, high).dates.is_none()
+        if ends().filter_map(Scalar::text).any(spelling::has_other_time) {
+            Err("a time's zone is given by name alone; give its offset, as in 2010-01-31T09:30:00-05:00")
+        } else if ends().any(is_date) && Between::new(low, high).dates.is_none() {
+            // Such as from a date to `now`, which has no date in it.
+            Err("one end of the range is a date and the other is not; for an open end, leave that bound out")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Its values, or its ends.
+    pub fn scalars(&self) -> Vec<&Scalar> {
+        match self {
+            Self::AnyOf(values) => values.iter().collect(),
+            Self::Range(low, high) => [low, high].into_iter().filter_map(end).collect(),
+        }
     }
 
     /// Refuses a range that would be compared as something other than what its writer meant.
     pub fn check(&self) -> Result<(), String> {
         let Self::Range(low, high) = self else { return Ok(()) };
         let ends: Vec<_> = [low, high].into_iter().filter_map(end).collect();
-        for text in ends.iter().filter_map(|end| end.text()) {
+        for text in ends.iter().filter_map(|end| end.text()).map(spelling::without_zone_name) {
             let has_day = text.get(..DAY_BYTES).and_then(spelling::day).is_some();
             let is_bad_time = has_day && text.len() > DAY_BYTES && spelling::instant(text).is_none();
             let is_short_month = text.split_once(['/', '-']).is_some_and(|(a, b)| {
@@ -168,9 +183,14 @@ impl Scalar {
             || (wanted.len() == DAY_BYTES && stored.starts_with(&wanted) && spelling::day(&stored).is_some())
     }
 
-    /// Whether it looks like a date, but does not say which day it is.
-    pub fn is_other_date(&self) -> bool {
-        self.text().is_some_and(|text| spelling::day(text).is_none() && spelling::is_other_date(text))
+    /// Whether it has digits, and so may be a date, but is no ISO one. No list of dates' spellings is ever whole.
+    pub fn may_be_any_date(&self) -> bool {
+        self.spelled().contains(|next: char| next.is_ascii_digit()) && Period::of(self).is_none()
+    }
+
+    /// Whether it is a double past 64 bits, which is what 0.2.0 and earlier made of a long whole number.
+    pub fn may_be_rounded(&self) -> bool {
+        matches!(*self, Self::Float(value) if value >= u64::MAX as f64 || value <= i64::MIN as f64)
     }
 
     fn text(&self) -> Option<&str> {
@@ -233,7 +253,7 @@ impl Between {
     pub fn new(low: &Bound<Scalar>, high: &Bound<Scalar>) -> Self {
         Self {
             numbers: read_ends(low, high, Scalar::number),
-            dates: read_ends(low, high, Period::of).map(Dates),
+            dates: read_ends(low, high, Period::of_bound).map(Dates),
             texts: read_ends(
                 low,
                 high,
@@ -250,14 +270,18 @@ impl Between {
 
     /// Whether it contains the value, or would by some reading of a date or number that has no clear one.
     pub fn may_contain(&self, value: &Scalar) -> bool {
-        let is_other_number = value.text().is_some_and(spelling::is_other_number);
-        let may_be_date = |dates: &Dates| match Period::of(value) {
-            Some(period) => dates.overlaps(&period),
-            None => value.is_other_date(),
+        if let Some((dates, period)) = self.dates.as_ref().zip(Period::of(value)) {
+            return self.contains(value) || dates.overlaps(&period);
+        }
+        let is_judged = match value.text().filter(|_| value.number().is_none()) {
+            _ if self.numbers.is_none() => self.dates.is_none(),
+            // Numerals in quotes bound codes too, but no date or number in another spelling.
+            Some(text) => {
+                self.texts.is_some() && !spelling::is_other_date(text) && !spelling::is_other_number(text)
+            }
+            None => true,
         };
-        self.contains(value)
-            || (self.numbers.is_some() && is_other_number)
-            || self.dates.as_ref().is_some_and(may_be_date)
+        self.contains(value) || (!is_judged && value.may_be_any_date())
     }
 
     pub fn contains(&self, value: &Scalar) -> bool {
@@ -304,6 +328,10 @@ impl Period {
             _ => spelling::instant(&text).map_or(TimeOfDay::Unknown, TimeOfDay::Utc),
         };
         Some(Self { days, time })
+    }
+
+    fn of_bound(bound: &Scalar) -> Option<Self> {
+        Self::of(&Scalar::Text(spelling::without_zone_name(&bound.spelled()).into()))
     }
 
     /// How one of its days, or its time, compares with a bound, if that can be known. Against a time, a bare day is
@@ -358,7 +386,10 @@ impl Dates {
                 } else {
                     -inward
                 };
-                day.saturating_add(jiff::Span::new().days(shift)).to_string()
+                match day.checked_add(jiff::Span::new().days(shift)) {
+                    Ok(day) => day.to_string(),
+                    Err(_) => "9999-99-99".into(),
+                }
             })
         };
         [ZONE_DAYS, -ZONE_DAYS].map(|inward| (day(&self.0.0, true, inward), day(&self.0.1, false, inward)))

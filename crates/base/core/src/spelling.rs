@@ -75,6 +75,11 @@ pub fn instant(text: &str) -> Option<DateTime> {
     }
 }
 
+/// A time without the `[America/New_York]` after it. That is how earlier releases read a bound, and so their rules do.
+pub fn without_zone_name(text: &str) -> &str {
+    text.split_once('[').filter(|_| day(text).is_some() && text.ends_with(']')).map_or(text, |(time, _)| time)
+}
+
 /// Whether the text is an ISO day with a time that [`instant`] can't read, as in `2019-04-02 3:15 PM`.
 pub fn has_other_time(text: &str) -> bool {
     text.len() > DAY_BYTES && day(text).is_some() && instant(text).is_none()

@@ -187,18 +187,14 @@ impl Search<'_> {
     }
 
     fn doubtful_values(&mut self, values: &[SoughtValue<'_>]) {
-        // A stored number has lost its spelling, so 12.5 may have been `12.50`. Earlier releases rounded long ones.
+        // A stored number has lost its spelling, so 12.5 may have been `12.50`.
         for spelled in values.iter().map(|value| term::text(&value.text)) {
-            let number = match Scalar::of_numeral(spelled) {
-                Some(_) if spelling::is_long_integer(spelled) => spelled.parse().ok().map(Scalar::Float),
-                number => number,
-            };
-            if let Some(term) = number.as_ref().map(term::of_scalar) {
+            if let Some(term) = Scalar::of_numeral(spelled).as_ref().map(term::of_scalar) {
                 self.found.push(self.below(&term)..self.through(&term, usize::MAX));
             }
         }
         if values.iter().any(|value| value.is_day) {
-            self.test(Self::other_texts(self.shapes), Scalar::is_other_date);
+            self.test(self.numbers().chain(Self::other_texts(self.shapes)), Scalar::may_be_any_date);
         }
     }
 
@@ -208,16 +204,20 @@ impl Search<'_> {
             self.test(Self::other_texts(shapes), may_contain);
         }
         let Some([sure, possible]) = days else { return };
-        self.test(self.years(), may_contain);
+        self.test(if between.numbers.is_some() { self.years() } else { self.numbers() }, may_contain);
         let [sure, possible] =
             [sure, possible].map(|ends| self.within(shapes.texts.clone(), ends, 1 + DAY_BYTES));
         self.test(possible.filter(|place| !sure.contains(place)), may_contain);
     }
 
+    fn numbers(&self) -> Range<usize> {
+        self.shapes.numbers_from..self.shapes.texts.start
+    }
+
     /// The places of the numbers that may be years.
     fn years(&self) -> Range<usize> {
         let years = [1000, 9999].map(|year| Bound::Included(term::of_scalar(&Scalar::Integer(year))));
-        self.within(self.shapes.numbers_from..self.shapes.texts.start, &years, usize::MAX)
+        self.within(self.numbers(), &years, usize::MAX)
     }
 
     fn value(&mut self, &SoughtValue { value, ref typed, ref text, is_day }: &SoughtValue<'_>) {

@@ -14,6 +14,7 @@ use crate::{
     column_index::{ColumnIndex, shared, sorted},
     dictionary::Shapes,
     sweep::{Codes, Column},
+    term,
 };
 
 pub(crate) const ROWS: &str = "f.rows";
@@ -122,6 +123,16 @@ impl FieldsSegment {
                 sorted(&field);
             }
         }
+    }
+
+    /// Whether a field has a number that may be a long whole one, rounded as 0.2.0 and earlier stored those.
+    pub fn may_have_rounded_numbers(&self) -> bool {
+        self.fields().any(|field| {
+            let first_of = |kind: u8| field.seek(0..field.term_count, |term| term < &[kind][..]);
+            let mut numbers = first_of(term::NUMBER)..first_of(term::TEXT);
+            let extremes = [numbers.next(), numbers.next_back()];
+            extremes.into_iter().flatten().any(|place| term::to_scalar(field.term(place)).may_be_rounded())
+        })
     }
 
     /// The name and size in bytes of each field.

@@ -1,5 +1,7 @@
 //! Values that can't be read match nothing that they might not be, and a seal can find out which those are.
 
+use std::ops::Bound;
+
 use serde_json::{Value, json};
 use tidemark_core::{Condition, Filter, Scalar, spelling};
 use tidemark_fields::{FieldsSegment, Sought};
@@ -36,8 +38,7 @@ fn is(value: Value) -> Condition {
 }
 
 fn range(low: Value, high: Value) -> Condition {
-    let end =
-        |value| Scalar::all_of(&value).pop().map_or(std::ops::Bound::Unbounded, std::ops::Bound::Included);
+    let end = |value| Scalar::all_of(&value).pop().map_or(Bound::Unbounded, Bound::Included);
     Condition::Range(end(low), end(high))
 }
 
@@ -84,6 +85,36 @@ fn a_long_whole_number_keeps_all_its_digits() {
     let cases = ["50012345620198260100", "50012345620198260101", r#""50012345620198260101""#];
     assert_eq!(verdicts(is(json!("50012345620198260101")), &cases), "-++");
     assert_eq!(verdicts(range(json!("50012345620198260101"), Value::Null), &cases), "-++");
-    // As earlier releases stored it.
-    assert_eq!(verdicts(is(json!("50012345620198260101")), &["5.00123456201982601e19"]), "?");
+}
+
+#[test]
+fn whatever_has_digits_and_cannot_be_compared_is_in_doubt() {
+    let dates =
+        [r#""April 2, 2019 at 3:15 PM""#, r#""20190402""#, "20190402", r#""02APR2019""#, r#""unknown""#];
+    assert_eq!(verdicts(range(json!("2019-04-01"), json!("2019-04-30")), &dates), "????-");
+    assert_eq!(verdicts(is(json!("2019-04-02")), &dates), "????-");
+    let fees = [r#""1250 USD""#, r#""1 250""#, r#""1.25e3""#, r#"".5""#, "7", r#""waived""#];
+    assert_eq!(verdicts(range(json!(100), Value::Null), &fees), "????--");
+    assert_eq!(verdicts(range(json!("24"), json!("25")), &[r#""24-1138""#, r#""26-1138""#]), "+-");
+}
+
+#[test]
+fn the_last_day_is_compared_like_any_other() {
+    let (day, end) = ([r#""9999-12-31""#], Scalar::Text("9999-12-31T23:59:59Z".into()));
+    assert_eq!(verdicts(Condition::Range(Bound::Unbounded, Bound::Excluded(end.clone())), &day), "+");
+    assert_eq!(verdicts(Condition::Range(Bound::Included(end), Bound::Unbounded), &day), "-");
+}
+
+#[test]
+fn a_bound_with_a_zones_name_stays_in_a_stored_rule_but_is_refused_in_a_new_filter() {
+    let from = || range(json!("2019-04-02T10:00:00[America/New_York]"), Value::Null);
+    assert!(from().check().is_ok() && from().check_new().is_err());
+    assert_eq!(verdicts(from(), &[r#""2019-04-02T09:00Z""#, r#""2019-04-02T11:00Z""#]), "-+");
+}
+
+#[test]
+#[should_panic(expected = "an open bug")]
+fn a_range_tells_numbers_of_over_38_digits_apart() {
+    let [low, high] = ["0", "1"].map(|last| format!("1{}{last}", "0".repeat(40)));
+    assert_eq!(verdicts(range(json!(high), Value::Null), &[&low, &high]), "-+", "an open bug");
 }

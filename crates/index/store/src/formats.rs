@@ -56,14 +56,26 @@ impl Format for KeywordFormat {
     }
 
     fn open(sections: &Sections) -> Result<Self, Damaged> {
-        let fields = FieldsSegment::open(sections)?;
+        let (mut fields, text) = (FieldsSegment::open(sections)?, KeywordSegment::open(sections)?);
+        if fields.may_have_rounded_numbers() {
+            fields = index_fields_again(&text)?;
+        }
         let fields_bytes = fields.sizes().map(|(name, bytes)| name.len() + bytes).sum();
-        Ok(Self { text: KeywordSegment::open(sections)?, fields, fields_bytes })
+        Ok(Self { text, fields, fields_bytes })
     }
 
     fn row_bytes(&self, row: u32) -> u64 {
         self.text.row_bytes(row) + (self.fields_bytes as f64 * self.text.share_of_fields(row)) as u64
     }
+}
+
+/// From the rows' JSON, which has every digit. The result stays in memory until a merge writes it.
+fn index_fields_again(text: &KeywordSegment) -> Result<FieldsSegment, Damaged> {
+    let mut bytes = Vec::new();
+    let mut out = SectionWriter::new(&mut bytes);
+    let built = FieldsSegment::build((0..text.rows()).map(|row| text.fields(row)), &mut out);
+    built.and_then(|()| out.finish()).expect("memory takes any write");
+    FieldsSegment::open(&Sections::open(bytes.into())?)
 }
 
 impl IndexFormat for KeywordFormat {
@@ -119,6 +131,8 @@ impl IndexFormat for TokenSegment {
 
 #[cfg(test)]
 mod tests {
+    use tidemark_core::{Condition, Filter, Scalar};
+
     use super::*;
 
     #[test]
@@ -133,5 +147,20 @@ mod tests {
         let segment = KeywordFormat::open(&Sections::open(file.into()).unwrap()).unwrap();
         let accounted: u64 = (0..100).map(|row| segment.row_bytes(row)).sum();
         assert!((bytes * 95 / 100..=bytes).contains(&accounted), "{accounted} of {bytes}");
+    }
+
+    #[test]
+    fn a_long_number_that_an_earlier_release_rounded_is_found_by_all_its_digits() {
+        let cases = ["9400111899223197428490", "9400111899223197428491"];
+        let contents = cases.map(|case| tidemark_keyword::encode("a", &format!(r#"{{"case": {case}}}"#)));
+        let mut file = Vec::new();
+        let mut out = SectionWriter::new(&mut file);
+        let order = KeywordSegment::build(&contents, &mut out).unwrap();
+        FieldsSegment::build([r#"{"case": 9.400111899223197e21}"#; 2], &mut out).unwrap();
+        out.finish().unwrap();
+
+        let segment = KeywordFormat::open(&Sections::open(file.into()).unwrap()).unwrap();
+        let filter = Filter(vec![("case".into(), Condition::AnyOf(vec![Scalar::Text(cases[1].into())]))]);
+        assert_eq!(Vec::from_iter(segment.fields.matcher(&filter).rows().ones().map(|row| order[row])), [1]);
     }
 }

@@ -8,4 +8,4 @@ mod plan;
 pub use cursor::{Cursors, Place};
 pub use exhaustive::{Commonest, Exhaustive};
 pub use merge::{Merged, Order, Ranked, first_depth, likely_hits};
-pub use plan::{Plan, check_timeout, checked_filter, parse_query};
+pub use plan::{Plan, check_new_filter, check_timeout, checked_filter, parse_query};

@@ -69,16 +69,19 @@ fn quantize(name: &str, values: &[f32], dims: usize) -> Result<Arc<Vectors>, Api
         .map_err(|error| ApiError::invalid(format!("`{name}`: {error}")))
 }
 
+/// For a filter that a caller has written, unlike that of a rule which is swept or moved from another cluster.
+pub fn check_new_filter(filter: &Filter) -> Result<(), ApiError> {
+    filter.0.iter().try_for_each(|(field, condition)| {
+        condition
+            .check_new()
+            .map_err(|cause| ApiError::invalid(format!("`filter`: field {field:?}: {cause}")))
+    })
+}
+
 /// The filter with its fields in order.
 pub fn checked_filter(mut filter: Filter) -> Result<Filter, ApiError> {
     let bytes = postcard::serialize_with_flavor(&filter, postcard::ser_flavors::Size::default());
     check_at_most("`filter`", bytes.expect("a filter is plain data"), MAX_FILTER_BYTES, "bytes")?;
-    if let Some((field, _)) = filter.0.iter().find(|(_, condition)| condition.has_lone_date()) {
-        return Err(ApiError::invalid(format!(
-            "`filter`: field {field:?}: one end of the range is a date and the other is not; for an open end, leave \
-             that bound out"
-        )));
-    }
     // A cursor must not depend on the order in which a client writes an object's keys.
     filter.0.sort_by(|a, b| a.0.cmp(&b.0));
     Ok(filter)
@@ -111,6 +114,7 @@ impl Plan {
             .map(|tokens| quantize("tokens", tokens.checked(token_dims, MAX_QUERY_TOKENS)?, token_dims));
         let (vector, tokens) = (vector.transpose()?, tokens.transpose()?);
         let filter = checked_filter(request.filter.unwrap_or_default().0)?;
+        check_new_filter(&filter)?;
 
         let (cursors, resume) = match exhaustive.as_deref_mut() {
             Some(Exhaustive { sort: Some(sort), after, .. }) => {

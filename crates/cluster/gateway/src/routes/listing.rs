@@ -14,7 +14,7 @@ use crate::{
     error::from_log,
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
-    ranking::{Cursors, checked_filter},
+    ranking::{Cursors, check_new_filter, checked_filter},
     services::Services,
     view::{READ_TIMEOUT, Wanted},
 };
@@ -24,6 +24,12 @@ const PAGE: usize = 2000;
 
 impl Gateway {
     pub async fn list(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
+        check_new_filter(&request.filter.0)?;
+        self.list_any(request).await
+    }
+
+    /// Takes a stored rule's filter too.
+    pub(super) async fn list_any(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
         let Services { cluster, log, views, .. } = self.services()?;
         let filter = checked_filter(request.filter.0)?;
         let cursors = Cursors::new(*cluster, &("list", &filter, request.past_revisions, request.in_doubt));

@@ -27,7 +27,7 @@ use crate::{
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
     ingest::{Ingest, SUBMIT_TIMEOUT, lifted_meanwhile},
-    ranking::checked_filter,
+    ranking::{check_new_filter, checked_filter},
     services::Services,
 };
 
@@ -61,6 +61,9 @@ impl Gateway {
     pub async fn add_seal_rule(&self, request: SealRuleRequest) -> Result<SealRuleResponse, ApiError> {
         let Services { log, ingest, .. } = self.services()?;
         let filter = sealing_filter(request.filter)?;
+        if request.sweep == Sweep::Forever && request.created.is_none() {
+            check_new_filter(&filter)?;
+        }
         let id = RuleId::of(&filter);
         // The leader may have a rule that the sweep's barrier would not cover yet. An acknowledgement rules that out.
         match request.created {
@@ -85,7 +88,8 @@ impl Gateway {
     async fn sweep_page(&self, id: RuleId, rule: &Rule, sweep: Sweep) -> Result<SealRuleResponse, ApiError> {
         let Services { log, ingest, .. } = self.services()?;
         let filter = SearchFilter((*rule.filter).clone());
-        let page = self.list(ListRequest { filter, past_revisions: true, ..ListRequest::default() }).await?;
+        let page =
+            self.list_any(ListRequest { filter, past_revisions: true, ..ListRequest::default() }).await?;
         let (mut listed, mut deletes) = (DeleteList::default(), Vec::new());
         for document in &page.documents {
             let others = if sweep == Sweep::Forever { document.others() } else { Others::MayBeLater };

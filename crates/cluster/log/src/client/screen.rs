@@ -18,12 +18,18 @@ pub struct Screen {
     by_value: BTreeMap<String, BTreeMap<String, Vec<RuleId>>>,
     /// Those that have only ranges.
     others: Vec<RuleId>,
+    /// Those that an earlier release may have made of a long whole number, of which it kept only the nearest double.
+    rounded: Vec<RuleId>,
 }
 
 impl Screen {
     pub fn new(book: RuleBook, past_seals: Vec<PastSeal>) -> Self {
         let mut screen = Self::default();
         for (&id, rule) in &book.rules {
+            if rule.filter.0.iter().flat_map(|(_, condition)| condition.scalars()).any(Scalar::may_be_rounded)
+            {
+                screen.rounded.push(id);
+            }
             let lists = rule.filter.0.iter().filter_map(|(field, condition)| match condition {
                 Condition::AnyOf(values) => Some((field, Vec::from_iter(values.iter().map(Scalar::spelled)))),
                 Condition::Range(..) => None,
@@ -56,6 +62,9 @@ impl Screen {
         if self.book.rules.is_empty() {
             return None;
         }
+        let rounded = self.rounded.iter().map(|id| &self.book.rules[id]);
+        let rounded =
+            rounded.filter(|rule| rule.filter.matches(&serde_json::from_str(fields).unwrap_or_default()));
         let fields = Filter::read_fields(fields);
         let mut candidates = self.others.clone();
         for (field, value) in fields.iter().filter(|(field, _)| self.by_value.contains_key(*field)) {
@@ -67,7 +76,7 @@ impl Screen {
         candidates.sort_unstable();
         candidates.dedup();
         let rules = candidates.iter().map(|id| &self.book.rules[id]);
-        rules.filter(|rule| rule.filter.matches(&fields)).map(|rule| rule.created).min()
+        rules.filter(|rule| rule.filter.matches(&fields)).chain(rounded).map(|rule| rule.created).min()
     }
 }
 
@@ -133,5 +142,18 @@ mod tests {
             }
         }
         assert!(sealed > 100);
+    }
+
+    #[test]
+    fn an_earlier_releases_rule_on_a_long_number_still_seals_it() {
+        let seals = |wanted: Scalar, case: &str| {
+            let filter = Arc::new(Filter(vec![("case".into(), Condition::AnyOf(vec![wanted]))]));
+            let rules = [(RuleId::of(&filter), Rule { filter, created: Timestamp(0), swept: true })].into();
+            Screen::new(RuleBook { rules, ..RuleBook::default() }, Vec::new())
+                .seals(&format!(r#"{{"case": {case}}}"#))
+        };
+        let (case, neighbour) = ("9400111899223197428490", "9400111899223197428491");
+        assert!(seals(Scalar::Float(case.parse().unwrap()), case));
+        assert!(seals(Scalar::Text(case.into()), case) && !seals(Scalar::Text(case.into()), neighbour));
     }
 }

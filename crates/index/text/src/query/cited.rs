@@ -9,6 +9,9 @@ use super::{
 /// What a parenthesis after a citation may say of the decision, beside its court and date.
 const DECISIONS: &[&str] = &["en banc", "per curiam"];
 
+/// What stands before a footnote's number.
+const NOTES: &[&str] = &["n", "nn", "fn"];
+
 struct Tokens<'a> {
     text: &'a str,
     terms: &'a Terms,
@@ -42,14 +45,22 @@ impl Tokens<'_> {
         self.role(place) == Some(Role::Incidental) && leads.contains(&self.word(place))
     }
 
-    /// Whether the item is a further page, a judge's initials or `et seq.`, after a citation of this kind.
+    /// Whether the item is a further page, a footnote, a judge's initials or `et seq.`, after a citation of this kind.
     fn trails(&self, place: usize, kind: Kind) -> bool {
         let (word, gap) = (self.word(place), self.gap(place));
-        let is_page = word.starts_with(|first: char| first.is_ascii_digit())
-            && (gap.contains(',') || self.word(place - 1) == "at");
+        let is_number = |place| self.word(place).starts_with(|first: char| first.is_ascii_digit());
+        let is_note = |place: usize| {
+            let after =
+                self.text[self.all[place].0..].trim_start_matches(|next: char| next.is_ascii_lowercase());
+            NOTES.contains(&self.word(place))
+                && after.trim_start_matches(['.', ' ']).starts_with(|first: char| first.is_ascii_digit())
+        };
+        let is_page =
+            is_number(place) && (gap.contains(',') || self.word(place - 1) == "at" || is_note(place - 1));
         let is_initials = !gap.contains(char::is_whitespace)
             || self.text[self.all[place].0..].starts_with(&word.to_ascii_uppercase());
         match self.role(place) {
+            Some(_) if is_note(place) => true,
             Some(Role::Incidental) => {
                 is_page || matches!(word, "at" | "et" | "seq") || (kind == Kind::Docket && is_initials)
             }
