@@ -13,6 +13,8 @@ def wait_through(*answers):
             yield 0
             return remaining.pop(0)
 
+        _send_fenced = send
+
     list(Scripted(None, None).erase(wait=True))
     assert not remaining
 

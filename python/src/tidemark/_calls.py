@@ -36,6 +36,14 @@ SEARCH_GRACE_SECONDS = 1.0
 READ_SECONDS = 11.0
 # A healthy gateway saves a write in a fraction of this. After it, another gateway is the better chance.
 SAVE_SECONDS = 4.0
+# The time that an admin's call has to act in. The first is short, because an unanswered attempt is waited
+# out. The second is for a call that needs more, and outlasts a gateway's wait for the log.
+FIRST_WINDOW = timedelta(seconds=5)
+SECOND_WINDOW = timedelta(seconds=20)
+ANSWER_GRACE_SECONDS = 1.0
+CLOCK_POLL_SECONDS = 0.25
+# Enough for twice the longer window. A clock that needs more has been set back.
+MOST_CLOCK_READS = int(2 * SECOND_WINDOW.total_seconds() / CLOCK_POLL_SECONDS)
 
 
 def path_part(text: str) -> str:
@@ -86,6 +94,66 @@ class Calls:
         seconds_if_others = READ_SECONDS if reads or method == "GET" else seconds
         return self._fail_over(attempt, seconds, seconds_if_others, repeatable=repeatable)
 
+    def _send_fenced(self, method: str, path: str, body: bytes = b"") -> Call[Json]:
+        """For a call whose late copy could undo or cover what the caller does next.
+
+        It names the time by which it must act. If an attempt goes unanswered, that time is waited for.
+        """
+        outcome = yield from self._send_within(FIRST_WINDOW, method, path, body)
+        if isinstance(outcome, TidemarkError) and _may_have_acted(outcome):
+            outcome = yield from self._send_within(SECOND_WINDOW, method, path, body)
+        if isinstance(outcome, TidemarkError):
+            raise outcome
+        return outcome
+
+    def _send_within(
+        self, window: timedelta, method: str, path: str, body: bytes
+    ) -> Call[Json | TidemarkError]:
+        """Returns the answer, or an error after which no attempt can still act."""
+        try:
+            cluster_time = yield from self._cluster_time()
+        except ApiError as error:
+            if error.code != "not_found":
+                raise
+            # A gateway that has yet to be upgraded has no clock.
+            return (yield from self.send(method, path, body))
+        heard = time.monotonic()
+        unanswered: list[datetime] = []
+
+        def attempt(url: str, seconds: float) -> Call[Json]:
+            act_by = cluster_time + timedelta(seconds=time.monotonic() - heard) + window
+            try:
+                return (yield from self._ask(url, method, path, body, seconds, act_by))
+            except TidemarkError as error:
+                if _may_have_acted(error):
+                    unanswered.append(act_by)
+                raise
+
+        seconds = window.total_seconds() + ANSWER_GRACE_SECONDS
+        outcome: Json | TidemarkError
+        try:
+            outcome = yield from self._fail_over(attempt, seconds, seconds)
+        except TidemarkError as error:
+            outcome = error
+        if unanswered:
+            yield from self._outwait(max(unanswered))
+        return outcome
+
+    def _cluster_time(self) -> Call[datetime]:
+        return datetime.fromisoformat((yield from self.send("GET", "/v1/clock"))["now"])
+
+    def _outwait(self, act_by: datetime) -> Call[None]:
+        doubt = f"the call may have taken effect, or may yet until {act_by}; send it again after that"
+        for _ in range(MOST_CLOCK_READS):
+            try:
+                now = yield from self._cluster_time()
+            except TidemarkError as error:
+                raise Unreachable(f"{doubt} ({error})") from error
+            if now > act_by:
+                return
+            yield CLOCK_POLL_SECONDS
+        raise Unreachable(f"{doubt} (the cluster's clock has not reached that time)")
+
     def _fail_over(
         self,
         attempt: Callable[[str, float], Call[T]],
@@ -113,10 +181,15 @@ class Calls:
                     break
         raise errors[-1]
 
-    def _ask(self, url: str, method: str, path: str, body: bytes, seconds: float) -> Call[Json]:
+    def _ask(
+        self, url: str, method: str, path: str, body: bytes, seconds: float, act_by: datetime | None = None
+    ) -> Call[Json]:
+        headers = self._headers | (
+            {"Tidemark-Act-By": act_by.isoformat(timespec="milliseconds")} if act_by else {}
+        )
         timeout = httpx.Timeout(seconds, connect=CONNECT_SECONDS).as_dict()
         outcome = yield httpx.Request(
-            method, url + path, content=body, headers=self._headers, extensions={"timeout": timeout}
+            method, url + path, content=body, headers=headers, extensions={"timeout": timeout}
         )
         if not (isinstance(outcome, httpx.Response) and outcome.is_success):
             raise _error(url, outcome) from (outcome if isinstance(outcome, Exception) else None)
@@ -184,7 +257,7 @@ class Calls:
                 return (yield from self._save(url, index, ops, options | terms, seconds))
             # This also covers a call that is cancelled or interrupted.
             except BaseException as error:
-                if _never_left(error) or (isinstance(error, ApiError) and error.status < 500):
+                if not _may_have_acted(error):
                     raise
                 landing.note_unanswered(newest + land_within)
                 if not isinstance(error, ApiError):
@@ -227,11 +300,11 @@ class Calls:
     def waive(self, index: Index, reason: str, *, through: datetime | None = None) -> Call[datetime]:
         """Stops what the index has lacked since `through` (by default now) or earlier from counting."""
         body = encode({"reason": reason, "through": through})
-        answer = yield from self.send("POST", f"/v1/indexes/{index}/waiver", body)
+        answer = yield from self._send_fenced("POST", f"/v1/indexes/{index}/waiver", body)
         return datetime.fromisoformat(answer["waived_through"])
 
     def lift_waiver(self, index: Index) -> Call[None]:
-        yield from self.send("DELETE", f"/v1/indexes/{index}/waiver")
+        yield from self._send_fenced("DELETE", f"/v1/indexes/{index}/waiver")
 
     def hold(self, label: str, lasts: timedelta, *, at: Commits | None = None) -> Call[Hold]:
         session = str(self.session) if at is None else None
@@ -255,7 +328,7 @@ class Calls:
 
         With `wait`, returns once every node that is up has done so. The result names those that are away.
         """
-        erasure = yield from self.send("POST", "/v1/erasures")
+        erasure = yield from self._send_fenced("POST", "/v1/erasures")
         return (yield from self._await_erasure(erasure, timeout)) if wait else erasure
 
     def erasure(self, *, wait: bool = False, timeout: timedelta | None = None) -> Call[Json]:
@@ -279,7 +352,7 @@ class Calls:
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:
         """Stops counting the watermark of a writer that has stopped for good."""
-        yield from self.send("DELETE", f"/v1/indexes/{index}/writers/{path_part(name)}")
+        yield from self._send_fenced("DELETE", f"/v1/indexes/{index}/writers/{path_part(name)}")
 
     def status(self) -> Call[Json]:
         return self.send("GET", "/v1/status")
@@ -287,6 +360,10 @@ class Calls:
 
 def _never_left(error: BaseException) -> bool:
     return isinstance(error.__cause__, httpx.ConnectError | httpx.ConnectTimeout)
+
+
+def _may_have_acted(error: BaseException) -> bool:
+    return not (_never_left(error) or (isinstance(error, ApiError) and error.status < 500))
 
 
 def _error(url: str, outcome: Outcome) -> TidemarkError:

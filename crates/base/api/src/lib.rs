@@ -6,6 +6,7 @@
 mod closure;
 mod erasure;
 mod error;
+mod fence;
 mod filter;
 mod holds;
 mod models;
@@ -23,6 +24,7 @@ mod write;
 pub use closure::{Closed, OpenRequest};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState};
 pub use error::{ApiError, ErrorBody, ErrorCode};
+pub use fence::{ACT_BY, Clock};
 pub use filter::SearchFilter;
 pub use holds::{Hold, HoldList, HoldRequest};
 pub use models::MadeBy;

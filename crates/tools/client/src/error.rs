@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, ErrorCode};
+use tidemark_core::Timestamp;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -18,6 +19,9 @@ pub enum Error {
     /// The answer was not the API's: a proxy's error page, say.
     #[error("{url} answered {status}, but not as a Tidemark gateway does: {cause}")]
     Unexpected { url: String, status: u16, cause: String },
+    /// An attempt went unanswered, and could not be waited out.
+    #[error("the call may have taken effect, or may yet until {act_by}: {cause}. Send it again after that")]
+    MayActLater { act_by: Timestamp, cause: String },
     #[error("{0}")]
     Options(String),
 }
@@ -42,7 +46,7 @@ impl Error {
     pub fn outcome_unknown(&self) -> bool {
         match self {
             Self::Refused { status, .. } | Self::Unexpected { status, .. } => !(400..500).contains(status),
-            Self::NoAnswer { .. } => true,
+            Self::NoAnswer { .. } | Self::MayActLater { .. } => true,
             Self::Unreachable { .. } | Self::Options(_) => false,
         }
     }
@@ -54,7 +58,8 @@ impl Error {
                 matches!(status, 408 | 429 | 500..)
             }
             Self::Unreachable { .. } | Self::NoAnswer { .. } => true,
-            Self::Options(_) => false,
+            // A repeat that succeeded at once would hide that the first copy may still act.
+            Self::MayActLater { .. } | Self::Options(_) => false,
         }
     }
 

@@ -7,6 +7,7 @@ mod clock;
 mod connections;
 mod deliver;
 mod error;
+mod fence;
 mod liveness;
 mod load;
 mod options;
@@ -16,6 +17,7 @@ mod transport;
 
 pub use deliver::Delivered;
 pub use error::Error;
+pub use fence::Fence;
 pub use hyper::Method;
 pub use load::{Loaded, Loader};
 pub use options::ClientOptions;

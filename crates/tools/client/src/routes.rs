@@ -63,12 +63,14 @@ impl Client {
 
     /// Makes a rule and sweeps one page. Call it again until the rule is `swept`.
     pub async fn add_seal_rule(&self, rule: &SealRuleRequest) -> Result<SealRuleResponse, Error> {
-        self.call(&Request::post("/v1/seal-rules", rule)).await
+        let request = Request::post("/v1/seal-rules", rule);
+        // One that names its rule can't make it again after a lift.
+        if rule.created.is_some() { self.call(&request).await } else { self.call_fenced(&request).await }
     }
 
-    /// Begins an erasure. Sending it again is safe.
+    /// Begins an erasure, which ends the holds that keep anything sealed.
     pub async fn erase(&self) -> Result<Erasure, Error> {
-        self.call(&Request::new(Method::POST, "/v1/erasures")).await
+        self.call_fenced(&Request::new(Method::POST, "/v1/erasures")).await
     }
 
     pub async fn erasure(&self) -> Result<Erasure, Error> {
@@ -84,11 +86,13 @@ impl Client {
     }
 
     pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, Error> {
-        self.call(&Request::new(Method::DELETE, format!("/v1/seal-rules/{}", escaped(id)))).await
+        self.call_fenced(&Request::new(Method::DELETE, format!("/v1/seal-rules/{}", escaped(id)))).await
     }
 
     pub async fn withhold(&self, seal: &WithholdRequest) -> Result<(), Error> {
-        self.send(&Request::post("/v1/receipts/withhold", seal)).await.map(drop)
+        self.call_fenced::<serde::de::IgnoredAny>(&Request::post("/v1/receipts/withhold", seal))
+            .await
+            .map(drop)
     }
 
     pub async fn export_seals(&self, cursor: Option<&str>) -> Result<SealPage, Error> {
@@ -106,15 +110,15 @@ impl Client {
     }
 
     pub async fn waive(&self, index: Index, waiver: &WaiverRequest) -> Result<WaiverResponse, Error> {
-        self.call(&Request::post(format!("/v1/indexes/{index}/waiver"), waiver)).await
+        self.call_fenced(&Request::post(format!("/v1/indexes/{index}/waiver"), waiver)).await
     }
 
     pub async fn lift_waiver(&self, index: Index) -> Result<(), Error> {
-        self.delete(format!("/v1/indexes/{index}/waiver")).await
+        self.delete_fenced(format!("/v1/indexes/{index}/waiver")).await
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<(), Error> {
-        self.delete(format!("/v1/indexes/{index}/writers/{}", escaped(name))).await
+        self.delete_fenced(format!("/v1/indexes/{index}/writers/{}", escaped(name))).await
     }
 
     pub async fn place_hold(&self, hold: &HoldRequest) -> Result<Hold, Error> {
@@ -126,7 +130,7 @@ impl Client {
     }
 
     pub async fn end_hold(&self, id: &str) -> Result<(), Error> {
-        self.delete(format!("/v1/holds/{}", escaped(id))).await
+        self.send(&Request::new(Method::DELETE, format!("/v1/holds/{}", escaped(id)))).await.map(drop)
     }
 
     pub async fn open(&self, request: &tidemark_api::OpenRequest) -> Result<(), Error> {
@@ -165,7 +169,7 @@ impl Client {
         self.call(&Request::new(Method::GET, path)).await
     }
 
-    async fn delete(&self, path: String) -> Result<(), Error> {
-        self.send(&Request::new(Method::DELETE, path)).await.map(drop)
+    async fn delete_fenced(&self, path: String) -> Result<(), Error> {
+        self.call_fenced::<serde::de::IgnoredAny>(&Request::new(Method::DELETE, path)).await.map(drop)
     }
 }

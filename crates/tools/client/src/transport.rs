@@ -13,13 +13,14 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Uri, header, header::HeaderValue};
 use serde::{Serialize, de::DeserializeOwned};
-use tidemark_api::ErrorBody;
+use tidemark_api::{ACT_BY, ErrorBody};
 use tokio::time::Instant;
 
 use crate::{
     ClientOptions, Error,
     clock::CommitTimes,
     connections::{Connections, tls_config},
+    fence::Fence,
     liveness::Liveness,
     speed::{Speed, choose},
 };
@@ -44,11 +45,20 @@ pub struct Request {
     pub timeout: Duration,
     /// It may go to a second gateway after it may have reached the first.
     pub repeatable: bool,
+    /// Set by [`Client::call_fenced`].
+    pub fence: Option<Fence>,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), body: Bytes::new(), timeout: DEFAULT_TIMEOUT, repeatable: true }
+        Self {
+            method,
+            path: path.into(),
+            body: Bytes::new(),
+            timeout: DEFAULT_TIMEOUT,
+            repeatable: true,
+            fence: None,
+        }
     }
 
     pub fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
@@ -209,6 +219,9 @@ impl Client {
             .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(authorization) = &self.shared.authorization {
             head = head.header(header::AUTHORIZATION, authorization);
+        }
+        if let Some(fence) = request.fence {
+            head = head.header(ACT_BY, fence.act_by().to_string());
         }
         let message = (head.body(Full::new(request.body.clone())))
             .map_err(|error| Error::Options(format!("cannot form the request: {error}")))?;

@@ -5,6 +5,7 @@ mod body;
 mod connection;
 mod console;
 mod erasure;
+mod fence;
 mod routes;
 mod seals;
 mod server;

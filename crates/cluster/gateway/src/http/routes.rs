@@ -29,7 +29,7 @@ use utoipa::{
 
 use super::{
     access::{Access, as_shown_to},
-    console, erasure, seals,
+    console, erasure, fence, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
 };
 use crate::{
@@ -64,10 +64,12 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .route("/v1/holds/{id}", delete(release_hold))
         .route("/v1/open", post(open))
         .route("/v1/status", get(status))
+        .route("/v1/clock", get(fence::clock))
         .route("/v1/usage", get(usage))
         .route("/v1/nodes/{address}", delete(forget))
         .route("/v1/nodes/{address}/drain", post(drain).delete(undrain))
         .fallback(async || Refused(not_found("there is no such route; /openapi.json lists them")))
+        .layer(middleware::from_fn_with_state(service.clone(), fence::enforce))
         .layer(middleware::from_fn_with_state(service.clone(), around))
         .with_state(service)
 }
@@ -78,7 +80,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
     paths(
         open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
-        open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
+        open, waive, lift_waiver, forget, drain, undrain, readyz, metrics, fence::clock,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
         seals::export_seals, seals::import_seals

@@ -6,7 +6,7 @@ use axum::{
     Json,
     body::Body,
     extract::{MatchedPath, Request, State},
-    http::{HeaderValue, StatusCode, header},
+    http::{HeaderMap, HeaderValue, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -96,6 +96,11 @@ impl Service {
         let key = self.access.authorize(request.headers(), roles)?;
         self.gateway.counters().count_request_of(&key.name);
         Ok(key)
+    }
+
+    /// Accepts any key, and leaves it to the route to count the request.
+    pub fn check_key(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        self.access.authorize(headers, &[]).map(drop)
     }
 
     /// Checks the key, and only then keeps any of the body.

@@ -225,7 +225,7 @@ pub(super) fn cause(error: &Error) -> String {
     match error {
         Error::Refused { error, .. } => error.code.to_string(),
         Error::Unreachable { .. } => "unreachable".into(),
-        Error::NoAnswer { .. } => "no answer".into(),
+        Error::NoAnswer { .. } | Error::MayActLater { .. } => "no answer".into(),
         Error::Unexpected { .. } | Error::Options(_) => "unexpected answer".into(),
     }
 }

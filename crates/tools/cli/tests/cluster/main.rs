@@ -18,6 +18,7 @@ mod holds;
 mod imports;
 mod keys;
 mod lag;
+mod late_calls;
 mod limits;
 mod memory;
 #[cfg(feature = "encoder")]

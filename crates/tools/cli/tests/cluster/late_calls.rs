@@ -1,0 +1,121 @@
+//! An admin's call that a proxy keeps, and passes on after the client has got through, does nothing.
+
+use std::sync::{Arc, Mutex};
+
+use axum::{
+    body::{Bytes, to_bytes},
+    http::{HeaderMap, Method, StatusCode},
+};
+use serde_json::{Value, json};
+use tidemark_client::{Client, ClientOptions, Error, Request};
+use tidemark_core::Index;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
+
+use crate::harness::*;
+
+fn on_the_wire(method: &Method, path: &str, headers: &HeaderMap, body: &Bytes) -> Vec<u8> {
+    let mut head = format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n");
+    if let Some(act_by) = headers.get("tidemark-act-by") {
+        head += &format!("tidemark-act-by: {}\r\n", act_by.to_str().unwrap());
+    }
+    [format!("{head}content-length: {}\r\n\r\n", body.len()).as_bytes(), body].concat()
+}
+
+async fn deliver(url: &str, request: &[u8]) -> (StatusCode, String) {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+    stream.write_all(request).await.unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    (answer[9..12].parse().unwrap(), answer.split_once("\r\n\r\n").unwrap().1.into())
+}
+
+/// Makes a call through a proxy that keeps its first change and answers 504. Returns that copy.
+async fn first_copy<T>(gateway: &Gateway, call: impl AsyncFnOnce(Client) -> Result<T, Error>) -> Vec<u8> {
+    let kept = Arc::new(Mutex::new(None));
+    let (keeping, url) = (kept.clone(), gateway.url.clone());
+    let proxy = axum::Router::new().fallback(async move |request: axum::extract::Request| {
+        let (head, body) = request.into_parts();
+        let body = to_bytes(body, usize::MAX).await.unwrap();
+        let request = on_the_wire(&head.method, head.uri.path(), &head.headers, &body);
+        if head.method != Method::GET && keeping.lock().unwrap().is_none() {
+            *keeping.lock().unwrap() = Some(request);
+            return (StatusCode::GATEWAY_TIMEOUT, String::new());
+        }
+        deliver(&url, &request).await
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, proxy).await });
+    call(Client::new(&ClientOptions::new([&url, &url])).unwrap()).await.unwrap();
+    kept.lock().unwrap().take().unwrap()
+}
+
+async fn assert_too_late(gateway: &Gateway, copy: &[u8]) {
+    let (status, body) = deliver(&gateway.url, copy).await;
+    assert!(status == 503 && body.contains("too late"), "{status} {body}");
+}
+
+fn parsed<T: serde::de::DeserializeOwned>(body: &Value) -> T {
+    serde_json::from_value(body.clone()).unwrap()
+}
+
+#[tokio::test]
+async fn a_late_erasure_ends_no_newer_hold() {
+    let cluster = Cluster::start().await;
+    cluster.load(&ranked(0..2)).await;
+    let copy = first_copy(&cluster, async |client| client.erase().await).await;
+    let hold = cluster.post("/v1/holds", json!({"ttl_seconds": 3600, "label": "brief"})).await.unwrap();
+    cluster.write("keyword", deletes([1], 1)).await;
+    assert_too_late(&cluster, &copy).await;
+    assert_eq!(cluster.get("/v1/erasures/latest").await.unwrap()["number"], 1);
+    assert_eq!(cluster.get("/v1/holds").await.unwrap()["holds"][0]["id"], hold["id"]);
+}
+
+#[tokio::test]
+async fn late_copies_neither_make_nor_lift_a_rule() {
+    let cluster = Cluster::start().await;
+    let rule = json!({"filter": {"docket": "24-1138"}});
+    let rules = async || cluster.client.seal_rules().await.unwrap();
+    let making = first_copy(&cluster, async |client| client.add_seal_rule(&parsed(&rule)).await).await;
+    let id = rules().await.remove(0).id;
+    let lifting = first_copy(&cluster, async |client| client.lift_seal_rule(&id).await).await;
+    assert_too_late(&cluster, &making).await;
+    assert!(rules().await.is_empty());
+    cluster.post("/v1/seal-rules", rule).await.unwrap();
+    assert_too_late(&cluster, &lifting).await;
+    assert_eq!(rules().await.len(), 1);
+}
+
+#[tokio::test]
+async fn late_copies_change_no_waiver_and_remove_no_writer() {
+    let cluster = Cluster::start().await;
+    let waiver = parsed(&json!({"reason": "scans with no text"}));
+    let copy = first_copy(&cluster, async |client| client.waive(Index::Token, &waiver).await).await;
+    assert_too_late(&cluster, &copy).await;
+    let copy = first_copy(&cluster, async |client| client.lift_waiver(Index::Token).await).await;
+    assert_too_late(&cluster, &copy).await;
+    let watermark = json!({"ops": [], "writer": "w", "complete_through": "2020-01-01T00:00:00Z"});
+    cluster.try_write("dense", watermark).await.unwrap();
+    let copy = first_copy(&cluster, async |client| client.remove_writer(Index::Dense, "w").await).await;
+    assert_too_late(&cluster, &copy).await;
+}
+
+#[tokio::test]
+async fn a_call_that_is_let_in_on_time_is_stopped_if_its_body_comes_late() {
+    let cluster = Cluster::start().await;
+    let now: tidemark_client::api::Clock =
+        cluster.client.call(&Request::new(Method::GET, "/v1/clock")).await.unwrap();
+    let mut headers = HeaderMap::new();
+    headers.insert("tidemark-act-by", now.now.plus_millis(1500).to_string().parse().unwrap());
+    let body = json!({"filter": {"docket": "24-1138"}}).to_string().into();
+    let request = on_the_wire(&Method::POST, "/v1/seal-rules", &headers, &body);
+    let (status, body) = deliver(&cluster.url, &request[..request.len() - 1]).await;
+    assert!(status == 503 && body.contains("Tidemark-Act-By"), "{status} {body}");
+
+    headers.insert("tidemark-act-by", "soon".parse().unwrap());
+    let request = on_the_wire(&Method::POST, "/v1/erasures", &headers, &Bytes::new());
+    assert_eq!(deliver(&cluster.url, &request).await.0, 400);
+}
