@@ -23,3 +23,6 @@ nothing in it says more.
 
 ## What failed
 Nothing else was tried.
+
+An independent test of the fix found that New York's midnights before 1883 fell on the day before. The zone's offset was then -4:56:02, and pandas rounds it to the minute.
+Offsets are now rounded up to a minute, which keeps the instant, and the day for both kinds of writer.

@@ -68,14 +68,33 @@ impl Zones {
     pub fn write(&self, since_epoch: SignedDuration) -> Option<String> {
         // A `Timestamp` ends just before 9999-12-31, which often stands for "never".
         let instant = Timestamp::from_duration(since_epoch).unwrap_or(Timestamp::MAX);
-        let zoned = instant.to_zoned(self.own.clone().unwrap_or(TimeZone::UTC));
-        let since_local_epoch =
-            since_epoch.checked_add(SignedDuration::from_secs(zoned.offset().seconds().into()))?;
+        let exact = self.own.as_ref().map_or(0, |zone| zone.to_offset(instant).seconds());
+        // Before standard time, offsets have seconds, which some writers round. Rounding up keeps their midnights on their day.
+        let minutes = (exact + 59).div_euclid(60);
+        let since_local_epoch = since_epoch.checked_add(SignedDuration::from_mins(minutes.into()))?;
         let time = civil::date(1970, 1, 1).at(0, 0, 0, 0).checked_add(since_local_epoch).ok()?;
-        Some(match zoned.offset().is_zero() {
+        let sign = if minutes < 0 { '-' } else { '+' };
+        Some(match minutes == 0 {
             // Data frames keep dates as midnights.
             true => format!("{time}Z").trim_end_matches("T00:00:00Z").into(),
-            false => format!("{time}{}", zoned.strftime("%:z")),
+            false => format!("{time}{sign}{:02}:{:02}", minutes.abs() / 60, minutes.abs() % 60),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use jiff::tz::Offset;
+
+    use super::*;
+
+    #[test]
+    fn a_midnight_keeps_its_day_whether_or_not_its_writer_rounded_the_offset() {
+        let new_york = TimeZone::fixed(Offset::from_seconds(-(4 * 3600 + 56 * 60 + 2)).unwrap());
+        let zones = Zones { own: Some(new_york), ..Zones::default() };
+        let written =
+            |instant: &str| zones.write(instant.parse::<Timestamp>().unwrap().as_duration()).unwrap();
+        assert_eq!(written("1857-03-06T04:56:00Z"), "1857-03-06T00:00:00-04:56");
+        assert_eq!(written("1857-03-06T04:56:02Z"), "1857-03-06T00:00:02-04:56");
     }
 }

@@ -1,0 +1,85 @@
+"""The README's known issues that take real processes to show. Each test is expected to fail.
+
+A script exits 1 if its bug shows, 0 if the product behaves, and 2 if its set-up failed. With `--control` it
+leaves the trigger out.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).resolve().parent
+CHECKOUT = HERE.parents[1]
+PROGRAM = os.environ.get("TIDEMARK_PROGRAM", str(CHECKOUT / "target/debug/tidemark"))
+NAMES = sorted(path.stem for path in (HERE / "scripts").glob("*.py"))
+NEEDS_ROOT = {"audit_lost_on_full_disk", "no_inodes_stops_deletes"}
+NEEDS_OLD_RELEASE = {"upgrade_changes_held_snippets"}
+# `tidemark up` takes its ports from above 10,000.
+FIRST_PORT, PORTS_EACH = 5000, 100
+LONGEST_SECONDS = 300
+
+
+def lacking(name):
+    if name in NEEDS_ROOT and os.geteuid() != 0:
+        return "it needs root, to mount a small disk"
+    if name in NEEDS_OLD_RELEASE and "RELEASED" not in os.environ:
+        return "it needs version 0.1.0's program in $RELEASED"
+    return None
+
+
+def run(name):
+    """The script's exit status, or None if it took too long, and what it printed."""
+    port = FIRST_PORT + PORTS_EACH * NAMES.index(name)
+    with (
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
+        tempfile.TemporaryFile("w+") as said,
+    ):
+        environment = os.environ | {
+            "TIDEMARK": PROGRAM,
+            "CHECKOUT": str(CHECKOUT),
+            "TMPDIR": folder,
+            "PORT_BASE": str(port),
+            "CASE_PORTS": f"{port}-{port + PORTS_EACH - 1}",
+            "PYTHONPATH": str(HERE / "scripts/lib"),
+        }
+        command = [sys.executable, HERE / "scripts" / f"{name}.py"]
+        streams = {"stdin": subprocess.DEVNULL, "stdout": said, "stderr": said}
+        script = subprocess.Popen(command, cwd=folder, env=environment, start_new_session=True, **streams)
+        try:
+            status = script.wait(LONGEST_SECONDS)
+        except subprocess.TimeoutExpired:
+            status = None
+            script.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                script.wait(20)
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(script.pid, signal.SIGKILL)
+        said.seek(0)
+        return status, said.read()
+
+
+@pytest.fixture(scope="module")
+def runs(request):
+    """The scripts mostly wait, so those that were chosen run side by side."""
+    chosen = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
+    with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 3)) as pool:
+        yield {name: pool.submit(run, name) for name in chosen if not lacking(name)}
+
+
+# Several turn on a race or a timing, so a pass does not prove a fix.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue")
+@pytest.mark.parametrize("name", NAMES)
+def test_the_product_behaves(runs, name):
+    if reason := lacking(name):
+        pytest.skip(f"{name}: {reason}")
+    status, said = runs[name].result()
+    if status not in (0, 1) or "Traceback (most recent call last)" in said:
+        pytest.skip(f"{name} gave no verdict: {said[-300:]}")
+    assert status == 0, said
