@@ -257,10 +257,11 @@ impl Store {
     /// Makes the index's applied commits durable, and returns the last of them.
     pub fn checkpoint(&self, index: Index) -> Result<Commit, StoreError> {
         self.ensure_sound()?;
-        let percent = self.config.max_garbage_percent;
-        let merges = Index::ALL
-            .map(|index| with_index!(self, index, |store| store.snapshot().freeing_merge_bytes(percent)));
-        with_index!(self, index, |store| store.checkpoint(merges.into_iter().max().unwrap_or(0)))
+        let merge_bytes = |free_bytes| {
+            let of_index = |index| with_index!(self, index, |store| store.freeing_merge_bytes(free_bytes));
+            Index::ALL.into_iter().map(of_index).max().unwrap_or(0)
+        };
+        with_index!(self, index, |store| store.checkpoint(&merge_bytes))
     }
 
     /// Verifies one file against its checksum, on the device and as it is mapped. Successive calls go round them all.

@@ -49,8 +49,8 @@ impl Saved {
 
 impl<F: IndexFormat> IndexStore<F> {
     /// Makes every applied commit durable. It writes only what is new since the last time. New rows may not take the room
-    /// that a merge of `merge_bytes` needs.
-    pub fn checkpoint(&self, merge_bytes: u64) -> Result<Commit, StoreError> {
+    /// that a coming merge needs: `merge_bytes` gives its size, from the bytes that are free.
+    pub fn checkpoint(&self, merge_bytes: &dyn Fn(u64) -> u64) -> Result<Commit, StoreError> {
         let _checkpointing = self.checkpointing.lock();
         self.save_applied(merge_bytes).inspect_err(|_| self.keep_only_promised())
     }
@@ -64,7 +64,7 @@ impl<F: IndexFormat> IndexStore<F> {
         self.snapshot.store(Arc::new(next));
     }
 
-    fn save_applied(&self, merge_bytes: u64) -> Result<Commit, StoreError> {
+    fn save_applied(&self, merge_bytes: &dyn Fn(u64) -> u64) -> Result<Commit, StoreError> {
         let (snapshot, timeline) = {
             let mut frozen = self.frozen.lock();
             let _writer = self.writer.lock();
@@ -100,24 +100,31 @@ impl<F: IndexFormat> IndexStore<F> {
     }
 
     /// Fails as a full disk would, if saving these rows would leave too little for the merge that is to free dead ones.
-    /// Deletes are always saved, since only then can their rows be freed.
+    /// Deletes alone are always saved. Those behind a put wait with it, so no room is kept for a merge that cannot come.
     fn leave_room(
         &self,
         unsaved: &[Arc<Segment<F>>],
         retention: &Retention,
-        merge_bytes: u64,
+        merge_bytes: &dyn Fn(u64) -> u64,
     ) -> Result<(), StoreError> {
-        if merge_bytes == 0 || unsaved.iter().all(|segment| segment.rows() == 0) {
+        if unsaved.iter().all(|segment| segment.rows() == 0) {
             return Ok(());
         }
         let folder = files::folder(F::INDEX);
         let space = self.disk.space().map_err(StoreError::io(&folder))?;
-        let kept_free =
-            (merge_bytes / 7 * 8 + MERGE_SLACK_BYTES).min(space.total_bytes / MOST_KEPT_FREE_ONE_IN);
         let new_bytes = unsaved
             .iter()
             .map(|segment| segment.bytes.saturating_sub(segment.waste(retention).garbage_bytes));
-        if space.free_bytes >= kept_free + new_bytes.sum::<u64>() {
+        let left_free = space.free_bytes.saturating_sub(new_bytes.sum());
+        let most_kept_free = space.total_bytes / MOST_KEPT_FREE_ONE_IN;
+        if left_free >= most_kept_free {
+            return Ok(());
+        }
+        let kept_free = match merge_bytes(space.free_bytes) {
+            0 => 0,
+            bytes => (bytes / 7 * 8 + MERGE_SLACK_BYTES).min(most_kept_free),
+        };
+        if left_free >= kept_free {
             return Ok(());
         }
         let cause = format!(

@@ -63,6 +63,22 @@ impl<F: IndexFormat> IndexStore<F> {
         self.compacting.try_lock().is_some_and(|state| state.taken_through.is_some())
     }
 
+    /// The most that a merge will write to rid one file of dead rows, once those have expired and no hold sees them.
+    /// Only merges that need no further checkpoint and no more room count, since a checkpoint may wait for them.
+    pub fn freeing_merge_bytes(&self, free_bytes: u64) -> u64 {
+        let (checkpointed, snapshot) = (self.checkpointed(), self.snapshot.load_full());
+        let files = &snapshot.segments[..snapshot.count_through(checkpointed)];
+        let mut weights = self.weigh(&snapshot, 0..files.len(), &snapshot.retention.keeping(checkpointed));
+        for (weight, file) in weights.iter_mut().zip(files) {
+            let dead = file.dead_rows().filter(|&(_, died, _)| died <= checkpointed);
+            let dead_bytes: u64 = dead.map(|(_, _, bytes)| bytes).sum();
+            let bytes = weight.kept_bytes + weight.garbage_bytes;
+            (weight.kept_bytes, weight.garbage_bytes) = (bytes.saturating_sub(dead_bytes), dead_bytes);
+        }
+        let due = policy::wasteful(&weights, free_bytes / 8 * 7, self.config.max_garbage_percent);
+        due.map(|(_, weight)| 1 + weight.kept_bytes).max().unwrap_or(0)
+    }
+
     /// Makes one merge of checkpointed files, if one is due. Returns whether another may follow at once.
     /// `warm` sees the result before any search does. During a large merge, another call may merge newer files.
     pub fn merge_on_disk(

@@ -99,17 +99,6 @@ impl<F: IndexFormat> Snapshot<F> {
         self.segments.iter().filter(|segment| segment.file.is_none()).map(|segment| segment.bytes).sum()
     }
 
-    /// About the most that a merge would write to rid one file of its dead rows, once those have expired. Zero, unless some
-    /// file has more of them than `percent`.
-    pub fn freeing_merge_bytes(&self, percent: u64) -> u64 {
-        let files = self.segments.iter().filter(|segment| segment.file.is_some());
-        let merge_bytes = |segment: &Arc<Segment<F>>| {
-            let (live, rows) = (segment.live_rows() as u64, u64::from(segment.rows()));
-            ((rows - live) * 100 > rows * percent).then(|| 1 + segment.bytes / rows * live)
-        };
-        files.filter_map(merge_bytes).max().unwrap_or(0)
-    }
-
     fn mapped(&self, path: &str) -> Option<&Arc<GuardedFile>> {
         self.segments.iter().filter_map(|segment| segment.mapped.as_ref()).find(|file| file.path() == path)
     }

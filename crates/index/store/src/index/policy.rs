@@ -108,17 +108,23 @@ pub fn meanwhile(
 
 /// If there is too much garbage, the segment that frees the most for each byte written.
 fn most_wasteful(weights: &[Weight], free_bytes: u64, max_garbage_percent: u64) -> Option<usize> {
-    let is_wasteful = |kept: u64, garbage: u64| garbage * 100 > (kept + garbage) * max_garbage_percent;
-    let sum = |part: fn(&Weight) -> u64| weights.iter().map(part).sum();
-    if !is_wasteful(sum(|weight| weight.kept_bytes), sum(|weight| weight.garbage_bytes)) {
-        return None;
-    }
-    let choices = weights.iter().enumerate().filter(|(_, weight)| {
-        weight.kept_bytes <= free_bytes && is_wasteful(weight.kept_bytes, weight.garbage_bytes)
-    });
-    choices
+    wasteful(weights, free_bytes, max_garbage_percent)
         .max_by_key(|(_, weight)| weight.garbage_bytes * 1024 / (weight.kept_bytes + 1))
         .map(|(place, _)| place)
+}
+
+/// If there is too much garbage, the segments that have too much and can be rewritten, with their places.
+pub fn wasteful(
+    weights: &[Weight],
+    free_bytes: u64,
+    max_garbage_percent: u64,
+) -> impl Iterator<Item = (usize, &Weight)> {
+    let is_wasteful = move |kept: u64, garbage: u64| garbage * 100 > (kept + garbage) * max_garbage_percent;
+    let sum = |part: fn(&Weight) -> u64| weights.iter().map(part).sum();
+    let is_due = is_wasteful(sum(|weight| weight.kept_bytes), sum(|weight| weight.garbage_bytes));
+    weights.iter().enumerate().filter(move |(_, weight)| {
+        is_due && weight.kept_bytes <= free_bytes && is_wasteful(weight.kept_bytes, weight.garbage_bytes)
+    })
 }
 
 /// Takes in the neighbours that are no larger, so that shrinking files don't grow in number.

@@ -198,3 +198,19 @@ fn a_store_whose_edits_have_filled_the_disk_frees_what_has_expired_since_it_last
     history.feed(&store);
     assert_eq!(Search::default().run(&store, held), kept);
 }
+
+#[test]
+fn edits_that_fit_the_disk_are_saved_when_no_merge_can_come_before_them() {
+    let (mut history, disk, store) = loaded(200);
+    compact(&store);
+    history.commit_to_all((0..100).map(|document| put(document, 2)));
+    history.expire();
+    history.feed(&store);
+    // Another program leaves room for the edits, but less than a twentieth of the disk.
+    let used = disk.used_bytes();
+    let other = tidemark_env::Disk::create(&disk, "other").unwrap();
+    other.append(&vec![0; 100 * used as usize]).unwrap();
+    disk.set_capacity(disk.used_bytes() + 2 * used);
+    compact(&store);
+    assert_eq!(store.checkpointed(), store.applied());
+}
