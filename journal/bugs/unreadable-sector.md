@@ -37,3 +37,6 @@ does at wrong bytes.
 
 The first plan was to call such a read damage everywhere. Reading on showed what an outage of a volume would then do: a sole
 log node would delete its only copy of each batch that it was asked for, and a sole replica would wait for a peer for ever.
+
+The fix at first waited for the very file to become readable. An independent test of the fix had a running merge replace that file after one passing error, and an only replica
+then waited until it was restarted. A file that is gone now ends the wait too (`an_unreadable_file_is_not_waited_for_once_a_merge_has_removed_it`).

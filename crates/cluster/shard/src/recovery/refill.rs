@@ -76,7 +76,7 @@ async fn keep_trying(
 ) -> Option<Address> {
     while shard.partition() == Some(partition) {
         if let Some(path) = unreadable.map(String::from)
-            && shard.on_disk(move |disk| read_through(disk, &path)).await.is_ok()
+            && shard.on_disk(move |disk| is_readable_or_gone(disk, &path)).await
         {
             return None;
         }
@@ -115,6 +115,11 @@ async fn keep_trying(
         sleep(Duration::from_millis(RETRY_PAUSE_MS + shard.env.random() % RETRY_PAUSE_MS)).await;
     }
     None
+}
+
+/// A merge may have replaced the file since. If the store still needs it, opening the store finds that out.
+fn is_readable_or_gone(disk: &dyn Disk, path: &str) -> bool {
+    read_through(disk, path).err().is_none_or(|error| error.kind() == std::io::ErrorKind::NotFound)
 }
 
 fn read_through(disk: &dyn Disk, path: &str) -> std::io::Result<()> {
@@ -219,5 +224,22 @@ impl PeerCopy<'_> {
             self.shard.on_disk(move |disk| Store::install(disk, &name, offset, &chunk, last)).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_env::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn an_unreadable_file_is_not_waited_for_once_a_merge_has_removed_it() {
+        let disk = MemoryDisk::default();
+        disk.create("segment").unwrap().append(b"rows").unwrap();
+        disk.set_bad_sector("segment", Some(0)).unwrap();
+        assert!(!is_readable_or_gone(&disk, "segment"));
+        disk.remove("segment").unwrap();
+        assert!(is_readable_or_gone(&disk, "segment"));
     }
 }
