@@ -24,3 +24,5 @@ A list of over eight plain words with `-word` among them now gets 400. Of 15,408
 ## What failed
 Letting a hyphen exclude when it comes last, as people type it, was considered and dropped: a pasted fragment can end there too. A short fragment such as
 `not Teague -barred` can't be told from a documented exclusion, and is still read as one.
+
+An independent test of the fix noticed that `-against-interest` had stopped excluding. A party's name must now follow, if anything does.

@@ -82,6 +82,7 @@ fn a_hyphen_in_a_sentence_is_refused_but_excludes_among_terms() {
         assert_eq!(problem, Err(Problem::UnclearExclusion), "{unclear}");
     }
     for (query, found, not_found) in [
+        ("statement -against-interest", "a statement", "a statement against interest"),
         ("license -third-party", "license", "license third party"),
         ("a b c d e f g h i AND license -patent", "a license", "a license patent"),
         ("license -b -c -d -e -f -g -h -i -j", "license", "license j"),

@@ -136,7 +136,8 @@ fn is_between_parties(rest: &str) -> bool {
     let Some((word, after)) = rest.split_once(is_dash) else { return false };
     let word = word.trim_end_matches('.');
     let is_closed = !after.contains(char::is_alphanumeric) && word.starts_with(char::is_alphabetic);
-    is_closed || is_any_of(word, VERSUS) || is_any_of(word, &["against"])
+    let is_versus = is_any_of(word, VERSUS) || is_any_of(word, &["against"]);
+    is_closed || (is_versus && after.starts_with(char::is_uppercase))
 }
 
 /// A sign that is written against the word, phrase or group that it acts on.
