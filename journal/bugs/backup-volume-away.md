@@ -25,3 +25,5 @@ A follower reads the earlier followers' files once, when it starts.
 ## What failed
 Two plans were dropped unbuilt. Holding the folder open would pin the volume, so that it could not be unmounted. Checking for the
 manifest before each of the library's writes leaves a moment in which the folder is still made anew.
+
+An independent test of the fix found that only writes waited, so a change of rules ended the follower. Reads wait too now.

@@ -22,3 +22,6 @@ None.
 A lift after the restore has ended can't be carried over in time: the two clusters are not linked, and the filing is sealed on arrival,
 before any later import. The runbook says to lift on both. A second run of a restore can't tell a rule that was lifted between the runs from
 one that was made in the new cluster, and keeps it.
+
+An independent test of the fix showed that this loses later filings. A restore now also lifts a rule that is older than a
+lift of its filter which the backup records. Only a rule that was lifted before its sweep ended is still kept.

@@ -23,3 +23,5 @@ A new call, and two more commits for each such seal or lift. About 45 bytes for 
 ## What failed
 Keeping the filters themselves would have left a sealed name on the log nodes after an erasure, so their values are hashed.
 Keeping every lifted rule would have let one mistaken rule, lifted at once, blank a whole court's receipts for ever.
+
+An independent test of the fix found that `seal --where --through` gave up before withholding if no filing matched. It withholds first now.

@@ -22,3 +22,6 @@ Until then, a filing that matches and later stops matching is shown in its later
 ## What failed
 The held and deleted revisions, which decide for late copies, say nothing here. A cluster that is filled from the source after
 `seals import` has no such sign, so it should get only each filing's newest revision.
+
+An independent test of the fix found that a sweep still sealed for ever. The listing that sweeps use now counts each revision as
+possibly replaced until the source time passes the restore.

@@ -198,7 +198,25 @@ impl Archive {
         if written_as == name { Ok(value) } else { Err(Error::Misplaced(shown)) }
     }
 
+    /// Waits for a folder that is away. A file is missing only if the backup was there before and after the attempt.
     async fn fetch(&self, name: &str) -> Result<Vec<u8>> {
+        let Some(folder) = &self.folder else { return self.fetch_now(name).await };
+        let is_away = async || matches!(tokio::fs::try_exists(&folder.witness).await, Ok(false));
+        let began = Instant::now();
+        loop {
+            let was_away = is_away().await;
+            match self.fetch_now(name).await {
+                Err(Error::Missing(_)) if was_away || is_away().await => {}
+                outcome => return outcome,
+            }
+            if began.elapsed() >= self.patience {
+                return Err(Error::Away(self.to_string()));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn fetch_now(&self, name: &str) -> Result<Vec<u8>> {
         let get = async || {
             let found = within(transfer_time(0), self.store.get(&name.into())).await?;
             within(transfer_time(found.meta.size), found.bytes()).await

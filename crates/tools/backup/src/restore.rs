@@ -25,9 +25,6 @@ use crate::{
     rules,
 };
 
-/// The offset of commit numbers grows by this much for each second of the time of day, and an index makes 50 commits
-/// a second at most. So a later restore starts above all that an earlier one has reached, even from the same backup.
-const OFFSET_PER_SECOND: u64 = 1_000_000;
 /// Six years of commits, by which the offset exceeds that of the backup's cluster whatever the clock says.
 const LEAST_OFFSET_STEP: u64 = 10_000_000_000;
 /// Commit numbers must stay exact in JSON, below 2^53. The time of day reaches this in 2223.
@@ -96,13 +93,15 @@ impl<'a> Restore<'a> {
 
     /// Adds what the old cluster has sealed during the restore, and returns the time that the seals then reach.
     async fn send_last_seals(&self) -> Result<Timestamp> {
-        let Some(old_cluster) = self.old_cluster else { return Ok(self.backup.seals.reach()) };
-        let follower = Follower::start(old_cluster, self.backup.clone()).await;
-        let backup = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
+        let mut backup = self.backup.clone();
+        if let Some(old_cluster) = self.old_cluster {
+            let follower = Follower::start(old_cluster, backup).await;
+            backup = follower.map_err(|error| Error::LastSeals(error.into()))?.into_backup();
+        }
         if backup.seals.contents() != self.backup.seals.contents() {
             self.send_seals(&backup, &ProgressBar::hidden()).await?;
-            backup.lift_rules_of(self.backup, self.cluster).await?;
         }
+        backup.lift_rules_of(self.backup, self.cluster).await?;
         Ok(backup.seals.reach())
     }
 
@@ -119,7 +118,7 @@ impl<'a> Restore<'a> {
     /// Moves the commit numbers that clients see above the old cluster's, so that none of those is taken for one here.
     async fn offset_commits(&self) -> Result<()> {
         let seconds = self.cluster.newest().await?.keyword.time.0.max(0) as u64 / 1000;
-        let by_clock = (seconds * OFFSET_PER_SECOND).min(MAX_OFFSET_BY_CLOCK);
+        let by_clock = (seconds * tidemark_core::limits::OFFSET_PER_SECOND).min(MAX_OFFSET_BY_CLOCK);
         let offset = by_clock.max(self.backup.seals.commit_offset + LEAST_OFFSET_STEP);
         let send = async |deadline| Ok(self.cluster.log.offset_commits(offset, deadline).await?);
         self.cluster.retry("number the commits", send).await.map(drop)

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
     Commits, DocKey, Index, Revision,
-    limits::MAX_BATCH_OPS,
+    limits::{MAX_BATCH_OPS, MAX_REVISION},
     record::Delete,
     sealing::{Others, last_revision_to_seal},
 };
@@ -107,10 +107,18 @@ impl Backup {
 
     /// Lifts the rules that were restored from an earlier state of this backup, and that it has dropped since.
     pub(crate) async fn lift_rules_of(&self, earlier: &Self, cluster: &Cluster) -> Result<()> {
-        let kept = BTreeSet::from_iter(self.rules().await?.standing.iter().map(id_of));
+        let Rules { standing, past } = self.rules().await?;
         let (book, restored) = (cluster.seal_rules().await?, earlier.rules().await?.standing);
-        let is_lifted = |rule: &&Rule| !kept.contains(&id_of(rule)) && restored_copy(&book, rule).is_some();
-        cluster.change_rules(restored.iter().filter(is_lifted).map(id_of).map(RuleChange::Lift)).await
+        let of_this_run = restored.iter().filter(|rule| restored_copy(&book, rule).is_some()).map(id_of);
+        // Of a rule that an interrupted run restored, the backup has only the record of its lift.
+        let ends_rule = |seal: &&PastSeal| {
+            let is_older = |rule: &Rule| rule.created <= seal.ended;
+            seal.through == Revision(MAX_REVISION) && book.rules.get(&seal.id).is_some_and(is_older)
+        };
+        let of_earlier_runs = past.iter().filter(ends_rule).map(|seal| seal.id);
+        let candidates = BTreeSet::from_iter(of_this_run.chain(of_earlier_runs));
+        let kept = BTreeSet::from_iter(standing.iter().map(id_of));
+        cluster.change_rules((&candidates - &kept).into_iter().map(RuleChange::Lift)).await
     }
 }
 

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidemark_api::ApiError;
 use tidemark_core::{
     CommitStamp, DocKey, Index, Revision, Timestamp,
+    limits::OFFSET_PER_SECOND,
     record::{Delete, Put},
     sealing::{Others, last_revision_to_seal},
 };
@@ -124,6 +125,13 @@ impl Ingest {
             submission.deletes.push(Delete { key: put.key, revision });
         }
         Ok(())
+    }
+
+    /// The cluster was restored, and its writers have yet to reach the time of that, which the commit offset bounds.
+    pub fn may_lack_old_clusters_revisions(&self) -> bool {
+        let offset = self.views.barriers.seen().map_or(0, |seen| seen.terms.commit_offset);
+        let restored_by = Timestamp((offset / OFFSET_PER_SECOND + 1) as i64 * 1000);
+        self.delivered_again_through().is_some_and(|through| through < restored_by)
     }
 
     /// How far the writers have come, if this cluster was restored.

@@ -30,7 +30,7 @@ impl Gateway {
 
     /// Takes a stored rule's filter too.
     pub(super) async fn list_any(&self, request: ListRequest) -> Result<ListResponse, ApiError> {
-        let Services { cluster, log, views, .. } = self.services()?;
+        let Services { cluster, log, views, ingest, .. } = self.services()?;
         let filter = checked_filter(request.filter.0)?;
         let cursors = Cursors::new(*cluster, &("list", &filter, request.past_revisions, request.in_doubt));
         let mut wanted = Wanted::within(READ_TIMEOUT);
@@ -57,10 +57,11 @@ impl Gateway {
         if past_revisions && cursor.is_none() {
             log.place_fence(Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
         }
+        let may_be_replaced = past_revisions && ingest.may_lack_old_clusters_revisions();
         let documents = found.into_iter().take(PAGE).map(|it| ListedDocument {
             id: it.id,
             revision: it.revision,
-            replaced: it.replaced,
+            replaced: it.replaced || may_be_replaced,
         });
         Ok(ListResponse { documents: documents.collect(), cursor })
     }

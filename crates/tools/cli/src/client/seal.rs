@@ -107,6 +107,12 @@ pub async fn run(args: Args) -> Result<()> {
         let found = list(&client, args.filter.filter(), false).await.context("nothing was sealed")?;
         if found.is_empty() {
             if !report.leaves_rule {
+                // A receipt may cite a matching revision that has expired.
+                let warning =
+                    "No unsealed filing matches. Receipts would withhold their hits that do, for good.";
+                if !args.dry_run && (args.yes || super::output::confirm(warning)?) {
+                    withhold(&client, &args.filter, through).await?;
+                }
                 check_doubts(&client, &args.filter).await.context("nothing was sealed")?;
             }
             let advice = args.filter.advice();
@@ -135,8 +141,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         // Before the deletes, after which a second run would find nothing to seal.
         if by_filter && !report.leaves_rule {
-            let request = WithholdRequest { filter: args.filter.filter(), through };
-            patiently(async || client.withhold(&request).await).await.context(UNFINISHED)?;
+            withhold(&client, &args.filter, through).await?;
         }
         report.seal(&client).await?;
     }
@@ -152,6 +157,12 @@ pub async fn run(args: Args) -> Result<()> {
     report.sealed &= doubts.is_ok();
     args.format.print(&report, Report::describe)?;
     doubts
+}
+
+async fn withhold(client: &Client, filter: &FilterArgs, through: Revision) -> Result<()> {
+    let request = WithholdRequest { filter: filter.filter(), through };
+    patiently(async || client.withhold(&request).await).await.context(UNFINISHED)?;
+    Ok(())
 }
 
 /// A filing that may or may not match can't be sealed, as that is for good. Nor may it be passed over in silence.

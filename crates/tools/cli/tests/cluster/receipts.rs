@@ -218,3 +218,18 @@ async fn a_list_that_was_cut_at_its_candidates_says_so() {
         assert_eq!(said.unwrap().contains(&format!("cut at {candidates} candidates")), is_cut);
     }
 }
+
+#[tokio::test]
+async fn a_seal_by_filter_that_finds_no_filing_still_withholds_a_cited_revision() {
+    let cluster = Cluster::start_with(Settings { retention_ms: 1000, ..SETTINGS }, |_| {}).await;
+    let filing =
+        |docket, revision| Filing { revision, fields: json!({"docket": docket}), ..Filing::ranked(0) };
+    let session = cluster.load(&[filing("26-77", 1)]).await;
+    let answer = cluster.search(json!({"receipt": true, "session": session})).await;
+    let session = cluster.load(&[filing("26-78", 2)]).await;
+    cluster.outlive(&commits(&cluster.search(json!({"session": session})).await)).await;
+    run(&cluster, &["seal", "--where", "docket=26-77", "--through", "1", "--dry-run"]).await.unwrap_err();
+    assert_reopens(&cluster, &answer, &[]).await;
+    run(&cluster, &["seal", "--where", "docket=26-77", "--through", "1", "--yes"]).await.unwrap_err();
+    assert_reopens(&cluster, &answer, &[1]).await;
+}

@@ -109,3 +109,14 @@ async fn a_rule_that_the_old_cluster_lifts_meanwhile_is_lifted_in_the_new_one() 
     job.finish(restore).await;
     assert_eq!(desk.json(&job.target, "seals rules").await["rules"], json!([own]));
 }
+
+#[tokio::test]
+async fn a_rule_that_is_lifted_between_two_runs_of_a_restore_is_lifted_in_the_new_cluster() {
+    let (job, desk) = (Move::prepare().await, Desk::new());
+    let rule = desk.json(&job.source, "seal --where docket=later --forever").await["rule"]["id"].take();
+    job.restore_until("dense/0/puts-000000").await.kill().await.unwrap();
+    job.bucket.open_gate();
+    desk.run(&job.source, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    job.finish(job.restore()).await;
+    assert_eq!(desk.json(&job.target, "seals rules").await["rules"], json!([]));
+}

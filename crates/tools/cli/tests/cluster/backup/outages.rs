@@ -45,6 +45,8 @@ async fn a_follower_waits_for_a_folder_that_is_away() {
     let [here, away] = ["here", "away"].map(|name| volumes.path().join(name));
     let place = Place::folder(&here);
     let source = backed_up(&place).await;
+    // The next change of the rules then has a file to read.
+    desk.run(&source, "seal --where rank=6 --forever").await.unwrap();
     let _follower = place.command("backup follow", Some(&source)).stdout(Stdio::null()).spawn().unwrap();
     place.wait_for_seals(&settled(&source).await).await;
 
@@ -54,7 +56,7 @@ async fn a_follower_waits_for_a_folder_that_is_away() {
     assert!(!here.exists(), "the follower made its folder anew");
     fs::rename(&away, &here).unwrap();
     place.wait_for_seals(&settled(&source).await).await;
-    assert_says(&place.run("backup verify", None).await.unwrap(), &["1 seal rule"]);
+    assert_says(&place.run("backup verify", None).await.unwrap(), &["2 seal rules"]);
 }
 
 /// As a follower of 0.2.0 left it, if the folder was away.

@@ -188,3 +188,18 @@ async fn a_rule_that_a_forced_recovery_loses_stays_in_the_backup() {
     cluster.delete(&format!("/v1/seal-rules/{lost}")).await.unwrap();
     assert_says(&follow(&cluster).await, &["1 seal rule"]);
 }
+
+#[tokio::test]
+async fn a_rule_that_is_made_again_after_a_restore_leaves_the_revisions_that_have_yet_to_arrive() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let place = Place::folder(folder.path());
+    let (source, target) =
+        tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    source.load(&[in_docket(0, 1, "sealed")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    place.run(&format!("restore --seals-from={}", source.local.layout.seeds()), Some(&target)).await.unwrap();
+    desk.run(&target, "seal --where docket=sealed --forever").await.unwrap();
+    assert_eq!(shown(&target).await, names([]));
+    target.load(&[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&target).await, names([0]));
+}
