@@ -23,3 +23,5 @@ Printing ignores a reader that has gone, and `main` has no such case. So every c
 
 ## What failed
 Nothing else was tried.
+
+An independent test of the fix found that a closed standard error still aborted `erase`, and any command that failed. Those lines now go through one function that ignores the failure.

@@ -43,3 +43,6 @@ that has one replica.
 
 At first a shard too believed only a majority of the voters. That passed a scenario with five, and failed on real processes
 with three, where the two leaders are a majority. Any one voter's word is enough to show that an erasure has finished.
+
+The fix for [cut links](cut-from-the-leader.md) then broke this one's test. A shard that is cut from the leaders now stays up through another voter, so the erasure
+waited for it without end. A leader now counts a shard as away after 30 s of silence, and every shard asks the voters each second, not only while it is down.

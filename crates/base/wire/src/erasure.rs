@@ -113,6 +113,8 @@ pub enum Cleanness {
     Waiting(String),
     /// The shard's disk fails, and others serve in its place. Like one that is down, it will clean itself first.
     Away,
+    /// No node says this. It stands for one that is up, and did not answer for this cause.
+    Silent(String),
 }
 
 /// Asks a ready replica of these slots, once it has applied `applied`.

@@ -114,17 +114,15 @@ pub(crate) async fn erase(shard: &Shard, replica: &Replica) -> Ended {
     tokio::select! {
         biased;
         ended = reach_goals(shard, replica) => ended,
-        never = watch_while_down(shard, replica) => match never {},
+        never = watch_voters(shard, replica) => match never {},
     }
 }
 
 /// A shard that is cut from the leaders alone still follows the log and serves, while erasures finish without it.
-async fn watch_while_down(shard: &Shard, replica: &Replica) -> Infallible {
+async fn watch_voters(shard: &Shard, replica: &Replica) -> Infallible {
     loop {
-        sleep(2 * PAUSE).await;
-        if shard.map().member(&shard.address).is_some_and(|me| me.state == NodeState::Down)
-            && let Some(goal) = shard.log.required_erasure(Instant::now() + CALL_TIME).await.goal
-        {
+        sleep(4 * PAUSE).await;
+        if let Some(goal) = shard.log.required_erasure(Instant::now() + CALL_TIME).await.goal {
             shard.erasure.require(goal);
             replica.update(|state| state.owes_erasure |= shard.erasure.is_overdue(&replica.store));
         }

@@ -146,7 +146,10 @@ impl<'a> Follower<'a> {
             Err(refusal) => Err(Failure::passing(refusal)),
         };
         let records = self.cluster.retry("read the log", read).await?;
-        Ok(Some(records).filter(|all| all.first().is_some_and(|first| first.previous_hash == through.hash)))
+        // Numbers are skipped after a forced recovery, and the shards may have kept deletes that the log lost there.
+        let befores = std::iter::once(through).chain(records.iter().map(|record| record.stamp));
+        let is_unbroken = records.iter().zip(befores).all(|(record, before)| record.continues(before));
+        Ok((is_unbroken && !records.is_empty()).then_some(records))
     }
 
     async fn file_recent(&mut self, index: Index) -> Result<()> {

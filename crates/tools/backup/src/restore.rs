@@ -8,7 +8,7 @@
 
 use futures::{TryStreamExt, future::try_join_all};
 use indicatif::ProgressBar;
-use tidemark_core::{Commit, Index, Model, Timestamp, record::Put};
+use tidemark_core::{Commit, Index, Model, Timestamp, limits::OFFSET_PER_SECOND, record::Put};
 use tidemark_log::Submission;
 use tidemark_wire::{
     log::RESTORE_PREFIX,
@@ -118,7 +118,7 @@ impl<'a> Restore<'a> {
     /// Moves the commit numbers that clients see above the old cluster's, so that none of those is taken for one here.
     async fn offset_commits(&self) -> Result<()> {
         let seconds = self.cluster.newest().await?.keyword.time.0.max(0) as u64 / 1000;
-        let by_clock = (seconds * tidemark_core::limits::OFFSET_PER_SECOND).min(MAX_OFFSET_BY_CLOCK);
+        let by_clock = (seconds * OFFSET_PER_SECOND).min(MAX_OFFSET_BY_CLOCK);
         let offset = by_clock.max(self.backup.seals.commit_offset + LEAST_OFFSET_STEP);
         let send = async |deadline| Ok(self.cluster.log.offset_commits(offset, deadline).await?);
         self.cluster.retry("number the commits", send).await.map(drop)

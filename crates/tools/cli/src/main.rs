@@ -136,7 +136,7 @@ async fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("tidemark: {error:#}");
+            client::output::note(format_args!("tidemark: {error:#}"));
             ExitCode::FAILURE
         }
     }

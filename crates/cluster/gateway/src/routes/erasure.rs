@@ -30,7 +30,7 @@ fn node((member, cleanness): (&Member, Option<Cleanness>)) -> ErasureNode {
         None | Some(Cleanness::Away) => (ErasureState::Away, None),
         Some(Cleanness::Clean) => (ErasureState::Erased, None),
         Some(Cleanness::Rewriting) => (ErasureState::Rewriting, None),
-        Some(Cleanness::Waiting(cause)) => (ErasureState::Waiting, Some(cause)),
+        Some(Cleanness::Waiting(cause) | Cleanness::Silent(cause)) => (ErasureState::Waiting, Some(cause)),
     };
     ErasureNode { address: member.address.to_string(), role: node_role(member.role), state, cause }
 }

@@ -142,7 +142,7 @@ impl LogClient {
                 Ok(cleanness) => Some(cleanness),
                 Err(CallError::Refused(refusal)) => Some(Cleanness::Waiting(refusal.to_string())),
                 Err(_) if state == NodeState::Down => None,
-                Err(error) => Some(Cleanness::Waiting(format!("it did not answer: {error}"))),
+                Err(error) => Some(Cleanness::Silent(format!("it did not answer: {error}"))),
             }
         };
         join_all(nodes.iter().cloned().map(ask)).await

@@ -16,7 +16,7 @@ use tidemark_wire::{
     Address, Refusal,
     erasure::{Cleanness, Erasure, Erasures, FindSealed, Goal, Phase, Step},
     log::Rejection,
-    map::{ClusterMap, Member},
+    map::{ClusterMap, Member, Role},
 };
 use tokio::{
     sync::watch,
@@ -37,6 +37,8 @@ const SURVEY_TIME: Duration = Duration::from_secs(30);
 const SURVEYED_DELETES: u32 = 100_000;
 /// One in this many of a partition's replicas rewrites its files at a time, and at least one.
 const REPLICAS_A_TURN: usize = 3;
+/// A shard that is up, but cut from this leader for so long, counts as away. It hears of the erasure from other voters.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -60,8 +62,21 @@ struct Roll {
     goal: Option<Goal>,
     clean: BTreeSet<Address>,
     turns: BTreeSet<Address>,
+    silent_since: BTreeMap<Address, Instant>,
     /// How many calls in a row have found every node clean or away.
     clean_calls: u32,
+}
+
+impl Roll {
+    /// Notes a node's reply, and says whether it is a shard that has long been out of reach.
+    fn is_cut_off(&mut self, node: &Member, reply: Option<&Cleanness>) -> bool {
+        if node.role != Role::Shard || !matches!(reply, Some(Cleanness::Silent(_))) {
+            self.silent_since.remove(&node.address);
+            return false;
+        }
+        self.silent_since.entry(node.address.clone()).or_insert_with(Instant::now).elapsed()
+            >= LONGEST_SILENCE
+    }
 }
 
 fn soon() -> Instant {
@@ -210,6 +225,9 @@ impl Leader {
         roll.clean_calls += 1;
         roll.turns.clear();
         for (node, reply) in nodes.into_iter().zip(replies) {
+            if roll.is_cut_off(&node, reply.as_ref()) {
+                continue;
+            }
             match (reply, node.partition) {
                 (None, _) => {}
                 (Some(Cleanness::Clean), _) => drop(roll.clean.insert(node.address)),

@@ -77,14 +77,17 @@ async fn record(args: &Args) -> Result<PathBuf> {
     let mut history = Writer::create(&path, &options.header(&gateways)).with_context(unwritable)?;
 
     let (signalled, duration) = (interrupted()?, humantime::format_duration(args.duration));
-    eprintln!("Loading the cluster for {duration}. The history goes to {}.", path.display());
+    crate::client::output::note(format_args!(
+        "Loading the cluster for {duration}. The history goes to {}.",
+        path.display()
+    ));
     let (stopped, has_stopped) = tokio::sync::oneshot::channel();
     let stop = async {
         tokio::select! {
             () = sleep(args.duration) => {}
             () = signalled => {}
         }
-        eprintln!("Reading everything back, and cleaning up.");
+        crate::client::output::note("Reading everything back, and cleaning up.");
         let _ = stopped.send(interrupted());
     };
     let interrupted_again = async {
@@ -99,7 +102,7 @@ async fn record(args: &Args) -> Result<PathBuf> {
     };
     tokio::select! {
         () = drive(&gateways, &options, stop, append) => {}
-        _ = interrupted_again => eprintln!("The documents and writers named {}-… may be left.", options.corpus.name),
+        _ = interrupted_again => crate::client::output::note(format_args!("The documents and writers named {}-… may be left.", options.corpus.name)),
     }
     written.and_then(|()| history.finish()).with_context(unwritable)?;
     Ok(path)

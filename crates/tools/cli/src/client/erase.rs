@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     hold,
-    output::{Format, confirm, count, table},
+    output::{Format, confirm, count, note, table},
 };
 
 const POLL: Duration = Duration::from_secs(1);
@@ -51,7 +51,7 @@ pub async fn run(args: Args) -> Result<()> {
             return args.format.print(&HoldList { holds }, |list| holds_to_end(&list.holds));
         }
         if !holds.is_empty() {
-            eprintln!("{}", holds_to_end(&holds));
+            note(holds_to_end(&holds));
             if !args.yes && !confirm("That cannot be undone.")? {
                 bail!("nothing was erased");
             }
@@ -89,7 +89,7 @@ pub async fn run(args: Args) -> Result<()> {
         let is_new = |hold: &&Hold| ended_holds.iter().all(|known| known.id != hold.id);
         ended_holds.extend(Vec::from_iter(erasure.ended_holds.iter().filter(is_new).cloned()));
         if progress != shown {
-            eprintln!("{progress}");
+            note(&progress);
             shown = progress;
         }
     }

@@ -17,7 +17,7 @@ use tidemark_client::{
 use tidemark_core::{Index, PerIndex};
 use tidemark_import::{Encode, Import, Input, Outcome, Survey, file_being_decoded};
 
-use super::output::{Format, count, table, unless_reader_has_gone};
+use super::output::{Format, count, note, table, unless_reader_has_gone};
 use crate::models::{self, ModelFolders};
 
 pub const NO_VECTORS_ADVICE: &str = "\
@@ -96,7 +96,7 @@ pub async fn run(args: Args) -> Result<()> {
     progress.set_message(format!("0 of {} filings", survey.filings));
     if encode.is_none() && survey.encodable > 0 {
         let note = "The cluster has no models, so text without vectors goes to the keyword index alone.";
-        progress.suspend(|| eprintln!("{note}"));
+        progress.suspend(|| crate::client::output::note(note));
     }
     let import = Import {
         client: client.clone(),
@@ -127,13 +127,13 @@ fn report_panics_over_damaged_files() {
     panic::set_hook(Box::new(move |panic| {
         let Some(file) = file_being_decoded() else { return usual(panic) };
         let cause = panic.payload_as_str().unwrap_or("it can't be decoded");
-        eprintln!("tidemark: {}", file.bad(format_args!("the file is damaged: {cause}")));
+        note(format_args!("tidemark: {}", file.bad(format_args!("the file is damaged: {cause}"))));
         process::exit(1);
     }));
 }
 
 fn print_filings(input: &Input) -> Result<()> {
-    input.survey(None, || {})?.warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
+    input.survey(None, || {})?.warnings.iter().for_each(|warning| note(format_args!("Warning: {warning}")));
     let mut out = BufWriter::new(io::stdout().lock());
     for filing in input.filings() {
         writeln!(out, "{}", serde_json::to_string(&filing?)?)?;

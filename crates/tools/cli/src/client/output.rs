@@ -27,6 +27,11 @@ pub fn print(text: impl Display) -> Result<()> {
     unless_reader_has_gone(writeln!(io::stdout(), "{text}").map_err(Into::into))
 }
 
+/// Prints to standard error, which may be closed as well.
+pub fn note(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
 /// For the outcome of a step that only prints.
 pub fn unless_reader_has_gone(printed: Result<()>) -> Result<()> {
     match printed {

@@ -59,7 +59,9 @@ pub async fn run(command: Command) -> Result<()> {
             tidemark_map::force_recovery(&env, &rpc, &caller.link.join, deadline).await?;
             print(
                 "The surviving log nodes now make up the cluster. It may have lost seals, so it is closed to searches.\n\
-                 Make the recent seals again, have the writers deliver their recent changes, and run `tidemark open`.\n\
+                 With the writers stopped, repeat the recent seals, rules and lifts. Then have the writers deliver their \
+                 recent changes, repeat the seals by filter once more, and run `tidemark open`. The runbook says how far \
+                 to go back.\n\
                  Until then /readyz fails, so name a gateway directly, not a load balancer.",
             )
         }

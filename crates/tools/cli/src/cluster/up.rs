@@ -85,7 +85,7 @@ async fn serve(cluster: &mut LocalCluster, folder: &Path) -> Result<()> {
     ))?;
     loop {
         let place = cluster.next_exit().await;
-        eprintln!("{}; starting it again", cluster.nodes[place].last_words());
+        crate::client::output::note(format_args!("{}; starting it again", cluster.nodes[place].last_words()));
         sleep(RESTART_PAUSE).await;
         cluster.nodes[place].start()?;
     }

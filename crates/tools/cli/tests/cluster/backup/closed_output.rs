@@ -38,3 +38,10 @@ async fn a_key_whose_secret_nobody_saw_is_not_kept() {
     assert!(!make(&file).stdout(closed_pipe()).status().await.unwrap().success());
     assert!(outcome(&mut make(&file)).await.unwrap().starts_with("tm_"));
 }
+
+#[tokio::test]
+async fn a_closed_standard_error_changes_no_exit_status() {
+    let mut command = Command::new(PROGRAM);
+    let failed = command.args(["backup", "verify", "/no/such/backup"]).stderr(closed_pipe()).status().await;
+    assert_eq!(failed.unwrap().code(), Some(1));
+}

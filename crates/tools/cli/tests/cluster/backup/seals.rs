@@ -203,3 +203,28 @@ async fn a_rule_that_is_made_again_after_a_restore_leaves_the_revisions_that_hav
     target.load(&[in_docket(0, 2, "open")]).await;
     assert_eq!(shown(&target).await, names([0]));
 }
+
+#[tokio::test]
+async fn a_seal_that_only_the_shards_kept_through_a_forced_recovery_reaches_the_backup() {
+    let (folder, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::start_with(SMALL, |_| {}).await);
+    let place = Place::folder(folder.path());
+    cluster.load(&ranked(0..2)).await;
+    place.run("backup create", Some(&cluster)).await.unwrap();
+    place.run("backup follow --once", Some(&cluster)).await.unwrap();
+    // The survivor has all that the backup has, so its log will go on from there.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    cluster.node("log-3").kill().await;
+    let seal = json!({"ops": deletes([0], 1), "wait": "searchable"});
+    eventually("the seal is applied", async || cluster.try_write("keyword", seal.clone()).await.ok()).await;
+
+    for name in ["log-1", "log-2"] {
+        cluster.node(name).kill().await;
+    }
+    cluster.node("log-3").start().unwrap();
+    let survivor = cluster.node("log-3").plan.address.to_string();
+    crate::commands::tidemark(&["admin", "force-recovery", "--accept-data-loss", "--join", &survivor])
+        .await
+        .unwrap();
+    place.run("backup follow --once", Some(&cluster)).await.unwrap();
+    assert_says(&place.run("backup verify", None).await.unwrap(), &["1 delete"]);
+}
