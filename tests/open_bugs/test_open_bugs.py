@@ -23,7 +23,7 @@ NEEDS_ROOT = {"audit_lost_on_full_disk", "no_inodes_stops_deletes"}
 NEEDS_OLD_RELEASE = {"upgrade_changes_held_snippets"}
 # `tidemark up` takes its ports from above 10,000.
 FIRST_PORT, PORTS_EACH = 5000, 100
-LONGEST_SECONDS = 300
+LONGEST_SECONDS = 240
 
 
 def lacking(name):
@@ -69,7 +69,7 @@ def run(name):
 def runs(request):
     """The scripts mostly wait, so those that were chosen run side by side."""
     chosen = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
-    with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 3)) as pool:
+    with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 2)) as pool:
         yield {name: pool.submit(run, name) for name in chosen if not lacking(name)}
 
 

@@ -9,6 +9,7 @@ import threading
 import time
 
 import nodes
+import views_lib  # noqa: F401 (it lets a node listen behind a proxy)
 from operator_lib import CONTROL, cli, files, run
 
 BYTES_A_SECOND = 5_000_000 if CONTROL else 1_250_000
