@@ -12,22 +12,27 @@ A roll call asks the members of the replica's roster and whoever has called. For
 
 ## Fix
 - A sole voter listens for 0.6 s before its roll call, and asks the log nodes that it knows of. It goes on asking those who call it.
+- It waits until the log nodes that were up when its disk was written have answered, or a recovery is forced. Its log names the silent ones.
 - No roster after a sole voter's can be committed without that voter. So one that learns of a later committed roster knows that
   its disk is old. It sets its files aside, since it may have made commits of its own, and is refilled as an empty node is.
 - Other voters don't take such a node's log for the most advanced, however long it is. Nor does a barrier count its answer.
-- If it goes on alone because it is cut off, [mandates](init-on-a-spare.md) keep clients from it.
+- If it goes on alone because it knows of none of the others and is cut off, [mandates](init-on-a-spare.md) keep clients from it.
 
-A client that starts while it can reach only the old disk's node has nothing to tell it by. That takes the old disk, a cut
-between the voters, a cut of the client, and the client's restart, all at once.
+One case is left: the disk is from before the other log nodes joined, or from while they were down, and it starts while they are all silent.
+A client that starts then has nothing to tell it by. A power cut is enough for that.
 
 ## Test
 `one_log::a_voter_whose_disk_is_from_when_it_was_alone_does_not_go_on_alone`, which fails with the fix taken out, and
-`one_log::one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejoins`, which fails if leaders ignore mandates.
+`one_log::one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejoins`, which covers mandates.
+`one_log::an_old_disk_that_starts_before_the_other_voters_waits_for_them` fails without the wait.
 
 ## Cost
-A cluster with one voter restarts 0.6 s later, or 1 s if a log node on its map is silent.
+A cluster with one voter restarts 0.6 s later, or 1 s if a seed is silent. If a spare stopped along with the voter, the voter
+waits for it. An empty node at that address ends the wait, as does a forced recovery.
 
 ## What failed
+- The first fix went on after 1 s of silence, and this file claimed that harm then took two network cuts. An independent test of the fix
+  needed none: after a power cut it started the old disk and the gateway before the other voters. A seal was acknowledged and lost.
 - The first version asked the known nodes with an ordinary roll call, which carries the caller's era. A node that a mistaken
   recovery had left in a higher era would at its next start have made the real voters give up their logs. It now asks as an operator does.
 - The second test at first passed with the fix taken out. It now cuts the gateway from the other voters for two seconds, so that the

@@ -52,6 +52,7 @@ impl Voter {
             contact: Arc::default(),
             retention,
             acquaintances: Arc::default(),
+            possible_voters: Arc::default(),
             is_routed: watch::Sender::new(false),
         };
         let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
@@ -108,6 +109,11 @@ impl Voter {
     /// voter asks these too, as does a forced recovery. Call it before [`Self::routes`], and whenever they change.
     pub fn set_acquaintances(&self, nodes: BTreeSet<Address>) {
         *self.0.host.acquaintances.lock() = nodes;
+    }
+
+    /// Names the acquaintances that vote or could be made voters. A sole voter that starts waits for their answers.
+    pub fn set_possible_voters(&self, nodes: BTreeSet<Address>) {
+        *self.0.host.possible_voters.lock() = nodes;
     }
 
     /// The wall clocks of one group's voters, or `None` unless a quorum of them has been heard lately.

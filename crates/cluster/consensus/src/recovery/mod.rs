@@ -19,8 +19,9 @@
 //! called twice and nobody may restart in between, so that "a minority" is true of one instant.
 //!
 //! **A sole voter** has no member to ask, and its disk may be from before the group grew. So it listens for callers
-//! first, and asks every log node that it knows of. If nobody was there to tell it, it goes on alone;
-//! it keeps asking those who call, and sets its files aside once one of them has a later roster.
+//! first, and asks every log node that it knows of. It waits for those that were up when it last knew, since they
+//! may have been made voters. Nodes that joined later it can't know of, so it keeps asking those who call, and sets
+//! its files aside once one of them has a later roster.
 
 mod rule;
 
@@ -55,15 +56,29 @@ const LISTENING_TIME: Duration = Duration::from_millis(600);
 pub(crate) async fn find_bounds(replica: &Replica) -> Bounds {
     let roll_call = async {
         if replica.may_wrongly_vote_alone() {
-            replica.until_reachable().await;
-            tokio::join!(sleep(LISTENING_TIME), replica.look_up_acquaintances(ROLL_CALL_TIMEOUT));
+            call_the_roll_as_sole_voter(replica).await
+        } else {
+            call_the_roll(replica).await
         }
-        call_the_roll(replica).await
     };
     tokio::select! {
         biased;
         bounds = seek_admission(replica) => bounds,
         bounds = roll_call => bounds,
+    }
+}
+
+async fn call_the_roll_as_sole_voter(replica: &Replica) -> Bounds {
+    replica.until_reachable().await;
+    loop {
+        let ((), silent) =
+            tokio::join!(sleep(LISTENING_TIME), replica.look_up_acquaintances(ROLL_CALL_TIMEOUT));
+        // Called even if some are silent: one answer may be enough to show that the disk is old.
+        let bounds = call_the_roll(replica).await;
+        if silent.is_empty() {
+            return bounds;
+        }
+        replica.report_waiting(&Wait::MayHaveGrown(silent));
     }
 }
 
@@ -115,6 +130,7 @@ pub(crate) async fn call_the_roll(replica: &Replica) -> Bounds {
                     | Wait::Outdated(_)
                     | Wait::NotListed(_)
                     | Wait::HalfCreated
+                    | Wait::MayHaveGrown(_)
                     | Wait::Lost => {}
                 }
                 replica.report_waiting(&wait);

@@ -100,6 +100,13 @@ pub(crate) enum Wait {
     #[error("waiting for a leader, or else for {} to start (an empty data folder will do)", listed(.0))]
     Absent(BTreeSet<Address>),
     #[error(
+        "this node's disk has it as the only voter, but may be an old one; waiting for {} to start \
+         (if a disk is lost, an empty data folder will do); if they are gone for good, run \
+         `tidemark admin force-recovery`",
+        listed(.0)
+    )]
+    MayHaveGrown(BTreeSet<Address>),
+    #[error(
         "more was lost than the copies cover; bring back a lost disk, or force a recovery and accept the loss"
     )]
     Lost,

@@ -52,6 +52,8 @@ pub(crate) struct Host {
     pub retention: Retention,
     /// See [`crate::Voter::set_acquaintances`].
     pub acquaintances: Arc<Mutex<BTreeSet<Address>>>,
+    /// See [`crate::Voter::set_possible_voters`].
+    pub possible_voters: Arc<Mutex<BTreeSet<Address>>>,
     /// Whether the node serves other voters' calls yet.
     pub is_routed: watch::Sender<bool>,
 }
@@ -239,6 +241,9 @@ impl Replica {
             match wait {
                 Wait::Lost => {
                     tracing::error!(group = %self.group, reason = %wait, "a Raft group can't recover")
+                }
+                Wait::MayHaveGrown(_) => {
+                    tracing::warn!(group = %self.group, reason = %wait, "taking no part in a Raft group yet")
                 }
                 _ => {
                     tracing::info!(group = %self.group, reason = %wait, "taking no part in a Raft group yet")

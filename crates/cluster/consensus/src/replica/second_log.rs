@@ -27,13 +27,18 @@ impl Replica {
 
     /// Takes the acquaintances that have this history, or a later one, for contacts. It asks as an operator would,
     /// since a node that hears of a later era gives up its log, and this one's may not be the cluster's.
-    pub async fn look_up_acquaintances(&self, patience: Duration) {
+    ///
+    /// Returns the possible voters that gave no answer.
+    pub async fn look_up_acquaintances(&self, patience: Duration) -> BTreeSet<Address> {
+        let mut silent = self.host.possible_voters.lock().clone();
         let (own, deadline) = (self.holding(), Instant::now() + patience);
         let answers =
             admin::ask_all(&self.host.rpc, self.group, &own.acquaintances, deadline, |_| false).await;
         for (node, _) in answers.iter().filter(|(_, answer)| answer.lineage >= own.lineage) {
             self.note_contact(node);
         }
+        silent.retain(|node| *node != self.me && !answers.contains_key(node));
+        silent
     }
 
     /// The nodes that have lately taken this one for a fellow voter.

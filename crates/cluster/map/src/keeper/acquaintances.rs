@@ -1,10 +1,14 @@
-//! The log nodes that this one knows of. They are kept in a file, since a voter needs them before the map is served.
+//! The log nodes that this one knows of. Those that vote or are up are kept in a file, since a voter needs them
+//! before the map is served.
 
 use std::collections::BTreeSet;
 
 use tidemark_consensus::Voter;
 use tidemark_env::{Env, Lane, state_file};
-use tidemark_wire::{Address, map::Role};
+use tidemark_wire::{
+    Address,
+    map::{NodeState, Role},
+};
 
 use crate::MapClient;
 
@@ -20,16 +24,19 @@ pub(super) async fn start(env: &Env, voter: Voter, client: MapClient) {
         .unwrap_or_default()
         .unwrap_or_default();
     voter.set_acquaintances(saved.iter().cloned().chain(client.log_nodes()).collect());
+    voter.set_possible_voters(saved.clone());
     env.spawn(follow(env.clone(), voter, client, saved));
 }
 
 async fn follow(env: Env, voter: Voter, client: MapClient, mut saved: BTreeSet<Address>) {
     let Ok(mut map) = client.map().await else { return };
     loop {
-        let nodes = BTreeSet::from_iter(
-            map.borrow_and_update().with_role(Role::Log).map(|node| node.address.clone()),
-        );
-        voter.set_acquaintances(nodes.clone());
+        let logs = Vec::from_iter(map.borrow_and_update().with_role(Role::Log).cloned());
+        voter.set_acquaintances(logs.iter().map(|node| node.address.clone()).collect());
+        // A spare that is down must not hold up a sole voter's next start.
+        let possible_voters = logs.into_iter().filter(|node| node.voter || node.state != NodeState::Down);
+        let nodes = BTreeSet::from_iter(possible_voters.map(|node| node.address));
+        voter.set_possible_voters(nodes.clone());
         if nodes != saved {
             let disk = env.disk();
             let save = move || state_file::save(&*disk, PATH, VERSION, &nodes).map(|()| nodes);

@@ -167,7 +167,8 @@ async fn a_voter_whose_disk_is_from_when_it_was_alone_does_not_go_on_alone() {
 #[tokio::test(start_paused = true)]
 async fn one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejoins() {
     for restarts_gateway in [false, true] {
-        let (cluster, client, image) = grown_from_one(2).await;
+        // The old disk knows of no other log node, or it would wait for them.
+        let (cluster, client, image) = grown_from_one(0).await;
         let logs = cluster.with_role(Role::Log);
         let fault = async {
             for other in &logs[1..] {
@@ -194,4 +195,53 @@ async fn one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejo
         let session = delete(&client, 60).await.unwrap();
         assert_eq!(count_held(&client, 60..61, session).await, 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_that_starts_before_the_other_voters_waits_for_them() {
+    let (cluster, client, image) = grown_from_one(2).await;
+    let logs = cluster.with_role(Role::Log);
+    delete(&client, 1).await.unwrap();
+    logs[1..].iter().for_each(|other| cluster.cut_power(other));
+    return_with(&cluster, &logs[0], &image);
+    cluster.kill(&client.address);
+    cluster.boot(&client.address);
+    for _ in 0..30 {
+        sleep(seconds(1)).await;
+        assert!(!leads(&cluster, &logs[0]).await, "the old disk leads");
+    }
+    logs[1..].iter().for_each(|other| cluster.boot(other));
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    let session = delete(&client, 0).await.unwrap();
+    assert_eq!(count_held(&client, 0..3, session).await, 1);
+}
+
+async fn restart_and_lead(cluster: &Arc<Cluster>, node: &Address) {
+    cluster.kill(node);
+    cluster.boot(node);
+    sleep(seconds(3)).await;
+    assert!(leads(cluster, node).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sole_voter_does_not_wait_for_a_spare_that_it_saw_go_down() {
+    let (cluster, _) = loaded(shape(1, 1)).await;
+    let logs = cluster.with_role(Role::Log);
+    cluster.kill(&logs[1]);
+    sleep(seconds(10)).await;
+    restart_and_lead(&cluster, &logs[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forced_recovery_ends_the_wait_for_a_spare_that_was_lost_with_the_power() {
+    let (cluster, _) = loaded(shape(1, 1)).await;
+    let logs = cluster.with_role(Role::Log);
+    logs.iter().for_each(|node| cluster.cut_power(node));
+    cluster.boot(&logs[0]);
+    sleep(seconds(10)).await;
+    assert!(!leads(&cluster, &logs[0]).await);
+    force_recovery(&cluster, &logs[0]).await.unwrap();
+    assert!(leads(&cluster, &logs[0]).await);
+    sleep(seconds(10)).await;
+    restart_and_lead(&cluster, &logs[0]).await;
 }
