@@ -45,3 +45,6 @@ Two wrong turns. A trial with writes of 2 MiB never showed a partial size, which
 2 MiB, and grows in steps. And compaction was suspected of starving at its low priority, but the test passed beside 45 busy loops on one core.
 
 At the highest loads the set-up's writes got 503, since the log had no leader. The harness does not repeat them.
+
+`one_that_goes_on_alone_while_cut_off…` later lost its two known spares, since a sole voter now waits for those and so never goes on alone. A second reader found it as strict:
+its assertions are unchanged, and a new test covers the case with spares.

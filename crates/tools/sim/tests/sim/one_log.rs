@@ -199,7 +199,17 @@ async fn one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejo
 
 #[tokio::test(start_paused = true)]
 async fn an_old_disk_that_starts_before_the_other_voters_waits_for_them() {
-    let (cluster, client, image) = grown_from_one(2).await;
+    start_old_disk_first(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the old disk leads")]
+async fn an_old_disk_from_before_any_other_log_node_joined_waits_too() {
+    start_old_disk_first(0).await;
+}
+
+async fn start_old_disk_first(known_spares: usize) {
+    let (cluster, client, image) = grown_from_one(known_spares).await;
     let logs = cluster.with_role(Role::Log);
     delete(&client, 1).await.unwrap();
     logs[1..].iter().for_each(|other| cluster.cut_power(other));
