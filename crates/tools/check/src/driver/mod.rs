@@ -3,6 +3,7 @@
 mod audit;
 mod erasures;
 mod receipts;
+mod routing;
 mod session;
 mod source;
 mod writer;
@@ -17,7 +18,11 @@ use tidemark_api::{ReadRequest, Session};
 use tidemark_core::{Commit, Commits, Index, PerIndex, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::{receipts::Receipts, source::Delivery};
+use self::{
+    receipts::Receipts,
+    routing::{READERS, Routing},
+    source::Delivery,
+};
 use crate::{
     Failure, Gateway,
     history::{Call, Corpus, Doc, Entry, Header, Moment, Read},
@@ -25,8 +30,6 @@ use crate::{
 };
 
 const WRITERS_PER_INDEX: usize = 3;
-/// Just over the longest that a gateway gives a read. A call that takes longer has an unknown outcome.
-const CALL_PATIENCE: Duration = Duration::from_secs(6);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug)]
@@ -81,7 +84,7 @@ pub async fn drive(
         last_moment: Cell::default(),
         give_up_at: Cell::default(),
         random: RefCell::new(Random::new(&[options.corpus.seed, 1])),
-        calls_open: RefCell::new(vec![[0; LANES]; gateways.len()]),
+        routing: RefCell::new(Routing::new(gateways.len(), options.alone)),
         newest: Cell::default(),
         cluster_time: Cell::default(),
         docs_made: Cell::default(),
@@ -106,10 +109,6 @@ pub async fn drive(
     run.record(Entry::Finished(run.watch_erasures(work).await));
 }
 
-/// Calls are spread over the gateways apart for each index's writers, and for everything else.
-const LANES: usize = 4;
-const READERS: usize = 3;
-
 /// What the parts of the driver share. No borrow is held across an await.
 struct Run<'a, G> {
     gateways: &'a [G],
@@ -120,7 +119,7 @@ struct Run<'a, G> {
     /// Set when the load stops.
     give_up_at: Cell<Option<Instant>>,
     random: RefCell<Random>,
-    calls_open: RefCell<Vec<[usize; LANES]>>,
+    routing: RefCell<Routing>,
     /// The newest commits that were acknowledged.
     newest: Cell<Commits>,
     /// The newest commit time. Watermarks are made of it, so that this machine's wall clock plays no part.
@@ -164,21 +163,12 @@ impl<G: Gateway> Run<'_, G> {
         sleep(random.up_to(self.options.pace * 2)).await;
     }
 
-    /// Calls one of the gateways with the fewest calls open in this lane, so that a silent one never
-    /// traps every caller and hides that the others still serve.
     async fn call<T>(&self, lane: usize, send: impl AsyncFnOnce(&G) -> Result<T, Failure>) -> Call<T> {
-        let gateway = {
-            let (mut open, mut random) = (self.calls_open.borrow_mut(), self.random.borrow_mut());
-            let chosen = (0..open.len()).min_by_key(|&gateway| (open[gateway][lane], random.seed()));
-            let chosen = chosen.expect("there is a gateway");
-            open[chosen][lane] += 1;
-            chosen
-        };
+        let (gateway, patience) = self.routing.borrow_mut().begin(lane, &mut self.random.borrow_mut());
         let sent = self.now();
-        let outcome = timeout(CALL_PATIENCE, send(&self.gateways[gateway])).await;
-        let outcome =
-            outcome.unwrap_or_else(|_| Err(Failure::Unknown(format!("no answer in {CALL_PATIENCE:?}"))));
-        self.calls_open.borrow_mut()[gateway][lane] -= 1;
+        let outcome = timeout(patience, send(&self.gateways[gateway])).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(Failure::Unknown(format!("no answer in {patience:?}"))));
+        self.routing.borrow_mut().end(gateway, lane, matches!(outcome, Err(Failure::Unknown(_))));
         Call { gateway, sent, received: self.now(), outcome }
     }
 
@@ -191,9 +181,21 @@ impl<G: Gateway> Run<'_, G> {
         session: Session,
         max_staleness_ms: Option<u64>,
     ) -> Read {
+        self.ask_in(READERS, index, docs, at, session, max_staleness_ms).await
+    }
+
+    async fn ask_in(
+        &self,
+        lane: usize,
+        index: Index,
+        docs: &[Doc],
+        at: Option<Commit>,
+        session: Session,
+        max_staleness_ms: Option<u64>,
+    ) -> Read {
         let ids = docs.iter().map(|&doc| self.options.corpus.id(doc)).collect();
         let request = ReadRequest { ids, at, session: Some(session), max_staleness_ms };
-        let call = self.call(READERS, async |gateway| gateway.read(index, request).await).await;
+        let call = self.call(lane, async |gateway| gateway.read(index, request).await).await;
         Read { index, docs: docs.into(), at, session, max_staleness_ms, call }
     }
 }

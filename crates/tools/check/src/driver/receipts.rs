@@ -18,7 +18,7 @@ use tidemark_core::{
 };
 use tokio::time::sleep;
 
-use super::{CALL_PATIENCE, Run, WRITERS_PER_INDEX};
+use super::{Run, WRITERS_PER_INDEX, routing::CALL_PATIENCE};
 use crate::{
     Failure, Gateway,
     history::{Batch, Change, Doc, Entry, Moment},

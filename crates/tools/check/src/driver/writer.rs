@@ -4,7 +4,7 @@ use tidemark_api::{ErrorCode, Op, Session, Wait, WriteRequest, WriteResponse};
 use tidemark_core::{Index, Revision, Timestamp};
 use tokio::time::{Instant, sleep};
 
-use super::{RETRY_PAUSE, Run, receipts::Receipt, source::Delivery};
+use super::{RETRY_PAUSE, Run, receipts::Receipt, routing::READERS, source::Delivery};
 use crate::{
     Failure, Gateway,
     history::{Batch, Change, Doc, Entry},
@@ -106,7 +106,10 @@ impl<G: Gateway> Run<'_, G> {
                 self.cluster_time.set(self.cluster_time.get().max(Some(saved.commit_time)));
                 self.keep_spare_receipts(index, spares);
                 if random.percent(5) {
-                    let read = self.ask_for(index, &docs, Some(saved.commit), Session::default(), None).await;
+                    // The writer's backlog waits for this read, and with it other users' searches.
+                    let lane = if self.options.alone { READERS } else { index as usize };
+                    let read =
+                        self.ask_in(lane, index, &docs, Some(saved.commit), Session::default(), None).await;
                     self.record(Entry::Read(read));
                 }
             }
