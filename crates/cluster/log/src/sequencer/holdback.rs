@@ -43,11 +43,12 @@ impl Holdback {
         while self.pinned.get(1).is_some_and(|&(then_ms, _)| now_ms.saturating_sub(then_ms) >= retention_ms) {
             self.pinned.pop_front();
         }
-        // Before the first sample, the lag is taken to have been the same.
         let (then_ms, pinned_then_ms) = self.pinned[0];
-        let unseen_ms = retention_ms.saturating_sub(now_ms.saturating_sub(then_ms));
-        let kept_from_ms = pinned_then_ms.saturating_sub(unseen_ms).min(pinned_ms);
-        now_ms.saturating_sub(kept_from_ms).clamp(retention_ms, longest_ms)
+        // A partition may have been far behind just before this leader's first sample.
+        if now_ms.saturating_sub(then_ms) < retention_ms {
+            return longest_ms;
+        }
+        now_ms.saturating_sub(pinned_then_ms.min(pinned_ms)).clamp(retention_ms, longest_ms)
     }
 }
 
@@ -68,11 +69,16 @@ mod tests {
 
     #[test]
     fn the_retention_counts_from_when_the_slowest_partition_moved_on() {
-        assert_eq!(kept_from(10, |now| (now, now)), 950);
-        assert_eq!(kept_from(10, |now| (now - 62, now - 62)), 888);
+        assert_eq!(kept_from(60, |now| (now, now)), 1000);
+        assert_eq!(kept_from(60, |now| (now - 62, now - 62)), 938);
         assert_eq!(kept_from(100, |now| (now - 62, now - 62)), 978);
         let catches_up = |now| if now < 1200 { (1000, 1000) } else { (now, now) };
         assert_eq!([259, 260].map(|seconds| kept_from(seconds, catches_up)), [1000, 1200]);
+    }
+
+    #[test]
+    fn a_new_leader_expires_nothing_that_searches_may_have_been_given_just_before() {
+        assert_eq!(kept_from(59, |now| (now, now)), 1059 - 660);
     }
 
     #[test]
