@@ -1,7 +1,8 @@
 //! The audit log: events with the target `audit` for each delete, hold, seal rule and admin call.
 //!
-//! An event is written when its [`Audit`] is dropped, so a caller who hangs up still leaves one. The
-//! caller's key comes from the span that the HTTP layer opens.
+//! One event is written before the act, so that a gateway which is killed has still named it. Another has the outcome,
+//! and is written when its [`Audit`] is dropped, so a caller who hangs up leaves one too. The caller's key comes from
+//! the span that the HTTP layer opens.
 
 use std::fmt::{Arguments, Write};
 
@@ -20,13 +21,20 @@ pub struct Audit {
 
 impl Audit {
     pub fn begin(action: &'static str, subject: String) -> Self {
-        Self { action, subjects: vec![subject], outcome: "unknown".into() }
+        Self::announce(action, vec![subject])
     }
 
     /// Writes nothing if the list is empty.
     pub fn of_deletes(index: Index, deletes: &DeleteList) -> Self {
         let subjects = deletes.0.iter().map(|line| format!("{index}:{line}")).collect();
-        Self { action: "delete", subjects, outcome: "unknown".into() }
+        Self::announce("delete", subjects)
+    }
+
+    fn announce(action: &'static str, subjects: Vec<String>) -> Self {
+        for subject in &subjects {
+            tracing::info!(target: "audit", subject = %subject, "about to {action}");
+        }
+        Self { action, subjects, outcome: "unknown".into() }
     }
 
     pub fn end(mut self, outcome: String) {
@@ -50,6 +58,11 @@ impl Drop for Audit {
             tracing::info!(target: "audit", subject = %subject, outcome = %self.outcome, "{}", self.action);
         }
     }
+}
+
+/// Records a read that only an admin may make.
+pub fn admin_read(path: &str) {
+    tracing::info!(target: "audit", subject = %path, outcome = %"allowed", "read as admin");
 }
 
 /// Every delete of a batch, as `"id"@revision`.

@@ -8,12 +8,17 @@ use tidemark_log::LogClient;
 use tidemark_map::{JoinError, MapClient};
 use tidemark_rpc::Rpc;
 use tidemark_wire::map::{ClusterMap, Report, Settings};
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::sleep,
+};
 
 use crate::{fanout::Shards, ingest::Ingest, metrics::Metrics, receipts::Ring, view::Views};
 
 /// How often a gateway looks whether it can let go of replicas that the map has taken from it.
 const STAND_IN_CHECK: Duration = Duration::from_millis(500);
+/// Each listing of holds has the log's leaders copy them all, while their commits wait.
+const MAX_HOLD_LISTINGS: usize = 2;
 
 pub struct Services {
     pub cluster: u128,
@@ -26,6 +31,7 @@ pub struct Services {
     pub views: Arc<Views>,
     pub ingest: Ingest,
     pub ring: Ring,
+    pub hold_listings: Semaphore,
 }
 
 impl Services {
@@ -49,7 +55,8 @@ impl Services {
         keeper.set_report(Report { ready: true, ..Report::default() });
         env.spawn(barrier.clone().hail_voters());
         env.spawn(follow_map(map.clone(), keeper.clone(), shards.clone(), barrier));
-        Ok(Self { cluster, settings, rpc, keeper, map, log, shards, views, ingest, ring })
+        let hold_listings = Semaphore::new(MAX_HOLD_LISTINGS);
+        Ok(Self { cluster, settings, rpc, keeper, map, log, shards, views, ingest, ring, hold_listings })
     }
 }
 

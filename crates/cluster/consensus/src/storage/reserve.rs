@@ -1,7 +1,7 @@
 //! Room kept for Raft's files, so that deletes are saved although another program has filled the disk.
 //!
 //! Free space is anyone's. So the room is held as a file, which shrinks when a write finds the disk full and grows
-//! back when there is space.
+//! back when there is space. A disk can also run out of inodes, so some empty files are held in the same way.
 
 use std::{io, time::Duration};
 
@@ -9,6 +9,9 @@ use parking_lot::Mutex;
 use tidemark_env::{Disk, Env, Lane};
 
 const PATH: &str = "raft/reserve";
+const EMPTY_FILES_FOLDER: &str = "raft/reserve-files";
+/// Twice as many as the segments that fit in the reserve.
+const EMPTY_FILES: usize = 32;
 
 /// Several times what the four groups' files take, unless deletes come by the million.
 const LARGEST_BYTES: u64 = 64 << 20;
@@ -57,10 +60,15 @@ fn refill(disk: &dyn Disk) -> io::Result<()> {
     // Some is left free for the node's other small files, and for a write that has just drawn it.
     let wanted = full.min(size + space.free_bytes.saturating_sub(full / 16));
     match wanted.cmp(&size) {
-        std::cmp::Ordering::Greater => file.allocate(wanted),
-        std::cmp::Ordering::Less => file.truncate(wanted),
-        std::cmp::Ordering::Equal => Ok(()),
+        std::cmp::Ordering::Greater => file.allocate(wanted)?,
+        std::cmp::Ordering::Less => file.truncate(wanted)?,
+        std::cmp::Ordering::Equal => {}
     }
+    let present = disk.list(EMPTY_FILES_FOLDER)?;
+    for name in (0..EMPTY_FILES).map(|number| number.to_string()).filter(|name| !present.contains(name)) {
+        disk.create(&format!("{EMPTY_FILES_FOLDER}/{name}"))?;
+    }
+    Ok(())
 }
 
 /// Does a write that may be repeated. While the disk is too full for it, lets go of ever more of the reserve.
@@ -70,7 +78,9 @@ pub(super) fn drawing_on(disk: &dyn Disk, write: impl Fn() -> io::Result<()>) ->
     let mut bytes = FIRST_DRAW_BYTES;
     loop {
         match write() {
-            Err(error) if is_full(&error) && draw(disk, bytes).unwrap_or(false) => bytes *= 2,
+            Err(error) if is_full(&error) && draw(disk, bytes).unwrap_or(false) => {
+                bytes = bytes.saturating_mul(2)
+            }
             outcome => return outcome,
         }
     }
@@ -84,5 +94,36 @@ fn draw(disk: &dyn Disk, bytes: u64) -> io::Result<bool> {
     if size > 0 {
         file.truncate(size.saturating_sub(bytes))?;
     }
-    Ok(size > 0)
+    let empty_file = disk.list(EMPTY_FILES_FOLDER)?.pop();
+    if let Some(name) = &empty_file {
+        disk.remove(&format!("{EMPTY_FILES_FOLDER}/{name}"))?;
+    }
+    Ok(size > 0 || empty_file.is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidemark_env::RealDisk;
+
+    use super::*;
+
+    fn files_in(folder: &std::path::Path) -> usize {
+        let entries = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        entries.map(|path| if path.is_dir() { files_in(&path) } else { 1 }).sum()
+    }
+
+    #[test]
+    fn new_segments_are_made_on_a_disk_with_no_inodes_left() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = RealDisk::open(folder.path()).unwrap();
+        refill(&disk).unwrap();
+        let inodes = files_in(folder.path());
+        for segment in 0..16 {
+            let create = || match files_in(folder.path()) < inodes {
+                true => disk.create(&format!("raft/keyword/{segment}")).map(drop),
+                false => Err(io::ErrorKind::StorageFull.into()),
+            };
+            drawing_on(&disk, create).unwrap();
+        }
+    }
 }

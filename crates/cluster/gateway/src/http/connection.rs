@@ -4,36 +4,42 @@
 //! search. Handshakes therefore run on one thread of low priority, where a storm of them delays only new
 //! connections, never open ones or the gateway's calls to the cluster.
 
-use std::{io, pin::pin, sync::Arc, thread, time::Duration};
+use std::{future::pending, io, pin::pin, sync::Arc, thread, time::Duration};
 
 use axum::Router;
-use hyper::server::conn::{http1, http2};
+use hyper::{
+    server::conn::{http1, http2},
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::graceful::GracefulConnection,
     service::TowerToHyperService,
 };
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream},
     net::TcpStream,
     runtime::{self, Handle},
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+use super::outflow::WRITE_TIMEOUT;
+
 /// How long requests in flight get to finish when the gateway stops.
 pub const STOP_GRACE: Duration = Duration::from_secs(3);
-/// Also how long an HTTP/1.1 connection may be idle. The usual clients' own limits are lower, so they close
+/// Also how long a connection may be idle. The usual clients' own limits are lower, so they close
 /// first.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Every connection may hold this much before any key is checked.
 const HEADER_BYTES: usize = 32 << 10;
 const BUFFER_BYTES: usize = 128 << 10;
-/// A client that takes nothing of its answer for this long is cut off.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// An HTTP/2 connection that begins no request for that long is told to close. Its last answers get this long.
+const LAST_ANSWERS_TIME: Duration = Duration::from_secs(600);
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// About what the thread finishes within the timeout while the cores are busy. More wait in the kernel.
@@ -128,8 +134,14 @@ async fn converse(
             .max_header_size(HEADER_BYTES)
             .max_buf_size(BUFFER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
-        return run(connection, &stopping).await;
+        return run(connection, pending(), &stopping).await;
     }
+    let last_request = Arc::new(Mutex::new(None));
+    let idle = until_idle(last_request.clone());
+    let service = service_fn(move |request| {
+        *last_request.lock() = Some(Instant::now());
+        service.call(request)
+    });
     let (reader, writer) = tokio::io::split(stream);
     let (written, gathered) = tokio::io::duplex(GATHER_BYTES);
     let connection = http2::Builder::new(TokioExecutor::new())
@@ -143,17 +155,39 @@ async fn converse(
         .keep_alive_interval(PING_EVERY)
         .serve_connection(TokioIo::new(tokio::io::join(reader, written)), service);
     let conversation = async {
-        Box::pin(run(connection, &stopping)).await;
+        Box::pin(run(connection, idle, &stopping)).await;
         Ok(())
     };
     let _ = futures::future::try_join(conversation, write_gathered(gathered, writer)).await;
 }
 
-async fn run(connection: impl GracefulConnection, stopping: &CancellationToken) {
+/// Ends once no request has begun for [`HEADER_TIMEOUT`], with the time that those in flight may still take.
+async fn until_idle(last_request: Arc<Mutex<Option<Instant>>>) -> Duration {
+    sleep(HEADER_TIMEOUT).await;
+    loop {
+        let Some(last) = *last_request.lock() else { return Duration::ZERO };
+        if last.elapsed() >= HEADER_TIMEOUT {
+            return LAST_ANSWERS_TIME;
+        }
+        sleep_until(last + HEADER_TIMEOUT).await;
+    }
+}
+
+async fn run(
+    connection: impl GracefulConnection,
+    idle: impl Future<Output = Duration>,
+    stopping: &CancellationToken,
+) {
     let mut connection = pin!(connection);
-    if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
-        connection.as_mut().graceful_shutdown();
-        let _ = timeout(STOP_GRACE, connection).await;
+    let grace = tokio::select! {
+        _ = connection.as_mut() => return,
+        () = stopping.cancelled() => STOP_GRACE,
+        grace = idle => grace,
+    };
+    connection.as_mut().graceful_shutdown();
+    tokio::select! {
+        _ = timeout(grace, connection) => {}
+        () = async { stopping.cancelled().await; sleep(STOP_GRACE).await } => {}
     }
 }
 
@@ -169,4 +203,35 @@ async fn write_gathered(mut gathered: DuplexStream, mut writer: impl AsyncWrite 
         buffer.clear();
     }
     writer.shutdown().await
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{body::Body, extract::Request, routing::get};
+
+    use super::*;
+
+    fn connect() -> (DuplexStream, tokio::task::JoinHandle<()>) {
+        let (client, server) = tokio::io::duplex(1 << 16);
+        let router = Router::new().route("/slow", get(async || sleep(2 * HEADER_TIMEOUT).await));
+        (client, tokio::spawn(converse(server, true, router, CancellationToken::new())))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_http2_connection_that_never_says_more_is_closed() {
+        let (mut client, served) = connect();
+        client.write_all(b"PRI * HT").await.unwrap();
+        timeout(HEADER_TIMEOUT + STOP_GRACE, served).await.unwrap().unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_idle_http2_connection_is_closed_after_its_last_answer() {
+        let (client, served) = connect();
+        let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), TokioIo::new(client));
+        let (mut sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let request = Request::get("http://localhost/slow").body(Body::empty()).unwrap();
+        assert_eq!(sender.send_request(request).await.unwrap().status(), 200);
+        timeout(HEADER_TIMEOUT, served).await.unwrap().unwrap();
+    }
 }

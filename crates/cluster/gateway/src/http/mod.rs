@@ -6,6 +6,7 @@ mod connection;
 mod console;
 mod erasure;
 mod fence;
+mod outflow;
 mod routes;
 mod seals;
 mod server;

@@ -140,7 +140,7 @@ async fn metrics(State(service): Shared, request: Request) -> Answer {
 )]
 async fn search(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Search).await?;
-    let admitted = service.gateway.admit()?;
+    let (admitted, _room) = (service.gateway.admit()?, service.room_to_wait(&body)?);
     let search: api::SearchRequest = service.parse(body.clone()).await?;
     let for_receipt = search.receipt.then_some(body);
     let sent = if let Some(body) = for_receipt { Some(service.parse(body).await?) } else { None };
@@ -156,7 +156,7 @@ async fn search(State(service): Shared, request: Request) -> Answer {
     responses((status = 200, description = "The answer", body = api::OpenedReceipt))
 )]
 async fn open_receipt(State(service): Shared, request: Request) -> Answer {
-    let (_, receipt) = service.query(request).await?;
+    let (_, receipt, _room) = service.query(request).await?;
     service.answer(to_json(&service.gateway.open_receipt(receipt).await?))
 }
 
@@ -193,7 +193,7 @@ async fn write(State(service): Shared, Path(index): Path<String>, request: Reque
 )]
 async fn read(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
-    let (key, read): (_, api::ReadRequest) = service.query(request).await?;
+    let (key, read, _room) = service.query(request).await?;
     service.answer(service.closed_to_analysts(&key, service.read_json(index, read, &key)).await?)
 }
 
@@ -229,7 +229,7 @@ impl Service {
     responses((status = 200, description = "One page", body = api::ListResponse))
 )]
 async fn list(State(service): Shared, request: Request) -> Answer {
-    let (key, list) = service.query(request).await?;
+    let (key, list, _room) = service.query(request).await?;
     service.answer(to_json(&service.closed_to_analysts(&key, service.gateway.list(list)).await?))
 }
 
@@ -305,7 +305,7 @@ async fn holds(State(service): Shared, request: Request) -> Answer {
     responses((status = 200, description = "The hold", body = api::Hold))
 )]
 async fn place_hold(State(service): Shared, request: Request) -> Answer {
-    let (key, hold) = service.query(request).await?;
+    let (key, hold, _room) = service.query(request).await?;
     done(&service.gateway.place_hold(&key, hold).instrument(caller(&key)).await?)
 }
 

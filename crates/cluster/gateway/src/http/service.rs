@@ -6,7 +6,7 @@ use axum::{
     Json,
     body::Body,
     extract::{MatchedPath, Request, State},
-    http::{HeaderMap, HeaderValue, StatusCode, header},
+    http::{HeaderMap, HeaderValue, Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -14,17 +14,22 @@ use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_api::{ApiError, ErrorBody, ErrorCode, parse_request};
 use tidemark_core::{PerIndex, limits::MAX_BATCH_BYTES};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::Instant,
+};
 
 use tracing::Span;
 
 use super::{
     access::Access,
     body::{Budget, refuse},
+    outflow,
     slow_searches::SlowSearches,
     unread,
 };
 use crate::{
+    audit,
     error::overloaded,
     gateway::Gateway,
     heavy::off_thread,
@@ -40,6 +45,8 @@ const MAX_REQUESTS: usize = 32_768;
 
 /// The largest search has 256 token vectors, of perhaps 1,024 numbers each.
 const MAX_QUERY_BYTES: usize = 8 << 20;
+/// A search keeps about as much as its body had until it is answered.
+const MAX_WAITING_QUERY_BYTES: usize = 512 << 20;
 /// A larger body is parsed off the threads that serve other requests.
 const INLINE_BYTES: usize = 64 << 10;
 
@@ -53,13 +60,15 @@ pub struct Service {
     write_bodies: PerIndex<Budget>,
     other_bodies: Budget,
     answers: Budget,
+    waiting_query_bytes: Semaphore,
     pub bulk_reads: Semaphore,
     requests: Semaphore,
     pub slow_searches: SlowSearches,
 }
 
 pub fn json_text(body: Bytes) -> Response {
-    ([(header::CONTENT_TYPE, const { HeaderValue::from_static("application/json") })], body).into_response()
+    let kind = (header::CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
+    ([kind, (header::CONTENT_LENGTH, body.len().into())], outflow::body(body)).into_response()
 }
 
 pub fn to_json(value: &impl Serialize) -> Vec<u8> {
@@ -87,6 +96,7 @@ impl Service {
             write_bodies: PerIndex::default(),
             other_bodies: Budget::default(),
             answers: Budget::default(),
+            waiting_query_bytes: Semaphore::new(MAX_WAITING_QUERY_BYTES),
             bulk_reads: Semaphore::new(MAX_BULK_READS),
             requests: Semaphore::new(MAX_REQUESTS),
         }
@@ -95,6 +105,9 @@ impl Service {
     pub fn allow(&self, request: &Request, roles: &[Role]) -> Result<Arc<Key>, ApiError> {
         let key = self.access.authorize(request.headers(), roles)?;
         self.gateway.counters().count_request_of(&key.name);
+        if roles == [Role::Admin] && request.method() == Method::GET {
+            caller(&key).in_scope(|| audit::admin_read(request.uri().path()));
+        }
         Ok(key)
     }
 
@@ -115,12 +128,19 @@ impl Service {
         }
     }
 
+    /// The permit is to be kept until the query is answered.
     pub async fn query<T: DeserializeOwned + Send + 'static>(
         &self,
         request: Request,
-    ) -> Result<(Arc<Key>, T), ApiError> {
+    ) -> Result<(Arc<Key>, T, SemaphorePermit<'_>), ApiError> {
         let (key, body) = self.body(request, Role::Search).await?;
-        Ok((key, self.parse(body).await?))
+        let room = self.room_to_wait(&body)?;
+        Ok((key, self.parse(body).await?, room))
+    }
+
+    pub fn room_to_wait(&self, body: &[u8]) -> Result<SemaphorePermit<'_>, ApiError> {
+        let room = self.waiting_query_bytes.try_acquire_many(body.len() as u32);
+        room.map_err(|_| overloaded("too many large searches are waiting"))
     }
 
     pub async fn parse<T: DeserializeOwned + Send + 'static>(&self, body: Bytes) -> Result<T, ApiError> {

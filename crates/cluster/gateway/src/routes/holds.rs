@@ -5,22 +5,22 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::TryFutureExt;
 use tidemark_api::{ApiError, ErrorCode, Hold, HoldList, HoldRequest};
 use tidemark_core::{Commit, Commits};
-use tidemark_log::{LogClient, LogError};
+use tidemark_log::LogError;
 use tidemark_wire::{
     Refusal,
     log::{self, Owner, Rejection},
     shard::{HoldCosts, Progress, Room},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     audit::Audit,
-    error::{check_at_most, from_log, not_found, unavailable},
+    error::{check_at_most, from_log, not_found, overloaded, unavailable},
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
     keys::{Key, Role},
     services::Services,
-    view::{Views, Wanted},
+    view::Wanted,
 };
 
 const MAX_LABEL_BYTES: usize = 1024;
@@ -67,16 +67,16 @@ pub(super) fn described((hold, bytes): (log::Hold, Option<u64>)) -> Hold {
 impl Gateway {
     pub async fn place_hold(&self, key: &Key, request: HoldRequest) -> Result<Hold, ApiError> {
         let audit = Audit::begin("place hold", format!("for {} s", request.ttl_seconds));
-        let Services { log, views, .. } = self.services()?;
-        views.known_numbering().await?;
-        let place = views.numbered(request, |request| place(log, views, key, request));
+        let services = self.services()?;
+        services.views.known_numbering().await?;
+        let place = services.views.numbered(request, |request| place(services, key, request));
         audit.around(place, |hold| format!("hold {} at {}", hold.id, hold.at)).await
     }
 
     pub async fn holds(&self, key: &Key) -> Result<HoldList, ApiError> {
-        let Services { log, views, .. } = self.services()?;
-        let numbering = views.known_numbering().await?;
-        let holds = holds_with_bytes(log, views, scope(key)).await;
+        let services = self.services()?;
+        let numbering = services.views.known_numbering().await?;
+        let holds = holds_with_bytes(services, scope(key)).await;
         numbering.outward(holds.map(|holds| HoldList { holds: holds.into_iter().map(described).collect() }))
     }
 
@@ -93,7 +93,8 @@ impl Gateway {
     }
 }
 
-async fn place(log: &LogClient, views: &Views, key: &Key, request: HoldRequest) -> Result<Hold, ApiError> {
+async fn place(services: &Services, key: &Key, request: HoldRequest) -> Result<Hold, ApiError> {
+    let Services { log, views, .. } = services;
     check_at_most("`label`", request.label.len(), MAX_LABEL_BYTES, "bytes")?;
     if !(1..=MAX_TTL_SECONDS).contains(&request.ttl_seconds) {
         return Err(ApiError::invalid(format!("`ttl_seconds` must be from 1 to {MAX_TTL_SECONDS}")));
@@ -111,7 +112,7 @@ async fn place(log: &LogClient, views: &Views, key: &Key, request: HoldRequest) 
         }
     };
     let owner = Owner::Key(key.name.clone());
-    check_hold_budget(log, views, &owner).await?;
+    check_hold_budget(services, &owner).await?;
     let ttl = Duration::from_secs(request.ttl_seconds);
     let hold = log.place_hold(owner, request.label, at, ttl, Instant::now() + SUBMIT_TIMEOUT).await;
     let hold = hold.map_err(|error| match error {
@@ -128,8 +129,8 @@ async fn place(log: &LogClient, views: &Views, key: &Key, request: HoldRequest) 
     Ok(described((hold, None)))
 }
 
-async fn check_hold_budget(log: &LogClient, views: &Views, owner: &Owner) -> Result<(), ApiError> {
-    let wave = views.waves.latest();
+async fn check_hold_budget(services: &Services, owner: &Owner) -> Result<(), ApiError> {
+    let wave = services.views.waves.latest();
     if wave.survey.reports().any(|shard| shard.room < Room::Holds) {
         return Err(no_room("a shard's disk is filling"));
     }
@@ -137,7 +138,7 @@ async fn check_hold_budget(log: &LogClient, views: &Views, owner: &Owner) -> Res
     let Some((held, budget)) = over.map(|shard| (shard.held_bytes, budget_bytes(shard))) else {
         return Ok(());
     };
-    match has_its_share(owner, &holds_with_bytes(log, views, None).await?) {
+    match has_its_share(owner, &holds_with_bytes(services, None).await?) {
         false => Ok(()),
         true => Err(no_room(&format!(
             "holds keep {held} bytes on a shard, over its budget of {budget}, and this key's keep their share"
@@ -147,10 +148,12 @@ async fn check_hold_budget(log: &LogClient, views: &Views, owner: &Owner) -> Res
 
 /// An operator must be able to find and end holds while shards are down, so `bytes` may be absent.
 async fn holds_with_bytes(
-    log: &LogClient,
-    views: &Views,
+    Services { log, views, hold_listings, .. }: &Services,
     owner: Option<Owner>,
 ) -> Result<Vec<(log::Hold, Option<u64>)>, ApiError> {
+    let _turn = timeout(2 * TIMEOUT, hold_listings.acquire())
+        .await
+        .map_err(|_| overloaded("too many listings of holds are waiting"))?;
     let holds = log.holds(owner, Instant::now() + TIMEOUT).await.map_err(|refusal| {
         unavailable(format!("the log could not list the holds ({refusal}); try again, and see /v1/status"))
     })?;

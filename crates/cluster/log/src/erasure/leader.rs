@@ -191,13 +191,19 @@ impl Leader {
         for holds in holds.chunks(256) {
             let step = Step::ListHolds { number: erasure.number, holds: holds.to_vec() };
             self.client.take_erasure_step(step, soon()).await?;
-            let end = async |id| match self.client.release_hold(id, None, soon()).await {
-                Err(LogError::Rejected(Rejection::NotFound)) => Ok(()),
-                outcome => outcome,
-            };
-            try_join_all(holds.iter().map(|hold| end(&hold.id))).await?;
+            try_join_all(holds.iter().map(|hold| self.end_hold(&hold.id, erasure))).await?;
         }
         Ok(!holds.is_empty())
+    }
+
+    async fn end_hold(&self, id: &str, erasure: &Erasure) -> Result<(), LogError> {
+        tracing::info!(target: "audit", subject = ?id, erasure = erasure.number, "about to end hold");
+        match self.client.release_hold(id, None, soon()).await {
+            Ok(()) | Err(LogError::Rejected(Rejection::NotFound)) => {}
+            Err(error) => return Err(error),
+        }
+        tracing::info!(target: "audit", subject = ?id, erasure = erasure.number, outcome = %"done", "end hold");
+        Ok(())
     }
 
     /// Returns once the commits before `cut` have expired, and so have the batches that were stored by then.

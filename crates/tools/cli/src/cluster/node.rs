@@ -5,6 +5,7 @@ use std::{
     io::{self, IsTerminal},
     net::SocketAddr,
     path::PathBuf,
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,12 +23,15 @@ use tracing_subscriber::{EnvFilter, layer::SubscriberExt, util::SubscriberInitEx
 
 use super::{
     link::{self, LinkArgs},
+    log_queue::{LogQueue, MAX_QUEUED_BYTES},
     vitals::{self, CountWarnings},
 };
 use crate::models::ModelFolders;
 
 /// A log node hands over its leaderships before it stops, if that takes no longer than this.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a node that stops waits for its last lines to be written.
+const LOG_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -116,8 +120,15 @@ struct GatewayArgs {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let log = LogQueue::start(io::stderr(), MAX_QUEUED_BYTES)?;
+    start_logging(log.clone(), args.log_json);
+    let outcome = run_until_stopped(args).await;
+    log.finish(LOG_PATIENCE);
+    outcome
+}
+
+async fn run_until_stopped(args: Args) -> Result<()> {
     let stopping = stop_requested(args.stop_with_stdin)?;
-    start_logging(args.log_json);
     let identity = args.identity()?;
     let env = Env::real(&args.data).with_context(|| format!("cannot use {}", args.data.display()))?;
     let (rpc, router) = (args.link.rpc(&env)?, Router::new());
@@ -216,12 +227,11 @@ fn apply_delay(text: &str) -> Result<(Index, Duration)> {
     Ok((index.parse()?, humantime::parse_duration(delay)?))
 }
 
-fn start_logging(json: bool) {
+fn start_logging(log: Arc<LogQueue>, json: bool) {
     // Later directives win, so Raft's own, very long log stays off unless it is named.
     let wanted = std::env::var("TIDEMARK_LOG").unwrap_or_default();
     let filter = EnvFilter::new(format!("info,openraft=off,{wanted}"));
-    let logger =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(log);
     if json {
         logger.json().finish().with(CountWarnings).init()
     } else {

@@ -3,6 +3,7 @@
 
 mod alerts;
 mod analyst;
+mod audit;
 mod backup;
 mod bad_input;
 mod bench;

@@ -1,8 +1,12 @@
 //! A rush of large answers waits or is refused. It does not fill the nodes' memory.
 
-use futures::future::join_all;
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::json;
+use tidemark_client::Request;
 use tidemark_wire::map::Settings;
+use tokio::time::timeout;
 
 use crate::harness::*;
 
@@ -62,4 +66,51 @@ async fn control_characters_count_toward_a_reads_limit_as_json_writes_them() {
     };
     assert_eq!(read(1).await.unwrap()["documents"][0]["text"].as_str().unwrap().len(), 2 << 20);
     read(12).await.map(|_| ()).unwrap_err().assert(413, "too_large", "read fewer at a time");
+}
+
+#[tokio::test]
+async fn a_rush_of_listings_of_holds_does_not_fill_the_log_nodes() {
+    const HOLDS: usize = 2000;
+    const LABEL_BYTES: usize = 1000;
+    const LISTERS: usize = 300;
+    let mut cluster = Cluster::start().await;
+    let hold = json!({"ttl_seconds": 3600, "label": "a".repeat(LABEL_BYTES)});
+    for _ in 0..HOLDS / 50 {
+        for placed in join_all((0..50).map(|_| cluster.post("/v1/holds", hold.clone()))).await {
+            placed.unwrap();
+        }
+    }
+    let list = async || cluster.get("/v1/holds").await.map(|list| list["holds"].as_array().unwrap().len());
+    for answer in join_all((0..LISTERS).map(|_| list())).await {
+        match answer {
+            Ok(holds) => assert_eq!(holds, HOLDS),
+            Err(refused) => assert!([429, 503].contains(&refused.status), "{refused:?}"),
+        }
+    }
+    assert_eq!(list().await.unwrap(), HOLDS);
+    for node in ["log-1", "log-2", "log-3"] {
+        let peak = cluster.peak_bytes(node);
+        assert!(peak < LISTERS * HOLDS * LABEL_BYTES / 2, "{node}: {peak}");
+    }
+}
+
+#[tokio::test]
+async fn large_searches_that_have_to_wait_are_bounded_in_bytes() {
+    let mut cluster = Cluster::start_with(Settings { partitions: 1, replicas: 1, ..SETTINGS }, |_| {}).await;
+    cluster.load(&ranked(0..1)).await;
+    cluster.node("shard-1").pause();
+    let search = json!({"text": "a", "timeout_ms": 60_000});
+    let body = (search.to_string() + &" ".repeat(6 << 20)).into_bytes().into();
+    let search = Request { body, ..Request::post("/v1/search", &search) };
+    let mut open = FuturesUnordered::new();
+    // The bounds leave room for 85 that wait, and 64 that are being received.
+    while open.len() < 200 {
+        open.push(cluster.send(search.clone()));
+        while let Ok(Some(answer)) = timeout(Duration::from_millis(30), open.next()).await {
+            if answer.unwrap_err().error["message"].as_str().unwrap().contains("too many large searches") {
+                return;
+            }
+        }
+    }
+    panic!("1,200 MiB of searches are open");
 }

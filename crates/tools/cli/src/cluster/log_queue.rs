@@ -1,0 +1,167 @@
+//! Passes a node's log to standard error, so that a stalled reader stops no request and a full disk loses no line.
+//!
+//! One thread writes. Whoever logs a line waits until it is written, so a node that is killed has logged all that it
+//! did. But once the output is stuck, nobody waits: lines queue until it has caught up.
+
+use std::{
+    collections::VecDeque,
+    io::{self, Write},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
+use parking_lot::{Condvar, Mutex};
+
+/// About a million deletes' audit events. Further lines are dropped and counted.
+pub const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The output counts as stuck if a line takes longer.
+const PATIENCE: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct LogQueue {
+    state: Mutex<State>,
+    queued: Condvar,
+    written: Condvar,
+    max_bytes: usize,
+}
+
+#[derive(Default)]
+struct State {
+    lines: VecDeque<Vec<u8>>,
+    bytes: usize,
+    lines_queued: u64,
+    lines_written: u64,
+    lines_dropped: u64,
+    is_stuck: bool,
+}
+
+impl LogQueue {
+    pub fn start(output: impl Write + Send + 'static, max_bytes: usize) -> io::Result<Arc<Self>> {
+        let (queued, written) = Default::default();
+        let queue = Arc::new(Self { state: Mutex::default(), queued, written, max_bytes });
+        let writer = queue.clone();
+        thread::Builder::new().name("log".into()).spawn(move || writer.write_to(output))?;
+        Ok(queue)
+    }
+
+    /// Gives an output that is behind some time to catch up.
+    pub fn finish(&self, patience: Duration) {
+        let is_behind = |state: &mut State| state.lines_written < state.lines_queued;
+        self.written.wait_while_for(&mut self.state.lock(), is_behind, patience);
+    }
+
+    fn push(&self, line: &[u8]) {
+        let mut state = self.state.lock();
+        if state.bytes + line.len() > self.max_bytes {
+            state.lines_dropped += 1;
+            return;
+        }
+        state.lines.push_back(line.into());
+        state.bytes += line.len();
+        state.lines_queued += 1;
+        self.queued.notify_one();
+        let number = state.lines_queued;
+        let must_wait = |state: &mut State| !state.is_stuck && state.lines_written < number;
+        if self.written.wait_while_for(&mut state, must_wait, PATIENCE).timed_out() {
+            state.is_stuck = state.lines_written < number;
+        }
+    }
+
+    fn write_to(&self, mut output: impl Write) {
+        loop {
+            let mut state = self.state.lock();
+            self.queued.wait_while(&mut state, |state| state.lines.is_empty());
+            let line = state.lines.pop_front().expect("it waited for one");
+            drop(state);
+            write_in_the_end(&mut output, &line);
+
+            let mut state = self.state.lock();
+            state.bytes -= line.len();
+            state.lines_written += 1;
+            self.written.notify_all();
+            if !state.lines.is_empty() {
+                continue;
+            }
+            let lines = std::mem::take(&mut state.lines_dropped);
+            // This thread must not wait for its own warning.
+            state.is_stuck = lines > 0;
+            drop(state);
+            if lines > 0 {
+                tracing::error!(
+                    lines,
+                    "lines of this log were lost, as it could not be written for too long"
+                );
+            }
+        }
+    }
+}
+
+/// Tries until it works, unless nobody will ever read the output.
+fn write_in_the_end(output: &mut impl Write, mut bytes: &[u8]) {
+    while !bytes.is_empty() {
+        match output.write(bytes) {
+            Ok(written @ 1..) => bytes = &bytes[written..],
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return,
+            Ok(0) | Err(_) => thread::sleep(RETRY_PAUSE),
+        }
+    }
+}
+
+/// The logger hands over each line in one call.
+impl Write for &LogQueue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.push(line);
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader};
+
+    use super::*;
+
+    /// A file on a disk with this much room.
+    #[derive(Clone, Default)]
+    struct Disk(Arc<Mutex<(Vec<u8>, usize)>>);
+
+    impl Write for Disk {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            let (file, room) = &mut *self.0.lock();
+            let fitting = bytes.len().min(*room - file.len());
+            file.extend(&bytes[..fitting]);
+            if fitting == 0 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(fitting) }
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn lines_wait_for_room_on_a_full_disk_up_to_a_bound() {
+        let disk = Disk::default();
+        disk.0.lock().1 = 3;
+        let queue = LogQueue::start(disk.clone(), 14).unwrap();
+        ["first\n", "second\n", "third\n"].iter().for_each(|line| queue.push(line.as_bytes()));
+        assert_eq!(queue.state.lock().lines_dropped, 1);
+
+        disk.0.lock().1 = 100;
+        queue.finish(Duration::from_secs(60));
+        assert_eq!(disk.0.lock().0, b"first\nsecond\n");
+    }
+
+    #[test]
+    fn a_stalled_reader_stops_nobody_and_misses_nothing() {
+        let (reader, writer) = io::pipe().unwrap();
+        let queue = LogQueue::start(writer, MAX_QUEUED_BYTES).unwrap();
+        let lines: Vec<_> = (0..2000).map(|number| format!("{number:1000}")).collect();
+        lines.iter().for_each(|line| queue.push(format!("{line}\n").as_bytes()));
+        assert!(BufReader::new(reader).lines().take(2000).map(Result::unwrap).eq(lines));
+    }
+}

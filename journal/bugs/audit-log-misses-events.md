@@ -1,0 +1,27 @@
+# The audit log lacked deletes, holds that an erasure ended, and admins' reads
+
+## Found by
+Independent tests of disks, of rushes, and of seals under faults.
+
+## How it showed
+With the log's disk full, 196 of 200 acknowledged deletes were in no log, and nothing said so. A gateway that was killed left saved deletes
+unnamed. A hold that an erasure ended looked as if it still stood, and exporting every seal left no trace.
+
+## Cause
+A failed write to standard error was ignored. An event was written only once its outcome was known. Erasures end holds on a log node,
+which wrote no audit events, and only calls that change something had one.
+
+## Fix
+Lines that can't be written [wait in a queue](stalled-log-hangs-gateway.md). Each change is named before it is sent, and again with its outcome.
+The erasure's leader records each hold. The check of an admin's key records every read that needs one.
+
+## Test
+`audit::` in the cluster tests, and `lines_wait_for_room_on_a_full_disk_up_to_a_bound`.
+
+## Cost
+The audit log is about twice as large. A node that is killed while its log is stuck still loses the queued lines: deletes must go on
+with a full disk, so there is nowhere to put them.
+
+## What failed
+Giving the second event only a number and the outcome would have kept the log's size, but it would have broken programs that read ids
+and outcome from one line.

@@ -1,0 +1,25 @@
+# One key's listings of holds, or its large searches, filled the nodes' memory
+
+## Found by
+An independent test of rushes.
+
+## How it showed
+200 clients that listed 9,800 holds took the log nodes from 200 MB to over 1.5 GB, and deletes took up to 7 s.
+1,903 searches with large filters took a gateway to 3 GB while a replica was paused.
+
+## Cause
+Listings had no bound. Waiting searches were bounded in number only: a body stopped counting once it was parsed.
+
+## Fix
+A gateway makes two listings at a time. A search or read counts at its body's size until it is answered, up to 512 MiB in all.
+The same rushes now leave the log nodes under 280 MB, with deletes under 0.1 s, and the gateway under 1 GB.
+
+## Test
+`a_rush_of_listings_of_holds…` and `large_searches_that_have_to_wait…` in the cluster tests.
+
+## Cost
+In such a rush, 15% of the listings got 429.
+
+## What failed
+The limit on a query's text made the first script pass, while filters still had the bug. Keeping the body's own charge would
+have let waiting searches crowd out admins' calls, which share that budget.
