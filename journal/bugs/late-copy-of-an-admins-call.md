@@ -13,29 +13,27 @@ The clients repeated these calls, and a gateway read each as meaning "now, whene
 last commit to land in.
 
 ## Fix
-One rule serves every call. `GET /v1/clock` gives the time of a new keyword commit, and the header `Tidemark-Act-By`
-names a time on that clock. A layer before all routes refuses a request that comes later, and drops a handler that
-is still running then. A client that had an attempt go unanswered returns only when the clock has passed that time.
+These calls take `session` and `land_within`, as a batch does: in the body of a POST, and in the address of a DELETE. The
+gateway makes that commit the expiry of the call's orders, which the sequencer judges as it applies them. So it does not
+matter on which link the copy was held. After an unanswered attempt, a client sends and reports nothing more until the
+index has reached that commit, so its answer describes the last copy that acts.
 
-The Rust and Python clients use it for erasures, waivers and their lifting, a rule's first request, lifting a rule,
-withholding from receipts and removing a writer. Neither has a call for drains; the header works there too. Other calls
-need none: a sweep names its rule's creation, an opening names its closure, imported seals are deletes, a hold's id is
-never used again, and placing a hold is not repeated.
-
-One case is left. An order that a gateway sent to the log's leader in time, and that is held up on that link, can
-land until its own expiry, 1,500 commits on. Closing that takes a bound which the sequencer checks.
+The Rust and Python clients do so for erasures, waivers and their lifting, a rule's first request, lifting a rule,
+withholding from receipts and removing a writer. Their other calls need nothing: a sweep names its rule's creation, an
+opening names its closure, imported seals are deletes, a hold's id is never used again, and placing a hold is not
+repeated. Neither has a call for drains, and a late drain moves copies but changes no answer.
 
 ## Test
-`late_calls` among the cluster tests, and `python/tests/test_late_calls.py`.
+`late_calls` among the cluster tests, and `python/tests/test_late_calls.py`. Their proxies pass on no headers.
 
 ## Cost
-Each such call takes one more request and two empty keyword commits, so it needs the keyword index to have a leader.
-After an unanswered attempt or a 5xx it takes at least 5 s more, and one that keeps failing takes at least 25 s to
-say so.
+Each such call takes an empty write first. An unanswered attempt or a 5xx is waited out, for about 2 s, or 12 s in the
+Rust client's second round.
 
 ## What failed
-The first draft gave all attempts of a call one time. Reading it through showed that a gateway which stalls only
-this call would use the time up, so that the next gateway would always refuse. Each attempt now has its own.
+The first fix was a header with a time by which a gateway had to act, and a route for the cluster's clock. The finders'
+scripts still failed, because their proxy passed on no headers. It also bound only the gateway: an order that was held up
+on its way to the log could land for 1,500 commits more. Both were removed before any release.
 
-The finder's script still failed after the fix, because its proxy passed on no headers. A proxy must pass on
-`Tidemark-Act-By`, as it must `Authorization`.
+Waiting out the first copy after the retry had succeeded was dropped too. That copy could land during the wait, and waive
+through a later time than the command had printed.

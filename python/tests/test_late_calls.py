@@ -24,12 +24,11 @@ def test_a_copy_that_arrives_after_the_call_has_returned_is_refused(url, call):
     class Relay(BaseHTTPRequestHandler):
         def relay(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            headers = {name: value for name, value in self.headers.items() if name.startswith("Tidemark")}
 
             def forward():
-                return httpx.request(self.command, url + self.path, content=body, headers=headers, timeout=30)
+                return httpx.request(self.command, url + self.path, content=body, timeout=30)
 
-            if self.command != "GET" and not kept:
+            if not self.path.endswith("/write") and not kept:
                 kept.append(forward)
                 return
             answer = forward()
@@ -50,4 +49,4 @@ def test_a_copy_that_arrives_after_the_call_has_returned_is_refused(url, call):
             proxy.shutdown()
     late = kept[0]()
     assert late.status_code == 503
-    assert "too late" in late.text
+    assert "`land_within`" in late.text

@@ -13,7 +13,7 @@ def wait_through(*answers):
             yield 0
             return remaining.pop(0)
 
-        _send_fenced = send
+        _change = send
 
     list(Scripted(None, None).erase(wait=True))
     assert not remaining

@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from datetime import datetime, timedelta
 from typing import Any, Literal, ParamSpec, TypeVar, Unpack, get_args
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import httpx
 
@@ -36,14 +36,6 @@ SEARCH_GRACE_SECONDS = 1.0
 READ_SECONDS = 11.0
 # A healthy gateway saves a write in a fraction of this. After it, another gateway is the better chance.
 SAVE_SECONDS = 4.0
-# The time that an admin's call has to act in. The first is short, because an unanswered attempt is waited
-# out. The second is for a call that needs more, and outlasts a gateway's wait for the log.
-FIRST_WINDOW = timedelta(seconds=5)
-SECOND_WINDOW = timedelta(seconds=20)
-ANSWER_GRACE_SECONDS = 1.0
-CLOCK_POLL_SECONDS = 0.25
-# Enough for twice the longer window. A clock that needs more has been set back.
-MOST_CLOCK_READS = int(2 * SECOND_WINDOW.total_seconds() / CLOCK_POLL_SECONDS)
 
 
 def path_part(text: str) -> str:
@@ -94,65 +86,29 @@ class Calls:
         seconds_if_others = READ_SECONDS if reads or method == "GET" else seconds
         return self._fail_over(attempt, seconds, seconds_if_others, repeatable=repeatable)
 
-    def _send_fenced(self, method: str, path: str, body: bytes = b"") -> Call[Json]:
-        """For a call whose late copy could undo or cover what the caller does next.
-
-        It names the time by which it must act. If an attempt goes unanswered, that time is waited for.
-        """
-        outcome = yield from self._send_within(FIRST_WINDOW, method, path, body)
-        if isinstance(outcome, TidemarkError) and _may_have_acted(outcome):
-            outcome = yield from self._send_within(SECOND_WINDOW, method, path, body)
-        if isinstance(outcome, TidemarkError):
-            raise outcome
-        return outcome
-
-    def _send_within(
-        self, window: timedelta, method: str, path: str, body: bytes
-    ) -> Call[Json | TidemarkError]:
-        """Returns the answer, or an error after which no attempt can still act."""
-        try:
-            cluster_time = yield from self._cluster_time()
-        except ApiError as error:
-            if error.code != "not_found":
-                raise
-            # A gateway that has yet to be upgraded has no clock.
-            return (yield from self.send(method, path, body))
-        heard = time.monotonic()
-        unanswered: list[datetime] = []
+    def _change(self, index: Index, method: str, path: str, body: Json | None = None) -> Call[Json]:
+        """For a call whose late copy could undo or cover what the caller does next. `index` saves it."""
 
         def attempt(url: str, seconds: float) -> Call[Json]:
-            act_by = cluster_time + timedelta(seconds=time.monotonic() - heard) + window
-            try:
-                return (yield from self._ask(url, method, path, body, seconds, act_by))
-            except TidemarkError as error:
-                if _may_have_acted(error):
-                    unanswered.append(act_by)
-                raise
+            def send(terms: Json) -> Call[Json]:
+                if method == "DELETE":
+                    return self._ask(url, method, f"{path}?{urlencode(terms)}", b"", seconds)
+                return self._ask(url, method, path, encode((body or {}) | terms), seconds)
 
-        seconds = window.total_seconds() + ANSWER_GRACE_SECONDS
-        outcome: Json | TidemarkError
+            return self._in_order(url, index, send, seconds)
+
         try:
-            outcome = yield from self._fail_over(attempt, seconds, seconds)
-        except TidemarkError as error:
-            outcome = error
-        if unanswered:
-            yield from self._outwait(max(unanswered))
-        return outcome
-
-    def _cluster_time(self) -> Call[datetime]:
-        return datetime.fromisoformat((yield from self.send("GET", "/v1/clock"))["now"])
-
-    def _outwait(self, act_by: datetime) -> Call[None]:
-        doubt = f"the call may have taken effect, or may yet until {act_by}; send it again after that"
-        for _ in range(MOST_CLOCK_READS):
-            try:
-                now = yield from self._cluster_time()
-            except TidemarkError as error:
-                raise Unreachable(f"{doubt} ({error})") from error
-            if now > act_by:
-                return
-            yield CLOCK_POLL_SECONDS
-        raise Unreachable(f"{doubt} (the cluster's clock has not reached that time)")
+            return (yield from self._fail_over(attempt, ANSWER_SECONDS, SAVE_SECONDS))
+        except TidemarkError as failure:
+            # The caller may go on with another client, which knows nothing of these attempts.
+            if self._landings[index].is_in_doubt():
+                try:
+                    yield from self._fail_over(
+                        lambda url, seconds: self._settle(url, index, seconds), ANSWER_SECONDS, SAVE_SECONDS
+                    )
+                except TidemarkError:
+                    raise Unreachable(f"the call may have taken effect, or may yet ({failure})") from failure
+            raise
 
     def _fail_over(
         self,
@@ -181,15 +137,10 @@ class Calls:
                     break
         raise errors[-1]
 
-    def _ask(
-        self, url: str, method: str, path: str, body: bytes, seconds: float, act_by: datetime | None = None
-    ) -> Call[Json]:
-        headers = self._headers | (
-            {"Tidemark-Act-By": act_by.isoformat(timespec="milliseconds")} if act_by else {}
-        )
+    def _ask(self, url: str, method: str, path: str, body: bytes, seconds: float) -> Call[Json]:
         timeout = httpx.Timeout(seconds, connect=CONNECT_SECONDS).as_dict()
         outcome = yield httpx.Request(
-            method, url + path, content=body, headers=headers, extensions={"timeout": timeout}
+            method, url + path, content=body, headers=self._headers, extensions={"timeout": timeout}
         )
         if not (isinstance(outcome, httpx.Response) and outcome.is_success):
             raise _error(url, outcome) from (outcome if isinstance(outcome, Exception) else None)
@@ -223,10 +174,13 @@ class Calls:
         self, index: Index, ops: list[bytes], *, has_puts: bool = False, **options: Any
     ) -> Call[Saved]:
         """Deletes alone are sent at once, since a late copy of them changes nothing."""
-        save = self._save_in_order if has_puts or "complete_through" in options else self._save
 
         def attempt(url: str, seconds: float) -> Call[Saved]:
-            return save(url, index, ops, options, seconds)
+            def save(terms: Json) -> Call[Saved]:
+                return self._save(url, index, ops, options | terms, seconds)
+
+            can_undo = has_puts or "complete_through" in options
+            return self._in_order(url, index, save, seconds) if can_undo else save({})
 
         patience = ANSWER_SECONDS if options.get("wait") == "searchable" else SAVE_SECONDS
         return self._fail_over(attempt, ANSWER_SECONDS, patience, is_write=True)
@@ -239,22 +193,25 @@ class Calls:
         self._landings[index].note_commit(saved.commit)
         return saved
 
-    def _save_in_order(
-        self, url: str, index: Index, ops: list[bytes], options: Json, seconds: float
-    ) -> Call[Saved]:
-        """Sends the batch once no earlier attempt can land, whether of this batch or of another."""
+    def _settle(self, url: str, index: Index, seconds: float) -> Call[None]:
+        """Returns once no earlier attempt can land, and the newest commit is known."""
+        landing = self._landings[index]
+        # An empty write tells the newest commit, and makes an idle index commit sooner.
+        while landing.is_in_doubt() or not landing.is_recent():
+            known = landing.newest
+            # Only another cluster gives an earlier commit. It refuses the next session, and says why.
+            if (yield from self._save(url, index, [], {}, seconds)).commit < known:
+                break
+
+    def _in_order(self, url: str, index: Index, send: Callable[[Json], Call[T]], seconds: float) -> Call[T]:
+        """Sends a change once no earlier attempt can land, whether of this change or of another."""
         landing, give_up = self._landings[index], time.monotonic() + ANSWER_SECONDS
         while True:
-            # An empty write tells the newest commit, and makes an idle index commit sooner.
-            while landing.is_in_doubt() or not landing.is_recent():
-                known = landing.newest
-                # Only another cluster gives an earlier commit. It refuses the batch's session, and says why.
-                if (yield from self._save(url, index, [], {}, seconds)).commit < known:
-                    break
+            yield from self._settle(url, index, seconds)
             newest, land_within = landing.newest, landing.land_within()
             terms = {"session": str(Commits(**{index: newest})), "land_within": land_within}
             try:
-                return (yield from self._save(url, index, ops, options | terms, seconds))
+                return (yield from send(terms))
             # This also covers a call that is cancelled or interrupted.
             except BaseException as error:
                 if not _may_have_acted(error):
@@ -262,7 +219,7 @@ class Calls:
                 landing.note_unanswered(newest + land_within)
                 if not isinstance(error, ApiError):
                     raise
-                # Over a slow link, the batch may have arrived after its last commit.
+                # Over a slow link, the change may have arrived after its last commit.
                 yield from self._save(url, index, [], {}, seconds)
                 if landing.newest <= newest + land_within:
                     raise
@@ -299,12 +256,12 @@ class Calls:
 
     def waive(self, index: Index, reason: str, *, through: datetime | None = None) -> Call[datetime]:
         """Stops what the index has lacked since `through` (by default now) or earlier from counting."""
-        body = encode({"reason": reason, "through": through})
-        answer = yield from self._send_fenced("POST", f"/v1/indexes/{index}/waiver", body)
+        body = {"reason": reason, "through": through}
+        answer = yield from self._change(index, "POST", f"/v1/indexes/{index}/waiver", body)
         return datetime.fromisoformat(answer["waived_through"])
 
     def lift_waiver(self, index: Index) -> Call[None]:
-        yield from self._send_fenced("DELETE", f"/v1/indexes/{index}/waiver")
+        yield from self._change(index, "DELETE", f"/v1/indexes/{index}/waiver")
 
     def hold(self, label: str, lasts: timedelta, *, at: Commits | None = None) -> Call[Hold]:
         session = str(self.session) if at is None else None
@@ -328,7 +285,7 @@ class Calls:
 
         With `wait`, returns once every node that is up has done so. The result names those that are away.
         """
-        erasure = yield from self._send_fenced("POST", "/v1/erasures")
+        erasure = yield from self._change("keyword", "POST", "/v1/erasures")
         return (yield from self._await_erasure(erasure, timeout)) if wait else erasure
 
     def erasure(self, *, wait: bool = False, timeout: timedelta | None = None) -> Call[Json]:
@@ -352,7 +309,7 @@ class Calls:
 
     def remove_writer(self, index: Index, name: str) -> Call[None]:
         """Stops counting the watermark of a writer that has stopped for good."""
-        yield from self._send_fenced("DELETE", f"/v1/indexes/{index}/writers/{path_part(name)}")
+        yield from self._change(index, "DELETE", f"/v1/indexes/{index}/writers/{path_part(name)}")
 
     def status(self) -> Call[Json]:
         return self.send("GET", "/v1/status")

@@ -1,4 +1,4 @@
-"""Keeps a put or a watermark that went unanswered from landing after a later one.
+"""Keeps a put, a watermark or an admin's call that went unanswered from landing after a later one.
 
 A gateway that freezes with a request in hand may save it long after another gateway has. Of two puts with one
 revision the later wins, so that copy would undo a correction made in between. Each attempt therefore names

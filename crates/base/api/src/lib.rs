@@ -6,9 +6,9 @@
 mod closure;
 mod erasure;
 mod error;
-mod fence;
 mod filter;
 mod holds;
+mod landing;
 mod models;
 mod parse;
 mod read;
@@ -24,9 +24,9 @@ mod write;
 pub use closure::{Closed, OpenRequest};
 pub use erasure::{Erasure, ErasureNode, ErasurePhase, ErasureState};
 pub use error::{ApiError, ErrorBody, ErrorCode};
-pub use fence::{ACT_BY, Clock};
 pub use filter::SearchFilter;
 pub use holds::{Hold, HoldList, HoldRequest};
+pub use landing::Landing;
 pub use models::MadeBy;
 pub use parse::{json_problem, parse_request, parse_write};
 pub use read::{

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{DocKey, Index, Revision, Timestamp, limits::MAX_REVISION, record::Delete};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ListedDocument, SearchFilter};
+use crate::{ListedDocument, SearchFilter, Session};
 
 /// `POST /v1/seal-rules`
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -17,6 +17,11 @@ pub struct SealRuleRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub created: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
+    /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub land_within: Option<u64>,
 }
 
 /// What becomes of the filings that match already.
@@ -65,6 +70,11 @@ pub struct WithholdRequest {
     /// The highest keyword revision to withhold.
     #[schema(value_type = u64)]
     pub through: Revision,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub session: Option<Session>,
+    /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub land_within: Option<u64>,
 }
 
 /// One index's highest delete of one document.

@@ -5,7 +5,7 @@ use serde_json::value::RawValue;
 use tidemark_core::{Commit, Revision, Timestamp, limits::MAX_BATCH_OPS};
 use utoipa::ToSchema;
 
-use crate::{MadeBy, Session, Tokens, Vector};
+use crate::{Landing, MadeBy, Session, Tokens, Vector};
 
 /// A document's fields, kept as the JSON that was sent. Values are strings, numbers, booleans or lists of
 /// strings.
@@ -132,6 +132,12 @@ pub struct WriteRequest {
     /// What made the puts' vectors. A cluster that records its models needs it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub models: Option<MadeBy>,
+}
+
+impl WriteRequest {
+    pub fn landing(&self) -> Landing {
+        Landing { session: self.session, land_within: self.land_within }
+    }
 }
 
 impl From<Vec<Op>> for WriteRequest {

@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use tidemark_api::ApiError;
+use tidemark_core::{Commit, Index};
 use tidemark_env::Env;
 use tidemark_map::MapClient;
 use tidemark_rpc::Rpc;
@@ -14,7 +15,11 @@ use crate::{encoder::QueryEncoder, error::unavailable, metrics::Metrics, service
 
 /// Answers the API. Clones are cheap and share everything. Dropping a call's future stops its work.
 #[derive(Clone)]
-pub struct Gateway(Arc<Parts>);
+pub struct Gateway {
+    parts: Arc<Parts>,
+    /// Bounds the change that one call makes. See [`Gateway::within`].
+    last_commit: Option<(Index, Commit)>,
+}
 
 struct Parts {
     env: Env,
@@ -29,10 +34,9 @@ impl Gateway {
     /// Starts following the cluster, until `env` stops. Calls are refused until the cluster exists.
     pub fn start(env: Env, rpc: Rpc, map: MapClient) -> Self {
         let (metrics, services, encoder, is_draining) = Default::default();
-        let gateway =
-            Self(Arc::new(Parts { env, map: map.clone(), metrics, services, encoder, is_draining }));
-        let parts = gateway.0.clone();
-        gateway.0.env.spawn(async move {
+        let parts = Arc::new(Parts { env, map: map.clone(), metrics, services, encoder, is_draining });
+        let gateway = Self { parts: parts.clone(), last_commit: None };
+        gateway.parts.env.spawn(async move {
             match Services::join(parts.env.clone(), rpc, map, parts.metrics.clone()).await {
                 Ok(services) => drop(parts.services.set(services)),
                 Err(error) => tracing::error!(%error, "the gateway cannot join the cluster"),
@@ -43,33 +47,41 @@ impl Gateway {
 
     /// Supplies the cluster's models. If it records any, the gateway is not ready until then.
     pub fn set_encoder(&self, encoder: Arc<dyn QueryEncoder>) {
-        self.0.encoder.get_or_init(|| encoder);
+        self.parts.encoder.get_or_init(|| encoder);
     }
 
     /// From here on the gateway says that it is not ready, though it still answers.
     pub(crate) fn drain(&self) {
-        self.0.is_draining.store(true, Relaxed);
+        self.parts.is_draining.store(true, Relaxed);
     }
 
     pub(crate) fn is_draining(&self) -> bool {
-        self.0.is_draining.load(Relaxed)
+        self.parts.is_draining.load(Relaxed)
     }
 
     pub(crate) fn services(&self) -> Result<&Services, ApiError> {
-        self.0.services.get().ok_or_else(|| {
-            unavailable(format!("this gateway has not joined a cluster yet; {}", self.0.map.remedy()))
+        self.parts.services.get().ok_or_else(|| {
+            unavailable(format!("this gateway has not joined a cluster yet; {}", self.parts.map.remedy()))
         })
     }
 
+    pub(crate) fn landing_by(&self, last_commit: Option<(Index, Commit)>) -> Self {
+        Self { parts: self.parts.clone(), last_commit }
+    }
+
+    pub(crate) fn last_commit(&self) -> Option<(Index, Commit)> {
+        self.last_commit
+    }
+
     pub(crate) fn env(&self) -> &Env {
-        &self.0.env
+        &self.parts.env
     }
 
     pub(crate) fn encoder(&self) -> Option<&Arc<dyn QueryEncoder>> {
-        self.0.encoder.get()
+        self.parts.encoder.get()
     }
 
     pub(crate) fn counters(&self) -> &Arc<Metrics> {
-        &self.0.metrics
+        &self.parts.metrics
     }
 }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use futures::future;
 use parking_lot::Mutex;
 use tidemark_consensus::Barrier;
-use tidemark_core::{Index, PerIndex};
+use tidemark_core::{Commit, Index, PerIndex};
 use tidemark_env::{Env, Lane};
 use tidemark_rpc::{CallError, Detours, Rpc};
 use tidemark_wire::{
@@ -74,6 +74,8 @@ pub struct LogClient {
     salt: [u8; 8],
     indexes: Arc<PerIndex<Knowledge>>,
     rule_book: Arc<Mutex<Arc<Screen>>>,
+    /// See [`Self::landing_by`].
+    last_commit: Option<(Index, Commit)>,
 }
 
 #[derive(Default)]
@@ -97,7 +99,13 @@ impl LogClient {
             map,
             indexes: Arc::default(),
             rule_book: Arc::default(),
+            last_commit: None,
         }
+    }
+
+    /// The same client, whose orders to that index land by that commit or never.
+    pub fn landing_by(&self, last_commit: Option<(Index, Commit)>) -> Self {
+        Self { last_commit, ..self.clone() }
     }
 
     /// What tells this client which log is the cluster's. Whoever passes it often spares the client its own passes.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidemark_api::{ApiError, ErrorCode};
-use tidemark_core::Timestamp;
+use tidemark_core::{Commit, Index};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -20,8 +20,10 @@ pub enum Error {
     #[error("{url} answered {status}, but not as a Tidemark gateway does: {cause}")]
     Unexpected { url: String, status: u16, cause: String },
     /// An attempt went unanswered, and could not be waited out.
-    #[error("the call may have taken effect, or may yet until {act_by}: {cause}. Send it again after that")]
-    MayActLater { act_by: Timestamp, cause: String },
+    #[error(
+        "the call may have taken effect, or may yet until {index} commit {last}: {cause}. Send it again after that"
+    )]
+    MayActLater { index: Index, last: Commit, cause: String },
     #[error("{0}")]
     Options(String),
 }

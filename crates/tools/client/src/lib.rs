@@ -7,7 +7,7 @@ mod clock;
 mod connections;
 mod deliver;
 mod error;
-mod fence;
+mod landing;
 mod liveness;
 mod load;
 mod options;
@@ -17,7 +17,6 @@ mod transport;
 
 pub use deliver::Delivered;
 pub use error::Error;
-pub use fence::Fence;
 pub use hyper::Method;
 pub use load::{Loaded, Loader};
 pub use options::ClientOptions;

@@ -12,10 +12,8 @@ use tidemark_api::{HeldDocument, Op, ReadRequest, Session, WriteRequest, WriteRe
 use tidemark_core::{Commit, Index, PerIndex};
 use tokio::time::Instant;
 
-use crate::{Client, Error, deliver::Pauses};
+use crate::{Client, Error, deliver::Pauses, landing::FIRST_LAND_WITHIN};
 
-/// Two seconds of a busy index, which is also how long an unanswered attempt is waited out.
-const FIRST_LAND_WITHIN: u64 = 100;
 /// Minutes, and so longer than any request is waited for.
 const MOST_LAND_WITHIN: u64 = 6400;
 /// For this long, a commit that was heard of stands for the newest.

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tidemark_api::{
-    DocumentResponse, Erasure, Hold, HoldList, HoldRequest, ListRequest, ListResponse, MissingResponse,
-    OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage, SealRule, SealRuleList,
-    SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session, Status, Usage, WaiverRequest,
-    WaiverResponse, WithholdRequest, WriteRequest, WriteResponse,
+    DocumentResponse, Erasure, Hold, HoldList, HoldRequest, Landing, ListRequest, ListResponse,
+    MissingResponse, OpenedReceipt, ReadRequest, ReadResponse, ReceiptRequest, SealImport, SealPage,
+    SealRule, SealRuleList, SealRuleRequest, SealRuleResponse, SearchRequest, SearchResponse, Session,
+    Status, Usage, WaiverRequest, WaiverResponse, WithholdRequest, WriteRequest, WriteResponse,
 };
 use tidemark_core::Index;
 use tokio::time::Instant;
@@ -63,14 +64,19 @@ impl Client {
 
     /// Makes a rule and sweeps one page. Call it again until the rule is `swept`.
     pub async fn add_seal_rule(&self, rule: &SealRuleRequest) -> Result<SealRuleResponse, Error> {
-        let request = Request::post("/v1/seal-rules", rule);
         // One that names its rule can't make it again after a lift.
-        if rule.created.is_some() { self.call(&request).await } else { self.call_fenced(&request).await }
+        if rule.created.is_some() {
+            return self.call(&Request::post("/v1/seal-rules", rule)).await;
+        }
+        let request = |Landing { session, land_within }| {
+            Request::post("/v1/seal-rules", &SealRuleRequest { session, land_within, ..rule.clone() })
+        };
+        self.call_bounded(Index::Keyword, request).await
     }
 
     /// Begins an erasure, which ends the holds that keep anything sealed.
     pub async fn erase(&self) -> Result<Erasure, Error> {
-        self.call_fenced(&Request::new(Method::POST, "/v1/erasures")).await
+        self.call_bounded(Index::Keyword, |landing| Request::post("/v1/erasures", &landing)).await
     }
 
     pub async fn erasure(&self) -> Result<Erasure, Error> {
@@ -86,13 +92,14 @@ impl Client {
     }
 
     pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, Error> {
-        self.call_fenced(&Request::new(Method::DELETE, format!("/v1/seal-rules/{}", escaped(id)))).await
+        self.delete_bounded(Index::Keyword, format!("/v1/seal-rules/{}", escaped(id))).await
     }
 
     pub async fn withhold(&self, seal: &WithholdRequest) -> Result<(), Error> {
-        self.call_fenced::<serde::de::IgnoredAny>(&Request::post("/v1/receipts/withhold", seal))
-            .await
-            .map(drop)
+        let request = |Landing { session, land_within }| {
+            Request::post("/v1/receipts/withhold", &WithholdRequest { session, land_within, ..seal.clone() })
+        };
+        self.call_bounded::<IgnoredAny>(Index::Keyword, request).await.map(drop)
     }
 
     pub async fn export_seals(&self, cursor: Option<&str>) -> Result<SealPage, Error> {
@@ -110,15 +117,20 @@ impl Client {
     }
 
     pub async fn waive(&self, index: Index, waiver: &WaiverRequest) -> Result<WaiverResponse, Error> {
-        self.call_fenced(&Request::post(format!("/v1/indexes/{index}/waiver"), waiver)).await
+        let request = |Landing { session, land_within }| {
+            let waiver = WaiverRequest { session, land_within, ..waiver.clone() };
+            Request::post(format!("/v1/indexes/{index}/waiver"), &waiver)
+        };
+        self.call_bounded(index, request).await
     }
 
     pub async fn lift_waiver(&self, index: Index) -> Result<(), Error> {
-        self.delete_fenced(format!("/v1/indexes/{index}/waiver")).await
+        self.delete_bounded::<IgnoredAny>(index, format!("/v1/indexes/{index}/waiver")).await.map(drop)
     }
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<(), Error> {
-        self.delete_fenced(format!("/v1/indexes/{index}/writers/{}", escaped(name))).await
+        let path = format!("/v1/indexes/{index}/writers/{}", escaped(name));
+        self.delete_bounded::<IgnoredAny>(index, path).await.map(drop)
     }
 
     pub async fn place_hold(&self, hold: &HoldRequest) -> Result<Hold, Error> {
@@ -165,11 +177,17 @@ impl Client {
         }
     }
 
-    async fn get<T: serde::de::DeserializeOwned>(&self, path: impl Into<String>) -> Result<T, Error> {
+    async fn get<T: DeserializeOwned>(&self, path: impl Into<String>) -> Result<T, Error> {
         self.call(&Request::new(Method::GET, path)).await
     }
 
-    async fn delete_fenced(&self, path: String) -> Result<(), Error> {
-        self.call_fenced::<serde::de::IgnoredAny>(&Request::new(Method::DELETE, path)).await.map(drop)
+    async fn delete_bounded<T: DeserializeOwned>(&self, index: Index, path: String) -> Result<T, Error> {
+        let request = |Landing { session, land_within }| {
+            let query = session
+                .zip(land_within)
+                .map(|(session, commits)| format!("?session={session}&land_within={commits}"));
+            Request::new(Method::DELETE, format!("{path}{}", query.unwrap_or_default()))
+        };
+        self.call_bounded(index, request).await
     }
 }

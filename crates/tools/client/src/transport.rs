@@ -13,14 +13,13 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Uri, header, header::HeaderValue};
 use serde::{Serialize, de::DeserializeOwned};
-use tidemark_api::{ACT_BY, ErrorBody};
+use tidemark_api::ErrorBody;
 use tokio::time::Instant;
 
 use crate::{
     ClientOptions, Error,
     clock::CommitTimes,
     connections::{Connections, tls_config},
-    fence::Fence,
     liveness::Liveness,
     speed::{Speed, choose},
 };
@@ -45,20 +44,11 @@ pub struct Request {
     pub timeout: Duration,
     /// It may go to a second gateway after it may have reached the first.
     pub repeatable: bool,
-    /// Set by [`Client::call_fenced`].
-    pub fence: Option<Fence>,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self {
-            method,
-            path: path.into(),
-            body: Bytes::new(),
-            timeout: DEFAULT_TIMEOUT,
-            repeatable: true,
-            fence: None,
-        }
+        Self { method, path: path.into(), body: Bytes::new(), timeout: DEFAULT_TIMEOUT, repeatable: true }
     }
 
     pub fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
@@ -67,7 +57,7 @@ impl Request {
     }
 }
 
-struct Gateway {
+pub(crate) struct Gateway {
     url: String,
     connections: Connections,
     liveness: Liveness,
@@ -129,12 +119,7 @@ impl Client {
         request: &Request,
         unknown: &mut u32,
     ) -> Result<T, Error> {
-        let (gateway, body) = self.fail_over(request, unknown).await?;
-        serde_json::from_slice(&body).map_err(|error| Error::Unexpected {
-            url: gateway.url.clone(),
-            status: 200,
-            cause: error.to_string(),
-        })
+        parse(self.fail_over(request, unknown).await?)
     }
 
     /// Sends a request and returns the body of a successful answer.
@@ -142,17 +127,26 @@ impl Client {
         Ok(self.fail_over(request, &mut 0).await?.1)
     }
 
+    async fn fail_over(&self, request: &Request, unknown: &mut u32) -> Result<(&Gateway, Bytes), Error> {
+        self.fail_over_with(request, unknown, |gateway| self.attempt(gateway, request)).await
+    }
+
     /// Tries each gateway in turn. One that falls silent is left for the next, and waited for in full only once
     /// the others have failed. An attempt of unknown outcome is never hidden behind a later
     /// refusal, which the caller would take to mean "not saved".
-    async fn fail_over(&self, request: &Request, unknown: &mut u32) -> Result<(&Gateway, Bytes), Error> {
+    pub(crate) async fn fail_over_with<'a, F: Future<Output = Result<Bytes, Error>>>(
+        &'a self,
+        request: &Request,
+        unknown: &mut u32,
+        attempt: impl Fn(&'a Gateway) -> F,
+    ) -> Result<(&'a Gateway, Bytes), Error> {
         let mut failure: Option<Error> = None;
         let (mut line, mut live) = self.line();
         while let Some(gateway) = line.pop_front() {
             live = live.saturating_sub(1);
             let error = tokio::select! {
                 biased;
-                outcome = self.attempt(gateway, request) => match outcome {
+                outcome = attempt(gateway) => match outcome {
                     Ok(body) => return Ok((gateway, body)),
                     Err(error) => error,
                 },
@@ -204,7 +198,7 @@ impl Client {
         tokio::spawn(async move { client.attempt(&gateway, &request).await });
     }
 
-    async fn attempt(&self, gateway: &Gateway, request: &Request) -> Result<Bytes, Error> {
+    pub(crate) async fn attempt(&self, gateway: &Gateway, request: &Request) -> Result<Bytes, Error> {
         let timeout = self.timeout.map_or(request.timeout, |timeout| timeout.min(request.timeout));
         tokio::time::timeout(timeout, self.exchange(gateway, request)).await.unwrap_or_else(|_| {
             Err(Error::NoAnswer { url: gateway.url.clone(), cause: format!("waited {timeout:?}") })
@@ -219,9 +213,6 @@ impl Client {
             .header(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(authorization) = &self.shared.authorization {
             head = head.header(header::AUTHORIZATION, authorization);
-        }
-        if let Some(fence) = request.fence {
-            head = head.header(ACT_BY, fence.act_by().to_string());
         }
         let message = (head.body(Full::new(request.body.clone())))
             .map_err(|error| Error::Options(format!("cannot form the request: {error}")))?;
@@ -265,6 +256,14 @@ impl Request {
     fn changes_state(&self) -> bool {
         self.method != Method::GET && !self.is_search() && !self.path.ends_with("/read")
     }
+}
+
+pub(crate) fn parse<T: DeserializeOwned>((gateway, body): (&Gateway, Bytes)) -> Result<T, Error> {
+    serde_json::from_slice(&body).map_err(|error| Error::Unexpected {
+        url: gateway.url.clone(),
+        status: 200,
+        cause: error.to_string(),
+    })
 }
 
 fn root_cause(mut error: &dyn std::error::Error) -> String {

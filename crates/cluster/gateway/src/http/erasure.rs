@@ -8,6 +8,7 @@ use axum::{
     routing::{get, post},
 };
 use tidemark_api as api;
+use tidemark_core::Index;
 use tracing::Instrument;
 
 use super::service::{Answer, Service, Shared, caller, done, to_json};
@@ -22,11 +23,14 @@ pub fn routes() -> Router<Arc<Service>> {
 
 /// Begins to erase all that is sealed from every node's files, and ends the holds that keep any of it.
 #[utoipa::path(
-    post, path = "/v1/erasures", responses((status = 200, description = "It has begun", body = api::Erasure))
+    post, path = "/v1/erasures", request_body = Option<api::Landing>,
+    responses((status = 200, description = "It has begun", body = api::Erasure))
 )]
 async fn erase(State(service): Shared, request: Request) -> Answer {
-    let key = service.allow(&request, &[Role::Admin])?;
-    done(&service.gateway.erase().instrument(caller(&key)).await?)
+    let (key, body) = service.body(request, Role::Admin).await?;
+    let landing = if body.is_empty() { api::Landing::default() } else { service.parse(body).await? };
+    let erase = service.gateway.within(Index::Keyword, landing, async |gateway| gateway.erase().await);
+    done(&erase.instrument(caller(&key)).await?)
 }
 
 /// Reports on the latest erasure, and on each node.

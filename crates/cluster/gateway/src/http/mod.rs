@@ -5,7 +5,6 @@ mod body;
 mod connection;
 mod console;
 mod erasure;
-mod fence;
 mod outflow;
 mod routes;
 mod seals;

@@ -29,7 +29,7 @@ use utoipa::{
 
 use super::{
     access::{Access, as_shown_to},
-    console, erasure, fence, seals,
+    console, erasure, seals,
     service::{Answer, Refused, Service, Shared, around, caller, done, json_text, to_json},
 };
 use crate::{
@@ -64,12 +64,10 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .route("/v1/holds/{id}", delete(release_hold))
         .route("/v1/open", post(open))
         .route("/v1/status", get(status))
-        .route("/v1/clock", get(fence::clock))
         .route("/v1/usage", get(usage))
         .route("/v1/nodes/{address}", delete(forget))
         .route("/v1/nodes/{address}/drain", post(drain).delete(undrain))
         .fallback(async || Refused(not_found("there is no such route; /openapi.json lists them")))
-        .layer(middleware::from_fn_with_state(service.clone(), fence::enforce))
         .layer(middleware::from_fn_with_state(service.clone(), around))
         .with_state(service)
 }
@@ -80,7 +78,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
     paths(
         open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
-        open, waive, lift_waiver, forget, drain, undrain, readyz, metrics, fence::clock,
+        open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
         seals::export_seals, seals::import_seals
@@ -257,29 +255,40 @@ async fn missing(
 async fn waive(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
     let (key, body) = service.body(request, Role::Admin).await?;
-    done(&service.gateway.waive(index, service.parse(body).await?).instrument(caller(&key)).await?)
+    let waiver: api::WaiverRequest = service.parse(body).await?;
+    let landing = api::Landing { session: waiver.session, land_within: waiver.land_within };
+    let waive = service.gateway.within(index, landing, async |gateway| gateway.waive(index, waiver).await);
+    done(&waive.instrument(caller(&key)).await?)
 }
 
 /// Makes all that an index lacks count as staleness again.
 #[utoipa::path(
-    delete, path = "/v1/indexes/{index}/waiver", params(("index" = String, Path)),
+    delete, path = "/v1/indexes/{index}/waiver", params(("index" = String, Path), api::Landing),
     responses((status = 200, description = "Lifted"))
 )]
-async fn lift_waiver(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
+async fn lift_waiver(
+    State(service): Shared,
+    Path(index): Path<String>,
+    Query(landing): Query<api::Landing>,
+    request: Request,
+) -> Answer {
     let index = index_named(&index)?;
     let key = service.allow(&request, &[Role::Admin])?;
-    service.gateway.lift_waiver(index).instrument(caller(&key)).await?;
+    let lift = service.gateway.within(index, landing, async |gateway| gateway.lift_waiver(index).await);
+    lift.instrument(caller(&key)).await?;
     done(&json!({ "waived_through": null }))
 }
 
 /// Stops a writer's watermark from counting. Removing `restored-backup`, or a restore's own mark, takes an admin.
 #[utoipa::path(
-    delete, path = "/v1/indexes/{index}/writers/{name}", params(("index" = String, Path), ("name" = String, Path)),
+    delete, path = "/v1/indexes/{index}/writers/{name}",
+    params(("index" = String, Path), ("name" = String, Path), api::Landing),
     responses((status = 200, description = "The commit that removed it", body = api::WriteResponse))
 )]
 async fn remove_writer(
     State(service): Shared,
     Path((index, name)): Path<(String, String)>,
+    Query(landing): Query<api::Landing>,
     request: Request,
 ) -> Answer {
     let index = index_named(&index)?;
@@ -289,7 +298,9 @@ async fn remove_writer(
         Role::Write(index)
     };
     let key = service.allow(&request, &[role])?;
-    done(&service.gateway.remove_writer(index, &name).instrument(caller(&key)).await?)
+    let remove =
+        service.gateway.within(index, landing, async |gateway| gateway.remove_writer(index, &name).await);
+    done(&remove.instrument(caller(&key)).await?)
 }
 
 /// Lists the key's holds, or to an admin everyone's, with what each costs.

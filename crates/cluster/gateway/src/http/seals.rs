@@ -30,8 +30,11 @@ pub fn routes() -> Router<Arc<Service>> {
 )]
 async fn add_seal_rule(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Write(Index::Keyword)).await?;
-    let rule = service.parse(body).await?;
-    done(&service.gateway.add_seal_rule(rule).instrument(caller(&key)).await?)
+    let rule: api::SealRuleRequest = service.parse(body).await?;
+    let landing = api::Landing { session: rule.session, land_within: rule.land_within };
+    let add =
+        service.gateway.within(Index::Keyword, landing, async |gateway| gateway.add_seal_rule(rule).await);
+    done(&add.instrument(caller(&key)).await?)
 }
 
 /// Lists the seal rules.
@@ -45,12 +48,19 @@ async fn seal_rules(State(service): Shared, request: Request) -> Answer {
 
 /// Lifts a seal rule. What it has sealed stays sealed.
 #[utoipa::path(
-    delete, path = "/v1/seal-rules/{id}", params(("id" = String, Path)),
+    delete, path = "/v1/seal-rules/{id}", params(("id" = String, Path), api::Landing),
     responses((status = 200, description = "The rule that was lifted", body = api::SealRule))
 )]
-async fn lift_seal_rule(State(service): Shared, Path(id): Path<String>, request: Request) -> Answer {
+async fn lift_seal_rule(
+    State(service): Shared,
+    Path(id): Path<String>,
+    Query(landing): Query<api::Landing>,
+    request: Request,
+) -> Answer {
     let key = service.allow(&request, &[Role::Admin])?;
-    done(&service.gateway.lift_seal_rule(&id).instrument(caller(&key)).await?)
+    let lift =
+        service.gateway.within(Index::Keyword, landing, async |gateway| gateway.lift_seal_rule(&id).await);
+    done(&lift.instrument(caller(&key)).await?)
 }
 
 /// Makes every receipt so far withhold the hits that match, whether or not an index still holds their revisions.
@@ -60,8 +70,11 @@ async fn lift_seal_rule(State(service): Shared, Path(id): Path<String>, request:
 )]
 async fn withhold(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Write(Index::Keyword)).await?;
-    let seal = service.parse(body).await?;
-    service.gateway.withhold(seal).instrument(caller(&key)).await?;
+    let seal: api::WithholdRequest = service.parse(body).await?;
+    let landing = api::Landing { session: seal.session, land_within: seal.land_within };
+    let withhold =
+        service.gateway.within(Index::Keyword, landing, async |gateway| gateway.withhold(seal).await);
+    withhold.instrument(caller(&key)).await?;
     done(&json!({}))
 }
 

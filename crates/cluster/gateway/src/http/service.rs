@@ -6,7 +6,7 @@ use axum::{
     Json,
     body::Body,
     extract::{MatchedPath, Request, State},
-    http::{HeaderMap, HeaderValue, Method, StatusCode, header},
+    http::{HeaderValue, Method, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -109,11 +109,6 @@ impl Service {
             caller(&key).in_scope(|| audit::admin_read(request.uri().path()));
         }
         Ok(key)
-    }
-
-    /// Accepts any key, and leaves it to the route to count the request.
-    pub fn check_key(&self, headers: &HeaderMap) -> Result<(), ApiError> {
-        self.access.authorize(headers, &[]).map(drop)
     }
 
     /// Checks the key, and only then keeps any of the body.

@@ -7,7 +7,9 @@ use super::body::{Budget, refuse};
 
 /// Their handlers refuse the names that they don't know.
 const GETS_WITH_OPTIONS: &[&str] = &["/v1/documents/{*id}", "/v1/indexes/{index}/missing", "/v1/seals"];
-const POSTS_WITHOUT_BODY: &[&str] = &["/v1/erasures", "/v1/nodes/{address}/drain"];
+const DELETES_WITH_OPTIONS: &[&str] =
+    &["/v1/indexes/{index}/waiver", "/v1/indexes/{index}/writers/{*name}", "/v1/seal-rules/{id}"];
+const POSTS_WITHOUT_BODY: &[&str] = &["/v1/nodes/{address}/drain"];
 /// Room enough to name the option that is refused.
 const MAX_UNREAD_BYTES: usize = 4 << 10;
 
@@ -23,7 +25,8 @@ pub async fn check(route: &str, request: Request, budget: &Budget) -> Result<Req
     }
     let is_post = request.method() == Method::POST;
     let reads_body = is_post && !POSTS_WITHOUT_BODY.contains(&route);
-    let reads_address = !is_post && GETS_WITH_OPTIONS.contains(&route);
+    let reads_address =
+        !is_post && (GETS_WITH_OPTIONS.contains(&route) || DELETES_WITH_OPTIONS.contains(&route));
 
     let options = request.uri().query().unwrap_or_default();
     if let Some(name) = options.split(['&', '=']).find(|name| !name.is_empty() && !reads_address) {

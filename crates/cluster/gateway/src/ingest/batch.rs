@@ -1,7 +1,7 @@
 //! A writer's batch, from its arrival until it is ready for the log.
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, OpKind, Session, Wait, WriteRequest, parse_write};
+use tidemark_api::{ApiError, Landing, OpKind, Wait, WriteRequest, parse_write};
 use tidemark_core::Index;
 use tidemark_env::Lane;
 use tidemark_log::Submission;
@@ -37,28 +37,21 @@ impl Batch {
         if let Some(refusal) = throttle.filter(|_| request.ops.iter().any(|op| op.op == OpKind::Put)) {
             return Err(refusal);
         }
-        let (session, wait) = (request.session.unwrap_or_default(), request.wait.unwrap_or_default());
+        let (landing, wait) = (request.landing(), request.wait.unwrap_or_default());
         let mut deletes = DeleteList::default();
         request
             .ops
             .iter()
             .filter(|op| op.op == OpKind::Delete)
             .for_each(|op| deletes.push(&op.id, op.revision));
-        Ok(Prepared {
-            session,
-            wait,
-            land_within: request.land_within,
-            deletes,
-            submission: target.encode(request)?,
-        })
+        Ok(Prepared { landing, wait, deletes, submission: target.encode(request)? })
     }
 }
 
 pub struct Prepared {
     pub submission: Submission,
-    pub session: Session,
+    pub landing: Landing,
     pub wait: Wait,
-    pub land_within: Option<u64>,
     /// For the audit log.
     pub deletes: DeleteList,
 }

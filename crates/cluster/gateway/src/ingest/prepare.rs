@@ -60,9 +60,7 @@ impl Target {
         if request.clock_lead_ms.is_some() && request.complete_through.is_none() {
             return Err(ApiError::invalid("`clock_lead_ms` needs `complete_through`, which it qualifies"));
         }
-        if request.land_within.is_some() && request.session.is_none() {
-            return Err(ApiError::invalid("`land_within` needs `session`, whose commit it counts from"));
-        }
+        request.landing().check()?;
         if let Some(time) =
             request.complete_through.filter(|time| time.millis_since(self.now) > MAX_WATERMARK_LEAD_MS)
         {

@@ -58,7 +58,7 @@ impl Gateway {
 
     pub async fn erase(&self) -> Result<Erasure, ApiError> {
         let audit = Audit::begin("erase", "all that is sealed".into());
-        let Services { log, views, .. } = self.services()?;
+        let (log, views) = (self.log_for_change()?, &self.services()?.views);
         let begin = async {
             let step = Step::Begin { seals: views.acknowledged().await?, ends_holds: true };
             log.take_erasure_step(step, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;

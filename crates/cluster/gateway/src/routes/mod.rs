@@ -1,9 +1,9 @@
 //! The routes, each as a method of [`Gateway`](crate::Gateway) that knows nothing of HTTP.
 
-mod clock;
 mod closure;
 mod erasure;
 mod holds;
+mod landing;
 mod listing;
 mod metrics;
 mod nodes;

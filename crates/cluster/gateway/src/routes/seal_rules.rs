@@ -59,7 +59,7 @@ impl Gateway {
     /// Makes the rule if it is new, and sweeps one page. What is sealed is never listed again, so the next request
     /// goes on from there, on any gateway.
     pub async fn add_seal_rule(&self, request: SealRuleRequest) -> Result<SealRuleResponse, ApiError> {
-        let Services { log, ingest, .. } = self.services()?;
+        let (log, ingest) = (&self.log_for_change()?, &self.services()?.ingest);
         let filter = sealing_filter(request.filter)?;
         if request.sweep == Sweep::Forever && request.created.is_none() {
             check_new_filter(&filter)?;
@@ -109,7 +109,7 @@ impl Gateway {
 
     pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, ApiError> {
         let audit = Audit::begin("lift seal rule", format!("{id:?}"));
-        let Services { log, ingest, .. } = self.services()?;
+        let (log, ingest) = (&self.log_for_change()?, &self.services()?.ingest);
         let lift = async {
             let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
             let found = id.parse().ok().and_then(|id| book.rules.get_key_value(&id));
@@ -132,7 +132,7 @@ impl Gateway {
         // An erasure leaves the audit log alone, so the filter's values stay out of it.
         let audit =
             Audit::begin("withhold from receipts", format!("{} through {through}", RuleId::of(&filter)));
-        audit.around(add_past_seal(&self.services()?.log, &filter, through), |()| "done".into()).await
+        audit.around(add_past_seal(&self.log_for_change()?, &filter, through), |()| "done".into()).await
     }
 }
 

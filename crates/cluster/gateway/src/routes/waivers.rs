@@ -12,7 +12,6 @@ use crate::{
     error::{check_at_most, from_log, unavailable},
     gateway::Gateway,
     ingest::SUBMIT_TIMEOUT,
-    services::Services,
     view::Views,
 };
 
@@ -29,7 +28,7 @@ impl Gateway {
             "waive missing documents",
             format!("{index}: {:.1000}", format!("{:?}", request.reason)),
         );
-        let Services { log, views, .. } = self.services()?;
+        let (log, views) = (&self.log_for_change()?, &self.services()?.views);
         let waive = async {
             if request.reason.trim().is_empty() {
                 return Err(ApiError::invalid("a waiver needs a `reason`, for the audit log"));
@@ -44,7 +43,7 @@ impl Gateway {
 
     pub async fn lift_waiver(&self, index: Index) -> Result<(), ApiError> {
         let audit = Audit::begin("lift waiver", index.to_string());
-        audit.around(set_waiver(&self.services()?.log, index, None), |()| "done".into()).await
+        audit.around(set_waiver(&self.log_for_change()?, index, None), |()| "done".into()).await
     }
 }
 

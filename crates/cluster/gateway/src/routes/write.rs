@@ -3,12 +3,13 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use tidemark_api::{ApiError, ErrorCode, Wait, WriteRequest, WriteResponse};
-use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, Revision};
+use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
+use tidemark_core::{CommitStamp, Commits, DocKey, Index, Revision};
 use tidemark_log::LogError;
 use tidemark_wire::{log::Rejection, shard::GetStandings};
 use tokio::time::Instant;
 
+use super::landing;
 use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
@@ -20,8 +21,6 @@ use crate::{
 
 /// Several times the usual lag bound, yet within the time for which the commit stays readable.
 const SEARCHABLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A write does not depend on other indexes. If their voters take longer, its session goes unchecked.
-const SESSION_PATIENCE: Duration = Duration::from_millis(250);
 
 fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
     let session = session_after(session, index, stamp.commit);
@@ -55,15 +54,14 @@ impl Gateway {
         };
         let arrived = Instant::now();
         let (throttle, mut finished) = (ingest.throttle(index), self.counters().write_steps(index, arrived));
-        let Prepared { mut submission, session, wait, land_within, deletes } =
+        let Prepared { mut submission, landing, wait, deletes } =
             match batch.lane(index, ingest.lane_for_puts(index)) {
                 Some(lane) => self.env().run(lane, move || batch.prepare(&target, throttle)).await?,
                 None => batch.prepare(&target, throttle)?,
             };
         finished("prepare");
-        let session = views.known_numbering().await?.inner_session(session).0;
-        check_session(views, session).await?;
-        submission.last_commit = land_within.map(|commits| Commit(session[index].0.saturating_add(commits)));
+        let (session, last_commit) = landing::resolve(views, index, landing).await?;
+        submission.last_commit = last_commit;
 
         let counts = (submission.puts.len(), submission.deletes.len());
         let puts = (wait == Wait::Searchable)
@@ -77,8 +75,7 @@ impl Gateway {
             }
         };
         let stamp = ingest.pulse.unless_paused(at_risk_since, save).await?;
-        let stamp =
-            stamp.map_err(|error| if land_within.is_some() { with_session_advice(error) } else { error })?;
+        let stamp = stamp.map_err(|error| landing::with_session_advice(landing, error))?;
         self.counters().count_saved(index, counts);
         let superseded = match puts {
             // The batch is saved, so whatever goes wrong now must not look like a refusal.
@@ -95,7 +92,7 @@ impl Gateway {
 
     pub async fn remove_writer(&self, index: Index, name: &str) -> Result<WriteResponse, ApiError> {
         let audit = Audit::begin("remove writer", format!("{index}: {name:?}"));
-        let Services { log, views, .. } = self.services()?;
+        let (log, views) = (self.log_for_change()?, &self.services()?.views);
         let remove = async {
             let numbering = views.known_numbering().await?;
             numbering.outward(match log.remove_writer(index, name, Instant::now() + SUBMIT_TIMEOUT).await {
@@ -108,21 +105,6 @@ impl Gateway {
         };
         audit.around(remove, |saved| format!("commit {}", saved.commit)).await
     }
-}
-
-/// The same request can never be saved once the index is past its last commit, and the log gives no other cause.
-fn with_session_advice(mut error: ApiError) -> ApiError {
-    if error.code == ErrorCode::Unavailable {
-        error.message += ". The index may be past the batch's `land_within`, so first get a newer session from an empty write";
-    }
-    error
-}
-
-async fn check_session(views: &Views, session: Commits) -> Result<(), ApiError> {
-    if views.barriers.saved().reaches(&session) {
-        return Ok(());
-    }
-    views.pass_within(SESSION_PATIENCE).await.map_or(Ok(()), |seen| seen.check_exists(session))
 }
 
 /// Waits until the commit is readable, and lists the puts that it does not hold, or that any index has sealed.

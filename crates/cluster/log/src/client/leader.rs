@@ -115,7 +115,9 @@ impl LogClient {
             Some((commit, _)) => commit,
             None => self.status(index, deadline).await.map_err(LogError::NotSaved)?.saved.commit,
         };
-        Ok(Commit(commit.0 + ORDER_LIFETIME_COMMITS))
+        let expires = Commit(commit.0 + ORDER_LIFETIME_COMMITS);
+        let last = self.last_commit.filter(|&(bounded, _)| bounded == index);
+        Ok(last.map_or(expires, |(_, last)| last.min(expires)))
     }
 
     pub(super) async fn send_order(

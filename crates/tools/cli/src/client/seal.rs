@@ -160,7 +160,7 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn withhold(client: &Client, filter: &FilterArgs, through: Revision) -> Result<()> {
-    let request = WithholdRequest { filter: filter.filter(), through };
+    let request = WithholdRequest { filter: filter.filter(), through, session: None, land_within: None };
     patiently(async || client.withhold(&request).await).await.context(UNFINISHED)?;
     Ok(())
 }
@@ -198,7 +198,8 @@ pub async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> Result<T,
 
 /// Leaves the sweep to calls that name the rule, since those may be repeated for long, and must end if it is lifted.
 pub async fn make_rule(client: &Client, filter: SearchFilter) -> Result<SealRule, Error> {
-    let request = SealRuleRequest { filter, sweep: Sweep::None, created: None };
+    let request =
+        SealRuleRequest { filter, sweep: Sweep::None, created: None, session: None, land_within: None };
     Ok(patiently(async || client.add_seal_rule(&request).await).await?.rule)
 }
 
@@ -209,7 +210,13 @@ pub async fn sweep(
     sweep: Sweep,
     mut on_page: impl FnMut(Vec<ListedDocument>),
 ) -> Result<SealRule, Error> {
-    let request = SealRuleRequest { filter: rule.filter, sweep, created: Some(rule.created) };
+    let request = SealRuleRequest {
+        filter: rule.filter,
+        sweep,
+        created: Some(rule.created),
+        session: None,
+        land_within: None,
+    };
     loop {
         let answer = patiently(async || client.add_seal_rule(&request).await).await?;
         on_page(answer.documents);

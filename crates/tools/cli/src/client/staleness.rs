@@ -43,9 +43,12 @@ pub enum Command {
 pub async fn run(args: Args) -> Result<()> {
     let client = Client::new(&args.client)?;
     match args.command {
-        Command::Missing { index, cursor } => args.format.print(&client.missing(index, cursor.as_deref()).await?, describe),
+        Command::Missing { index, cursor } => {
+            args.format.print(&client.missing(index, cursor.as_deref()).await?, describe)
+        }
         Command::Waive { index, through, reason } => {
-            args.format.print(&client.waive(index, &WaiverRequest { through, reason }).await?, |saved| {
+            let waiver = WaiverRequest { through, reason, ..WaiverRequest::default() };
+            args.format.print(&client.waive(index, &waiver).await?, |saved| {
                 format!(
                     "Filings that the {index} index has lacked since {} or earlier do not count as staleness. \
                      Searches still cannot find them.",

@@ -4,10 +4,10 @@ use std::sync::{Arc, Mutex};
 
 use axum::{
     body::{Bytes, to_bytes},
-    http::{HeaderMap, Method, StatusCode},
+    http::{Method, StatusCode},
 };
 use serde_json::{Value, json};
-use tidemark_client::{Client, ClientOptions, Error, Request};
+use tidemark_client::{Client, ClientOptions, Error};
 use tidemark_core::Index;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -16,11 +16,9 @@ use tokio::{
 
 use crate::harness::*;
 
-fn on_the_wire(method: &Method, path: &str, headers: &HeaderMap, body: &Bytes) -> Vec<u8> {
-    let mut head = format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n");
-    if let Some(act_by) = headers.get("tidemark-act-by") {
-        head += &format!("tidemark-act-by: {}\r\n", act_by.to_str().unwrap());
-    }
+/// With none of the sender's headers, as a proxy may drop them.
+fn on_the_wire(method: &Method, path: &str, body: &Bytes) -> Vec<u8> {
+    let head = format!("{method} {path} HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n");
     [format!("{head}content-length: {}\r\n\r\n", body.len()).as_bytes(), body].concat()
 }
 
@@ -39,8 +37,9 @@ async fn first_copy<T>(gateway: &Gateway, call: impl AsyncFnOnce(Client) -> Resu
     let proxy = axum::Router::new().fallback(async move |request: axum::extract::Request| {
         let (head, body) = request.into_parts();
         let body = to_bytes(body, usize::MAX).await.unwrap();
-        let request = on_the_wire(&head.method, head.uri.path(), &head.headers, &body);
-        if head.method != Method::GET && keeping.lock().unwrap().is_none() {
+        let request = on_the_wire(&head.method, &head.uri.to_string(), &body);
+        if !head.uri.path().ends_with("/write") && head.uri != "/readyz" && keeping.lock().unwrap().is_none()
+        {
             *keeping.lock().unwrap() = Some(request);
             return (StatusCode::GATEWAY_TIMEOUT, String::new());
         }
@@ -55,7 +54,7 @@ async fn first_copy<T>(gateway: &Gateway, call: impl AsyncFnOnce(Client) -> Resu
 
 async fn assert_too_late(gateway: &Gateway, copy: &[u8]) {
     let (status, body) = deliver(&gateway.url, copy).await;
-    assert!(status == 503 && body.contains("too late"), "{status} {body}");
+    assert!(status == 503 && body.contains("`land_within`"), "{status} {body}");
 }
 
 fn parsed<T: serde::de::DeserializeOwned>(body: &Value) -> T {
@@ -104,18 +103,16 @@ async fn late_copies_change_no_waiver_and_remove_no_writer() {
 }
 
 #[tokio::test]
-async fn a_call_that_is_let_in_on_time_is_stopped_if_its_body_comes_late() {
+async fn a_late_copy_withholds_nothing_from_newer_receipts() {
     let cluster = Cluster::start().await;
-    let now: tidemark_client::api::Clock =
-        cluster.client.call(&Request::new(Method::GET, "/v1/clock")).await.unwrap();
-    let mut headers = HeaderMap::new();
-    headers.insert("tidemark-act-by", now.now.plus_millis(1500).to_string().parse().unwrap());
-    let body = json!({"filter": {"docket": "24-1138"}}).to_string().into();
-    let request = on_the_wire(&Method::POST, "/v1/seal-rules", &headers, &body);
-    let (status, body) = deliver(&cluster.url, &request[..request.len() - 1]).await;
-    assert!(status == 503 && body.contains("Tidemark-Act-By"), "{status} {body}");
+    let seal = parsed(&json!({"filter": {"docket": "24-1138"}, "through": 1}));
+    let copy = first_copy(&cluster, async |client| client.withhold(&seal).await).await;
+    assert_too_late(&cluster, &copy).await;
+}
 
-    headers.insert("tidemark-act-by", "soon".parse().unwrap());
-    let request = on_the_wire(&Method::POST, "/v1/erasures", &headers, &Bytes::new());
-    assert_eq!(deliver(&cluster.url, &request).await.0, 400);
+#[tokio::test]
+async fn land_within_needs_a_session() {
+    let cluster = Cluster::start().await;
+    let refusal = cluster.post("/v1/erasures", json!({"land_within": 100})).await.unwrap_err();
+    refusal.assert(400, "invalid_request", "needs `session`");
 }

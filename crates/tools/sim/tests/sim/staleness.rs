@@ -213,7 +213,7 @@ fn a_waiver_outlasts_a_restart_of_everything_and_covers_nothing_later() {
         put(&client, Index::Keyword, 100..300, 1).await;
         sleep(seconds(5)).await;
         for index in [Index::Dense, Index::Token] {
-            let request = WaiverRequest { through: None, reason: "scans with no text".into() };
+            let request = WaiverRequest { reason: "scans with no text".into(), ..WaiverRequest::default() };
             client.call(|gateway| async move { gateway.waive(index, request).await }).await.unwrap();
         }
         restart(&cluster, &[Role::Log, Role::Shard, Role::Gateway]).await;

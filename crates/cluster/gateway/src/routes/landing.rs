@@ -1,0 +1,53 @@
+//! Bounds the commit that a change may land in, so that a copy which was held up on any link does nothing.
+
+use std::time::Duration;
+
+use tidemark_api::{ApiError, ErrorCode, Landing};
+use tidemark_core::{Commit, Commits, Index};
+use tidemark_log::LogClient;
+
+use crate::{gateway::Gateway, view::Views};
+
+/// A change does not depend on other indexes. If their voters take longer, its session goes unchecked.
+const SESSION_PATIENCE: Duration = Duration::from_millis(250);
+
+/// The checked session in the log's own numbers, and the last commit of `index` that the change may land in.
+pub async fn resolve(
+    views: &Views,
+    index: Index,
+    landing: Landing,
+) -> Result<(Commits, Option<Commit>), ApiError> {
+    let session = views.known_numbering().await?.inner_session(landing.session.unwrap_or_default()).0;
+    if !views.barriers.saved().reaches(&session) {
+        views.pass_within(SESSION_PATIENCE).await.map_or(Ok(()), |seen| seen.check_exists(session))?;
+    }
+    Ok((session, landing.land_within.map(|commits| Commit(session[index].0.saturating_add(commits)))))
+}
+
+/// The same request can never be saved once the index is past its last commit, and the log gives no other cause.
+pub fn with_session_advice(landing: Landing, mut error: ApiError) -> ApiError {
+    if landing.land_within.is_some() && error.code == ErrorCode::Unavailable {
+        error.message += ". The index may be past the call's `land_within`, so first get a newer session from an empty write";
+    }
+    error
+}
+
+impl Gateway {
+    /// Makes a change that `index` saves. `change` gets a gateway whose orders the log refuses once they are late.
+    pub(crate) async fn within<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        index: Index,
+        landing: Landing,
+        change: impl FnOnce(Gateway) -> F,
+    ) -> Result<T, ApiError> {
+        landing.check()?;
+        let (_, last) = resolve(&self.services()?.views, index, landing).await?;
+        let bounded = self.landing_by(last.map(|last| (index, last)));
+        change(bounded).await.map_err(|error| with_session_advice(landing, error))
+    }
+
+    /// The log, for the orders that make a call's change.
+    pub(super) fn log_for_change(&self) -> Result<LogClient, ApiError> {
+        Ok(self.services()?.log.landing_by(self.last_commit()))
+    }
+}
