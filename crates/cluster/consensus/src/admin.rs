@@ -75,7 +75,8 @@ pub struct ForcedRecovery<'a> {
 }
 
 impl<'a> ForcedRecovery<'a> {
-    /// Restarts the map's group. It is refused while every group has a working majority.
+    /// Restarts the map's group. It is refused while every group has a working majority, and while a node that is
+    /// not named runs with a newer log.
     pub async fn begin(
         rpc: &'a Rpc,
         survivors: &'a BTreeSet<Address>,
@@ -94,6 +95,11 @@ impl<'a> ForcedRecovery<'a> {
         }
         if known.iter().all(works) && !known.iter().any(|answers| is_half_recovered(answers, survivors)) {
             return Err(AdminError::Healthy);
+        }
+        let leaderless = groups.iter().zip(&known).filter(|(_, known)| !works(known));
+        let left_out: BTreeSet<_> = leaderless.flat_map(|(named, known)| further_on(named, known)).collect();
+        if !left_out.is_empty() {
+            return Err(AdminError::LeavesOut(left_out));
         }
         let mut orders = Vec::new();
         let mut loss = Loss { kept_through: PerIndex::from_fn(|_| Timestamp(i64::MAX)), before_era: 0 };
@@ -161,6 +167,14 @@ async fn ask_all_known(rpc: &Rpc, group: GroupId, named: &Answers, deadline: Ins
     let newest = answers.values().filter_map(|held| held.lineage).max();
     answers.retain(|_, held| held.lineage == newest);
     answers
+}
+
+/// The `known` nodes whose logs go beyond those of all the `named`.
+fn further_on(named: &Answers, known: &Answers) -> Vec<Address> {
+    let reach = |held: &Holding| held.lineage.zip(held.last.clone());
+    let best = named.values().filter_map(reach).max();
+    let others = known.iter().filter(|(node, _)| !named.contains_key(*node));
+    others.filter(|(_, held)| reach(held) > best).map(|(node, _)| node.clone()).collect()
 }
 
 /// Whether the group has a leader, or the voters to elect one.

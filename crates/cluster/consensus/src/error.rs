@@ -65,6 +65,12 @@ pub enum AdminError {
     #[error("none of these log nodes has a copy of the {0} group")]
     NoCopy(GroupId),
     #[error(
+        "a newer log is on {} than on the nodes named, so no recovery was forced; name every surviving log node in \
+         --join, and stop any whose log is to be given up",
+        listed(.0)
+    )]
+    LeavesOut(BTreeSet<Address>),
+    #[error(
         "the cluster still has a majority of its voters, so no recovery was forced; a spare replaces a lost voter \
          by itself, and `tidemark admin voters` changes their number"
     )]

@@ -5,7 +5,7 @@ mod format1;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tidemark_consensus::{FormatError, StateMachine};
+use tidemark_consensus::{FormatError, GroupId, StateMachine};
 use tidemark_wire::{
     Address,
     map::{ClusterMap, Identity, InitCluster, MapUpdate, Member, NodeState, Role, Settings},
@@ -133,6 +133,8 @@ pub(crate) enum Command {
     Init(InitCluster),
     Change(Change),
     CompleteRing(CompleteRing),
+    /// A recovery was forced. Going on with a change of voters would wait for the dead, or draw in nodes that it left out.
+    EndChangeOfVoters,
 }
 
 /// Empty until `init`.
@@ -159,12 +161,27 @@ impl StateMachine for MapState {
     /// Whether the command has taken effect.
     type Output = bool;
 
+    /// Format 3 only adds a command.
+    const FORMAT: u8 = 3;
+
     fn read_older_command(format: u8, bytes: &[u8]) -> Result<Command, FormatError> {
-        if format == 1 { Ok(format1::command(bytes)?) } else { Err(FormatError::Unknown(format)) }
+        match format {
+            1 => Ok(format1::command(bytes)?),
+            2 => Ok(postcard::from_bytes(bytes)?),
+            _ => Err(FormatError::Unknown(format)),
+        }
     }
 
     fn read_older_snapshot(format: u8, bytes: &[u8]) -> Result<Self, FormatError> {
-        if format == 1 { Ok(format1::state(bytes)?) } else { Err(FormatError::Unknown(format)) }
+        match format {
+            1 => Ok(format1::state(bytes)?),
+            2 => Ok(postcard::from_bytes(bytes)?),
+            _ => Err(FormatError::Unknown(format)),
+        }
+    }
+
+    fn after_forced_recovery(_: GroupId, _: &BTreeSet<Address>) -> Option<Command> {
+        Some(Command::EndChangeOfVoters)
     }
 
     fn apply(&mut self, command: Command) -> bool {
@@ -182,7 +199,11 @@ impl StateMachine for MapState {
                 history.ring.complete(request);
                 true
             }
-            (Command::Change(_) | Command::CompleteRing(_), _) => false,
+            (Command::EndChangeOfVoters, Some(history)) => {
+                history.roster.voters_changing = false;
+                true
+            }
+            (Command::Change(_) | Command::CompleteRing(_) | Command::EndChangeOfVoters, _) => false,
         }
     }
 }

@@ -15,10 +15,13 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often a node that can't reach a leader says so in its log.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Several elections. After that a node asks the spares too, since a forced recovery may have made them the voters.
+const VOTERS_PATIENCE: Duration = Duration::from_secs(5);
+
 /// Returns only if the node is turned away before it has joined.
 pub(super) async fn run(shared: &Shared) -> JoinError {
     let mut finder = LeaderFinder::new(shared.rpc.clone(), shared.log_nodes());
-    let mut quiet_since = Instant::now();
+    let (mut answered, mut quiet_since) = (Instant::now(), Instant::now());
     let (mut map_version, mut was_draining) = (0, false);
     loop {
         let (report, vitals) = (shared.report.lock().clone(), *shared.vitals.lock());
@@ -37,7 +40,7 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
         };
         match finder.attempt(&heartbeat, CALL_TIMEOUT).await {
             Ok(reply) => {
-                quiet_since = Instant::now();
+                (answered, quiet_since) = (Instant::now(), Instant::now());
                 *shared.leader.lock() = finder.leader();
                 shared.leader_version.send_replace(Some(reply.version));
                 shared.trim_point.send_replace(reply.trim_point);
@@ -48,7 +51,8 @@ pub(super) async fn run(shared: &Shared) -> JoinError {
                 match finder.rejection_among(&shared.seeds).filter(|_| !shared.has_joined()) {
                     Some((seed, LinkError::OtherCluster)) => return JoinError::ForeignFolder(seed),
                     Some((seed, error)) => return JoinError::Rejected(seed, error),
-                    None => finder.candidates = shared.log_nodes(),
+                    None if answered.elapsed() < VOTERS_PATIENCE => finder.candidates = shared.log_nodes(),
+                    None => finder.candidates = shared.all_log_nodes(),
                 }
                 if quiet_since.elapsed() >= COMPLAINT_INTERVAL {
                     quiet_since = Instant::now();

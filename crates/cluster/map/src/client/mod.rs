@@ -4,7 +4,10 @@ mod follow;
 mod heartbeat;
 mod membership;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::Mutex;
 use tidemark_env::{Env, state_file::StateFileError};
@@ -229,5 +232,15 @@ impl Shared {
             nodes.dedup();
         }
         nodes
+    }
+
+    /// Every log node that this one knows of, whether or not it votes.
+    fn all_log_nodes(&self) -> Vec<Address> {
+        let mut nodes = BTreeSet::from_iter(self.log_nodes().into_iter().chain(self.seeds.iter().cloned()));
+        nodes.extend((self.me.role == Role::Log).then(|| self.me.address.clone()));
+        if let Some(Ok(map)) = &*self.joined.borrow() {
+            nodes.extend(map.borrow().with_role(Role::Log).map(|node| node.address.clone()));
+        }
+        nodes.into_iter().collect()
     }
 }

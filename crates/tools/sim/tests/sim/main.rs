@@ -15,6 +15,7 @@ mod one_log;
 mod paused_gateway;
 mod placement;
 mod readiness;
+mod recovered_voters;
 mod returning;
 mod seeds;
 mod staleness;
