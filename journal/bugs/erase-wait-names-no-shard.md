@@ -16,9 +16,12 @@ It gives up a minute after it first sees a shard that is away, but an erasure li
 
 Before that, an erasure lists as away the shards that are down of each partition with no ready replica.
 
+A later independent test of shards found the same wait once the dead one of two replicas had been forgotten, since no list has it then. The command now also counts
+each partition's live shards in the status.
+
 ## Test
 
-`an_erasure_that_waits_for_a_partition_names_its_shards` in the simulation.
+`an_erasure_that_waits_for_a_partition_names_its_shards` in the simulation, and `the_command_gives_up_when_a_needed_replica_has_been_forgotten`.
 
 ## Cost
 

@@ -8,7 +8,7 @@ Independent tests of the store, of the operator's tools, and of a record of clie
 
 A drained shard that restarted on an old disk kept a sealed filing for good. A log node that was paused through an erasure
 was `ready` for 2 s before its archive was clean. A shard that was cut from the leaders, but not from another voter, went on
-serving from files that an erasure had passed over.
+serving from files that an erasure had passed over. A test of the first fix found that a drained shard which was paused, and not restarted, still came back ready with its files.
 
 ## Cause
 
@@ -17,8 +17,8 @@ Each asked which erasure had finished only at a start or after a silence, and a 
 ## Fix
 
 Any voter now answers that question, and a node takes the newest answer. A log node asks every second, and
-is ready only on an answer from the last 10 s. A shard asks while the map has it down. One that starts with files and no
-partition gives them up first.
+is ready only on an answer from the last 10 s. A shard asks while the map has it down. One with files and no
+partition keeps asking, and gives them up first if an erasure has finished that they have not been through.
 
 `erase --wait` also waits for each node that the gateway sees at work.
 
@@ -28,7 +28,7 @@ its partition is whole. Two traders that each waited for that would wait for eve
 ## Test
 
 In the simulation: `a_drained_shard_that_starts_on_an_old_disk_cleans_itself_first`,
-`a_log_node_that_was_cut_off_through_an_erasure_cleans_itself_first` and
+`a_drained_shard_that_was_cut_off_through…`, `a_log_node_that_was_cut_off_through_an_erasure_cleans_itself_first` and
 `a_shard_that_is_cut_from_the_leaders_alone_cleans_itself_when_an_erasure_finishes_without_it`.
 
 ## Cost

@@ -38,6 +38,8 @@ struct Told {
     newest: Option<Goal>,
     /// The cut of the last one that is known to have finished, or to go on without this shard.
     required: Commits,
+    /// The cut that the last store had reached when it closed.
+    erased: Commits,
     turn_ends: Option<Instant>,
     /// The free bytes that the next rewrite needs, if the disk has fewer.
     needs_bytes: Option<u64>,
@@ -53,6 +55,10 @@ impl Duty {
         self.note(goal);
         let required = &mut self.0.lock().required;
         *required = Commits::from_fn(|index| required[index].max(goal.cut[index]));
+    }
+
+    pub fn note_closed(&self, store: &Store) {
+        self.0.lock().erased = store.erased();
     }
 
     /// Whether an erasure is waiting for this shard, and has asked it to act.
@@ -129,12 +135,12 @@ async fn watch_voters(shard: &Shard, replica: &Replica) -> Infallible {
     }
 }
 
-/// Whether any erasure has finished. It waits until the log answers.
-pub(crate) async fn any_has_finished(shard: &Shard) -> bool {
+/// Whether an erasure has finished that the shard's last open store had not been through. It waits until the log answers.
+pub(crate) async fn has_missed_one(shard: &Shard) -> bool {
     loop {
         let required = shard.log.required_erasure(Instant::now() + CALL_TIME).await;
         if required.is_sure {
-            return required.goal.is_some();
+            return required.goal.is_some_and(|goal| !shard.erasure.0.lock().erased.reaches(&goal.cut));
         }
         sleep(PAUSE).await;
     }

@@ -45,23 +45,10 @@ pub(crate) async fn run(shard: &Shard) -> Result<Infallible, StoreError> {
 
 async fn use_disk(shard: &Shard) -> Result<Infallible, StoreError> {
     let custody = Custody::claim_disk(shard).await?;
-    let run = async {
-        clean_if_drained(shard, &custody).await;
-        keep_open(shard, &custody).await
-    };
     tokio::select! {
         biased;
-        outcome = run => outcome,
+        outcome = keep_open(shard, &custody) => outcome,
         never = custody.tend_kept_copies() => match never {},
-    }
-}
-
-/// A shard that starts with files and no partition opens no store, so it can't tell whether its disk is from before an
-/// erasure. It is not ready until the files are gone.
-async fn clean_if_drained(shard: &Shard, custody: &Custody<'_>) {
-    while shard.partition().is_none() && custody.has_files().await && erasure::any_has_finished(shard).await {
-        custody.put_away().await;
-        sleep(RETRY_PAUSE).await;
     }
 }
 
@@ -126,11 +113,14 @@ async fn wait_for_partition(shard: &Shard, custody: &Custody<'_>) -> u16 {
         }
         *shard.replica.write() = Err("the shard is a spare".into());
         shard.health.set_stuck(Task::Open, false);
-        shard.report(Report { ready: true, ..Report::default() });
-        if shard.erasure.has_turn() {
+        // It opens no store, and so can't rewrite files that an erasure has missed. It is not ready until they are gone.
+        let has_files = custody.has_files().await;
+        let is_overdue = has_files && erasure::has_missed_one(shard).await;
+        shard.report(Report { ready: !is_overdue, ..Report::default() });
+        if shard.partition().is_none() && (is_overdue || shard.erasure.has_turn()) {
             custody.put_away().await;
         }
-        sleep(PAUSE).await;
+        sleep(if has_files { 5 * PAUSE } else { PAUSE }).await;
     }
 }
 
@@ -164,6 +154,7 @@ async fn run_replica(shard: &Shard, replica: Replica, must_rejoin: bool) -> Ende
 
     stand_down(shard, ended.to_string());
     replica.close();
+    shard.erasure.note_closed(&replica.store);
     if matches!(ended, Ended::Recovered) {
         // The log may no longer have the commits since the last checkpoint.
         ended = rejoin::save(shard, &replica).await.err().unwrap_or(ended);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use tidemark_client::{
     Client, ClientOptions,
-    api::{Erasure, ErasureNode, ErasurePhase, ErasureState, Hold, HoldList, NodeRole},
+    api::{Erasure, ErasureNode, ErasurePhase, ErasureState, Hold, HoldList, NodeRole, NodeState, Status},
 };
 use tokio::time::{Instant, sleep};
 
@@ -62,12 +62,13 @@ pub async fn run(args: Args) -> Result<()> {
     let mut last_unblocked = Instant::now();
     while args.wait && !is_done(&erasure) {
         let mut progress = progress(&erasure);
-        if !needs_an_absent_shard(&erasure) {
+        let lacks_a_replica = client.status().await.is_ok_and(|status| lacks_a_replica(&status));
+        if !lacks_a_replica && !needs_an_absent_shard(&erasure) {
             last_unblocked = Instant::now();
         }
         if last_unblocked.elapsed() > BLOCKED_PATIENCE {
             bail!(
-                "the erasure cannot finish until a shard that is away returns or is replaced. It then goes on by \
+                "the erasure cannot finish until a shard that is away or forgotten returns or is replaced. It then goes on by \
                  itself, and `tidemark erase --status --wait` follows it\n{progress}"
             );
         }
@@ -102,6 +103,18 @@ fn covers(latest: &Erasure, awaited: &Erasure) -> bool {
         true => latest.began == awaited.began,
         false => latest.number > awaited.number,
     }
+}
+
+/// Whether some partition has fewer live shards than the log waits for. An erasure does not list a forgotten one.
+fn lacks_a_replica(status: &Status) -> bool {
+    let live = |partition| {
+        status
+            .nodes
+            .iter()
+            .filter(|node| node.partition == Some(partition) && node.state != NodeState::Down)
+            .count()
+    };
+    (0..status.partitions).any(|partition| live(partition) < status.replicas.min(2).into())
 }
 
 /// Whether a shard is away, and only log nodes have yet to finish. They keep what a lone replica has.

@@ -56,3 +56,16 @@ async fn the_command_lists_the_holds_that_it_ends_and_names_a_node_that_is_away(
     cluster.kill_all().await;
     assert!(!has_the_name(folder.parent().unwrap()));
 }
+
+#[tokio::test]
+async fn the_command_gives_up_when_a_needed_replica_has_been_forgotten() {
+    let settings = Settings { partitions: 1, retention_ms: 2000, ..SETTINGS };
+    let mut cluster = Cluster::start_with(settings, |_| {}).await;
+    cluster.node("shard-1").kill().await;
+    cluster.load(&ranked(0..5)).await;
+    let dead = format!("/v1/nodes/{}", cluster.node("shard-1").plan.address);
+    eventually("it is forgotten", async || cluster.delete(&dead).await.ok()).await;
+    let mut erase = Command::new(PROGRAM);
+    let said = outcome(erase.args(["erase", "--wait", "--timeout", "200s", "--url", &cluster.url])).await;
+    assert!(said.as_ref().unwrap_err().contains("cannot finish until a shard"), "{said:?}");
+}

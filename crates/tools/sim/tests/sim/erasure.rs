@@ -299,6 +299,35 @@ fn a_drained_shard_that_starts_on_an_old_disk_cleans_itself_first() {
 }
 
 #[test]
+fn a_drained_shard_that_was_cut_off_through_an_erasure_cleans_itself_first() {
+    block_on(async {
+        let (cluster, client) =
+            loaded(Shape { replicas: 2, spare_shards: 1, retention: seconds(5), ..small() }).await;
+        file(&client, SECRET).await;
+        sleep(seconds(10)).await;
+        let drained = replicas(&cluster, 0).await.remove(0);
+        cluster.administer(&drained, NodeAction::Drain).await.unwrap();
+        sleep(seconds(20)).await;
+        assert!(!replicas(&cluster, 0).await.contains(&drained));
+        cluster.bed.network.isolate(&drained);
+        seal(&client, Index::Keyword, SECRET).await;
+        begin(&client).await;
+        finished(&client).await;
+        // With a replica down, the drained shard's copy is needed, and it may not simply be removed.
+        let other = replicas(&cluster, 0).await.remove(0);
+        cluster.cut_power(&other);
+        sleep(seconds(6)).await;
+        cluster.bed.network.reconnect(&drained);
+        sleep(seconds(5)).await;
+        let status = client.call(|gateway| async move { gateway.status().await }).await.unwrap();
+        let returned = status.nodes.iter().find(|node| *node.address == *drained).unwrap();
+        assert_ne!(returned.state, tidemark_api::NodeState::Ready);
+        cluster.boot(&other);
+        assert_cleans_itself_first(&cluster, &drained).await;
+    });
+}
+
+#[test]
 fn a_log_node_that_was_cut_off_through_an_erasure_cleans_itself_first() {
     block_on(async {
         let (cluster, client) = loaded(Shape { retention: seconds(5), ..small() }).await;
