@@ -23,6 +23,8 @@ const CITED: &[(&str, &str, &str)] = &[
     ("212 F. Supp. 2d 105 (N.D. Ohio 2002)", "212 F. Supp. 2d 105", "Ohio in 2002"),
     ("212 F. Supp. 2d 105 (D. Me. 2002)", "212 F. Supp. 2d 105", "me in 2002"),
     ("2002 WL 123456, at *3 (S.D.N.Y. May 5, 2002)", "2002 WL 123456", "at 3 on May 5, 2002"),
+    ("212 F. Supp. 2d 105 (n.d. ohio 2002)", "212 F. Supp. 2d 105", "Ohio in 2002"),
+    ("Cal. Penal Code § 187 (West 2002)", "Cal. Penal Code § 187", "west in 2002"),
     ("312 F.3d 1052 (9th Cir. 2002) (en banc)", "312 F.3d 1052", "en banc in 2002"),
 ];
 
@@ -50,6 +52,8 @@ fn what_goes_with_a_citation_still_scores_and_other_words_stay_items() {
     assert_eq!(parse("No. 08-1234 (JSR) AND sanctions").sought(), "no 08 1234 jsr sanctions");
     assert!(parse("abortion 410 U.S. 113 (1973)").matches("in 1973"));
     assert!(parse("410 U.S. 113 (privacy) AND abortion").matches("abortion and privacy"));
+    assert!(parse("429 U.S. 97 (prison guards 1976) AND care").matches("care by prison guards"));
+    assert!(!parse("429 U.S. 97 (prison guards 1976)").binds());
     assert!(parse("410 U.S. 113 (42 U.S.C. § 1983)").matches("42 U.S.C. § 1983"));
     assert!(parse("08-1234 gun /s rifle").matches("a gun or rifle"));
     assert!(parse("wrongful /s action 42 U.S.C. § 1983").matches("a wrongful action"));
@@ -75,6 +79,8 @@ fn a_caption_or_a_name_in_a_sentence_requires_nothing() {
 fn a_hyphen_in_a_sentence_is_refused_but_excludes_among_terms() {
     for unclear in [
         "Arden -v Bellweather",
+        "not Teague -barred",
+        "the Sullivan -mandated inquiry",
         "he was given a prompt enough post -suspension hearing in this case",
         "the court (below) saw that the \"new rule\" claim of Harlow & Venn is Teague -barred",
     ] {
@@ -83,6 +89,9 @@ fn a_hyphen_in_a_sentence_is_refused_but_excludes_among_terms() {
     }
     for (query, found, not_found) in [
         ("statement -against-interest", "a statement", "a statement against interest"),
+        ("statute of limitations -tolling", "a statute", "a statute tolling"),
+        ("interrogation Miranda -juvenile", "Miranda", "Miranda juvenile"),
+        ("the claim under RICO -civil", "RICO", "civil RICO"),
         ("license -third-party", "license", "license third party"),
         ("a b c d e f g h i AND license -patent", "a license", "a license patent"),
         ("license -b -c -d -e -f -g -h -i -j", "license", "license j"),

@@ -18,7 +18,6 @@ macro_rules! open_bugs {
 }
 
 open_bugs! {
-    a_group_keeps_its_order: "(motion +5 denied) +5 suppress", "The motion to suppress was denied.", false;
     a_bracketed_letter_is_part_of_its_word: "\"qualified immunity\"", "\"[Q]ualified immunity protects\"", true;
     a_bare_section_is_no_year: "§ 1983", "Born in 1983.", false;
     a_range_has_its_inner_sections: "42 U.S.C. § 1985", "42 U.S.C. §§ 1981-1988", true;
@@ -28,5 +27,5 @@ open_bugs! {
     initials_may_have_a_v: "\"R.A.V. v. St. Paul\"", "R. A. V. v. St. Paul", true;
     a_last_letter_is_not_joined_to_the_next_sentence: "\"Exhibit A\"", "See Exhibit A. J. Smith signed it.", true;
     an_okina_makes_no_difference: "Hawaii", "Hawaiʻi", true;
-    a_short_fragment_does_not_exclude_itself: "not Teague -barred", "The claim is not Teague -barred.", true;
+    a_name_and_its_suffix_do_not_exclude_themselves: "Teague -barred", "The claim is not Teague -barred.", true;
 }

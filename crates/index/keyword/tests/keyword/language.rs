@@ -3,7 +3,7 @@
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde_json::Value;
 use tidemark_keyword::{Matches, Source};
-use tidemark_text::{Query, Syntax};
+use tidemark_text::{Problem, Query, Syntax};
 
 use crate::{
     naive::{Test, Text},
@@ -44,7 +44,11 @@ fn random_queries_agree_with_the_naive_matcher() {
             (Exact::new(&written), one_segment(&written), random_layout(random, &written, &visible));
         let (whole, split) = (Searcher::new(&whole, &visible), Searcher::new(&parts, &visible));
         for _ in 0..100 {
-            let test = Test::random(random, 3);
+            let is_read = |test: &Test| {
+                !Query::parse(&test.written(), Syntax::Legal)
+                    .is_err_and(|it| it.problem == Problem::UnclearOrder)
+            };
+            let test = std::iter::repeat_with(|| Test::random(random, 3)).find(is_read).unwrap();
             // A plain word beside the rest adds to the score and changes no verdict.
             let source = test.written() + if random.random() { " oath" } else { "" };
             let query = parse(&source);

@@ -3,6 +3,8 @@
 //! It shares nothing with the product: it makes its own texts, knowing where their words and sentences are,
 //! and writes its queries out for the parser.
 
+use std::collections::BTreeSet;
+
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
 const WORDS: [&str; 9] = ["lien", "liens", "liable", "tort", "torts", "writ", "bail", "oath", "estoppel"];
@@ -31,6 +33,13 @@ impl Text {
 }
 
 type Span = (usize, usize);
+
+/// One word or phrase of a match. An ordered connector reaches from the whole match, and any other from the part.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Found {
+    whole: Span,
+    part: Span,
+}
 
 pub enum Place {
     Phrase(Vec<&'static str>),
@@ -82,8 +91,8 @@ impl Place {
         }
     }
 
-    fn spans(&self, text: &Text) -> Vec<Span> {
-        let mut spans: Vec<Span> = match self {
+    fn found(&self, text: &Text) -> BTreeSet<Found> {
+        match self {
             Self::Phrase(terms) => {
                 let fits = |term: &str, word: &str| {
                     term.strip_suffix(['!', '*']).map_or(term == word, |root| word.starts_with(root))
@@ -91,25 +100,27 @@ impl Place {
                 let windows = text.words.windows(terms.len()).enumerate();
                 let found = windows
                     .filter(|(_, words)| terms.iter().zip(*words).all(|(term, word)| fits(term, word.0)));
-                found.map(|(first, _)| (first, first + terms.len() - 1)).collect()
+                let spans = found.map(|(first, _)| (first, first + terms.len() - 1));
+                spans.map(|span| Found { whole: span, part: span }).collect()
             }
-            Self::Either(parts) => parts.iter().flat_map(|part| part.spans(text)).collect(),
+            Self::Either(parts) => parts.iter().flat_map(|part| part.found(text)).collect(),
             Self::Chain(parts, connectors) => {
-                let mut paths: Vec<Vec<Span>> =
-                    parts[0].spans(text).into_iter().map(|span| vec![span]).collect();
+                // Each match so far, with the match of its last side.
+                let mut paths = BTreeSet::from_iter(parts[0].found(text).into_iter().map(|it| (it, it)));
                 for (connector, part) in connectors.iter().zip(&parts[1..]) {
-                    let spans = part.spans(text);
-                    let pairs = paths.iter().flat_map(|path| spans.iter().map(move |&span| (path, span)));
-                    let linked =
-                        pairs.filter(|&(path, span)| linked(text, connector, path[path.len() - 1], span));
-                    paths = linked.map(|(path, span)| [&path[..], &[span]].concat()).collect();
+                    let reached = |it: Found| if connector.starts_with('+') { it.whole } else { it.part };
+                    let found = part.found(text);
+                    let pairs = paths.iter().flat_map(|&path| found.iter().map(move |&next| (path, next)));
+                    let linked = pairs
+                        .filter(|&((_, last), next)| linked(text, connector, reached(last), reached(next)));
+                    paths = BTreeSet::from_iter(linked.flat_map(|((all, _), next)| {
+                        let whole = (all.whole.0.min(next.whole.0), all.whole.1.max(next.whole.1));
+                        [all.part, next.part].map(|part| (Found { whole, part }, next))
+                    }));
                 }
-                paths.concat()
+                paths.into_iter().map(|(all, _)| all).collect()
             }
-        };
-        spans.sort();
-        spans.dedup();
-        spans
+        }
     }
 }
 
@@ -146,7 +157,7 @@ impl Test {
 
     pub fn matches(&self, text: &Text) -> bool {
         match self {
-            Self::Has(place) => !place.spans(text).is_empty(),
+            Self::Has(place) => !place.found(text).is_empty(),
             Self::And(left, right) => left.matches(text) && right.matches(text),
             Self::Or(left, right) => left.matches(text) || right.matches(text),
             Self::Not(left, right) => left.matches(text) && !right.matches(text),

@@ -39,6 +39,10 @@ pub enum Problem {
         "a connector joins words, roots, phrases or their OR groups, but this has an AND, a NOT or a list"
     )]
     NotPlaceable,
+    #[error(
+        "a group here has too many possible orders to stand beside a + connector; use + inside it and on both its sides"
+    )]
+    UnclearOrder,
     #[error("this only excludes filings; say what to find too, as in: fraud NOT securities")]
     OnlyExcludes,
     #[error("the only wildcard is ! or * at the end of a root, as in: employ*")]

@@ -22,6 +22,12 @@ fn bare_word<'a>(text: &'a str, (at, token): &(usize, Token)) -> &'a str {
     if is_free && matches!(token, Token::Bare(..)) { word } else { "" }
 }
 
+/// Whether the token is a word in lower case that holds a sentence together, and that nobody searches for.
+pub(super) fn is_prose_word(text: &str, token: &(usize, Token)) -> bool {
+    let word = text[token.0..].split(|next: char| !next.is_alphanumeric()).next().unwrap_or_default();
+    token.1.is_unquoted() && PROSE_WORDS.split(' ').chain(["is", "not"]).any(|listed| listed == word)
+}
+
 /// Words between two items that may be an operator.
 struct Candidate {
     place: usize,

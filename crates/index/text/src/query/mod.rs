@@ -6,6 +6,7 @@ mod error;
 mod lexer;
 mod lower_case;
 mod operator;
+mod order;
 mod parser;
 mod sentence;
 mod spelling;

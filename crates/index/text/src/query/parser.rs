@@ -15,6 +15,7 @@ use super::{
     Condition, Pattern, Problem, Query, QueryError,
     error::{MAX_CONNECTORS, MAX_DEPTH},
     lexer::{Role, Token, tokenize},
+    order,
     spelling::{Phrase, runs, unsplit_words},
     terms::Terms,
 };
@@ -177,7 +178,8 @@ impl Parser<'_> {
     }
 
     fn chain(&mut self) -> Result<Part, QueryError> {
-        let mut sides = vec![(self.place(), self.either()?)];
+        let start = self.place();
+        let mut sides = vec![(start, self.either()?)];
         let mut connectors = Vec::new();
         while let Some(&(_, Token::Connector(connector))) = self.tokens.peek() {
             self.tokens.next();
@@ -192,7 +194,8 @@ impl Parser<'_> {
                 .filter(|_| side.whole)
                 .ok_or_else(|| self.error(at, Problem::NotPlaceable))
         });
-        let chain = Pattern::Chain(patterns.collect::<Result<_, _>>()?, connectors);
+        let chain = order::chain(&patterns.collect::<Result<Vec<_>, _>>()?, &connectors)
+            .ok_or_else(|| self.error(start, Problem::UnclearOrder))?;
         Ok(Part { condition: Condition::Has(chain), optional: false, whole: true })
     }
 

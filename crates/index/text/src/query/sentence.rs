@@ -3,7 +3,12 @@
 //! Names have an `&`, and printed opinions leave a space before a hyphen, as in `Teague -barred`. Read as
 //! operators, these would hide the very filing that the sentence was pasted from.
 
-use super::{Problem, QueryError, lexer::Token, lower_case::MAX_TERSE_ITEMS, operator::HYPHENS};
+use super::{
+    Problem, QueryError,
+    lexer::{Token, last_stretch},
+    lower_case::{MAX_TERSE_ITEMS, is_prose_word},
+    operator::HYPHENS,
+};
 
 /// Whether the token at `at` is an `&` between two capitalised words.
 fn joins_name(text: &str, (at, token): &(usize, Token)) -> bool {
@@ -18,6 +23,14 @@ fn is_hyphen(text: &str, (at, token): &(usize, Token)) -> bool {
     *token == Token::Not && after.is_some_and(|word| word.starts_with(char::is_alphabetic))
 }
 
+/// Whether the hyphen at `at` stands between a name and a word in lower case, where printers leave the space.
+fn follows_name(text: &str, at: usize) -> bool {
+    let name = last_stretch(&text[..at]);
+    name.contains(char::is_uppercase)
+        && name.ends_with(char::is_lowercase)
+        && text[at..].trim_start_matches(HYPHENS).starts_with(char::is_lowercase)
+}
+
 /// Makes punctuation of a name's `&`, and refuses a hyphen that may or may not exclude.
 pub(super) fn read_signs(text: &str, tokens: &mut Vec<(usize, Token)>) -> Result<(), QueryError> {
     let items = tokens.iter().filter(|(_, token)| token.is_words()).count();
@@ -25,12 +38,17 @@ pub(super) fn read_signs(text: &str, tokens: &mut Vec<(usize, Token)>) -> Result
     let is_prose = |it: &(usize, Token)| {
         it.1.begins_item() || it.1.ends_item() || joins_name(text, it) || is_hyphen(text, it)
     };
-    if items <= MAX_TERSE_ITEMS || 2 * side_by_side.count() <= items || !tokens.iter().all(is_prose) {
+    if !tokens.iter().all(is_prose) {
         return Ok(());
     }
-    if let Some(&(at, _)) = tokens.iter().find(|it| is_hyphen(text, it)) {
+    let is_sentence = items > MAX_TERSE_ITEMS && 2 * side_by_side.count() > items;
+    let is_fragment = tokens.iter().any(|it| is_prose_word(text, it));
+    let is_unclear = |it: &&(usize, Token)| {
+        is_hyphen(text, it) && (is_sentence || (is_fragment && follows_name(text, it.0)))
+    };
+    if let Some(&(at, _)) = tokens.iter().find(is_unclear) {
         return Err(QueryError::new(text, at, Problem::UnclearExclusion));
     }
-    tokens.retain(|it| !joins_name(text, it));
+    tokens.retain(|it| !(is_sentence && joins_name(text, it)));
     Ok(())
 }
