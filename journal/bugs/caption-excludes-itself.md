@@ -22,7 +22,8 @@ A list of over eight plain words with `-word` among them now gets 400. Of 15,408
 527 were refused before this and the other corrections to queries, and 528 after.
 
 ## What failed
-Letting a hyphen exclude when it comes last, as people type it, was considered and dropped: a pasted fragment can end there too. A short fragment such as
-`not Teague -barred` can't be told from a documented exclusion, and is still read as one.
+Letting a hyphen exclude when it comes last, as people type it, was considered and dropped: a pasted fragment can end there too. In a short fragment such as
+`not Teague -barred`, a hyphen after a name is refused if the query has a word such as `not` or `the`. Such a word alone proves nothing, as
+`statute of limitations -tolling` shows. `Teague -barred` has the very shape of the documented `Miranda -waived`, so no rule can part them, and it still excludes.
 
 An independent test of the fix noticed that `-against-interest` had stopped excluding. A party's name must now follow, if anything does.

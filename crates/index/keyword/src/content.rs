@@ -18,10 +18,11 @@ use zstd::{
     zstd_safe::{DCtx, DDict},
 };
 
-const VERSION: u8 = 3;
-/// These precede the frame of a text under [`Rules::Second`] and [`Rules::Third`]. No zstd frame begins with either.
+const VERSION: u8 = 4;
+/// These precede the frame of a text under [`Rules::Second`] and later ones. No zstd frame begins with any.
 const SECOND_RULES: u8 = 2;
 const THIRD_RULES: u8 = 3;
+const FOURTH_RULES: u8 = 4;
 const MALFORMED: Damaged = Damaged::Malformed("keyword content");
 /// Part of the stored format, so it may never change. benchmarks/text_dictionary.py says what it was made from.
 const DICTIONARY: &[u8] = include_bytes!("legal.dictionary");
@@ -81,7 +82,8 @@ pub fn encode_under(rules: Rules, text: &str, fields_json: &str) -> Bytes {
     let (version, label): (u8, &[u8]) = match rules {
         Rules::First => (1, &[]),
         Rules::Second => (2, &[SECOND_RULES]),
-        Rules::Third => (VERSION, &[THIRD_RULES]),
+        Rules::Third => (3, &[THIRD_RULES]),
+        Rules::Fourth => (VERSION, &[FOURTH_RULES]),
     };
     let frame = COMPRESSORS
         .with_borrow_mut(|zstd| zstd[usize::from(suits_dictionary(text))].compress(text.as_bytes()));
@@ -121,6 +123,7 @@ pub(crate) fn rules_of(stored: &[u8]) -> (Rules, &[u8]) {
     match stored {
         [SECOND_RULES, frame @ ..] => (Rules::Second, frame),
         [THIRD_RULES, frame @ ..] => (Rules::Third, frame),
+        [FOURTH_RULES, frame @ ..] => (Rules::Fourth, frame),
         frame => (Rules::First, frame),
     }
 }

@@ -1,7 +1,7 @@
 //! Finds the rows that have a group, such as an unquoted citation.
 
 use tidemark_segment::Stopped;
-use tidemark_text::{Mark, Pattern, Places, Query, Term, TermId};
+use tidemark_text::{Mark, Pattern, Places, Query, Rules, Term, TermId};
 
 use crate::{
     KeywordSegment, Stop,
@@ -68,6 +68,7 @@ impl<'a> Probe<'a> {
 }
 
 struct RowPlaces<'a> {
+    segment: &'a KeywordSegment,
     row: u32,
     terms: Vec<Probe<'a>>,
     marks: [Probe<'a>; Mark::ALL.len()],
@@ -75,7 +76,12 @@ struct RowPlaces<'a> {
 
 impl<'a> RowPlaces<'a> {
     fn new(segment: &'a KeywordSegment, terms: Vec<Probe<'a>>) -> Self {
-        Self { row: 0, terms, marks: Mark::ALL.map(|mark| Probe::new(segment.marked(mark).into_iter())) }
+        Self {
+            segment,
+            row: 0,
+            terms,
+            marks: Mark::ALL.map(|mark| Probe::new(segment.marked(mark).into_iter())),
+        }
     }
 }
 
@@ -90,5 +96,9 @@ impl Places for RowPlaces<'_> {
 
     fn marked(&mut self, mark: Mark) -> &[u32] {
         self.marks[mark as usize].positions(self.row)
+    }
+
+    fn rules(&self) -> Rules {
+        self.segment.rules(self.row)
     }
 }

@@ -19,4 +19,4 @@ pub use query::{
 };
 pub use snippet::{Snippet, Snippets, snippet};
 pub use statistics::Statistics;
-pub use words::{List, Mark, Marks, Rules, Unit, Word, Words, for_each_word, words};
+pub use words::{List, Mark, Marks, Rules, Unit, Word, Words, for_each_word, query_words, words};

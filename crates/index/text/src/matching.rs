@@ -1,7 +1,9 @@
 //! Decides a condition for one document, from the positions of its words.
 
+use std::ops::Range;
+
 use crate::{
-    Condition, Connector, Mark, Pattern, Reach, TermId,
+    Condition, Connector, Mark, Pattern, Reach, Rules, TermId,
     phrase::{Interruptions, phrase_spans, spelled_spans},
     spans::{Ends, Spans},
 };
@@ -14,6 +16,9 @@ pub trait Places {
 
     /// The positions of the words that have a mark.
     fn marked(&mut self, mark: Mark) -> &[u32];
+
+    /// Those that it was split by. It may have to read the text, so it is seldom asked.
+    fn rules(&self) -> Rules;
 }
 
 /// A pass over fewer positions takes microseconds, and is not worth a look at the clock.
@@ -55,6 +60,10 @@ impl<P: Places, E> Places for Stoppable<'_, P, E> {
 
     fn marked(&mut self, mark: Mark) -> &[u32] {
         self.places.marked(mark)
+    }
+
+    fn rules(&self) -> Rules {
+        self.places.rules()
     }
 }
 
@@ -150,7 +159,8 @@ enum Side {
 impl Connector {
     /// Keeps those `spans`, on one side of the connector, that have a partner among the other side's.
     ///
-    /// If any partner before or after a span is in reach, the nearest one is, so only that one is tried.
+    /// If any partner before or after a span is in reach, the nearest one is, or the nearest beyond the next
+    /// footnotes. So only those are tried.
     fn retain_linked(self, spans: &mut Spans, side: Side, others: &Spans, places: &mut impl Places) {
         if spans.is_empty() {
             return;
@@ -160,20 +170,34 @@ impl Connector {
             Reach::Words(_) => &[],
             Reach::Same(unit) => places.marked(unit.into()),
         };
+        let in_one_unit = |earlier: u32, later: u32| {
+            starts.get(starts.partition_point(|&start| start <= earlier)).is_none_or(|&next| next > later)
+        };
         let in_reach = |earlier: u32, later: u32| match self.reach {
             Reach::Words(words) => {
                 later - earlier <= words || interruptions.distance(earlier, later) <= words
             }
-            Reach::Same(_) => {
-                starts.get(starts.partition_point(|&start| start <= earlier)).is_none_or(|&next| next > later)
+            Reach::Same(_) => in_one_unit(earlier, later),
+        };
+        let in_reach_over = |earlier: u32, notes: &Range<u32>, later: u32| match self.reach {
+            Reach::Words(words) => {
+                interruptions.distance(earlier, notes.start) + interruptions.distance(notes.end, later)
+                    <= words
             }
+            Reach::Same(_) => in_one_unit(earlier, notes.start - 1) && in_one_unit(notes.end, later),
         };
         let Ends { firsts, lasts } = others.ends();
+        let before = |at: u32| lasts[..lasts.partition_point(|&last| last < at)].last().copied();
+        let from = |at: u32| firsts.get(firsts.partition_point(|&first| first < at)).copied();
         spans.retain(|span| {
-            let before = lasts[..lasts.partition_point(|&last| last < span.first)].last();
-            let after = firsts.get(firsts.partition_point(|&first| first <= span.last));
-            let follows = before.is_some_and(|&last| in_reach(last, span.first));
-            let precedes = after.is_some_and(|&first| in_reach(span.last, first));
+            let follows = before(span.first).is_some_and(|last| in_reach(last, span.first))
+                || interruptions.footnotes_around(span.first).0.last().is_some_and(|notes| {
+                    before(notes.start).is_some_and(|last| in_reach_over(last, notes, span.first))
+                });
+            let precedes = from(span.last + 1).is_some_and(|first| in_reach(span.last, first))
+                || interruptions.footnotes_around(span.last).1.first().is_some_and(|notes| {
+                    from(notes.end).is_some_and(|first| in_reach_over(span.last, notes, first))
+                });
             match (self.ordered, side) {
                 (false, _) => follows || precedes,
                 (true, Side::Left) => precedes,

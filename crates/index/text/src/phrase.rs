@@ -1,6 +1,8 @@
 //! Finds words side by side, passing over page marks and reading broken words both whole and in halves.
 
-use crate::{List, Mark, Places, Slot, TermId, spans::Span, words::MAX_PRINTED_WORDS};
+use std::ops::Range;
+
+use crate::{List, Mark, Places, Rules, Slot, TermId, spans::Span, words::MAX_PRINTED_WORDS};
 
 /// The most positions from the end of a word to the next. A running header, a rejoined word, a footnote's number and
 /// two editions' page marks may all stand between.
@@ -10,11 +12,30 @@ pub const MAX_PHRASE_STEP: u32 = MAX_PRINTED_WORDS + 5;
 pub(crate) struct Interruptions {
     asides: Vec<u32>,
     rejoined: Vec<u32>,
+    /// Those of the rejoined words that are not asides themselves.
+    rejoined_in_text: Vec<u32>,
+    /// For each page's footnotes, their first word and the first after them.
+    footnotes: Vec<Range<u32>>,
 }
 
 impl Interruptions {
     pub fn of(places: &mut impl Places) -> Self {
-        Self { asides: places.marked(Mark::Aside).to_vec(), rejoined: places.marked(Mark::Rejoined).to_vec() }
+        let [asides, rejoined, resumed] =
+            [Mark::Aside, Mark::Rejoined, Mark::Resumed].map(|mark| places.marked(mark).to_vec());
+        let rejoined_in_text =
+            rejoined.iter().copied().filter(|at| asides.binary_search(at).is_err()).collect();
+        let footnotes = resumed.into_iter().filter_map(|end| {
+            let starts = places.marked(Mark::Footnotes);
+            Some(*starts[..starts.partition_point(|&start| start < end)].last()?..end)
+        });
+        Self { asides, rejoined, rejoined_in_text, footnotes: footnotes.collect() }
+    }
+
+    /// The footnotes that end by `position`, and those that begin after it.
+    pub fn footnotes_around(&self, position: u32) -> (&[Range<u32>], &[Range<u32>]) {
+        let before = self.footnotes.partition_point(|notes| notes.end <= position);
+        let after = self.footnotes.partition_point(|notes| notes.start <= position);
+        (&self.footnotes[..before], &self.footnotes[after..])
     }
 
     /// How many words apart two positions are. An aside counts as none, and a broken word as one.
@@ -22,7 +43,7 @@ impl Interruptions {
         let between = |list: &[u32]| {
             (list.partition_point(|&at| at < later) - list.partition_point(|&at| at <= earlier)) as u32
         };
-        (later - earlier).saturating_sub(between(&self.asides) + 2 * between(&self.rejoined))
+        (later - earlier).saturating_sub(between(&self.asides) + 2 * between(&self.rejoined_in_text))
     }
 
     /// The stretch of text that the word at `position` covers: both halves, if it is rejoined.
@@ -30,7 +51,13 @@ impl Interruptions {
         if self.rejoined.binary_search(&position).is_err() {
             return Span { first: position, last: position };
         }
-        Span { first: position - 1, last: self.next_in_text(position) }
+        let last = if self.is_aside(position) { position + 1 } else { self.next_in_text(position) };
+        Span { first: position - 1, last }
+    }
+
+    /// The position after `last`, passing over the whole of a word whose first half is there.
+    fn next(&self, last: u32) -> u32 {
+        last + 1 + u32::from(self.rejoined.binary_search(&(last + 1)).is_ok())
     }
 
     fn is_aside(&self, position: u32) -> bool {
@@ -39,7 +66,7 @@ impl Interruptions {
 
     /// The first position after `last` that is no aside, nor the whole of a word whose first half is at `last`.
     fn next_in_text(&self, last: u32) -> u32 {
-        let from = last + 1 + u32::from(self.rejoined.binary_search(&(last + 1)).is_ok());
+        let from = self.next(last);
         let asides = &self.asides[self.asides.partition_point(|&at| at < from)..];
         let run = asides.iter().zip(from..from + MAX_PHRASE_STEP).take_while(|&(&at, wanted)| at == wanted);
         from + run.count() as u32
@@ -52,6 +79,9 @@ impl Interruptions {
     ///
     /// It passes each list once. The spans are in the order of their last words, and stay so.
     fn extend(&self, spans: &mut Vec<Span>, mut positions: &[u32], is_page: bool) {
+        if !self.footnotes.is_empty() {
+            self.add_past_footnotes(spans);
+        }
         if self.asides.is_empty() && self.rejoined.is_empty() {
             return spans.retain_mut(|span| {
                 span.last += 1;
@@ -66,18 +96,28 @@ impl Interruptions {
             if positions.first().is_none_or(|&position| position - last > MAX_PHRASE_STEP) {
                 return false;
             }
-            let in_text = if self.is_aside(last) { last + 1 } else { self.next_in_text(last) };
+            let in_text = if self.is_aside(last) { self.next(last) } else { self.next_in_text(last) };
             // The whole of a broken word stands after its first half.
             let near = positions.iter().take_while(|&&at| at <= in_text + 1 && at - last <= MAX_PHRASE_STEP);
             let mut next = near
                 .map(|&position| self.cover(position))
-                .filter(|word| word.first == in_text || (word.first == last + 1 && !is_page));
+                .filter(|word| word.first == in_text || (word.first == self.next(last) && !is_page));
             let Some(word) = next.next() else { return false };
             span.last = word.last;
             further.extend(next.map(|word| Span { last: word.last, ..*span }));
             true
         });
         spans.append(&mut further);
+        order_by_ends(spans);
+    }
+
+    /// Where footnotes follow a span, adds the span as it is when stretched over them.
+    fn add_past_footnotes(&self, spans: &mut Vec<Span>) {
+        for span in spans.clone() {
+            let next = self.footnotes_around(span.last).1.first();
+            let notes = next.filter(|notes| notes.start == self.next_in_text(span.last));
+            spans.extend(notes.map(|notes| Span { last: notes.end - 1, ..span }));
+        }
         order_by_ends(spans);
     }
 
@@ -144,7 +184,7 @@ pub(crate) fn phrase_spans(terms: &[TermId], places: &mut impl Places) -> Vec<Sp
     spans
 }
 
-/// Where the slots are filled one after another, in order. The first has no empty spelling, and the last no sign.
+/// Where the slots are filled one after another, in order. The first is empty only as a sign, and the last has no sign.
 pub(crate) fn spelled_spans(slots: &[Slot], places: &mut impl Places) -> Vec<Span> {
     let interruptions = Interruptions::of(places);
     let mut before: Option<Vec<Span>> = None;
@@ -166,12 +206,25 @@ pub(crate) fn spelled_spans(slots: &[Slot], places: &mut impl Places) -> Vec<Spa
         if let Some(sign) = slots[0].sign.filter(|_| index == 1) {
             for spelling in &slot.spellings {
                 let alone = interruptions.run(None, spelling, false, places);
+                // The first rules mark no sign, so one that the query has is taken on trust.
+                let is_written = slots[0].spellings[0].is_empty();
+                if is_written
+                    && !alone.is_empty()
+                    && places.marked(sign).is_empty()
+                    && places.rules() == Rules::First
+                {
+                    spans.extend(&alone);
+                }
                 for mark in [sign].into_iter().chain(slots[0].list.map(|list| list.marks()[1])) {
                     let marked = places.marked(mark);
                     spans.extend(alone.iter().filter(|span| marked.binary_search(&span.first).is_ok()));
                 }
             }
             order_by_ends(&mut spans);
+        }
+        if let Some(mark) = slot.not_before {
+            let marked = places.marked(mark);
+            spans.retain(|span| marked.binary_search(&(span.last + 1)).is_err());
         }
         if let Some(list) = slot.list {
             interruptions.add_later_members(&mut spans, list, places);

@@ -15,6 +15,7 @@ pub(crate) struct Scan<'q> {
     alike: Vec<TermId>,
     positions: Vec<Vec<u32>>,
     marked: [Vec<u32>; Mark::ALL.len()],
+    rules: Rules,
 }
 
 /// A word's place in [`Scan::lengths`], and its bit there.
@@ -45,11 +46,21 @@ impl<'q> Scan<'q> {
         };
         let alike = terms.iter().enumerate().map(add).collect();
         let positions = vec![Vec::new(); terms.len()];
-        Self { offsets: Vec::new(), exact, roots, lengths, alike, positions, marked: Default::default() }
+        Self {
+            offsets: Vec::new(),
+            exact,
+            roots,
+            lengths,
+            alike,
+            positions,
+            marked: Default::default(),
+            rules: Rules::NEWEST,
+        }
     }
 
     /// Forgets the last text, and finds the terms in this one.
     pub fn read(&mut self, text: &str, rules: Rules) {
+        self.rules = rules;
         self.offsets.clear();
         self.positions.iter_mut().chain(&mut self.marked).for_each(Vec::clear);
         let mut words = Words::under(rules, text);
@@ -86,5 +97,9 @@ impl Places for Scan<'_> {
 
     fn marked(&mut self, mark: Mark) -> &[u32] {
         &self.marked[mark as usize]
+    }
+
+    fn rules(&self) -> Rules {
+        self.rules
     }
 }

@@ -1,4 +1,6 @@
 //! Chooses the passage that best shows why a filing was found.
+//!
+//! A held search must quote what it did before, so any new way of choosing has to leave older holds theirs.
 
 use serde::{Deserialize, Serialize};
 
@@ -87,7 +89,7 @@ impl<'q> Snippets<'q> {
 fn cut(query: &Query, text: &str, scan: &mut Scan<'_>, mut matches: Vec<Match>, weights: &[u32]) -> Snippet {
     matches.sort_by_key(|found| found.span);
     let mut best = best_window(&matches, weights, WORDS - LEAD_WORDS);
-    if query.binds() {
+    if query.binds() && !query.has_first_snippets {
         let stretched = best_window(&matches, weights, STRETCHED_WORDS - LEAD_WORDS);
         best = stretched.filter(|stretched| best.is_some_and(|best| stretched.0 > best.0)).or(best);
     }
@@ -141,8 +143,11 @@ fn parts_of(query: &Query) -> [Vec<Part<'_>>; 2] {
         for_each_term(pattern, &mut |term| plain_uses[term] = plain_uses[term].saturating_sub(1));
     }
     let plain = (0..plain_uses.len()).filter(|&term| plain_uses[term] > 0);
-    let is_common =
-        |&id: &TermId| !query.terms()[id].root && COMMON_WORDS.contains(&query.terms()[id].text.as_str());
+    let is_common = |&id: &TermId| {
+        !query.has_first_snippets
+            && !query.terms()[id].root
+            && COMMON_WORDS.contains(&query.terms()[id].text.as_str())
+    };
     let (common, plain): (Vec<_>, Vec<_>) = plain.partition(is_common);
     // Unquoted words stand in the condition too, if they are what finds the filing.
     let is_common_word = |pattern: &&Pattern| {

@@ -9,9 +9,45 @@ use tidemark_text::{Problem, Query, Syntax, Words, snippet};
 
 /// Each sign that some rule reads, and the words that begin a citation, a docket number or a header.
 const PIECES: &[&str] = &[
-    "(", ")", "(.)", ".", " ", "\n", "-", "-\n", "*", "[", "]", "[*1]", "!", "?", "/", "%", "&", "\"", "'",
-    "§", "§§ 1, ", ",", ":", "\u{ad}\n", "\u{301}", "法", "a", "A.", "1", "0", "1 U.S. ", "25cv", "No. ",
+    "(",
+    ")",
+    "(.)",
+    ".",
+    " ",
+    "\n",
+    "-",
+    "-\n",
+    "*",
+    "[",
+    "]",
+    "[*1]",
+    "!",
+    "?",
+    "/",
+    "%",
+    "&",
+    "\"",
+    "'",
+    "§",
+    "§§ 1, ",
+    ",",
+    ":",
+    "\u{ad}\n",
+    "\u{301}",
+    "法",
+    "a",
+    "A.",
+    "1",
+    "0",
+    "1 U.S. ",
+    "25cv",
+    "No. ",
     "and ",
+    "[a]",
+    "V. ",
+    "§§ 1-1999 ",
+    "\n\n1 A",
+    "\u{c}",
 ];
 /// Reading 128 KiB takes a few milliseconds. A square law takes seconds.
 const LONGEST: Duration = Duration::from_millis(500);
@@ -63,6 +99,11 @@ fn a_repetitive_filing_is_read_quickly() {
 fn a_snippet_of_a_repetitive_filing_is_made_quickly() {
     let query = Query::parse("filing \"a a\" OR 1 U.S. 1", Syntax::Legal).unwrap();
     assert_quick(|text| drop(snippet(&query, text, &mut || Ok::<_, ()>(()))));
+}
+
+#[test]
+fn ranges_do_not_multiply_a_filings_words() {
+    assert!(tidemark_text::words(&"§§ 1-1999 ".repeat(BYTES / 12)).len() < BYTES / 2);
 }
 
 #[test]

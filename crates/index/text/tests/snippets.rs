@@ -67,3 +67,13 @@ fn a_broken_word_and_a_citation_are_marked_whole() {
     assert_eq!(marked("immunity", "his immu-\nnity"), "his [immu-\nnity]");
     assert_eq!(marked("\"sued\" 42 USC 1983", "42 sued: 42 U.S.C. § 1983"), "42 [sued]: [42 U.S.C. § 1983]");
 }
+
+#[test]
+fn the_first_snippets_mark_common_words_and_never_stretch() {
+    let highlights = |query, text: &str| {
+        let query = Query::parse(query, Syntax::Legal).unwrap().with_first_snippets();
+        snippet(&query, text, &mut || Ok::<_, ()>(())).unwrap().highlights.len()
+    };
+    assert_eq!(highlights("a lien", "A lien"), 2);
+    assert_eq!(highlights("warrant AND car", &format!("The warrant {}a car.", "was for ".repeat(28))), 1);
+}

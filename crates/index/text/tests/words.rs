@@ -77,6 +77,7 @@ fn every_character_reads_as_it_always_has() {
     assert_eq!(digest_of_every_character(Rules::First), 5_839_347_299_357_448_750);
     assert_eq!(digest_of_every_character(Rules::Second), 14_866_834_475_070_062_222);
     assert_eq!(digest_of_every_character(Rules::Third), 14_866_834_475_070_062_222);
+    assert_eq!(digest_of_every_character(Rules::Fourth), 4_912_578_141_767_894_265);
 }
 
 #[test]
@@ -100,7 +101,7 @@ fn awkward_text() -> impl Strategy<Value = String> {
 
 /// The same, among page marks, headers and lists.
 fn printed_text() -> impl Strategy<Value = String> {
-    let piece = r"\*12|\[\*3\]|\n[1-4] |\n8\n\x0c|\x0cCite as |§§ [1-9]|, [1-9]|\([ab12]\)| \(1 Pet\.\) 2|[a-zA-J]{1,4}| |-|-\n|\u{ad}|\. |\n|\x0c|\nTHOMAS, J\.\n|’s| and |é|\PC";
+    let piece = r"\*12|\[\*3\]|\n[1-4] |\n8\n\x0c|\x0cCite as |§§ [1-9]|, [1-9]|\([ab12]\)| \(1 Pet\.\) 2|[a-zA-J]{1,4}| |-|-\n|\u{ad}|\. |\n|\x0c|\nTHOMAS, J\.\n|’s| and |é|\[t\]|ʻ|V\. |-[1-9]|\n\n1 See |\PC";
     prop_oneof![awkward_text(), prop::collection::vec(piece, 0..60).prop_map(|pieces| pieces.concat())]
 }
 
@@ -111,6 +112,10 @@ proptest! {
         while let Some((word, marks)) = reader.next_with_marks() {
             if marks.has(Mark::Rejoined) {
                 prop_assert!(word.start < end && end < word.end);
+                continue;
+            }
+            if word.text.starts_with('§') {
+                prop_assert!(marks.has(Mark::Aside) && word.end == end);
                 continue;
             }
             prop_assert!(end <= word.start);

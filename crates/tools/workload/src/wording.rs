@@ -16,7 +16,7 @@ impl Term {
 
     /// Every word of a text, in order.
     pub fn all_in(text: &str) -> Vec<Self> {
-        tidemark_text::words(text).into_iter().map(Self::word).collect()
+        tidemark_text::query_words(text).into_iter().map(Self::word).collect()
     }
 
     fn written(&self) -> String {

@@ -3,7 +3,7 @@
 //! A posting's positions are four dependent cache misses away. Each step is taken for the whole batch before the
 //! next, so that the misses overlap.
 
-use tidemark_text::{Mark, Places, TermId};
+use tidemark_text::{Mark, Places, Rules, TermId};
 
 use super::{
     join::STRAYS,
@@ -227,6 +227,7 @@ impl Batch {
 /// One row of a batch, for which all that a condition may ask about has been loaded.
 pub(super) struct Loaded<'b> {
     pub batch: &'b Batch,
+    pub segment: &'b KeywordSegment,
     pub slot: usize,
 }
 
@@ -241,5 +242,9 @@ impl Places for Loaded<'_> {
 
     fn marked(&mut self, mark: Mark) -> &[u32] {
         self.batch.positions(self.batch.column_of(mark), self.slot)
+    }
+
+    fn rules(&self) -> Rules {
+        self.segment.rules(self.batch.rows[self.slot].1)
     }
 }

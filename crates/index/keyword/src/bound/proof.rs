@@ -10,7 +10,7 @@ use super::{
 /// The most places where a run is tried in one row.
 const MOST_TRIED: usize = 64;
 
-/// A proof holds only for rows that have passed the sieve and have no broken word.
+/// A proof holds only for rows that have passed the sieve and have no broken word or sentence.
 pub(super) enum Proof {
     None,
     /// The condition is a single link of the sieve.
@@ -31,7 +31,7 @@ impl Proof {
                 Self::Sifted
             }
             Condition::Has(Pattern::Phrase(terms)) => Self::Run { terms: terms.clone(), pages: Vec::new() },
-            Condition::Has(Pattern::Spelled(slots)) => {
+            Condition::Has(Pattern::Spelled(slots)) if slots.iter().all(|slot| slot.not_before.is_none()) => {
                 let (mut terms, mut pages) = (Vec::new(), Vec::new());
                 for (place, slot) in slots.iter().enumerate() {
                     if place == 0 || !slot.spellings.iter().any(Vec::is_empty) {

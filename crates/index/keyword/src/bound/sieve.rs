@@ -187,7 +187,11 @@ impl Sieve {
     ) -> Result<Mask, Stopped> {
         match self {
             _ if rows == 0 => Ok(0),
-            Self::Link(link) => link.sift(batch, parts, rows, stop),
+            Self::Link(link) => {
+                let passed = link.sift(batch, parts, rows, stop)?;
+                // Footnotes in mid-sentence may part the two sides by a page.
+                Ok(passed | Self::Marked(Mark::Resumed).sift(batch, parts, rows & !passed, stop)?)
+            }
             Self::Marked(mark) => {
                 let column = batch.column_of(*mark);
                 batch.load(parts, &[column], rows);

@@ -85,7 +85,8 @@ fn by_text(parts: &[Part<'_>], rows: &[Row]) -> Mask {
 impl<'a> Tester<'a> {
     /// Nothing, if every candidate matches.
     pub fn new(query: &'a Query, condition: &'a Condition) -> Option<Self> {
-        let (mut open, mut columns, mut marks) = (Vec::new(), Vec::new(), vec![Mark::Aside, Mark::Rejoined]);
+        let (mut open, mut columns, mut marks) =
+            (Vec::new(), Vec::new(), vec![Mark::Aside, Mark::Rejoined, Mark::Footnotes, Mark::Resumed]);
         add_open(condition, &mut open);
         if open.is_empty() {
             return None;
@@ -150,14 +151,15 @@ impl<'a> Tester<'a> {
     fn by_positions(&mut self, parts: &[Part<'_>], rows: Mask, stop: Stop<'_>) -> Result<Mask, Stopped> {
         let batch = &mut self.batch;
         let mut passed = self.sieve.sift(batch, parts, rows, stop)?;
-        let rejoined = batch.column_of(Mark::Rejoined);
-        batch.load(parts, &[rejoined], passed);
-        let broken = having(batch, rejoined, passed);
+        let [rejoined, resumed] = [Mark::Rejoined, Mark::Resumed].map(|mark| batch.column_of(mark));
+        batch.load(parts, &[rejoined, resumed], passed);
+        let broken = having(batch, rejoined, passed) | having(batch, resumed, passed);
         for (condition, proof) in &self.open {
             let undecided = passed & !proof.among(batch, parts, passed & !broken);
             batch.load(parts, &self.columns, undecided);
             for slot in slots(undecided) {
-                passed ^= Mask::from(!condition.holds(&mut Loaded { batch, slot }, stop)?) << slot;
+                let segment = parts[batch.rows[slot].0 as usize].segment;
+                passed ^= Mask::from(!condition.holds(&mut Loaded { batch, segment, slot }, stop)?) << slot;
             }
         }
         Ok(passed)

@@ -46,6 +46,9 @@ pub(crate) fn mark_word(mark: Mark) -> &'static [u8] {
         Mark::LaterSection => b".sections+",
         Mark::FirstSubsection => b".parts",
         Mark::LaterSubsection => b".parts+",
+        Mark::Thousands => b".thousands",
+        Mark::Footnotes => b".footnotes",
+        Mark::Resumed => b".resumed",
     }
 }
 

@@ -52,6 +52,38 @@ fn a_row_of_the_second_rules_keeps_its_words() {
 }
 
 #[test]
+fn the_fourth_rules_leave_older_rows_found_as_they_are_written() {
+    let texts = vec!["[t]he R. A. V. of Hawaiʻi, sh[oul]d, § 7, §§ 1981-1988".to_owned(); 3];
+    let rules = [Rules::First, Rules::Third, Rules::Fourth];
+    let parts = [0, 1, 2].map(|document| Part::build_under(rules[document], &texts, &[document]));
+    let parts = [Part::merge(&parts, |_| true)];
+    let searcher = Searcher::new(&parts, &[true; 3]);
+    for (query, expected) in [
+        ("\"[t]he R. A. V. of Hawaiʻi sh[oul]d\"", &[0, 1, 2][..]),
+        ("§ 7", &[0, 1, 2]),
+        ("\"the RAV of Hawaii should\"", &[2]),
+        ("§ 1985", &[2]),
+    ] {
+        let mut found = Vec::from_iter(searcher.best(&parse(query), 9).iter().map(|hit| hit.0));
+        found.sort();
+        assert_eq!(found, expected, "{query}");
+    }
+}
+
+#[test]
+fn a_dying_row_takes_away_the_sections_of_its_ranges() {
+    let texts = vec!["under §§ 1981-1988 and [t]he rest".to_owned(); 2];
+    let (parts, query) = (one_segment(&texts), parse("§ 1985 the rest"));
+    let (part, segments) = (&parts[0], segments(&parts));
+    let tally = Tally::rebuild(Commit(1), &segments, |_| part.row_set(|_| true));
+    let mut change = Change::default();
+    change.add_deaths(&[(&part.segment, part.rows(|document| document == 0)[0])]);
+    tally.apply(Commit(2), &change);
+    let left = tally.statistics(&query, Commit(2), &segments, |_| part.row_set(|n| n != 0), &mut || Ok(()));
+    assert_eq!(left.unwrap(), Searcher::new(&parts, &[false, true]).statistics(&query));
+}
+
+#[test]
 fn a_dying_row_takes_away_the_words_that_it_brought() {
     let (parts, query) = (mixed(), parse("qualified immu nity immunity harlow 合同"));
     let (part, segments) = (&parts[0], segments(&parts));

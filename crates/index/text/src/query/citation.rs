@@ -166,7 +166,7 @@ fn is_telling(word: &Written<'_>, next: &Written<'_>) -> bool {
 /// Whether the word may be a reporter's name that no list has. That counts only between a volume and a page.
 fn is_short_name(word: &Written<'_>, next: &Written<'_>) -> bool {
     let is_abbreviated = next.gap.starts_with('.') && (2..=MAX_SHORT_NAME_BYTES).contains(&word.text.len());
-    let is_early = EARLY_REPORTERS.iter().any(|&(name, _)| word.is_one_of(&[name]));
+    let is_early = EARLY_REPORTERS.iter().any(|&(name, ..)| word.is_one_of(&[name]));
     is_capitalised(word) && !word.is_one_of(NOT_REPORTERS) && (is_abbreviated || is_early)
 }
 

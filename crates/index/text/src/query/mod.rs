@@ -19,7 +19,11 @@ use tidemark_core::limits::MAX_QUERY_TEXT_BYTES;
 
 pub use error::{Problem, QueryError};
 
-use crate::{List, Mark, Rules, Unit, scan::Scan, words::is_unspaced_word};
+use crate::{
+    List, Mark, Rules, Unit,
+    scan::Scan,
+    words::{is_implied, is_unspaced_word},
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Syntax {
@@ -76,12 +80,14 @@ pub struct Slot {
     pub list: Option<List>,
     /// It is a citation's page or section, which a page mark or the volume in `5 U.S. (1 Cranch) 137` is not.
     pub is_page: bool,
+    /// The word after it must lack this mark.
+    pub not_before: Option<Mark>,
 }
 
 impl Slot {
     /// The marks that matching it reads, beside those that every phrase does.
     pub fn marks(&self) -> impl Iterator<Item = Mark> {
-        self.sign.into_iter().chain(self.list.into_iter().flat_map(List::marks))
+        self.sign.into_iter().chain(self.list.into_iter().flat_map(List::marks)).chain(self.not_before)
     }
 
     /// Whether a text can fill it with no word.
@@ -112,6 +118,7 @@ pub struct Query {
     condition: Option<Condition>,
     binds: bool,
     groups: Vec<Pattern>,
+    pub(crate) has_first_snippets: bool,
 }
 
 impl Query {
@@ -134,7 +141,10 @@ impl Query {
 
     /// The words that it looks for, as text without operators. A run of unspaced characters is given whole.
     pub fn sought(&self) -> String {
-        let sought = self.terms.iter().filter(|term| term.repeats > 0 && !is_unspaced_word(&term.text));
+        let sought = self
+            .terms
+            .iter()
+            .filter(|term| term.repeats > 0 && !is_unspaced_word(&term.text) && !is_implied(&term.text));
         Vec::from_iter(sought.map(|term| term.text.as_str())).join(" ")
     }
 
@@ -151,7 +161,12 @@ impl Query {
 
     /// The query that scores every document as this one does, and that any one term is enough for.
     pub fn without_condition(&self) -> Self {
-        Self { terms: self.terms.clone(), condition: None, binds: false, groups: self.groups.clone() }
+        Self { terms: self.terms.clone(), groups: self.groups.clone(), ..Self::default() }
+    }
+
+    /// The query whose snippets are those of version 0.1.0, which marked common words too and never stretched one.
+    pub fn with_first_snippets(&self) -> Self {
+        Self { has_first_snippets: true, ..self.clone() }
     }
 
     /// Whether the query has a quote, an operator or a connector, or is only citations, so that every hit

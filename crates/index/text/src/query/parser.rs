@@ -16,7 +16,7 @@ use super::{
     error::{MAX_CONNECTORS, MAX_DEPTH},
     lexer::{Role, Token, tokenize},
     order,
-    spelling::{Phrase, runs, unsplit_words},
+    spelling::{Phrase, earlier_word, runs, unsplit_words},
     terms::Terms,
 };
 use crate::matching::distinct;
@@ -25,7 +25,9 @@ pub(super) fn parse_plain(text: &str) -> Result<Query, QueryError> {
     let mut terms = Terms::default();
     let words = terms.read(text, 0..text.len())?;
     let unsplit = runs(&words).flat_map(|run| unsplit_words(text, run));
-    for word in words.iter().map(|word| word.text.clone()).chain(unsplit) {
+    for word in
+        words.iter().map(|word| word.text.clone()).chain(unsplit).chain(words.iter().filter_map(earlier_word))
+    {
         let id = terms.id(&word, false, None);
         terms.list[id].repeats += 1;
     }
@@ -55,7 +57,7 @@ pub(super) fn parse_legal(text: &str) -> Result<Query, QueryError> {
     }
     let binds = binds || citations.is_some();
     let condition = citations.or((binds || condition.needs_positions()).then_some(condition));
-    Ok(Query { terms: parser.terms.list, condition, binds, groups: parser.terms.groups })
+    Ok(Query { terms: parser.terms.list, condition, binds, groups: parser.terms.groups, ..Query::default() })
 }
 
 /// That a document has one of the citations, if the query is nothing but those and the words that go with them.

@@ -5,7 +5,10 @@ use super::{
     citation::{self, Kind, SECTION_WORDS},
     terms::{Terms, Written},
 };
-use crate::{List, Mark, Rules, Words, words::EARLY_REPORTERS};
+use crate::{
+    List, Mark, Rules, Words,
+    words::{EARLY_REPORTERS, blocks_with},
+};
 
 pub(super) const VERSUS: &[&str] = &["v", "vs", "versus"];
 /// Words of names, with the full form last. A space stands where an apostrophe splits the word.
@@ -79,6 +82,7 @@ struct Variants {
     spellings: Vec<String>,
     sign: Option<Mark>,
     list: Option<List>,
+    not_before: Option<Mark>,
 }
 
 impl Variants {
@@ -102,18 +106,34 @@ pub(super) fn unsplit_words(query: &str, run: &[Written<'_>]) -> Vec<String> {
     std::iter::from_fn(|| words.next_word().map(|word| word.text.to_owned())).collect()
 }
 
+/// The word as filings have it that were put before an ʻokina made no difference, if that is another.
+pub(super) fn earlier_word(word: &Written<'_>) -> Option<String> {
+    let mut words = Words::under(Rules::Third, Some(word.raw).filter(|raw| !raw.is_ascii())?);
+    let earlier = words.next_word().filter(|earlier| earlier.end == word.raw.len())?;
+    (earlier.text != word.text).then(|| earlier.text.to_owned())
+}
+
 fn joined(words: &[Written<'_>]) -> String {
     Vec::from_iter(words.iter().map(|word| word.text.as_str())).join(" ")
 }
 
-fn early_spelling(volume: &str) -> Option<String> {
-    let volume: u32 = volume.parse().ok()?;
-    let at = EARLY_REPORTERS.iter().position(|&(_, last)| volume <= last)?;
-    let before = at.checked_sub(1).map_or(0, |earlier| EARLY_REPORTERS[earlier].1);
-    Some(format!("us {} {}", volume - before, EARLY_REPORTERS[at].0))
+/// The spellings of a volume and its name, if it is one of the first of the United States Reports, which have two.
+fn early_spellings(volume: &Written<'_>, name: &Written<'_>) -> Option<Vec<String>> {
+    let written: u32 = volume.text.parse().ok()?;
+    let befores = [0].into_iter().chain(EARLY_REPORTERS.iter().map(|&(_, _, last)| last));
+    EARLY_REPORTERS.iter().zip(befores).find_map(|(&(short, full, last), before)| {
+        let is_own = name.is_one_of(&[short, full]);
+        let official = if is_own { before + written } else { written };
+        let is_early = (is_own || name.is_one_of(&["us"])) && (before + 1..=last).contains(&official);
+        is_early.then(|| {
+            let own = official - before;
+            let forms = ["us", "u s", &format!("us {own} {short}")].map(|name| format!("{official} {name}"));
+            forms.into_iter().chain([short, full].map(|name| format!("{own} {name}"))).collect()
+        })
+    })
 }
 
-fn reporter_spellings(volume: &Written<'_>, name: &[Written<'_>]) -> Vec<String> {
+fn reporter_spellings(name: &[Written<'_>]) -> Vec<String> {
     let name = joined(&name[..name.iter().take_while(|word| !word.marks.has(Mark::Aside)).count().max(1)]);
     let (base, series) =
         citation::split_series(&name).map_or((&name[..], ""), |(base, series)| (base.trim_end(), series));
@@ -121,8 +141,7 @@ fn reporter_spellings(volume: &Written<'_>, name: &[Written<'_>]) -> Vec<String>
     let bases = REPORTERS.iter().copied().find(|spellings| spellings.contains(&base)).unwrap_or(&alone);
     let short = series.replace("nd", "d").replace("rd", "d");
     let forms = |base| [format!("{base} {short}"), format!("{base}{short}"), format!("{base} {series}")];
-    let early = early_spelling(&volume.text).filter(|_| name == "us");
-    bases.iter().flat_map(forms).chain(early).collect()
+    bases.iter().flat_map(forms).collect()
 }
 
 fn docket_spellings(parts: &[Written<'_>]) -> Vec<String> {
@@ -143,8 +162,32 @@ fn page_spellings(words: &[Written<'_>]) -> Variants {
         let (high, low) = page.split_at(page.len() - 3);
         Variants::of(1, &[&format!("{high} {low}")])
     } else {
-        Variants::of(1, &[])
+        Variants { not_before: Some(Mark::Thousands), ..Variants::of(1, &[]) }
     }
+}
+
+/// The words of a range that has the section, if `words` are a section's number and no more.
+fn range_spellings(words: &[Written<'_>]) -> Option<Variants> {
+    let is_part = |word: &Written<'_>| {
+        word.gap.chars().count() == 1 && word.is_attached() && !"(,;/".contains(word.gap)
+    };
+    let is_number = words[1..].iter().all(is_part) && words.iter().all(|word| word.starts_with_digit());
+    is_number.then(|| Variants {
+        length: words.len(),
+        spellings: blocks_with(&joined(words)),
+        ..Variants::default()
+    })
+}
+
+/// What a text must have before the number after a query's first `§`, lest a year or an amount pass for it. A letter or
+/// a subsection tells a section well enough.
+fn section_lead(words: &[Written<'_>]) -> Option<Variants> {
+    let is_bare = words[0].is_number() && words.get(1).is_none_or(|next| next.gap != "(");
+    (is_bare && words[0].marks.has(Mark::Section)).then(|| Variants {
+        sign: Some(Mark::Section),
+        list: Some(List::Sections),
+        ..Variants::of(0, &[SECTION_WORDS, CODES, &["subsection", "subsections"]].concat())
+    })
 }
 
 /// The variants of a word of a name at the start of `words`. Full forms are ordinary words too, so they and the
@@ -238,19 +281,26 @@ impl Builder<'_> {
                 spellings.push(ids);
             }
         }
-        self.slots.push(Slot { spellings, sign: variants.sign, list: variants.list, is_page: false });
+        let Variants { sign, list, not_before, .. } = *variants;
+        self.slots.push(Slot { spellings, sign, list, is_page: false, not_before });
     }
 
-    /// Adds a broken word, or a run of unspaced characters, if `words` begin with one. Returns its length.
+    /// Adds a broken word, one with an ʻokina, or a run of unspaced characters, if `words` begin with one. Returns its length.
     fn push_two_readings(&mut self, query: &str, words: &[Written<'_>]) -> Option<usize> {
         let touching =
             1 + words.windows(2).take_while(|pair| pair[0].place.end == pair[1].place.start).count();
         let (length, spellings) = if words.get(1).is_some_and(|next| next.marks.has(Mark::Rejoined)) {
-            let second = 2 + words[2..].iter().take_while(|word| word.marks.has(Mark::Aside)).count();
+            let second = 2 + words[2..].iter().position(|word| word.place.end >= words[1].place.end)?;
+            let mut pieces = Vec::from_iter([&words[0]].into_iter().chain(&words[2..=second]));
+            if String::from_iter(pieces.iter().map(|piece| piece.text.as_str())) != words[1].text {
+                pieces.drain(1..pieces.len() - 1);
+            }
             // A word that is broken twice has no whole; its parts are read one by one.
-            let halves = [&words[0], words.get(second)?].map(|half| self.scoring(&half.text, half.root));
+            let halves = Vec::from_iter(pieces.iter().map(|half| self.scoring(&half.text, half.root)));
             let is_broken_again = words.get(second + 1).is_some_and(|next| next.marks.has(Mark::Rejoined));
-            (second + 1 + usize::from(is_broken_again), vec![self.written(&words[1..2]), halves.to_vec()])
+            (second + 1 + usize::from(is_broken_again), vec![self.written(&words[1..2]), halves])
+        } else if let Some(earlier) = earlier_word(&words[0]).filter(|_| touching == 1) {
+            (1, vec![self.written(&words[..1]), vec![self.scoring(&earlier, words[0].root)]])
         } else {
             let run = runs(&words[..touching]).next()?;
             let split = self.written(run);
@@ -301,13 +351,31 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
         {
             cited = Some((at + found.variable.start..at + found.variable.end, found.kind));
         }
-        if let Some(unwritten) = words[..at].last().and_then(|previous| between(previous, word)) {
+        if let Some(unwritten) =
+            words[..at].last().map_or_else(|| section_lead(words), |last| between(last, word))
+        {
             builder.push(&[], &unwritten);
         }
-        let variants = if let Some((place, kind)) = cited.take_if(|(place, _)| place.start == at) {
+        let is_section = word.marks.has(Mark::Section)
+            || builder.slots.last().is_some_and(|slot| slot.list == Some(List::Sections));
+        let early = cited
+            .as_ref()
+            .filter(|(name, kind)| *kind == Kind::Authority && name.start == at + 1)
+            .and_then(|(name, _)| {
+                let is_one_word =
+                    words[name.start + 1..name.end].iter().all(|word| word.marks.has(Mark::Aside));
+                early_spellings(word, &words[name.start])
+                    .filter(|_| is_one_word)
+                    .map(|spellings| (name.end, spellings))
+            });
+        let variants = if let Some((end, spellings)) = early {
+            builder.push(&words[at..end], &Variants { spellings, ..Variants::default() });
+            (at, cited, page) = (end, None, Some(end));
+            continue;
+        } else if let Some((place, kind)) = cited.take_if(|(place, _)| place.start == at) {
             let spellings = match kind {
                 Kind::Docket => docket_spellings(&words[place.clone()]),
-                Kind::Authority => reporter_spellings(&words[at - 1], &words[place.clone()]),
+                Kind::Authority => reporter_spellings(&words[place.clone()]),
             };
             page = (kind == Kind::Authority).then_some(place.end);
             Variants { length: place.len(), spellings, ..Variants::default() }
@@ -317,6 +385,8 @@ pub(super) fn phrase(query: &str, words: &[Written<'_>], is_group: bool, terms: 
         } else if word.marks.has(Mark::Aside) && word.gap.ends_with(" *") && at > 0 && at + 1 < words.len() {
             // A passage that is pasted with its page mark is also found where it is quoted without.
             Variants::of(1, &[""])
+        } else if let Some(variants) = is_section.then(|| range_spellings(&words[at..])).flatten() {
+            variants
         } else {
             variants(words, at, is_name)
         };

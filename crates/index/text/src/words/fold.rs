@@ -28,7 +28,7 @@ pub(super) fn starts_word(character: char) -> bool {
 }
 
 /// Whether a word that begins with this character begins with a letter, of a script that has spaces.
-pub(super) fn is_spaced_letter(character: char) -> bool {
+pub(super) fn is_spaced_letter(character: char, rules: Rules) -> bool {
     if character.is_ascii() {
         return character.is_ascii_alphabetic();
     }
@@ -39,6 +39,16 @@ pub(super) fn is_spaced_letter(character: char) -> bool {
         && unicode::is_alphabetic(character)
         && !unicode::is_unspaced(character)
         && !folded.is_empty()
+        && !is_glottal_stop(character, rules)
+}
+
+/// Whether it is the ʻokina of `Hawaiʻi` or a like sign, which from [`Rules::Fourth`] counts as an accent does.
+fn is_glottal_stop(character: char, rules: Rules) -> bool {
+    rules >= Rules::Fourth && matches!(character, 'ʻ' | 'ʽ' | 'ʾ' | 'ʿ')
+}
+
+pub(super) fn continues_word(character: char) -> bool {
+    starts_word(character) || is_combining_mark(character) || is_ignored(character)
 }
 
 /// Accents and invisible marks, which neither change a word nor end it.
@@ -59,7 +69,7 @@ pub(super) fn fold_word(text: &str, rules: Rules, folded: &mut String) -> usize 
             return at;
         } else if rules != Rules::First && unicode::is_unspaced(character) && starts_word(character) {
             return if at == 0 { fold_unspaced(text, folded) } else { at };
-        } else if !fold_beyond_ascii(character, folded) {
+        } else if !is_glottal_stop(character, rules) && !fold_beyond_ascii(character, folded) {
             return at;
         }
     }

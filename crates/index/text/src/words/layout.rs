@@ -5,10 +5,12 @@ use std::ops::Range;
 use super::{
     Mark, Marks,
     boundary::Boundary,
+    footnotes::Footnotes,
     lists::{self, Lead},
     marks::is_aside,
     nominative::nominative_end,
     pages,
+    ranges::Sections,
 };
 
 // What a gap has: a byte that may end a sentence or a paragraph, a line end, a sign that may make an aside of a number
@@ -42,7 +44,7 @@ struct Interruption {
     gap_end: usize,
 }
 
-/// What [`Rules::Third`](super::Rules::Third) remembers from word to word.
+/// What [`Rules::Third`](super::Rules::Third) and later ones remember from word to word.
 #[derive(Default)]
 pub(super) struct Layout {
     interruption: Option<Interruption>,
@@ -51,9 +53,28 @@ pub(super) struct Layout {
     lists_end: usize,
     /// No form feed stands between the last line and this place.
     feed: usize,
+    /// Each is nothing if it is not to be read. The ranges are those still to come, the last first.
+    ranges: Option<Vec<Sections>>,
+    footnotes: Option<Footnotes>,
 }
 
 impl Layout {
+    /// One that also reads ranges and footnotes.
+    pub fn of_filing() -> Self {
+        Self { ranges: Some(Vec::new()), footnotes: Some(Footnotes::default()), ..Self::default() }
+    }
+
+    /// The range of sections, if its first number ends by `end`.
+    #[inline]
+    pub fn take_range(&mut self, end: usize) -> Option<Sections> {
+        self.ranges.as_mut()?.pop_if(|range| range.low_end <= end)
+    }
+
+    /// Whether the words up to `at` interrupt the text.
+    pub fn is_aside_past(&self, at: usize) -> bool {
+        self.interruption.as_ref().is_some_and(|it| at < it.end)
+    }
+
     /// Whether the next word has marks however ordinary it looks.
     #[inline]
     pub fn is_interrupted(&self) -> bool {
@@ -116,7 +137,7 @@ impl Layout {
         word: Range<usize>,
         is_half: bool,
     ) -> Marks {
-        if self.interruption.as_ref().is_some_and(|it| word.start < it.end) {
+        if self.is_aside_past(word.start) {
             return Marks::of(Mark::Aside);
         }
         let passed = self.interruption.take();
@@ -149,7 +170,10 @@ impl Layout {
                 return marks | Marks::of(Mark::Aside);
             }
             let lead = Lead::of_sign(own_gap).or_else(|| Lead::of_sign(gap));
-            self.read_lists(text, &word, lead.or_else(|| Lead::of_word(&text[before], gap)));
+            self.read_lists(text, &word, lead.or_else(|| Lead::of_word(&text[before.clone()], gap)));
+        }
+        if let Some(footnotes) = &mut self.footnotes {
+            marks = marks | footnotes.marks(text, before, &word);
         }
         marks | self.member_marks(word.start)
     }
@@ -169,7 +193,7 @@ impl Layout {
             && (lead.is_some() || text.as_bytes().get(number.end) == Some(&b'('))
         {
             self.members.clear();
-            self.lists_end = lists::read(text, number.start, lead, &mut self.members);
+            self.lists_end = lists::read(text, number.start, lead, &mut self.members, self.ranges.as_mut());
             self.members.sort_unstable_by_key(|&(start, _)| !start);
         }
     }

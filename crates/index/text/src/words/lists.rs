@@ -5,10 +5,14 @@
 
 use std::ops::Range;
 
-use super::{Mark, is_abbreviation, pages::skip_printed};
+use super::{
+    Mark, is_abbreviation,
+    pages::skip_printed,
+    ranges::{Member, Sections},
+};
 
 /// U+0096 and U+0097 are what Windows dashes become when they are decoded as Latin-1.
-const DASHES: [char; 6] = ['-', '‐', '–', '—', '\u{96}', '\u{97}'];
+pub(super) const DASHES: [char; 6] = ['-', '‐', '–', '—', '\u{96}', '\u{97}'];
 const JOINING_WORDS: &[&str] = &["and/or", "and", "or", "&", "through", "to"];
 const CODES: &[&str] = &["usc", "usca", "uscs", "cfr"];
 /// Subsections nest no deeper.
@@ -65,6 +69,7 @@ struct Joint {
     has_comma: bool,
     has_semicolon: bool,
     has_word: bool,
+    word_start: usize,
     /// It repeats the `§`.
     has_sign: bool,
     end: usize,
@@ -86,11 +91,24 @@ struct List<'a, 'm> {
 }
 
 /// Adds the starts and marks of the members of the lists that begin with the number at `start`, in no order.
-/// Returns where they end.
-pub(super) fn read(text: &str, start: usize, lead: Option<Lead>, marks: &mut Vec<(usize, Mark)>) -> usize {
+/// Adds their ranges too, if those are wanted, the last first. Returns where they end.
+pub(super) fn read(
+    text: &str,
+    start: usize,
+    lead: Option<Lead>,
+    marks: &mut Vec<(usize, Mark)>,
+    ranges: Option<&mut Vec<Sections>>,
+) -> usize {
     let mut list = List { text, at: start, parts: Vec::new(), marks };
     let (mut last, mut is_complete) = (start, false);
-    list.section(lead);
+    let mut members = Vec::new();
+    let mut read_section = |list: &mut List<'_, '_>, lead_here, ends_range| {
+        let number = list.section(lead);
+        let member = |lead| Member { number, lead, has_subsection: !list.parts.is_empty(), ends_range };
+        members.extend(Option::map(lead_here, member).filter(|_| ranges.is_some()));
+    };
+    let mut lead_here = lead;
+    read_section(&mut list, lead_here, false);
     while let Some(joint) = list.joint() {
         if list.later_subsection(&joint) {
             continue;
@@ -101,9 +119,20 @@ pub(super) fn read(text: &str, start: usize, lead: Option<Lead>, marks: &mut Vec
         list.marks.push((joint.end, Mark::LaterSection));
         (last, list.at) = (joint.end, joint.end);
         is_complete |= joint.has_word && text[..joint.end].trim_end().ends_with(['d', 'r']);
-        list.section(lead);
+        lead_here = Lead::of_sign(&text[..joint.end]).filter(|&own| own == Lead::Several).or(lead_here);
+        // `from § 12 to § 15` moves a rule.
+        let is_through = |word| list.word_end(joint.word_start, &[word]).is_some();
+        let ends_range = is_through("through") || (is_through("to") && lead_here == Some(Lead::Several));
+        read_section(&mut list, lead_here, ends_range);
     }
-    if list.marks.iter().any(|&(_, mark)| mark == Mark::LaterSection) {
+    let mut has_range = false;
+    if let Some(ranges) = ranges {
+        ranges.clear();
+        ranges.extend(Sections::among(text, &members));
+        ranges.reverse();
+        has_range = !ranges.is_empty();
+    }
+    if has_range || list.marks.iter().any(|&(_, mark)| mark == Mark::LaterSection) {
         list.marks.push((start, Mark::FirstSection));
     }
     list.at
@@ -131,8 +160,8 @@ impl<'a> List<'a, '_> {
         }
     }
 
-    /// Reads a section's number, or a range of two, and its subsections.
-    fn section(&mut self, lead: Option<Lead>) {
+    /// Reads a section's number, or a range of two, and its subsections. Returns the number's place.
+    fn section(&mut self, lead: Option<Lead>) -> Range<usize> {
         let (low, end) = (self.digits(self.at), self.number_end(self.at));
         let high = self.text[self.at + low.len()..end].strip_prefix(DASHES).unwrap_or_default();
         // Many states write one section as `53-30`.
@@ -141,9 +170,10 @@ impl<'a> List<'a, '_> {
         if is_range && lead == Some(Lead::Several) {
             self.marks.push((end - high.len(), Mark::LaterSection));
         }
-        self.at = end;
+        let start = std::mem::replace(&mut self.at, end);
         self.parts.clear();
         self.subsections();
+        start..end
     }
 
     /// The name of the subsection in the parentheses at `at`.
@@ -182,14 +212,18 @@ impl<'a> List<'a, '_> {
         if !self.text[at..].starts_with([',', ';', '&', 'a', 'A', 'o', 'O', 't', 'T', 'e']) {
             return None;
         }
-        let mut take =
-            |words: &[&str]| self.word_end(at, words).map(|end| at = skip_printed(self.text, end)).is_some();
+        let mut take = |words: &[&str]| {
+            self.word_end(at, words).map(|end| std::mem::replace(&mut at, skip_printed(self.text, end)))
+        };
         take(&["et seq.", "et seq"]);
+        let (has_comma, has_semicolon) = (take(&[","]).is_some(), take(&[";"]).is_some());
+        let (word, has_sign) = (take(JOINING_WORDS), take(&["§§", "§"]).is_some());
         let joint = Joint {
-            has_comma: take(&[","]),
-            has_semicolon: take(&[";"]),
-            has_word: take(JOINING_WORDS),
-            has_sign: take(&["§§", "§"]),
+            has_comma,
+            has_semicolon,
+            has_word: word.is_some(),
+            word_start: word.unwrap_or(at),
+            has_sign,
             end: at,
         };
         (joint.has_comma || joint.has_semicolon || joint.has_word).then_some(joint)

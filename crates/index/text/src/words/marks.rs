@@ -14,7 +14,8 @@ pub enum Mark {
     /// It interrupts the text, as a page mark or a running header does. Phrases and distances pass over it.
     Aside,
     /// It is the whole of a word that a hyphen broke at a line end, and stands between the two halves.
-    /// Nothing in the text tells `immu-nity` from `well-known`, so both readings are kept.
+    /// Nothing in the text tells `immu-nity` from `well-known`, so both readings are kept. So they are for a word
+    /// in pieces, such as `sh[oul]d`, whose inner pieces are asides.
     Rejoined,
     /// It follows `&`.
     Ampersand,
@@ -25,6 +26,11 @@ pub enum Mark {
     LaterSection,
     FirstSubsection,
     LaterSubsection,
+    /// It goes on with a number after a comma, as the `345` of `12,345` does.
+    Thousands,
+    /// It begins footnotes that may interrupt a sentence, up to the next word that is [`Self::Resumed`].
+    Footnotes,
+    Resumed,
 }
 
 /// A list whose later members leave out what they share with the first. Each belongs to the nearest first one before it.
@@ -47,7 +53,7 @@ impl List {
 }
 
 impl Mark {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 13] = [
         Self::Sentence,
         Self::Paragraph,
         Self::Aside,
@@ -58,6 +64,9 @@ impl Mark {
         Self::LaterSection,
         Self::FirstSubsection,
         Self::LaterSubsection,
+        Self::Thousands,
+        Self::Footnotes,
+        Self::Resumed,
     ];
 }
 
@@ -155,6 +164,15 @@ pub(super) fn is_aside(text: &str, word: Range<usize>) -> bool {
         || ((before.ends_with('-') || before.ends_with("- ")) && after_dash.is_some_and(ends_page))
 }
 
+pub(super) fn is_thousands(text: &str, previous: Range<usize>, word: Range<usize>) -> bool {
+    let is_digits = |place: &Range<usize>| text[place.clone()].bytes().all(|byte| byte.is_ascii_digit());
+    word.len() == 3
+        && text.get(previous.end..word.start) == Some(",")
+        && (1..=3).contains(&previous.len())
+        && is_digits(&previous)
+        && is_digits(&word)
+}
+
 /// A word that goes on after a hyphen.
 pub(super) struct Break {
     /// Where its second half starts.
@@ -169,8 +187,9 @@ pub(super) fn break_after(text: &str, end: usize, rules: Rules) -> Option<Break>
     if text[..end].trim_end_matches('\u{ad}').ends_with(|last: char| last.is_ascii_digit()) {
         return None;
     }
+    let is_letter = |at: usize| text[at..].starts_with(|next| fold::is_spaced_letter(next, rules));
     let resuming = |resumes: usize| {
-        let goes_on = rules == Rules::Third && text[resumes..].starts_with(fold::is_spaced_letter);
+        let goes_on = rules >= Rules::Third && is_letter(resumes);
         goes_on.then_some(Break { resumes, is_certain: false })
     };
     // A soft hyphen is read as part of the first half.
@@ -179,7 +198,7 @@ pub(super) fn break_after(text: &str, end: usize, rules: Rules) -> Option<Break>
         None if text[..end].ends_with('\u{ad}') => (&text[end..], true),
         None => return resuming(pages::page_mark_end(text, end)?),
     };
-    if rules == Rules::Third {
+    if rules >= Rules::Third {
         let resumes = pages::skip_printed(text, text.len() - rest.len());
         if text[end..resumes].contains(char::is_alphanumeric) {
             return resuming(resumes);
@@ -189,7 +208,7 @@ pub(super) fn break_after(text: &str, end: usize, rules: Rules) -> Option<Break>
     let skip =
         |from: usize, skipped: fn(char) -> bool| limit - text[from..limit].trim_start_matches(skipped).len();
     let next = skip(text.len() - rest.len(), char::is_whitespace);
-    if text[next..].starts_with(fold::is_spaced_letter) {
+    if is_letter(next) {
         let ends_line = text[end..next].contains(['\n', '\r', '\u{c}', '\u{85}', '\u{2028}']);
         return (is_soft || ends_line).then_some(Break { resumes: next, is_certain: is_soft });
     }
@@ -200,7 +219,6 @@ pub(super) fn break_after(text: &str, end: usize, rules: Rules) -> Option<Break>
     let number = skip(next, |sign| matches!(sign, '*' | '[' | '-') || sign.is_whitespace());
     let number = number..skip(number, |digit| digit.is_ascii_digit());
     let resumes = skip(number.end, |sign| matches!(sign, ']' | '-') || sign.is_whitespace());
-    let goes_on =
-        !number.is_empty() && resumes > number.end && text[resumes..].starts_with(fold::is_spaced_letter);
+    let goes_on = !number.is_empty() && resumes > number.end && is_letter(resumes);
     (goes_on && is_aside(text, number)).then_some(Break { resumes, is_certain: false })
 }

@@ -6,12 +6,15 @@
 
 mod boundary;
 mod fold;
+mod footnotes;
 mod layout;
 mod lists;
 mod marks;
 mod nominative;
 mod ordinary;
 mod pages;
+mod pieces;
+mod ranges;
 mod unicode;
 
 use std::ops::RangeInclusive;
@@ -24,9 +27,11 @@ use layout::Layout;
 pub use marks::{List, Mark, Marks};
 pub(crate) use nominative::{EARLY_REPORTERS, nominative_end};
 pub(crate) use pages::MAX_PRINTED_WORDS;
+use pieces::Pieces;
+pub(crate) use ranges::{blocks_with, is_implied};
 
 /// A version of the rules for words. A stored filing keeps the one that it was put under, so none may ever change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rules {
     /// Marks only sentences and paragraphs.
     First,
@@ -35,11 +40,13 @@ pub enum Rules {
     Second,
     /// Also reads running headers, page marks inside words, reporters' own names, and lists of sections.
     Third,
+    /// Also reads words in pieces, the ʻokina, ranges of sections, thousands, and footnotes in mid-sentence.
+    Fourth,
 }
 
 impl Rules {
     /// Those of new filings and of queries.
-    pub const NEWEST: Self = Self::Third;
+    pub const NEWEST: Self = Self::Fourth;
 }
 
 /// One word, with where it stood in the text.
@@ -49,7 +56,8 @@ pub struct Word<'a> {
     pub text: &'a str,
     /// The first 16 bytes of `text`, little-endian and padded with zeros: a key that costs nothing to make.
     pub head: u128,
-    /// Byte offsets, end exclusive. Those of a [`Mark::Rejoined`] word take in both its halves.
+    /// Byte offsets, end exclusive. Those of a [`Mark::Rejoined`] word take in both its halves, and
+    /// the words that a range of sections implies have those of the word before them.
     pub start: usize,
     pub end: usize,
 }
@@ -58,12 +66,20 @@ pub struct Word<'a> {
 pub struct Words<'a> {
     text: &'a str,
     rules: Rules,
-    /// What the fast path may read: the text, or nothing while a rejoined word is due.
+    /// A query is taken as it is written: no sentence ends among its initials, and its ranges imply nothing.
+    is_query: bool,
+    /// What the fast path may read: the text, or nothing while a rejoined or an implied word is due.
     quick: &'a [u8],
     /// Where the second half of the last broken word starts.
     resumes: usize,
     /// Just past that place, once the whole word has been read. Words that start before it are inside the break.
     break_end: usize,
+    /// Where the last word in pieces ends.
+    pieces_end: usize,
+    /// The implied words that are due, the last first.
+    implied: Vec<String>,
+    /// How many more there may be, so that a text of nothing but ranges has hardly more words than another.
+    room_for_implied: usize,
     /// Where the search for the next word begins.
     at: usize,
     /// The byte range of the word last read; empty before the first.
@@ -90,23 +106,35 @@ impl<'a> Words<'a> {
         Self::under(Rules::NEWEST, text)
     }
 
+    pub(crate) fn of_query(text: &'a str) -> Self {
+        Self { is_query: true, layout: Layout::default(), ..Self::new(text) }
+    }
+
     pub fn under(rules: Rules, text: &'a str) -> Self {
         Self {
             text,
             rules,
+            is_query: false,
             quick: text.as_bytes(),
             resumes: 0,
             break_end: 0,
+            pieces_end: 0,
+            implied: Vec::new(),
+            room_for_implied: 1024 + text.len() / 8,
             at: 0,
             last: (0, 0),
             head: 0,
             folded: String::new(),
-            layout: Layout::default(),
+            layout: if rules >= Rules::Fourth { Layout::of_filing() } else { Layout::default() },
         }
     }
 
     #[inline]
     pub fn next_word(&mut self) -> Option<Word<'_>> {
+        // Ranges are found along with the marks.
+        if self.rules >= Rules::Fourth && !self.is_query {
+            return self.next_with_marks().map(|(word, _)| word);
+        }
         let plain = self.advance()?;
         Some(self.current(plain))
     }
@@ -128,8 +156,27 @@ impl<'a> Words<'a> {
         let is_in_break = start < self.break_end;
         let is_rejoined = is_in_break && start == previous_start;
         match self.rules {
-            Rules::Third if is_rejoined => self.layout.rejoined(start, self.resumes),
-            Rules::Third => self.layout.marks(text, previous_start..previous_end, start..end, is_in_break),
+            Rules::Fourth if (start, end) == (previous_start, previous_end) => {
+                Marks::of(Mark::Aside) | Marks::when(ranges::is_block(&self.folded), Mark::LaterSection)
+            }
+            Rules::Fourth if is_rejoined && self.layout.is_aside_past(self.resumes) => {
+                Marks::of(Mark::Aside) | Marks::of(Mark::Rejoined)
+            }
+            Rules::Third | Rules::Fourth if is_rejoined => self.layout.rejoined(start, self.resumes),
+            Rules::Third | Rules::Fourth => {
+                let previous = previous_start..previous_end;
+                let is_thousands =
+                    self.rules == Rules::Fourth && marks::is_thousands(text, previous.clone(), start..end);
+                let marks = self.layout.marks(text, previous, start..end, is_in_break);
+                // Nothing may stand between a first half and its whole.
+                if let Some(range) =
+                    self.layout.take_range(end).filter(|_| end > self.resumes && self.room_for_implied > 0)
+                {
+                    (self.implied, self.quick) = (range.words(), &[]);
+                    self.room_for_implied = self.room_for_implied.saturating_sub(self.implied.len());
+                }
+                marks | Marks::when(is_thousands, Mark::Thousands)
+            }
             Rules::Second if is_rejoined => Marks::of(Mark::Rejoined),
             // Only a page's number stands between the halves of a broken word, and nothing ends there.
             Rules::Second if is_in_break => Marks::when(text.as_bytes()[start].is_ascii_digit(), Mark::Aside),
@@ -170,7 +217,8 @@ impl<'a> Words<'a> {
             b'.' => length > 1 && ends_plainly(ahead[length + 1]),
             b'-' => ahead[length + 1].is_ascii_alphanumeric(),
             b'*' => false,
-            b'[' => ahead[length + 1] != b'*',
+            b'[' => ahead[length + 1].is_ascii_digit(),
+            b']' => ahead[length + 1].is_ascii() && !ahead[length + 1].is_ascii_alphabetic(),
             next => ends_plainly(next),
         };
         // A page mark may be written against the next word.
@@ -195,6 +243,14 @@ impl<'a> Words<'a> {
     }
 
     fn advance_folding(&mut self) -> Option<()> {
+        if let Some(word) = self.implied.pop() {
+            self.folded = word;
+            self.note_folded(self.last.0, self.last.1);
+            if self.implied.is_empty() {
+                self.quick = self.text.as_bytes();
+            }
+            return Some(());
+        }
         if self.quick.is_empty() && !self.text.is_empty() {
             self.rejoin();
             return Some(());
@@ -221,19 +277,38 @@ impl<'a> Words<'a> {
                 (self.resumes, self.quick) = (found.resumes, &[]);
             }
         }
+        let mut end = if is_between_halves { self.resumes } else { self.text.len() };
+        if self.rules >= Rules::Fourth
+            && start >= self.resumes
+            && let Some(pieces) = self.pieces(start)
+        {
+            (end, self.resumes, self.pieces_end) = (pieces.second_start, pieces.last_start, pieces.end);
+            self.quick = &[];
+        }
         if let [letter] = *self.folded.as_bytes()
             && letter.is_ascii_alphabetic()
         {
-            self.join_initials(if is_between_halves { self.resumes } else { self.text.len() });
+            self.join_initials(end);
         }
         self.note_folded(start, self.at);
         self.skip_possessive();
         Some(())
     }
 
+    /// The pieces of the word that has been read from `start` so far, if it has several.
+    fn pieces(&self, start: usize) -> Option<Pieces> {
+        let first = self.text.as_bytes()[start];
+        if first.is_ascii_digit() || is_unspaced_word(&self.folded) {
+            return None;
+        }
+        let is_initial = first.is_ascii_alphabetic() && self.at == start + 1 && start >= self.break_end;
+        pieces::of_word(self.text, self.at)
+            .or_else(|| is_initial.then(|| pieces::of_initials(self.text, start, self.is_query))?)
+    }
+
     /// The end of the page's number that starts at `start`, if it is a word by itself whatever follows.
     fn page_mark_end(&self, start: usize) -> Option<usize> {
-        (self.rules == Rules::Third && self.text[..start].ends_with('*'))
+        (self.rules >= Rules::Third && self.text[..start].ends_with('*'))
             .then(|| pages::starred_end(self.text, start))?
     }
 
@@ -255,7 +330,14 @@ impl<'a> Words<'a> {
     /// Extends the first half of a broken word to the whole. The search goes on from the end of the first half.
     fn rejoin(&mut self) {
         (self.quick, self.break_end) = (self.text.as_bytes(), self.resumes + 1);
-        let end = self.resumes + fold::fold_word(&self.text[self.resumes..], self.rules, &mut self.folded);
+        let mut end = if self.resumes < self.pieces_end { self.at } else { self.resumes };
+        loop {
+            end += self.text[end..].find(fold::starts_word).expect("a letter is at `resumes`");
+            end += fold::fold_word(&self.text[end..], self.rules, &mut self.folded);
+            if end >= self.pieces_end {
+                break;
+            }
+        }
         let end = self.over_soft_breaks(end);
         self.note_folded(self.last.0, end);
     }
@@ -322,4 +404,10 @@ pub fn words(text: &str) -> Vec<String> {
     let mut all = Vec::new();
     for_each_word(text, |word| all.push(word.to_owned()));
     all
+}
+
+/// The same for a text that is searched for.
+pub fn query_words(text: &str) -> Vec<String> {
+    let mut words = Words::of_query(text);
+    std::iter::from_fn(|| words.next_word().map(|word| word.text.to_owned())).collect()
 }

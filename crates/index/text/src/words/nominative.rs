@@ -1,9 +1,16 @@
 //! Early reports are also cited by their reporters' own names and volumes, in parentheses before the page:
 //! `5 U.S. (1 Cranch) 137`, `80 Va. (5 Hans.) 131`, `4 Wheat. (17 U.S.) 316`.
 
-/// The reporters of the first volumes of the United States Reports, each with its last volume there.
-pub(crate) const EARLY_REPORTERS: &[(&str, u32)] =
-    &[("dall", 4), ("cranch", 13), ("wheat", 25), ("pet", 41), ("how", 65), ("black", 67), ("wall", 90)];
+/// The reporters of the first volumes of the United States Reports, each in short, in full, and with its last volume there.
+pub(crate) const EARLY_REPORTERS: &[(&str, &str, u32)] = &[
+    ("dall", "dallas", 4),
+    ("cranch", "cranch", 13),
+    ("wheat", "wheaton", 25),
+    ("pet", "peters", 41),
+    ("how", "howard", 65),
+    ("black", "black", 67),
+    ("wall", "wallace", 90),
+];
 /// Names that stand without a volume. Any other, such as `(N.S.)`, may name another series.
 const WITHOUT_VOLUME: &[&str] = &[
     "Busb.",
@@ -34,7 +41,7 @@ fn is_name(word: &str) -> bool {
     word == "&"
         || (word.starts_with(|first: char| first.is_ascii_uppercase()) && !word.contains([',', ';', ':']))
         || matches!(bare, "us" | "u.s")
-        || EARLY_REPORTERS.iter().any(|&(early, _)| early == bare)
+        || EARLY_REPORTERS.iter().any(|&(early, ..)| early == bare)
 }
 
 fn is_volume(word: &str) -> bool {

@@ -137,7 +137,7 @@ mod tests {
     #[test]
     fn the_short_cut_changes_no_word_or_mark() {
         let words = "the Court a U v I 347 2d twelveletter thirteenchars unconstitutionality Inc Smith's café 法院 immu-\nnity \
-                     im\u{ad}mune *692 [6] § & s sections and (b) 12(a) \u{c}8\n \nCite as";
+                     im\u{ad}mune *692 [6] § & s sections and (b) 12(a) \u{c}8\n \nCite as [t]he A. V. §§101-120";
         let words: Vec<&str> = words.split(' ').collect();
         let gaps = [
             " ", " ", " ", " ", " ", " ", " ", ", ", ", ", ". ", ".", ",", "  ", " ,", ",, ", "\n\n", "-",
@@ -155,8 +155,13 @@ mod tests {
                 text.extend([gaps[pick(kinds_of_gap)], words[pick(kinds_of_word)]]);
             }
             let mut read = |short_cut: bool| {
-                let (mut reader, mut all) =
-                    (Words::under([Rules::First, Rules::Second, Rules::Third][round % 3], &text), Vec::new());
+                let (mut reader, mut all) = (
+                    Words::under(
+                        [Rules::First, Rules::Second, Rules::Third, Rules::Fourth][round % 4],
+                        &text,
+                    ),
+                    Vec::new(),
+                );
                 loop {
                     if short_cut {
                         let before = all.len();

@@ -1,6 +1,6 @@
 //! What a printer puts between two words of a text: page marks, page and line numbers, running headers and footers.
 //!
-//! These stay words, so a line that is wrongly taken for one is still found. Only [`Rules::Third`] reads them so.
+//! These stay words, so a line that is wrongly taken for one is still found. They are read so from [`Rules::Third`].
 //!
 //! [`Rules::Third`]: super::Rules::Third
 

@@ -2,6 +2,8 @@
 //!
 //! Only the splitting into marked words, and the choice of a phrase's other spellings, are the product's own code.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use tidemark_text::{
     Condition, List, MAX_PHRASE_STEP, Mark, Marks, Pattern, Query, Slot, Syntax, Unit, Words,
@@ -41,14 +43,19 @@ impl Terms {
     /// Every way to fill the slots.
     fn spell(&mut self, query: &Query, slots: &[Slot]) -> Vec<Phrase> {
         let mut phrases = vec![(Phrase::new(), Step::default())];
-        for slot in slots {
+        for (place, slot) in slots.iter().enumerate() {
             let mut longer = Vec::new();
             for (phrase, next) in phrases {
-                for spelling in &slot.spellings {
+                for spelling in slot.spellings.iter().filter(|spelling| place > 0 || !spelling.is_empty()) {
                     let (mut phrase, mut next) = (phrase.clone(), next);
                     for term in spelling.iter().map(|&id| &query.terms()[id]) {
                         let term = self.number(&Term { text: term.text.clone(), is_root: term.root });
-                        phrase.push(Step { term, is_page: slot.is_page, ..std::mem::take(&mut next) });
+                        phrase.push(Step {
+                            term,
+                            is_page: slot.is_page,
+                            not_before: slot.not_before,
+                            ..std::mem::take(&mut next)
+                        });
                     }
                     longer.push((phrase, Step { list: slot.list, ..next }));
                 }
@@ -88,7 +95,8 @@ impl Terms {
 
     /// Reads `text` into `reading`, whose memory is used again.
     pub fn read(&self, text: &str, reading: &mut Reading) {
-        let Reading { places, found, units, marks: all_marks } = reading;
+        let Reading { places, found, units, marks: all_marks, resumed } = reading;
+        resumed.clear();
         places.resize(self.count, Vec::new());
         found.drain(..).for_each(|term| places[term].clear());
         units.clear();
@@ -103,6 +111,7 @@ impl Terms {
             }
             let starts = |kind: Unit| u32::from(marks.iter().any(|mark| mark == kind.into()));
             unit = [Unit::Sentence, Unit::Paragraph].map(|kind| unit[kind as usize] + starts(kind));
+            resumed.extend(marks.has(Mark::Resumed).then_some(units.len()));
             units.push(unit);
             all_marks.push(marks);
         }
@@ -129,6 +138,7 @@ pub struct Reading {
     /// For each word, the numbers of its sentence and its paragraph.
     units: Vec<[u32; 2]>,
     marks: Vec<Marks>,
+    resumed: Vec<usize>,
 }
 
 impl Reading {
@@ -152,6 +162,7 @@ impl Reading {
     /// The whole of a broken word stands between its halves, and covers both and any asides.
     fn cover(&self, place: usize) -> (usize, usize) {
         match self.is(place, Mark::Rejoined) {
+            true if self.is(place, Mark::Aside) => (place - 1, place + 1),
             true => (place - 1, self.after(place)),
             false => (place, place),
         }
@@ -163,6 +174,12 @@ impl Reading {
         place + 1 + (place + 1..).take_while(is_passed).count()
     }
 
+    /// The footnotes that come last before `place`, if they interrupt a sentence.
+    fn footnotes_before(&self, place: usize) -> Option<Range<usize>> {
+        let end = *self.resumed.iter().rfind(|&&at| at <= place)?;
+        Some((0..end).rfind(|&at| self.is(at, Mark::Footnotes))?..end)
+    }
+
     /// Where the list begins that the word at `place` is a later member of.
     fn first_of(&self, list: List, place: usize) -> Option<usize> {
         let [first, later] = list.marks();
@@ -172,12 +189,14 @@ impl Reading {
     /// Whether the step's word at `place` goes on with a phrase that ends at `last`.
     fn follows(&self, last: usize, step: Step, place: usize) -> bool {
         let (start, in_text) = (self.cover(place).0, self.after(last));
+        let next = last + 1 + usize::from(self.is(last + 1, Mark::Rejoined));
         let is_next = match self.is(last, Mark::Aside) {
-            true => start == last + 1,
-            false => start == in_text || (start == last + 1 && !step.is_page),
+            true => start == next,
+            false => start == in_text || (start == next && !step.is_page),
         };
+        let is_past_footnotes = self.footnotes_before(start) == Some(in_text..start);
         let is_listed = step.list.and_then(|list| self.first_of(list, start)) == Some(in_text);
-        (is_listed || (is_next && place - last <= MAX_PHRASE_STEP as usize))
+        (is_listed || is_past_footnotes || (is_next && place - last <= MAX_PHRASE_STEP as usize))
             && step.sign.is_none_or(|sign| self.is(last + 1, sign) || self.is(in_text, sign))
     }
 
@@ -190,6 +209,9 @@ impl Reading {
                 let mut longer = Vec::new();
                 for &place in &self.places[step.term] {
                     let (start, end) = self.cover(place);
+                    if step.not_before.is_some_and(|mark| self.is(end + 1, mark)) {
+                        continue;
+                    }
                     let may_begin = step.sign.is_none_or(|sign| self.is(start, sign))
                         || step.list.is_some_and(|list| self.first_of(list, start).is_some());
                     let leads_here =
@@ -209,16 +231,30 @@ impl Reading {
         for (reach, side) in chain.reaches.iter().zip(&chain.sides[1..]) {
             let is_same =
                 |unit: Unit, a: usize, b: usize| self.units[a][unit as usize] == self.units[b][unit as usize];
-            let precedes = |(_, end): (usize, usize), (start, _): (usize, usize)| {
-                end < start
-                    && match *reach {
-                        Reach::Words(words) => {
-                            let between = |mark| (end + 1..start).filter(|&at| self.is(at, mark)).count();
-                            start - end <= words + between(Mark::Aside) + 2 * between(Mark::Rejoined)
-                        }
-                        Reach::Sentence => is_same(Unit::Sentence, end, start),
-                        Reach::Paragraph => is_same(Unit::Paragraph, end, start),
+            let in_reach = |end: usize, skipped: Range<usize>, start: usize| match *reach {
+                Reach::Words(words) => {
+                    let between = |mark| {
+                        (end + 1..skipped.start)
+                            .chain(skipped.end..start)
+                            .filter(move |&at| self.is(at, mark))
+                    };
+                    let rejoined = between(Mark::Rejoined).filter(|&at| !self.is(at, Mark::Aside));
+                    start - end - skipped.len() <= words + between(Mark::Aside).count() + 2 * rejoined.count()
+                }
+                Reach::Sentence | Reach::Paragraph => {
+                    let unit =
+                        if matches!(reach, Reach::Sentence) { Unit::Sentence } else { Unit::Paragraph };
+                    match skipped.is_empty() {
+                        true => is_same(unit, end, start),
+                        false => is_same(unit, end, skipped.start - 1) && is_same(unit, skipped.end, start),
                     }
+                }
+            };
+            let precedes = |(_, end): (usize, usize), (start, _): (usize, usize)| {
+                let notes = self.footnotes_before(start).filter(|notes| end < notes.start);
+                end < start
+                    && (in_reach(end, start..start, start)
+                        || notes.is_some_and(|it| in_reach(end, it, start)))
             };
             let mut next = self.spans(side);
             next.retain(|&span| reached.iter().any(|&other| precedes(span, other) || precedes(other, span)));
@@ -236,6 +272,7 @@ struct Step {
     sign: Option<Mark>,
     list: Option<List>,
     is_page: bool,
+    not_before: Option<Mark>,
 }
 
 type Phrase = Vec<Step>;
@@ -283,6 +320,7 @@ mod tests {
             ("Due care hid defects of design.", true),
             ("The plan was defective, despite *692 due [6] care.", true),
             ("The plan was defec-\ntive, de-\nspite due care.", true),
+            ("The plan was defective,\n\n1 See the record below.\n\u{c}despite due care.", true),
             ("The plan was sound. Defects need due care.", false),
             ("The plan was defective, despite all due care.", false),
             ("A design defect is one thing. Another defect needs due care.", false),
@@ -301,6 +339,9 @@ mod tests {
             ("365 U. S. 167", "See 365 U. S., at 167.", false),
             ("42 U. S. C. § 1985", "Under 42 U.S.C. §§ 1981(a), 1983 and 1985.", true),
             ("42 U. S. C. § 1985", "Under 42 U.S.C. §§ 1981, 1983 and 28 U.S.C. §§ 1, 1985.", false),
+            ("§ 1985", "Under §§ 1981-88.", true),
+            ("§ 1985", "Born in 1985.", false),
+            ("85 Fed. Reg. 12", "See 85 Fed. Reg. 12,345.", false),
             ("5 U. S. 1", "See 5 U.S. (1 Cranch) 137.", false),
             ("\"the jury\"", "the\n8\n\u{c}Opinion of the Court\njury", true),
             ("\"the jury\"", "a\n8\n\u{c}Opinion of the Court\njury", false),

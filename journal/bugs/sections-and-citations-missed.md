@@ -1,0 +1,36 @@
+# A bare section found years, and ranges hid their sections
+
+## Found by
+A review of the documented limits, shown on a running cluster.
+
+## How it showed
+`§ 1983` found "Born in 1983." `42 U.S.C. § 1985` missed `§§ 1981-1988` and `§§ 1981-86`. `85 Fed. Reg. 12` found page 12,345, and `5 U.S. 137` missed `1 Cranch 137`.
+
+## Cause
+The sign was dropped from the start of a query. Only numbers that are written out were words, and a comma in a number left no trace. A reporter's other spellings
+kept its volume.
+
+## Fix
+- A plain number after a query's first `§` needs a sign, a word such as `section`, a list or a range in the filing. 0.1.0's filings have no mark for the sign, so there any such number still matches.
+- Under the fourth rules a range adds words for aligned blocks of its sections (`ranges.rs`), and a query for a section looks for the five blocks that have it. No plain word finds a block.
+- They also mark a number's thousands, and a short page must not be followed by that mark.
+- The first 90 volumes of the United States Reports are converted both ways.
+
+100 bare sections from the opinions matched 7,498 times before. 6,927 of those matches are gone, and 84 in ranges are new. Of about 6,900 numbers that the opinions write in or near a list
+of sections, 29 are not found as sections, leaving out volumes. One of those is a section, in `subsections 3 and 6`. Of 872 matches of full citations, none was lost, and 6 are new.
+
+## Test
+`spellings.jsonl`, on the text and on the index, and the keyword index's `rules.rs`.
+
+## Cost
+A section in a query has five more terms to look up. A block is a rare word, so for a bare section a filing with only the range can outrank one that names it.
+Two state sections such as `§§ 20-54 and 1-14` can pass for ranges. A filing gets about one implied word for each 8 bytes at most, and later ranges keep only their ends.
+
+## What failed
+A word for every section would have broken phrases across long ranges. The blocks first stood after a range's end, where they cut off a footnote mark that followed:
+2 of 43,358 queries lost their opinion. They now stand after its start.
+
+Other parallel citations have no fix in the text. `410 U.S. 113` is `93 S. Ct. 705` by no rule of arithmetic, so it takes a table of every case. Learning one from
+the filings would let a later put change a held answer.
+
+Nor can a citation among other words always rank first while scores are exact BM25: enough of the other words outweigh any one term. Quoting it requires it.
