@@ -30,4 +30,4 @@ Three designs were dropped before any code:
 - Filling the gap with empty commits takes 700,000 of them for each day that the survivor was down.
 - Skipping to a multiple of 2^40 would make the skip easy to recognise, but the document table's fast path needs births that fit 32 bits.
 
-One thing is not mended. If a codebook directive was among the lost commits and only some partitions had applied it, their codebooks stay out of step.
+If a codebook directive was among the lost commits and only some partitions had applied it, their codebooks stay [out of step](hint-from-another-codebook.md).

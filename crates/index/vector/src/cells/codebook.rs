@@ -125,6 +125,7 @@ pub struct Codebook {
     /// Turns a dot product with a centroid into the score of a typical row of its cell, in units of `longest`.
     probe_scales: Vec<f32>,
     longest: f32,
+    fingerprint: u64,
     bytes: Bytes,
 }
 
@@ -209,7 +210,13 @@ impl Codebook {
             .zip(centroids.unit_scales())
             .map(|(length, unit)| length / longest * unit)
             .collect();
-        Ok(Self { header, rules, centroids, lengths, probe_scales, longest, bytes })
+        let fingerprint = xxhash_rust::xxh3::xxh3_64(&bytes);
+        Ok(Self { header, rules, centroids, lengths, probe_scales, longest, fingerprint, bytes })
+    }
+
+    /// Tells apart the codebooks that partitions may have under one generation after a forced recovery.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        self.fingerprint
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -239,7 +246,7 @@ impl Codebook {
     /// The cells nearest a query, for a gateway to send along with it.
     pub fn probes(&self, query: &Vectors) -> Probes {
         let (ruler, levels) = self.levels(query);
-        let none = Probes::none(self.generation(), ruler, &levels);
+        let none = Probes::none(self.fingerprint, ruler, &levels);
         let most = if none.top < TIGHT_LEVEL { WIDE_HINT_CELLS } else { HINT_CELLS };
         none.listing(&levels, most)
     }

@@ -7,7 +7,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Generation;
 use crate::kernel::{BLOCK_CELLS, Kernel, sum_in_lanes};
 
 pub(crate) const LEVELS: usize = 256;
@@ -58,7 +57,8 @@ impl Ruler {
 /// The cells of one codebook that lie nearest a query.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Probes {
-    pub generation: Generation,
+    /// The codebook's.
+    pub(crate) fingerprint: u64,
     pub(crate) ruler: Ruler,
     /// The highest level of any cell.
     pub(crate) top: u8,
@@ -70,12 +70,12 @@ pub struct Probes {
 
 impl Probes {
     /// Lists no cell.
-    pub(crate) fn none(generation: Generation, ruler: Ruler, levels: &[u8]) -> Self {
+    pub(crate) fn none(fingerprint: u64, ruler: Ruler, levels: &[u8]) -> Self {
         let top = Kernel::best().run(
             #[inline(always)]
             || levels.iter().fold(0, |top, &level| level.max(top)),
         );
-        Self { generation, ruler, top, lowest: LEVELS as u16, cells: Vec::new() }
+        Self { fingerprint, ruler, top, lowest: LEVELS as u16, cells: Vec::new() }
     }
 
     /// Lists as many whole levels as fit in `most` cells.

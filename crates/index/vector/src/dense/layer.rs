@@ -50,7 +50,8 @@ pub(super) struct Layer<'a> {
 impl<'a> Layer<'a> {
     pub fn new(search: &'a DenseSearch<'a>, InUse { generation, reach, part }: InUse) -> Self {
         let codebook = (generation != Generation(0)).then(|| &*search.codebooks[&generation]);
-        let hint = search.probes.iter().find(|probes| probes.generation == generation);
+        let hint =
+            codebook.and_then(|own| search.probes.iter().find(|it| it.fingerprint == own.fingerprint()));
         let own;
         let (probes, levels) = match (codebook, hint) {
             (None, _) => (&Probes::default(), vec![0]),
@@ -63,7 +64,7 @@ impl<'a> Layer<'a> {
             }
             (Some(codebook), None) => {
                 let (ruler, levels) = codebook.levels(search.query);
-                own = Probes::none(generation, ruler, &levels);
+                own = Probes::none(codebook.fingerprint(), ruler, &levels);
                 (&own, levels)
             }
         };

@@ -273,3 +273,22 @@ fn recall_holds_however_many_of_the_best_are_sealed_later() {
         assert!(mean >= 0.95, "recall is {mean} with the best {best} sealed");
     }
 }
+
+/// After a forced recovery, two partitions may have different codebooks under one number.
+#[test]
+fn a_hint_from_another_codebook_of_the_same_generation_changes_nothing() {
+    let random = &mut StdRng::seed_from_u64(6);
+    let topics = Topics::new(random, DIMS, 60);
+    let [own, other] = [(); 2].map(|()| {
+        let mut partition = Partition::new(DIMS);
+        partition.add(&topics.vectors(random, DOCUMENTS, 0.8), true);
+        partition.apply(&install(&partition, 1, 256));
+        partition.apply(&tolerate(1, 0.17));
+        partition.apply(&move_to(1, 256));
+        partition
+    });
+    for query in &topics.queries(random, 20) {
+        let hinted = own.search(Search { probes: &other.hints(query), ..Search::new(query) });
+        assert_eq!(hinted, own.search(Search::new(query)));
+    }
+}
