@@ -14,7 +14,8 @@ The command asked the unnamed nodes only whether the group worked. A node that h
 map went on with a change that the recovery had overtaken. A former voter's map always ends in such a change, the one that retired it.
 
 ## Fix
-The command is refused while an unnamed node answers with a newer log, and names that node. After 5 s without a leader, a node tries every log node
+The command is refused while an unnamed node answers with a newer log, and names that node. The node that is to be forced checks again, since
+it may reach voters that the operator does not: those set their logs aside on hearing from it, though they worked. After 5 s without a leader, a node tries every log node
 that it knows of. The recovery appends a command to the map's log that ends any change of voters.
 
 ## Test

@@ -169,6 +169,21 @@ async fn ask_all_known(rpc: &Rpc, group: GroupId, named: &Answers, deadline: Ins
     answers
 }
 
+/// Repeats the check for newer logs on the node that is about to be forced, whose answer is `own`. It may reach nodes
+/// that the operator's machine can't, and they would set their logs aside on hearing from it.
+pub(crate) async fn check_none_left_out(
+    rpc: &Rpc,
+    group: GroupId,
+    own: Answers,
+    survivors: &BTreeSet<Address>,
+    deadline: Instant,
+) -> Result<(), AdminError> {
+    let mut known = ask_all_known(rpc, group, &own, deadline).await;
+    known.retain(|node, _| !survivors.contains(node));
+    let left_out = BTreeSet::from_iter(further_on(&own, &known));
+    if left_out.is_empty() { Ok(()) } else { Err(AdminError::LeavesOut(left_out)) }
+}
+
 /// The `known` nodes whose logs go beyond those of all the `named`.
 fn further_on(named: &Answers, known: &Answers) -> Vec<Address> {
     let reach = |held: &Holding| held.lineage.zip(held.last.clone());

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Replica, Running, lifecycle::Order, speaking::Unheard};
 use crate::{
-    Voter,
+    Voter, admin,
     messages::{
         Admit, Canvass, ChangeVoters, Confirm, Envelope, Force, Found, Lineage, Message, Rejection, Response,
         RollCall, SnapshotPart,
@@ -187,6 +187,11 @@ impl Request {
     }
 
     async fn force(self, force: Force) -> Result<(), Refusal> {
+        let Replica { host, group, me, .. } = &*self.replica;
+        let own = [(me.clone(), self.replica.holding())].into();
+        admin::check_none_left_out(&host.rpc, *group, own, &force.survivors, self.deadline)
+            .await
+            .map_err(|error| Refusal::Invalid(error.to_string()))?;
         let done = self.replica.order(Order::Force(force)).await;
         done.then_some(()).ok_or_else(|| not_ready("the node is stopping"))
     }

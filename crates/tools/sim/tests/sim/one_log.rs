@@ -124,10 +124,17 @@ async fn a_log_that_was_forced_out_of_sight_of_the_voters_acknowledges_nothing()
     let voters = cluster.with_role(Role::Log).split_off(1);
     let cut = |node: &Address| voters.iter().for_each(|voter| cluster.bed.network.cut(node, voter));
     cut(&"operator:1".into());
+    cut(&former);
     force_recovery(&cluster, &former).await.unwrap();
     cluster.bed.network.heal();
-    assert!(leads(&cluster, &former).await);
-    assert_seals_hold(&cluster, &client, restart_leader(&cluster, &voters)).await;
+    let fault = async {
+        restart_leader(&cluster, &voters).await;
+        sleep(seconds(10)).await;
+        assert!(leads(&cluster, &former).await);
+        // It follows its own map by now, so the cluster can't be healthy with it.
+        cluster.retire(&former);
+    };
+    assert_seals_hold(&cluster, &client, fault).await;
 }
 
 /// The cluster has grown to three voters. The image is of the first one's disk from before that.

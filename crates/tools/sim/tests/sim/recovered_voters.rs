@@ -92,3 +92,12 @@ async fn a_recovery_ends_a_change_of_voters() {
         assert_works_without_filing_0(&client).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_former_voter_is_not_forced_while_it_reaches_voters_that_the_operator_does_not() {
+    let (cluster, client, logs) = with_former_voters().await;
+    logs[3..].iter().for_each(|voter| cluster.bed.network.cut("operator:1", voter));
+    let refusal = try_recovery(&cluster, &logs[..3]).await.unwrap_err();
+    assert!(refusal.contains(&format!("a newer log is on {}", logs[3])), "{refusal}");
+    assert_works_without_filing_0(&client).await;
+}
