@@ -19,15 +19,12 @@ HERE = Path(__file__).resolve().parent
 CHECKOUT = HERE.parents[1]
 PROGRAM = os.environ.get("TIDEMARK_PROGRAM", str(CHECKOUT / "target/debug/tidemark"))
 NAMES = sorted(path.stem for path in (HERE / "scripts").glob("*.py"))
-NEEDS_OLD_RELEASE = {"upgrade_changes_held_snippets"}
 # `tidemark up` takes its ports from above 10,000.
 FIRST_PORT, PORTS_EACH = 5000, 100
 LONGEST_SECONDS = 240
 
 
 def lacking(name):
-    if name in NEEDS_OLD_RELEASE and "RELEASED" not in os.environ:
-        return "it needs version 0.1.0's program in $RELEASED"
     return None
 
 

@@ -1,11 +1,15 @@
 //! Pins a request to three commits, and pins it afresh if nobody can serve them.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tidemark_api::ApiError;
 use tidemark_consensus::Barrier;
-use tidemark_core::Commits;
+use tidemark_core::{Commit, Commits};
 use tidemark_env::Env;
 use tokio::{
     sync::Semaphore,
@@ -53,6 +57,8 @@ const FIRST_BARRIER_PATIENCE: Duration = Duration::from_secs(2);
 pub struct Views {
     pub waves: Arc<Waves>,
     pub barriers: Arc<Barriers>,
+    /// The keyword commits of the holds that version 0.1.0 placed.
+    pub first_holds: OnceLock<BTreeSet<Commit>>,
     content: ContentRoom,
     open_requests: Semaphore,
     /// The newest commits that a search has been answered at, and when they last rose.
@@ -72,6 +78,7 @@ impl Views {
         Arc::new(Self {
             waves,
             barriers,
+            first_holds: OnceLock::new(),
             content,
             open_requests: Semaphore::new(MAX_OPEN_REQUESTS),
             answered,

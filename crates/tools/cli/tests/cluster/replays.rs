@@ -87,6 +87,28 @@ async fn holds_around_a_codebooks_move_replay_bit_for_bit() {
     }
 }
 
+#[tokio::test]
+async fn a_hold_keeps_the_snippets_of_the_release_that_placed_it() {
+    for (release, marks_common_words) in [("2dc3b9e", true), ("a9b040c", false)] {
+        let (mut cluster, _turn) = unpack(&archives().join(format!("{release}.tar.zst"))).await;
+        let at = recorded(&mut cluster)[0].1["at"].take();
+        cluster.start_stopped().await;
+        for (at, expected) in [(at, marks_common_words), (Value::Null, false)] {
+            let search = json!({"text": "the immunity", "snippets": true, "at": at, "timeout_ms": 60_000});
+            let snippet = cluster.post("/v1/search", search).await.unwrap()["hits"][0]["snippet"].take();
+            let highlights: Vec<[usize; 2]> = serde_json::from_value(snippet["highlights"].clone()).unwrap();
+            let text = snippet["text"].as_str().unwrap();
+            assert!(text.contains("the"), "{text}");
+            assert_eq!(
+                highlights.iter().any(|&[from, to]| &text[from..to] == "the"),
+                expected,
+                "{release} {at}"
+            );
+        }
+        cluster.kill_all().await;
+    }
+}
+
 /// Small whole numbers, which keep the archive small.
 fn vector(topic: u64, random: &mut StdRng) -> Vec<i8> {
     let mut centre = StdRng::seed_from_u64(topic);

@@ -2,6 +2,7 @@
 
 mod attempt;
 mod exhaustive;
+mod first_holds;
 
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, SearchRequest, SearchResponse};
@@ -60,8 +61,8 @@ impl Gateway {
     }
 
     async fn plan_and_search(&self, request: SearchRequest) -> Result<SearchResponse, ApiError> {
-        let Services { cluster, settings, shards, views, .. } = self.services()?;
-        let plan = &if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
+        let services @ Services { cluster, settings, shards, views, .. } = self.services()?;
+        let mut plan = if request.text.as_ref().is_some_and(|text| text.len() > INLINE_TEXT_BYTES) {
             let (settings, cluster) = (settings.clone(), *cluster);
             let deadline = Instant::now() + check_timeout(&request)?;
             let planned = off_thread(self.env(), deadline, move || Plan::new(request, &settings, cluster));
@@ -71,7 +72,8 @@ impl Gateway {
         } else {
             Plan::new(request, settings, *cluster)?
         };
-        let metrics = self.counters();
+        first_holds::keep_their_snippets(services, &mut plan).await?;
+        let (plan, metrics) = (&plan, self.counters());
         let response = views
             .pinned(&plan.wanted, |pin| async move {
                 let attempt = Attempt { plan, pin, shards, metrics };
