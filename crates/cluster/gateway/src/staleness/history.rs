@@ -276,7 +276,7 @@ impl Timeline {
         else {
             return;
         };
-        let stamped = self.stamped_in_stall(&self.newest).unwrap_or(absent);
+        let stamped = self.stamped_in_stall(&self.newest).map_or(absent, |stamped| stamped.min(absent));
         if self.anchors.len() == MAX_CEILINGS {
             self.anchors.pop_front();
         }
@@ -294,7 +294,9 @@ impl Timeline {
         // Elapsed time leaves out elections, and commit times stand still while clocks are set back.
         let gap_ms =
             stamp.elapsed_ms.saturating_sub(anchor.elapsed_ms).max(stamp.time.millis_since(anchor.time));
-        Some((stamped + Duration::from_millis(gap_ms)).clamp(earliest, absent))
+        // If the barriers paused too, it may have been stamped long after the last that lacked it.
+        let latest = self.present_at(stamp.commit).map_or(absent, |present| present.max(absent));
+        Some((stamped + Duration::from_millis(gap_ms)).clamp(earliest, latest))
     }
 
     /// The first moment at which the commit is known to have existed.

@@ -281,6 +281,19 @@ fn an_election_adds_nothing_to_the_age_of_the_commit_that_ends_it() {
 }
 
 #[test]
+fn an_outage_that_follows_a_stall_adds_nothing_to_the_age_of_the_commit_that_ends_it() {
+    let world = healthy();
+    let mut history = world.history_until(5000);
+    let first = CommitStamp { commit: Commit(21), elapsed_ms: 5000, ..world.stamp(60) };
+    let second = CommitStamp { commit: Commit(22), elapsed_ms: 5250, ..world.stamp(61) };
+    for (time, stamp) in [(5700, world.stamp(20)), (15_100, first), (15_200, first), (15_250, second)] {
+        world.observe(&mut history, time, stamp).unwrap();
+    }
+    let age = history.age_ms(Index::Dense, &first, world.now(15_250)).unwrap();
+    assert!((250..400).contains(&age), "{age}");
+}
+
+#[test]
 fn a_gateway_knows_that_its_clock_is_ahead_of_a_lone_voters() {
     let world = World { gateway_skew: 60_000, lone_voter: true, ..healthy() };
     assert_eq!(world.history_until(5000).own_clock_ahead_ms(world.now(5000)), Some(60_000));
