@@ -13,10 +13,11 @@ a waiting thread.
 
 ## Fix
 A call takes a place in line, with its ops, before it waits. Each turn first takes over the ops of every place up to its own, and turns are served in
-the order of the places.
+the order of the places. The async writer takes its place when it is called, not when its coroutine starts, because
+`asyncio.wait_for(..., 0)` cancels a task before any of its code has run.
 
 ## Test
-`test_sharing.py::test_a_call_that_is_cancelled_in_line_keeps_its_ops` failed before. The test of threads beside it passes on the old code too, as an
+`test_sharing.py::test_a_call_that_is_cancelled_in_line_keeps_its_ops` and `…_before_it_starts_keeps_its_ops` failed before. The test of threads beside it passes on the old code too, as an
 unfair lock can't be made to misbehave on demand. It guards the new line.
 
 ## Cost

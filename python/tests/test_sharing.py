@@ -36,6 +36,21 @@ def test_a_call_that_is_cancelled_in_line_keeps_its_ops(url):
     assert asyncio.run(run())[0].deleted_revision == 1
 
 
+def test_a_call_that_is_cancelled_before_it_starts_keeps_its_ops(url):
+    async def run():
+        async with AsyncClient(url) as client:
+            writer = client.writer("keyword", "w")
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(writer.write([Delete("unstarted", 1)]), 0)
+            first, second = writer.write(), writer.write(complete_through=datetime.now(UTC))
+            await second
+            await first
+            await client.remove_writer("keyword", "w")
+            return await client.read("keyword", ["unstarted"])
+
+    assert asyncio.run(run())[0].deleted_revision == 1
+
+
 def test_a_later_threads_watermark_waits_for_an_earlier_threads_ops(url):
     has_begun = threading.Event()
 

@@ -11,7 +11,7 @@ import httpx
 from ._base import BaseClient
 from ._calls import Call, Calls, P, T
 from ._connections import AsyncConnections, Outcome
-from ._delivery import Delivery
+from ._delivery import Delivery, Place
 from ._requests import Op, Query
 from ._results import Page
 from ._session import Index
@@ -92,14 +92,22 @@ class AsyncWriter:
     def __init__(self, client: AsyncClient, delivery: Delivery) -> None:
         self._client, self._delivery, self._turn = client, delivery, asyncio.Lock()
 
-    async def write(self, ops: Iterable[Op] = (), *, complete_through: datetime | None = None) -> None:
+    # These line up when called, since a coroutine that is cancelled before it starts runs none of its code.
+    def write(
+        self, ops: Iterable[Op] = (), *, complete_through: datetime | None = None
+    ) -> Coroutine[Any, Any, None]:
         self._delivery.check_watermark(complete_through)
         place = self._delivery.line_up()
         place.add(ops)
+        return self._write(place, complete_through)
+
+    def discard(self) -> Coroutine[Any, Any, list[Op]]:
+        return self._discard(self._delivery.line_up())
+
+    async def _write(self, place: Place, complete_through: datetime | None) -> None:
         async with self._turn:
             await self._client._run(self._delivery.write(place, complete_through))
 
-    async def discard(self) -> list[Op]:
-        place = self._delivery.line_up()
+    async def _discard(self, place: Place) -> list[Op]:
         async with self._turn:
             return self._delivery.discard(place)

@@ -37,7 +37,7 @@ class Place:
 
 
 class Delivery:
-    """Calls must take their turns one at a time, in the order in which they lined up."""
+    """Calls must take their turns one at a time. Each takes over the ops of those that lined up before it."""
 
     def __init__(self, calls: Calls, index: Index, name: str | None, patience: float) -> None:
         self._calls = calls
@@ -61,7 +61,8 @@ class Delivery:
         return place
 
     def _take_ops_through(self, place: Place) -> None:
-        taken = None
+        # A call that lined up later may have had its turn first.
+        taken = None if place in self._line else place
         while taken is not place:
             taken = self._line.popleft()
             self._pending.extend(taken.ops)
