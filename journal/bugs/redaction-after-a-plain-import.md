@@ -15,11 +15,17 @@ cluster had the same text, whoever had put it there and whatever it had replaced
 An equal revision passes only if this machine's cache says that the very same redaction passed the check before, and the lower
 revisions are sealed. An import of text without `--redact` empties that record.
 
+At first only the keyword index was asked, so a redaction of vectors at their own revision still exited with 0. The rule now holds in
+each index that the input has content for. A redaction of text alone is also refused where a vector index has that revision or a
+higher one, unless those vectors came with a redaction, since they may have been made from the old text.
+
 ## Test
-`imports::a_redaction_is_refused_at_a_revision_that_a_plain_import_has_corrected`.
+`imports::a_redaction_is_refused_at_a_revision_that_a_plain_import_has_corrected` and
+`a_redaction_is_refused_at_a_revision_whose_vectors_it_would_leave`.
 
 ## Cost
-A redaction that is repeated from another machine, or after a plain import, needs a higher revision.
+A redaction that is repeated from another machine, or after a plain import, needs a higher revision. Each id is read in all three
+indexes.
 
 ## What failed
 Asking only whether the lower revisions are sealed was considered. It passes when a revision that was itself a redaction is

@@ -14,12 +14,18 @@ The input was compared with the cluster once, before the first batch. `--redact`
 The comparison keeps a hash of each version that it saw or means to write. Each batch reads its ids again just before it is sent,
 and the import stops at any other version.
 
+That left the time between the read and the put, which two imports that started together often hit. So the text now goes with
+`only_if_newer`, unless it is meant to replace the revision that was read. Shards drop such a put if they hold its revision, as they do
+a restore's. The batch then reads its ids once more, and sends its vectors only if its own texts won.
+
 ## Test
-`imports::a_text_file_does_not_replace_one_that_arrived_after_the_comparison`.
+`imports::a_text_file_does_not_replace_one_that_arrived_after_the_comparison` and `…_after_the_last_look`.
 
 ## Cost
-A second read of each text file's or redaction's id, and two hashes in memory for each. The API has no conditional put, so a write
-that lands between a batch's read and its put is still replaced. That gap is one request long, or as long as the batch is retried.
+Two more reads of each text file's or redaction's id, and two hashes in memory for each. Its vectors wait for its text. The API has
+one more option. A file that corrects its own earlier text at the same revision is a plain put, so of two corrections at one moment
+the later wins.
 
 ## What failed
-Nothing else was tried.
+A put that is refused unless the index holds an expected version was dropped on paper. The sequencer never sees puts, and each
+partition applies its part of a batch alone, so nothing could refuse the batch whole.

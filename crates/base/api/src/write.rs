@@ -129,6 +129,9 @@ pub struct WriteRequest {
     /// The batch is saved within this many commits after the one in `session`, or never.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub land_within: Option<u64>,
+    /// A put changes nothing if the index holds its revision already.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_if_newer: bool,
     /// What made the puts' vectors. A cluster that records its models needs it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub models: Option<MadeBy>,

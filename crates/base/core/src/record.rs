@@ -120,8 +120,8 @@ pub struct Put {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Changes {
     pub puts: Vec<Put>,
-    /// This many of the first puts come from a backup. Those lose to any other put of their revision, even an earlier one.
-    pub restored: usize,
+    /// This many of the first puts lose to any other put of their revision, even an earlier one.
+    pub yielding: usize,
     /// Instructions that every partition gets, such as a new codebook. The log does not read them.
     pub directives: Vec<Bytes>,
 }
@@ -129,8 +129,8 @@ pub struct Changes {
 impl Changes {
     /// Adds the commit's next batch.
     pub fn append(&mut self, mut next: Self) {
-        self.puts.splice(self.restored..self.restored, next.puts.drain(..next.restored));
-        self.restored += next.restored;
+        self.puts.splice(self.yielding..self.yielding, next.puts.drain(..next.yielding));
+        self.yielding += next.yielding;
         self.puts.extend(next.puts);
         self.directives.extend(next.directives);
     }

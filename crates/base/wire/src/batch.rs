@@ -27,8 +27,8 @@ use zerocopy::{
 /// What every batch starts with.
 pub const MAGIC: [u8; 4] = *b"TMBA";
 const VERSION: u32 = 1;
-/// The same layout, for a restore's batches: see [`Changes::restored`].
-const RESTORED_VERSION: u32 = 2;
+/// The same layout, for puts that replace none of their own revision: see [`Changes::yielding`].
+const YIELDING_VERSION: u32 = 2;
 
 /// Encoding adds keys and headers to a request of the largest size, so it gets half as much again.
 pub const MAX_BYTES: usize = limits::MAX_BATCH_BYTES / 2 * 3;
@@ -90,14 +90,14 @@ pub fn encode(id: BatchId, expires: Commit, puts: &[Put], directives: &[Bytes]) 
     encode_as(VERSION, id, expires, puts, directives)
 }
 
-/// The same for puts that come from a backup.
-pub fn encode_restored(
+/// The same for puts that lose to any other of their revision.
+pub fn encode_yielding(
     id: BatchId,
     expires: Commit,
     puts: &[Put],
     directives: &[Bytes],
 ) -> Result<Bytes, BatchError> {
-    encode_as(RESTORED_VERSION, id, expires, puts, directives)
+    encode_as(YIELDING_VERSION, id, expires, puts, directives)
 }
 
 fn encode_as(
@@ -174,7 +174,7 @@ fn read_head(bytes: &[u8]) -> Result<&Header, BatchError> {
     if checksum(header.version.as_bytes(), &checked[CHECKED_FROM..]) != header.checksum.get() {
         return Err(Damaged("its head fails its checksum"));
     }
-    if ![VERSION, RESTORED_VERSION].contains(&header.version.get()) {
+    if ![VERSION, YIELDING_VERSION].contains(&header.version.get()) {
         return Err(BatchError::Newer(header.version.get()));
     }
     Ok(header)
@@ -294,8 +294,8 @@ impl Slice {
             Ok(())
         })?;
         let directives = postcard::from_bytes(directives).map_err(|_| Damaged("a directive is malformed"))?;
-        let restored = if read_head(&self.head)?.version.get() == RESTORED_VERSION { puts.len() } else { 0 };
-        Ok(Changes { puts, restored, directives })
+        let yielding = if read_head(&self.head)?.version.get() == YIELDING_VERSION { puts.len() } else { 0 };
+        Ok(Changes { puts, yielding, directives })
     }
 
     /// Visits the runs, and returns the encoded directives.

@@ -23,15 +23,16 @@ fn puts_real_vectors(op: &Op) -> bool {
 
 /// Drops those of the ops at the places `blanks` whose filing has real vectors, in the index or among the other ops.
 /// Under a redaction, vectors of a lower revision are about to be sealed, and so don't count.
+/// Also returns the ids whose zeros are left.
 pub async fn drop_needless(
     loader: &Loader,
     index: Index,
     ops: Vec<Op>,
     blanks: &[usize],
     redacts: bool,
-) -> Result<Vec<Op>, Error> {
+) -> Result<(Vec<Op>, HashSet<String>), Error> {
     if blanks.is_empty() {
-        return Ok(ops);
+        return Ok((ops, HashSet::new()));
     }
     let ids: Vec<_> = blanks.iter().map(|&place| ops[place].id.clone()).collect();
     let held = loader.read(index, &ids).await?;
@@ -44,5 +45,8 @@ pub async fn drop_needless(
     }
     let is_needless = |op: &Op| real.get(&op.id).is_some_and(|&real| !redacts || real >= op.revision);
     let needless: HashSet<_> = blanks.iter().filter(|&&place| is_needless(&ops[place])).collect();
-    Ok(ops.into_iter().enumerate().filter(|(place, _)| !needless.contains(place)).map(|(_, op)| op).collect())
+    let left =
+        blanks.iter().filter(|place| !needless.contains(place)).map(|&place| ops[place].id.clone()).collect();
+    let kept = ops.into_iter().enumerate().filter(|(place, _)| !needless.contains(place));
+    Ok((kept.map(|(_, op)| op).collect(), left))
 }

@@ -2,7 +2,7 @@
 //!
 //! An id that is made from a file's name says nothing of its folder, so another `complaint.txt` may have it already.
 //!
-//! A redaction seals only lower revisions, so it must have a higher one than every text that it is to remove. That the
+//! A redaction seals only lower revisions, so it must have a higher one than all text and vectors that it is to remove. That the
 //! cluster already has the redacted text at that revision proves nothing: a plain put may have laid it over the old
 //! text, which holds and receipts then still show. So an equal revision passes only as the repeat of a redaction that
 //! this machine has checked.
@@ -12,12 +12,13 @@ use std::{collections::HashSet, fs, path::Path};
 use serde_json::json;
 use tidemark_client::{
     Loader,
-    api::{ErrorCode, Fields, HeldDocument},
+    api::{ErrorCode, Fields, HeldDocument, Op, OpKind},
 };
-use tidemark_core::{Index, Revision};
+use tidemark_core::{Index, PerIndex, Revision};
 
 use crate::{
     Error, Filing, Input,
+    blanks::{held_values, is_blank},
     error::excerpt,
     memory::{Digest, Memory, digest},
     survey::MAX_FAULTS,
@@ -26,8 +27,11 @@ use crate::{
 /// In a cluster's history: each text that came from a text file, with that file. It tells a file that was edited from
 /// another file of the same name.
 const ORIGINS: &str = "origins";
-/// Each redacted text that passed the check, since the last import of text without `--redact`.
-const REDACTIONS: &str = "redactions";
+/// Each redacted content that passed the check, since the last import into its index without `--redact`.
+const REDACTIONS: PerIndex<&str> =
+    PerIndex { keyword: "redactions", dense: "dense-redactions", token: "token-redactions" };
+/// How far a stored vector may be from the one that was sent, as a share of its length, since the index rounds it.
+const ROUNDING: f64 = 0.02;
 
 fn origin(file: &Path, text: &str) -> Digest {
     let path = fs::canonicalize(file).unwrap_or_else(|_| file.into());
@@ -40,13 +44,54 @@ fn version(id: &str, revision: Revision, text: &str, fields: Option<&Fields>) ->
 }
 
 /// Tells a filing's id, revision, text and fields from any others. Nothing if it has no text.
-pub fn version_of(filing: &Filing) -> Option<Digest> {
+fn version_of(filing: &Filing) -> Option<Digest> {
     Some(version(&filing.id, filing.revision, filing.text.as_ref()?, filing.fields.as_ref()))
 }
 
 /// The same for what the keyword index shows.
-pub fn version_held(held: &HeldDocument) -> Option<Digest> {
+fn version_held(held: &HeldDocument) -> Option<Digest> {
     Some(version(&held.id, held.revision?, held.text.as_ref()?, held.fields.as_ref()))
+}
+
+fn own_values(filing: &Filing, index: Index) -> Option<&[f32]> {
+    match index {
+        Index::Keyword => None,
+        Index::Dense => filing.vector.as_ref().map(|vector| &vector.0[..]),
+        Index::Token => filing.tokens.as_ref().map(|tokens| &tokens.values[..]),
+    }
+}
+
+/// Tells what a filing brings for an index from any other content. Nothing if it brings none.
+fn content_of(filing: &Filing, index: Index) -> Option<Digest> {
+    if index == Index::Keyword {
+        return version_of(filing);
+    }
+    let start = json!([filing.id, filing.revision]).to_string();
+    let values: Vec<_> = own_values(filing, index)?.iter().flat_map(|value| value.to_le_bytes()).collect();
+    Some(digest("tidemark import vectors, version 1", &[start.as_bytes(), &values]))
+}
+
+/// Whether the index shows what the filing brings for it, at its revision.
+pub fn holds_same(filing: &Filing, index: Index, held: &HeldDocument) -> bool {
+    if index == Index::Keyword {
+        return version_held(held) == version_of(filing);
+    }
+    let values = own_values(filing, index).zip(held_values(held));
+    held.revision == Some(filing.revision) && values.is_some_and(|(sent, stored)| is_near(sent, &stored))
+}
+
+fn is_near(sent: &[f32], stored: &[f32]) -> bool {
+    let square = |value: f32| f64::from(value).powi(2);
+    let distance: f64 = sent.iter().zip(stored).map(|(sent, stored)| square(sent - stored)).sum();
+    let length: f64 = sent.iter().copied().map(square).sum();
+    sent.len() == stored.len() && distance <= ROUNDING.powi(2) * length
+}
+
+/// Those of the documents for which no put among `ops` is meant to replace the revision that is held.
+pub fn replacing_nothing(held: Vec<HeldDocument>, ops: &[Op]) -> HashSet<String> {
+    let puts: HashSet<_> =
+        ops.iter().filter(|op| op.op == OpKind::Put).map(|op| (&op.id, Some(op.revision))).collect();
+    held.into_iter().filter(|held| !puts.contains(&(&held.id, held.revision))).map(|held| held.id).collect()
 }
 
 /// Whether what the cluster holds under the filing's id can be a reason not to write it.
@@ -54,9 +99,9 @@ pub fn can_conflict(input: &Input, filing: &Filing) -> bool {
     input.redact || (filing.is_whole_file && !input.replace)
 }
 
-/// A plain import may put another text at the revision of a redaction, whose repeat would then not remove it.
-pub fn forget_redactions(history: &Path) {
-    let _ = fs::remove_file(history.join(REDACTIONS));
+/// A plain import may put other content at the revision of a redaction, whose repeat would then not remove it.
+pub fn forget_redactions(history: &Path, index: Index) {
+    let _ = fs::remove_file(history.join(REDACTIONS[index]));
 }
 
 /// What the comparison found.
@@ -69,27 +114,23 @@ pub struct Compared {
 }
 
 impl Compared {
-    /// The first of the ids that somebody else has written since. An import may take hours, so each batch asks.
-    pub async fn changed(
-        &self,
-        loader: &Loader,
-        ids: &[String],
-    ) -> Result<Option<String>, tidemark_client::Error> {
-        let is_new = |held: &HeldDocument| version_held(held).is_some_and(|it| !self.expected.contains(&it));
-        Ok(loader.read(Index::Keyword, ids).await?.into_iter().find(is_new).map(|held| held.id))
+    /// The first id that somebody else has written since. An import may take hours, so each batch asks.
+    pub fn changed<'a>(&self, held: &'a [HeldDocument]) -> Option<&'a str> {
+        let is_new = |held: &&HeldDocument| version_held(held).is_some_and(|it| !self.expected.contains(&it));
+        held.iter().find(is_new).map(|held| held.id.as_str())
     }
 }
 
 pub struct Conflicts<'a> {
     input: &'a Input,
     origins: Memory,
-    redactions: Memory,
+    redactions: PerIndex<Memory>,
 }
 
 impl<'a> Conflicts<'a> {
     pub fn new(input: &'a Input, history: Option<&Path>) -> Self {
         let open = |name| Memory::open(history.map(|history| history.join(name)));
-        Self { input, origins: open(ORIGINS), redactions: open(REDACTIONS) }
+        Self { input, origins: open(ORIGINS), redactions: PerIndex::from_fn(|index| open(REDACTIONS[index])) }
     }
 
     pub async fn check(mut self, loader: &Loader) -> Result<Compared, Error> {
@@ -97,11 +138,12 @@ impl<'a> Conflicts<'a> {
         let mut groups = self.input.groups(|input, filing| input.redact || filing.is_whole_file);
         while let Some(group) = groups.recv().await {
             let group = group.map_err(|bad| Error::Rejected(vec![bad]))?;
-            for (filing, held) in group.iter().zip(self.read(loader, &group).await?) {
-                faults.extend(self.fault(filing, &held).map(|cause| filing.place.bad(cause)));
+            for (filing, all) in group.iter().zip(self.read(loader, &group).await?) {
+                let held = &all.keyword;
+                faults.extend(self.fault(filing, &all).map(|cause| filing.place.bad(cause)));
                 let is_replaced = held.revision < Some(filing.revision);
-                compared.strangers += u64::from(is_replaced && self.is_stranger(filing, &held));
-                compared.expected.extend(version_held(&held).into_iter().chain(version_of(filing)));
+                compared.strangers += u64::from(is_replaced && self.is_stranger(filing, held));
+                compared.expected.extend(version_held(held).into_iter().chain(version_of(filing)));
                 self.remember(filing);
             }
             if faults.len() >= MAX_FAULTS {
@@ -113,7 +155,7 @@ impl<'a> Conflicts<'a> {
             return Err(Error::Rejected(faults));
         }
         self.origins.save();
-        self.redactions.save();
+        self.redactions.values().for_each(Memory::save);
         Ok(compared)
     }
 
@@ -121,8 +163,8 @@ impl<'a> Conflicts<'a> {
         if let Some(text) = filing.text.as_ref().filter(|_| filing.is_whole_file) {
             self.origins.add(origin(&filing.place.file, text));
         }
-        if let Some(version) = version_of(filing).filter(|_| self.input.redact) {
-            self.redactions.add(version);
+        for index in Index::ALL.into_iter().filter(|_| self.input.redact) {
+            content_of(filing, index).into_iter().for_each(|content| self.redactions[index].add(content));
         }
     }
 
@@ -135,8 +177,9 @@ impl<'a> Conflicts<'a> {
             && held.text.as_ref().is_some_and(is_from_elsewhere)
     }
 
-    fn fault(&self, filing: &Filing, held: &HeldDocument) -> Option<String> {
-        if let Some(fault) = self.input.redact.then(|| self.redaction_fault(filing, held)).flatten() {
+    fn fault(&self, filing: &Filing, all: &PerIndex<HeldDocument>) -> Option<String> {
+        let held = &all.keyword;
+        if let Some(fault) = self.input.redact.then(|| self.redaction_fault(filing, all)).flatten() {
             return Some(fault);
         }
         // A redaction can't be undone, so there a warning afterwards would come too late.
@@ -151,8 +194,8 @@ impl<'a> Conflicts<'a> {
     }
 
     /// Why the redaction would leave something that it is meant to remove.
-    fn redaction_fault(&self, filing: &Filing, held: &HeldDocument) -> Option<String> {
-        let (id, below) = (excerpt(&filing.id), Revision(filing.revision.0 - 1));
+    fn redaction_fault(&self, filing: &Filing, all: &PerIndex<HeldDocument>) -> Option<String> {
+        let (held, id, below) = (&all.keyword, excerpt(&filing.id), Revision(filing.revision.0 - 1));
         if held.revision.is_none() && held.deleted_revision.is_none() {
             let advice = match filing.is_whole_file {
                 true => {
@@ -165,34 +208,62 @@ impl<'a> Conflicts<'a> {
                  to arrive, first run `tidemark seal ID --through {below}`"
             ));
         }
-        // Without a text, what is held is sealed already.
-        let revision = held.revision.filter(|_| held.text.is_some())?;
-        let is_repeat = |version| {
-            version_held(held) == Some(version)
-                && self.redactions.knows(&version)
-                && held.deleted_revision >= Some(below)
-        };
-        // Vectors follow the text of their revision.
-        let may_be_equal = version_of(filing).is_none_or(is_repeat);
-        (revision > filing.revision || (revision == filing.revision && !may_be_equal)).then(|| {
-            format!(
-                "the cluster holds {id} at revision {revision}, and a redaction at revision {} would not remove any \
-                 text that this revision has had; give it revision {}",
+        Index::ALL.into_iter().find_map(|index| {
+            let (revision, content) = (self.uncovered(filing, index, all)?, if index == Index::Keyword { "text" } else { "vectors" });
+            let other_way = match filing.has_content_for(index) {
+                true => String::new(),
+                false => format!(
+                    ". If they were made from the redacted text, run `tidemark seal ID --through {below}` and import without --redact"
+                ),
+            };
+            Some(format!(
+                "the {index} index holds {id} at revision {revision}, and a redaction at revision {} would not remove any \
+                 {content} that this revision has had; give it revision {}{other_way}",
                 filing.revision,
                 revision.0 + 1
-            )
+            ))
         })
     }
 
-    async fn read(&self, loader: &Loader, filings: &[Filing]) -> Result<Vec<HeldDocument>, Error> {
+    /// The revision that the index shows, if the redaction would leave content of it that should go.
+    fn uncovered(&self, filing: &Filing, index: Index, all: &PerIndex<HeldDocument>) -> Option<Revision> {
+        let (held, values) = (&all[index], held_values(&all[index]));
+        // Without content, what is held is sealed already.
+        let revision =
+            held.revision.filter(|&it| it >= filing.revision && (held.text.is_some() || values.is_some()))?;
+        let follows_a_seal = |index| {
+            let held: &HeldDocument = &all[index];
+            held.revision == Some(filing.revision)
+                && held.deleted_revision >= Some(Revision(filing.revision.0 - 1))
+        };
+        let is_repeat = |index| {
+            follows_a_seal(index)
+                && holds_same(filing, index, &all[index])
+                && content_of(filing, index).is_some_and(|it| self.redactions[index].knows(&it))
+        };
+        let is_harmless = if filing.has_content_for(index) {
+            // The redaction of a text leaves zeros until its vectors come.
+            is_repeat(index) || (follows_a_seal(index) && values.is_some_and(|values| is_blank(&values)))
+        } else {
+            // Vectors may tell of the old text, unless they came with a redaction or after this one.
+            filing.text.is_none() || follows_a_seal(index) || is_repeat(Index::Keyword)
+        };
+        (!is_harmless).then_some(revision)
+    }
+
+    /// Only a redaction needs the vector indexes.
+    async fn read(&self, loader: &Loader, filings: &[Filing]) -> Result<Vec<PerIndex<HeldDocument>>, Error> {
         let ids: Vec<_> = filings.iter().map(|filing| filing.id.clone()).collect();
+        let mut all = vec![PerIndex::<HeldDocument>::default(); ids.len()];
         // It has been said that whatever is there may go.
         let may_go_unread = self.input.replace && !self.input.redact;
-        match loader.read(Index::Keyword, &ids).await {
-            Err(error) if error.code() == Some(ErrorCode::Forbidden) && may_go_unread => {
-                Ok(vec![HeldDocument::default(); ids.len()])
+        for index in Index::ALL.into_iter().filter(|&index| self.input.redact || index == Index::Keyword) {
+            match loader.read(index, &ids).await {
+                Ok(held) => all.iter_mut().zip(held).for_each(|(all, held)| all[index] = held),
+                Err(error) if error.code() == Some(ErrorCode::Forbidden) && may_go_unread => {}
+                Err(error) => return Err(Error::Uncompared(error.into())),
             }
-            held => held.map_err(|error| Error::Uncompared(error.into())),
         }
+        Ok(all)
     }
 }

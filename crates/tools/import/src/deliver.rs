@@ -13,17 +13,17 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use tidemark_client::{
     Client, Loaded, Loader,
-    api::{MadeBy, OpKind, Session, Wait, WriteRequest},
+    api::{MadeBy, Op, OpKind, Session, Wait, WriteRequest},
 };
 use tidemark_core::{DocKey, Index, PerIndex};
 use tokio::sync::mpsc;
 
 use crate::{
-    Encode, Error, Input, Survey,
+    Encode, Error, Input, Place, Survey,
     batch::{Batch, Batcher},
     blanks,
     bookmark::Bookmark,
-    conflicts::{Compared, Conflicts, forget_redactions},
+    conflicts::{Compared, Conflicts, forget_redactions, replacing_nothing},
     error::excerpt,
     resume,
     unfinished::Mark,
@@ -72,7 +72,7 @@ pub struct Outcome {
 struct Saved {
     filings: u64,
     input_bytes: u64,
-    /// For each index that had ops, with how many were puts.
+    /// For each write, with how many were puts.
     parts: Vec<(Index, u64, Loaded)>,
 }
 
@@ -106,8 +106,11 @@ impl Import {
         let resumed = resume::find(&loader, &self.input, bookmarked, self.encode.is_some()).await?;
         let resumed_after = resumed.after;
 
-        if !self.input.redact && self.survey.content.keyword > 0 {
-            history.as_deref().into_iter().for_each(forget_redactions);
+        if let Some(history) = history.as_deref().filter(|_| !self.input.redact) {
+            let is_fed = |&index: &Index| {
+                self.survey.content[index] > 0 || (self.encode.is_some() && self.survey.encodable > 0)
+            };
+            Index::ALL.into_iter().filter(is_fed).for_each(|index| forget_redactions(history, index));
         }
         let mark = Arc::new(marks.as_deref().and_then(Mark::place));
         let noted = mark.clone();
@@ -163,26 +166,62 @@ impl Import {
         Ok(outcome)
     }
 
+    /// Text goes first where it was compared with the cluster: if another writer's won, so must its vectors.
     async fn save(
         &self,
         loader: &Arc<Loader>,
         compared: &Compared,
         mut batch: Batch,
     ) -> Result<Saved, Error> {
-        let parts = Index::ALL.map(|index| (index, mem::take(&mut batch.ops[index])));
-        let (from, all_blanks) = (&batch.from, &batch.blanks);
+        let [texts, dense, token] = Index::ALL.map(|index| mem::take(&mut batch.ops[index]));
+        let from = &batch.from;
         let unread = |index, cause| Error::Unread { index, from: from.clone(), cause: Box::new(cause) };
-        let changed = compared.changed(loader, &batch.compared).await;
-        if let Some(id) = changed.map_err(|cause| unread(Index::Keyword, cause))? {
-            return Err(Error::Overtaken { id: excerpt(&id), from: from.clone() });
-        }
-        let writes = parts.into_iter().filter(|(_, ops)| !ops.is_empty()).map(async |(index, ops)| {
-            let ops = blanks::drop_needless(loader, index, ops, &all_blanks[index], self.input.redact).await;
-            let ops = ops.map_err(|cause| unread(index, cause))?;
+        let compare = async || {
+            let held = loader.read(Index::Keyword, &batch.compared).await;
+            let held = held.map_err(|cause| unread(Index::Keyword, cause))?;
+            match compared.changed(&held) {
+                Some(id) => Err(Error::Overtaken { id: excerpt(id), from: from.clone() }),
+                None => Ok(held),
+            }
+        };
+        let save_texts = async {
+            let yielding = replacing_nothing(compare().await?, &texts);
+            let parts = self.write(loader, Index::Keyword, texts, &yielding, from).await?;
+            compare().await.map(|_| parts)
+        };
+        let save_vectors =
+            try_join_all([(Index::Dense, dense), (Index::Token, token)].map(async |(index, ops)| {
+                let kept =
+                    blanks::drop_needless(loader, index, ops, &batch.blanks[index], self.input.redact).await;
+                let (ops, zeros) = kept.map_err(|cause| unread(index, cause))?;
+                self.write(loader, index, ops, &zeros, from).await
+            }));
+        let (mut parts, vectors) = if batch.compared.is_empty() {
+            tokio::try_join!(save_texts, save_vectors)?
+        } else {
+            (save_texts.await?, save_vectors.await?)
+        };
+        parts.extend(vectors.into_iter().flatten());
+        Ok(Saved { parts, filings: batch.filings, input_bytes: batch.input_bytes })
+    }
+
+    /// The puts of the ids in `yielding` replace none of their own revision, which another writer may have saved since
+    /// the index was read.
+    async fn write(
+        &self,
+        loader: &Arc<Loader>,
+        index: Index,
+        ops: Vec<Op>,
+        yielding: &HashSet<String>,
+        from: &Place,
+    ) -> Result<Vec<(Index, u64, Loaded)>, Error> {
+        let (yielding, plain): (Vec<_>, _) = ops.into_iter().partition(|op| yielding.contains(&op.id));
+        let parts = [(true, yielding), (false, plain)].into_iter().filter(|(_, ops)| !ops.is_empty());
+        let writes = parts.map(async |(only_if_newer, ops)| {
             let (loader, count) =
                 (loader.clone(), ops.iter().filter(|op| op.op == OpKind::Put).count() as u64);
-            let write =
-                WriteRequest { wait: Some(Wait::Searchable), models: self.made_by.clone(), ..ops.into() };
+            let (wait, models) = (Some(Wait::Searchable), self.made_by.clone());
+            let write = WriteRequest { wait, models, only_if_newer, ..ops.into() };
             // In a task of its own, so that several batches are turned into JSON at once.
             let loaded = tokio::spawn(async move { loader.load(index, write).await }).await;
             match loaded.expect("a write does not panic") {
@@ -190,11 +229,7 @@ impl Import {
                 Err(cause) => Err(Error::Unsaved { index, from: from.clone(), cause: cause.into() }),
             }
         });
-        Ok(Saved {
-            parts: try_join_all(writes).await?,
-            filings: batch.filings,
-            input_bytes: batch.input_bytes,
-        })
+        try_join_all(writes).await
     }
 }
 

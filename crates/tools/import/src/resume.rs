@@ -12,16 +12,10 @@ use tidemark_client::{
 };
 use tidemark_core::{DocKey, Index, Revision};
 
-use crate::{
-    Error, Filing, Input,
-    blanks::held_values,
-    conflicts::{version_held, version_of},
-};
+use crate::{Error, Filing, Input, conflicts::holds_same};
 
 /// Bounds the memory. Past it, the rest of the bookmarked filings are written again.
 const MAX_DIFFERING: usize = 900_000;
-/// How far a stored vector may be from the one that was sent, as a share of its length, since the index rounds it.
-const ROUNDING: f64 = 0.02;
 
 #[derive(Default)]
 pub struct Resumed {
@@ -93,19 +87,10 @@ fn has_lost(filing: &Filing, held: &HeldDocument) -> bool {
 }
 
 fn is_held(filing: &Filing, index: Index, held: &HeldDocument) -> bool {
-    let sent = match index {
-        Index::Keyword => return version_held(held) == version_of(filing),
-        Index::Dense => filing.vector.as_ref().map(|vector| &vector.0),
-        Index::Token => filing.tokens.as_ref().map(|tokens| &tokens.values),
-    };
     // Vectors that are made from the text are not made again just to be compared, which is what resuming saves.
-    held.revision == Some(filing.revision)
-        && sent.is_none_or(|sent| held_values(held).is_some_and(|stored| is_near(sent, &stored)))
-}
-
-fn is_near(sent: &[f32], stored: &[f32]) -> bool {
-    let square = |value: f32| f64::from(value).powi(2);
-    let distance: f64 = sent.iter().zip(stored).map(|(sent, stored)| square(sent - stored)).sum();
-    let length: f64 = sent.iter().copied().map(square).sum();
-    sent.len() == stored.len() && distance <= ROUNDING.powi(2) * length
+    if filing.has_content_for(index) {
+        holds_same(filing, index, held)
+    } else {
+        held.revision == Some(filing.revision)
+    }
 }

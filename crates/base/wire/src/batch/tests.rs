@@ -40,7 +40,7 @@ proptest! {
         prop_assert_eq!((layout.id, layout.expires, layout.bytes()), (ID, Commit(9), batch.len()));
         prop_assert!(batch.len() <= size_bound(&puts, &directives));
         let changes = layout.slice(&batch, slots).decode(ID, slots).unwrap();
-        prop_assert_eq!(changes, Changes { puts: expected(&puts, slots), restored: 0, directives });
+        prop_assert_eq!(changes, Changes { puts: expected(&puts, slots), yielding: 0, directives });
     }
 
     #[test]

@@ -15,13 +15,13 @@ use crate::error::unavailable;
 
 const BEAT: Duration = Duration::from_millis(100);
 /// Writers wait at least this long for an answer, since an election takes about as long.
-const LEAST_PAUSE: Duration = Duration::from_secs(1);
+pub const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// Requests that were sent during a pause wait in the sockets, and seem new when they are read. That takes less than this.
 const BACKLOG_TIME: Duration = Duration::from_secs(1);
 
-/// Whether a late copy could replace newer content. Deletes can't, and the log refuses what is past its last commit.
+/// Whether a late copy could replace newer content. Deletes and yielding puts can't, and the log refuses what is past its last commit.
 pub fn can_undo(submission: &Submission) -> bool {
-    !submission.puts.is_empty() && submission.last_commit.is_none()
+    !submission.puts.is_empty() && !submission.is_restored && submission.last_commit.is_none()
 }
 
 pub struct Pulse(Mutex<Beats>);

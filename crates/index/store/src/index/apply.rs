@@ -34,8 +34,8 @@ use crate::{
 pub struct Step<'a> {
     pub record: &'a Record,
     pub puts: &'a [Put],
-    /// The places of those that come from a backup.
-    pub restored: Range<usize>,
+    /// The places of those that lose to any other put of their revision.
+    pub yielding: Range<usize>,
 }
 
 /// A put that won.
@@ -128,15 +128,14 @@ impl<F: IndexFormat> IndexStore<F> {
         });
     }
 
-    fn decide_puts(&self, Step { record, puts, restored }: &Step<'_>, outcome: &mut Outcome) {
-        // A writer may have corrected the filing at this very revision since the backup.
+    fn decide_puts(&self, Step { record, puts, yielding }: &Step<'_>, outcome: &mut Outcome) {
         let is_held = |put: &Put| {
             self.documents.look_up(put.key, |document, _| {
                 document.held(F::INDEX, record.stamp.commit).is_some_and(|it| it.revision() == put.revision)
             })
         };
         let contenders =
-            puts.iter().enumerate().filter(|(place, put)| !(restored.contains(place) && is_held(put)));
+            puts.iter().enumerate().filter(|(place, put)| !(yielding.contains(place) && is_held(put)));
         // Only a commit's winning put for each document can ever be seen: the highest, and then the latest.
         let mut best: Vec<(usize, &Put)> = contenders.collect();
         best.sort_unstable_by_key(|&(place, put)| {

@@ -76,7 +76,7 @@ impl Store {
             .collect();
         let steps = run.iter().zip(&puts).map(|((record, changes), puts)| {
             let first_new = puts.len() - changes.puts.len();
-            Step { record, puts, restored: first_new..first_new + changes.restored }
+            Step { record, puts, yielding: first_new..first_new + changes.yielding }
         });
         let steps: Vec<_> = steps.collect();
         self.dense.apply(&steps, Some(assignments));
@@ -98,7 +98,7 @@ impl Store {
 fn steps(commits: &[(Record, Changes)]) -> Vec<Step<'_>> {
     commits
         .iter()
-        .map(|(record, changes)| Step { record, puts: &changes.puts, restored: 0..changes.restored })
+        .map(|(record, changes)| Step { record, puts: &changes.puts, yielding: 0..changes.yielding })
         .collect()
 }
 

@@ -91,6 +91,7 @@ impl<G: Gateway> Run<'_, G> {
             wait: random.percent(5).then_some(Wait::Searchable),
             session: Some(session),
             models: None,
+            only_if_newer: false,
         };
         let docs: Vec<_> = batch.changes.iter().rev().take(8).map(|change| change.doc()).collect();
         let (name, spoiled) = (self.now(), batch.spoiled);

@@ -4,7 +4,7 @@ use std::{
     fs,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
 };
 
@@ -255,21 +255,83 @@ async fn an_import_resumes_at_the_first_filing_that_has_changed_since_it_stopped
 async fn a_text_file_does_not_replace_one_that_arrived_after_the_comparison() {
     let (cluster, desk) = (Cluster::start().await, Desk::new());
     fs::write(desk.path().join("motion.txt"), "Smith v. Jones").unwrap();
-    // The other import runs as soon as the first read has been answered.
-    let (gateway, has_read) = (Arc::new(Gateway::new(cluster.url.clone())), Arc::new(AtomicBool::new(false)));
-    let racing = proxy_after(&cluster, move |path| {
-        let (gateway, is_first_read) =
-            (gateway.clone(), path.ends_with("/read") && !has_read.swap(true, SeqCst));
+    let put = json!({"op": "put", "id": "motion.txt", "revision": 1, "text": "Doe v. Acme"});
+    let racing = writing_after_read(&cluster, "keyword", 1, put).await;
+    assert_says(&desk.run(&racing, "import motion.txt").await.unwrap_err(), &["another writer changed"]);
+    assert_eq!(text_of(&cluster, "motion.txt").await, "Doe v. Acme");
+}
+
+/// A proxy through which `index` gets `put` from another writer, just after its `nth` read has been answered.
+async fn writing_after_read(cluster: &Gateway, index: &'static str, nth: usize, put: Value) -> Gateway {
+    let (gateway, reads) = (Arc::new(Gateway::new(cluster.url.clone())), Arc::new(AtomicUsize::new(1)));
+    proxy_after(cluster, move |path| {
+        let is_due = path.ends_with(&format!("{index}/read")) && reads.fetch_add(1, SeqCst) == nth;
+        let (gateway, put) = (gateway.clone(), put.clone());
         async move {
-            if is_first_read {
-                let put = json!({"op": "put", "id": "motion.txt", "revision": 1, "text": "Doe v. Acme"});
-                gateway.write("keyword", json!([put])).await;
+            if is_due {
+                gateway.write(index, json!([put])).await;
             }
         }
     })
-    .await;
-    assert_says(&desk.run(&racing, "import motion.txt").await.unwrap_err(), &["another writer changed"]);
+    .await
+}
+
+async fn held_in(cluster: &Gateway, index: &str, id: &str) -> Value {
+    let session = cluster.write(index, json!([])).await["session"].clone();
+    cluster.read(index, json!({"ids": [id], "session": session})).await["documents"][0].clone()
+}
+
+#[tokio::test]
+async fn a_text_file_does_not_replace_one_that_arrived_after_the_last_look() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    fs::write(desk.path().join("motion.txt"), "Smith v. Jones").unwrap();
+    let put = json!({"op": "put", "id": "motion.txt", "revision": 1, "text": "Doe v. Acme"});
+    let racing = writing_after_read(&cluster, "keyword", 2, put).await;
+    let refusal = desk.run(&racing, "import motion.txt --blank-vectors").await.unwrap_err();
+    assert_says(&refusal, &["another writer changed"]);
     assert_eq!(text_of(&cluster, "motion.txt").await, "Doe v. Acme");
+    assert_eq!(held_in(&cluster, "dense", "motion.txt").await["revision"], Value::Null);
+}
+
+#[tokio::test]
+async fn blank_vectors_replace_no_real_ones_that_arrived_after_the_last_look() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    desk.write("text.jsonl", ["a", "b"].map(|id| json!({"id": id, "text": "filing"})));
+    let put = json!({"op": "put", "id": "a", "revision": 1, "vector": [1, 0, 0, 0]});
+    let racing = writing_after_read(&cluster, "dense", 1, put).await;
+    desk.run(&racing, "import text.jsonl --blank-vectors").await.unwrap();
+    for (id, first) in [("a", 1.0), ("b", 0.0)] {
+        assert_eq!(held_in(&cluster, "dense", id).await["vector"][0].as_f64().unwrap().round(), first);
+    }
+}
+
+#[tokio::test]
+async fn a_redaction_is_refused_at_a_revision_whose_vectors_it_would_leave() {
+    let (cluster, desk) = (Cluster::start().await, Desk::new());
+    let run = async |line| desk.run(&cluster, line).await;
+    desk.write("named.jsonl", [json!({"id": "a", "text": "Jane Doe"})]);
+    desk.write("redacted.jsonl", [json!({"id": "a", "text": "a minor"})]);
+    desk.write("old.jsonl", [json!({"id": "a", "vector": [1, 0, 0, 0], "tokens": [[1, 0, 0, 0]]})]);
+    desk.write("new.jsonl", [json!({"id": "a", "vector": [0, 1, 0, 0], "tokens": [[0, 1, 0, 0]]})]);
+    run("import named.jsonl").await.unwrap();
+    run("import old.jsonl --revision 2").await.unwrap();
+    for line in ["import new.jsonl --redact --revision 2", "import redacted.jsonl --redact --revision 2"] {
+        assert_says(&run(line).await.unwrap_err(), &["dense index", "give it revision 3"]);
+    }
+
+    // Text and vectors may be redacted apart, in either order, and again.
+    for line in [
+        "import redacted.jsonl --redact --revision 3 --blank-vectors",
+        "import new.jsonl --redact --revision 3",
+        "import new.jsonl --redact --revision 4",
+        "import redacted.jsonl --redact --revision 4",
+        "import new.jsonl --redact --revision 4",
+        "import old.jsonl --revision 4",
+        "import new.jsonl --revision 4",
+    ] {
+        run(line).await.unwrap();
+    }
+    assert_says(&run("import new.jsonl --redact --revision 4").await.unwrap_err(), &["give it revision 5"]);
 }
 
 /// A proxy in front of a gateway. It answers in the gateway's place where `intercept` gives a status.
