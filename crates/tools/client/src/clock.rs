@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidemark_api::WriteRequest;
+use tidemark_api::{Session, WriteRequest, WriteResponse};
 use tidemark_core::{Index, PerIndex, Timestamp};
 use tokio::time::Instant;
 
@@ -18,20 +18,24 @@ const DRIFT: u32 = 1000;
 /// A larger lead may only show that the last answer was slow, so it is measured again.
 const DOUBTFUL_LEAD_MS: u64 = 250;
 
-/// Each index's latest commit time, and when it was heard.
+/// Each index's latest commit time with its session, and when they were heard.
 #[derive(Default)]
-pub(crate) struct CommitTimes(Mutex<PerIndex<Option<(Timestamp, Instant)>>>);
+pub(crate) struct CommitTimes(Mutex<PerIndex<Option<(Timestamp, Session, Instant)>>>);
 
 impl CommitTimes {
-    pub fn note(&self, index: Index, time: Timestamp) {
+    pub fn note(&self, index: Index, saved: &WriteResponse) {
         let latest = &mut self.0.lock()[index];
-        if latest.is_none_or(|(known, _)| known <= time) {
-            *latest = Some((time, Instant::now()));
+        if latest.is_none_or(|(known, ..)| known <= saved.commit_time) {
+            *latest = Some((saved.commit_time, saved.session, Instant::now()));
         }
     }
 
+    pub fn session_within(&self, index: Index, age: Duration) -> Option<Session> {
+        self.0.lock()[index].filter(|(.., heard)| heard.elapsed() < age).map(|(_, session, _)| session)
+    }
+
     fn now_at_least(&self, index: Index) -> Option<Timestamp> {
-        let (time, heard) = self.0.lock()[index]?;
+        let (time, _, heard) = self.0.lock()[index]?;
         let passed = heard.elapsed();
         Some(time.plus_millis((passed - passed / DRIFT).as_millis() as u64))
     }

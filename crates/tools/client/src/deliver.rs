@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use serde::Serialize;
-use tidemark_api::{OpKind, WriteRequest, WriteResponse};
+use tidemark_api::{Landing, OpKind, WriteRequest, WriteResponse};
 use tidemark_core::{Commit, Index, Timestamp};
 use tokio::time::Instant;
 
@@ -24,13 +24,15 @@ pub struct Delivered {
     pub deletes_ahead: Option<Commit>,
 }
 
-/// A batch with a lead that it did not have, to save copying its ops.
+/// A batch with terms that it did not have, to save copying its ops.
 #[derive(Serialize)]
-struct WithLead<'a> {
+struct WithTerms<'a> {
     #[serde(flatten)]
     write: &'a WriteRequest,
     #[serde(skip_serializing_if = "Option::is_none")]
     clock_lead_ms: Option<u64>,
+    #[serde(flatten)]
+    landing: Landing,
 }
 
 /// The growing pauses between the attempts at one batch.
@@ -72,6 +74,7 @@ impl Client {
     /// its watermark. After an error, those deletes or the whole batch may have been saved.
     ///
     /// A watermark without `clock_lead_ms` is taken to be by this machine's clock, and gets that clock's lead.
+    /// Unless the batch has a session, no copy of it lands after this client has removed a writer.
     pub async fn deliver(
         &self,
         index: Index,
@@ -93,13 +96,12 @@ impl Client {
         patience: Duration,
     ) -> Result<Delivered, Error> {
         let mut pauses = Pauses::until(Instant::now() + patience);
-        let request = Request::write(index, &WithLead { write, clock_lead_ms });
         let mut deletes_ahead = None;
         let (mut throttled, mut failed) = (0, 0);
         loop {
-            let error = match self.call_counting::<WriteResponse>(&request, &mut failed).await {
+            let error = match self.send_once(index, write, clock_lead_ms, &mut failed).await {
                 Ok(response) => {
-                    self.commit_times().note(index, response.commit_time);
+                    self.commit_times().note(index, &response);
                     return Ok(Delivered { response, throttled, failed, deletes_ahead });
                 }
                 Err(error) if error.is_transient() => error,
@@ -115,6 +117,24 @@ impl Client {
                 return Err(error);
             }
         }
+    }
+
+    async fn send_once(
+        &self,
+        index: Index,
+        write: &WriteRequest,
+        clock_lead_ms: Option<u64>,
+        failed: &mut u32,
+    ) -> Result<WriteResponse, Error> {
+        let is_bounded_here = write.complete_through.is_some() && write.landing() == Landing::default();
+        let landing = if is_bounded_here { self.watermark_landing(index).await? } else { Landing::default() };
+        let (request, failed_before) =
+            (Request::write(index, &WithTerms { write, clock_lead_ms, landing }), *failed);
+        let outcome = self.call_counting(&request, failed).await;
+        if *failed > failed_before {
+            self.note_unanswered(index, landing);
+        }
+        outcome
     }
 
     async fn send_deletes_alone(

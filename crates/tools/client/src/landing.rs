@@ -19,8 +19,28 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(6);
 /// For a call that the first terms were too short for. These outlast a gateway's wait for the log.
 const SECOND_LAND_WITHIN: u64 = 600;
 const SECOND_TIMEOUT: Duration = Duration::from_secs(21);
+/// A stream of watermarks does not wait for its unanswered attempts, so they may have many commits.
+const WATERMARK_LAND_WITHIN: u64 = 1000;
+/// A session this old leaves three quarters of those.
+const WATERMARK_SESSION_AGE: Duration = Duration::from_secs(5);
 
 impl Client {
+    pub(crate) async fn watermark_landing(&self, index: Index) -> Result<Landing, Error> {
+        let session = match self.commit_times().session_within(index, WATERMARK_SESSION_AGE) {
+            Some(session) => session,
+            None => self.reach(index, Commit::ZERO).await?,
+        };
+        Ok(Landing { session: Some(session), land_within: Some(WATERMARK_LAND_WITHIN) })
+    }
+
+    /// Makes the next bounded call, such as a writer's removal, wait until that attempt can't land.
+    pub(crate) fn note_unanswered(&self, index: Index, landing: Landing) {
+        if let Landing { session: Some(session), land_within: Some(commits) } = landing {
+            let last = &mut self.in_doubt_through().lock()[index];
+            *last = Commit(session.0[index].0 + commits).max(*last);
+        }
+    }
+
     /// As [`Client::call`], for a change that `index` saves. No copy of it acts after this has returned an answer.
     pub(crate) async fn call_bounded<T: DeserializeOwned>(
         &self,
@@ -46,7 +66,8 @@ impl Client {
         let in_doubt = &Mutex::new(None);
         let attempt = |gateway| async move {
             let earlier = *in_doubt.lock();
-            let session = self.reach(index, earlier.unwrap_or(Commit::ZERO)).await?;
+            let watermark = self.in_doubt_through().lock()[index];
+            let session = self.reach(index, watermark.max(earlier.unwrap_or_default())).await?;
             *in_doubt.lock() = Some(Commit(session.0[index].0 + land_within));
             let landing = Landing { session: Some(session), land_within: Some(land_within) };
             let outcome = self.attempt(gateway, &Request { timeout, ..request(landing) }).await;
@@ -69,6 +90,7 @@ impl Client {
         loop {
             let saved: WriteResponse =
                 self.call(&Request { timeout: SECOND_TIMEOUT, ..empty.clone() }).await?;
+            self.commit_times().note(index, &saved);
             // Only another cluster gives a commit that is no later, and that one refuses the earlier attempt's session.
             if saved.commit >= commit || saved.commit <= previous {
                 return Ok(saved.session);

@@ -53,22 +53,27 @@ fn redaction() -> WriteRequest {
 #[tokio::test]
 async fn throttled_deletes_go_ahead_once_and_without_the_watermark() {
     let lagging = Some(ErrorCode::IndexLagging);
-    let (url, seen) = gateway(&[lagging, None, lagging, Some(ErrorCode::Unavailable)]).await;
+    let (url, seen) = gateway(&[None, lagging, None, lagging, Some(ErrorCode::Unavailable)]).await;
     let client = Client::for_url(&url).unwrap();
     let delivered = client.deliver(Index::Keyword, &redaction(), Duration::from_secs(60)).await.unwrap();
     assert_eq!((delivered.throttled, delivered.failed), (2, 1));
-    let whole = json!(redaction());
+    let session = "7.0.0".parse().ok();
+    let whole = json!(WriteRequest { session, land_within: Some(1000), ..redaction() });
     let alone = json!({"ops": [{"op": "delete", "id": "a", "revision": 1}]});
     let bodies: Vec<Value> = seen.lock().iter().map(|request| request.2.clone()).collect();
-    assert_eq!(bodies, [&whole, &alone, &whole, &whole, &whole].map(Value::clone));
+    assert_eq!(bodies, [&json!({"ops": []}), &whole, &alone, &whole, &whole, &whole].map(Value::clone));
 }
 
 #[tokio::test]
 async fn a_rejected_batch_is_not_sent_again() {
-    let (url, seen) = gateway(&[Some(ErrorCode::InvalidRequest)]).await;
+    let (url, seen) = gateway(&[None, Some(ErrorCode::InvalidRequest)]).await;
     let client = Client::new(&ClientOptions::new([&url, &url])).unwrap();
     let error = client.deliver(Index::Keyword, &redaction(), Duration::from_secs(60)).await.unwrap_err();
-    assert_eq!((error.code(), seen.lock().len()), (Some(ErrorCode::InvalidRequest), 1));
+    assert_eq!(
+        (error.code(), seen.lock().len()),
+        (Some(ErrorCode::InvalidRequest), 2),
+        "an empty write and the batch"
+    );
 }
 
 #[tokio::test]

@@ -12,8 +12,10 @@ use std::{
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Uri, header, header::HeaderValue};
+use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tidemark_api::ErrorBody;
+use tidemark_core::{Commit, PerIndex};
 use tokio::time::Instant;
 
 use crate::{
@@ -69,6 +71,8 @@ struct Shared {
     turn: AtomicU64,
     authorization: Option<HeaderValue>,
     commit_times: CommitTimes,
+    /// The last commit that an unanswered watermark may land in.
+    in_doubt_through: Mutex<PerIndex<Commit>>,
 }
 
 /// Clones share their connections.
@@ -94,7 +98,13 @@ impl Client {
         let authorization = options.key.as_deref().map(bearer).transpose()?;
         let turn = AtomicU64::new(rand::random());
         Ok(Self {
-            shared: Arc::new(Shared { gateways, turn, authorization, commit_times: CommitTimes::default() }),
+            shared: Arc::new(Shared {
+                gateways,
+                turn,
+                authorization,
+                commit_times: CommitTimes::default(),
+                in_doubt_through: Mutex::default(),
+            }),
             timeout: None,
         })
     }
@@ -106,6 +116,10 @@ impl Client {
 
     pub(crate) fn commit_times(&self) -> &CommitTimes {
         &self.shared.commit_times
+    }
+
+    pub(crate) fn in_doubt_through(&self) -> &Mutex<PerIndex<Commit>> {
+        &self.shared.in_doubt_through
     }
 
     /// Sends a request and parses the JSON of its answer.
