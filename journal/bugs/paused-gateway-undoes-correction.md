@@ -15,18 +15,39 @@ A gateway notices a gap of a second in a timer of its own. It then takes no furt
 `land_within`, whether in its handler, in the queue or on its way to the log, and answers 503. Requests that waited in the sockets
 look new, so it does the same to those that it reads in the next second. Deletes alone are taken as always.
 
+The network can hold up a body as well. A gateway notes the newest commit when a request's head comes. If the body then takes over
+20 ms (1 ms for each kB, up to a second, for a large one), it asks the shards whether any of the puts' revisions has been put since.
+If so it answers 503 and saves nothing.
+
 ## Test
-`paused_gateway::a_batch_that_waited_through_a_pause_undoes_no_correction`, which starts the pause at each millisecond of a write.
+`paused_gateway::a_batch_that_waited_through_a_pause_undoes_no_correction`, which starts the pause at each millisecond of a write, and
+`late_calls::a_batch_whose_body_was_held_up_replaces_only_what_came_before_it`.
 
 ## Cost
 After a pause, one second of 503 for such batches. A gateway whose threads are starved for a second counts as paused.
 
-What remains has no fix on the server while the later put wins. A batch that a proxy or the network kept back has the same bytes,
-and arrives in the same way, as a writer's wish to go back to the earlier text. The same holds for a pause of under a second with
-a writer that waits even less, and for one that begins between the last check and the order's leaving the machine. Only the writer
-can tell them apart, and `land_within` is how it does.
+A slow body costs one look-up, which waits for the shards. After a delay of a second or more, the batch gets 503 if they can't
+answer in 5 s. A put from up to 40 ms before the head, or a move between codebooks, can also cause a 503. The shards' answer gains
+each put's commit.
+
+## What can't be fixed
+Take two runs with a batch A that has no `land_within`, and a correction B at the same revision.
+
+1. A proxy keeps the whole of A. The writer sends A again, then B. The proxy passes A on.
+2. The writer sends A, then B, and then A again, to take the correction back.
+
+The cluster gets the same bytes at the same times in both. The first must end with B, and the second with A, since the later of two
+equal revisions wins. So no server is right in both. Remembering batches' hashes and refusing a repeat fails the second run, which
+the released documents allow. Only the writer can tell the runs apart, and `land_within` is how it does. The script
+`kept_batch_undoes_correction.py` shows the first.
+
+A writer that waits under a second is not fully covered either. Nor is a pause that begins between the last check and the order's
+leaving the machine, or a correction that lands between the look-up and the order.
 
 ## What failed
 A default last commit, counted from the one that the gateway last heard of, was dropped on paper: an idle index makes 8 commits in
 2 s, and a healthy write to a busy one may need more than that. A check at the request's start alone would miss a pause during the
 write.
+
+Refusing every slow body would shut out writers on thin links. Saving the batch and dropping only its overtaken puts would let an
+earlier commit win over a later one.

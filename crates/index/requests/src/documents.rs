@@ -54,6 +54,8 @@ pub struct Standing {
     /// The highest revision that any index has deleted, or 0.
     pub sealed: Revision,
     pub held: PerIndex<Option<Revision>>,
+    /// The commit of each put that is held, or 0.
+    pub born: Commits,
 }
 
 /// Reads documents as one index has them at one commit.

@@ -180,8 +180,9 @@ async fn document(
 )]
 async fn write(State(service): Shared, Path(index): Path<String>, request: Request) -> Answer {
     let index = index_named(&index)?;
+    let upload = service.gateway.begin_upload(index);
     let (key, body) = service.body(request, Role::Write(index)).await?;
-    done(&service.gateway.write_json(index, body).instrument(caller(&key)).await?)
+    done(&service.gateway.write_upload(index, body, upload).instrument(caller(&key)).await?)
 }
 
 /// Reads documents as one index has them at one commit.

@@ -7,6 +7,7 @@ mod pulse;
 mod queue;
 mod save;
 mod screen;
+mod upload;
 
 pub use batch::{Batch, Prepared};
 pub use prepare::Target;
@@ -14,3 +15,4 @@ pub use pulse::can_undo;
 pub use queue::SUBMIT_TIMEOUT;
 pub use save::Ingest;
 pub use screen::lifted_meanwhile;
+pub use upload::{HeldUp, Upload};

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tidemark_api::{ApiError, Wait, WriteRequest, WriteResponse};
-use tidemark_core::{CommitStamp, Commits, DocKey, Index, Revision};
+use tidemark_core::{Commit, CommitStamp, Commits, DocKey, Index, Revision};
 use tidemark_log::LogError;
 use tidemark_wire::{log::Rejection, shard::GetStandings};
 use tokio::time::Instant;
@@ -14,7 +14,7 @@ use crate::{
     audit::Audit,
     error::{from_log, not_found, unavailable},
     gateway::Gateway,
-    ingest::{Batch, Prepared, SUBMIT_TIMEOUT, Target, can_undo},
+    ingest::{Batch, HeldUp, Prepared, SUBMIT_TIMEOUT, Target, Upload, can_undo},
     services::Services,
     view::{Views, Wanted, session_after},
 };
@@ -29,20 +29,46 @@ fn saved(index: Index, stamp: CommitStamp, session: Commits) -> WriteResponse {
 
 impl Gateway {
     pub async fn write(&self, index: Index, request: WriteRequest) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Parsed(request)).await
+        self.write_batch(index, Batch::Parsed(request), None).await
     }
 
     /// As [`Gateway::write`], with the parsing too kept off the threads that serve searches.
     pub async fn write_json(&self, index: Index, body: Bytes) -> Result<WriteResponse, ApiError> {
-        self.write_batch(index, Batch::Json(body)).await
+        self.write_batch(index, Batch::Json(body), None).await
     }
 
-    async fn write_batch(&self, index: Index, batch: Batch) -> Result<WriteResponse, ApiError> {
-        let saved = self.save_batch(index, batch).await;
+    /// To be called when a write's head has come.
+    pub(crate) fn begin_upload(&self, index: Index) -> Upload {
+        Upload::begin(self.services().map_or(Commit::ZERO, |it| it.views.barriers.saved()[index]))
+    }
+
+    /// As [`Gateway::write_json`], for a body that has just come in whole.
+    pub(crate) async fn write_upload(
+        &self,
+        index: Index,
+        body: Bytes,
+        upload: Upload,
+    ) -> Result<WriteResponse, ApiError> {
+        let held_up = upload.end(body.len());
+        self.write_batch(index, Batch::Json(body), held_up).await
+    }
+
+    async fn write_batch(
+        &self,
+        index: Index,
+        batch: Batch,
+        held_up: Option<HeldUp>,
+    ) -> Result<WriteResponse, ApiError> {
+        let saved = self.save_batch(index, batch, held_up).await;
         self.services()?.views.numbering().outward(saved)
     }
 
-    async fn save_batch(&self, index: Index, batch: Batch) -> Result<WriteResponse, ApiError> {
+    async fn save_batch(
+        &self,
+        index: Index,
+        batch: Batch,
+        held_up: Option<HeldUp>,
+    ) -> Result<WriteResponse, ApiError> {
         let Services { settings, shards, views, ingest, .. } = self.services()?;
         let target = Target {
             index,
@@ -68,6 +94,9 @@ impl Gateway {
             .then(|| submission.puts.iter().map(|put| (put.key, put.revision, put.id.clone())).collect());
         let at_risk_since = can_undo(&submission).then_some(arrived);
         let save = async {
+            if let Some(held_up) = held_up.filter(|_| can_undo(&submission)) {
+                held_up.check(views, index, &submission.puts).await?;
+            }
             if index == Index::Keyword && !submission.puts.is_empty() {
                 ingest.save_screened(submission, deletes).await
             } else {

@@ -122,8 +122,12 @@ impl Store {
     pub fn standings(&self, request: &GetStandings) -> Result<Vec<Standing>, ReadError> {
         self.with_view(request.view, |Reader { view, documents, .. }| {
             let standing = |document: &Document, _| {
-                let held = |index| document.held(index, view.at[index]).map(|version| version.revision());
-                Standing { sealed: document.sealed(&view.seals), held: PerIndex::from_fn(held) }
+                let held = PerIndex::from_fn(|index| document.held(index, view.at[index]));
+                Standing {
+                    sealed: document.sealed(&view.seals),
+                    held: held.map(|version| version.map(|it| it.revision())),
+                    born: held.map(|version| version.map(|it| it.born()).unwrap_or_default()),
+                }
             };
             Ok(request.keys.iter().map(|&key| documents.look_up(key, standing)).collect())
         })

@@ -1,6 +1,9 @@
-//! An admin's call that a proxy keeps, and passes on after the client has got through, does nothing.
+//! A call that is held up on its way, and arrives after the client has got through, does nothing.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use axum::{
     body::{Bytes, to_bytes},
@@ -38,8 +41,8 @@ async fn first_copy<T>(gateway: &Gateway, call: impl AsyncFnOnce(Client) -> Resu
         let (head, body) = request.into_parts();
         let body = to_bytes(body, usize::MAX).await.unwrap();
         let request = on_the_wire(&head.method, &head.uri.to_string(), &body);
-        if !head.uri.path().ends_with("/write") && head.uri != "/readyz" && keeping.lock().unwrap().is_none()
-        {
+        let is_change = head.uri != "/readyz" && body != r#"{"ops":[]}"#;
+        if is_change && keeping.lock().unwrap().is_none() {
             *keeping.lock().unwrap() = Some(request);
             return (StatusCode::GATEWAY_TIMEOUT, String::new());
         }
@@ -103,6 +106,17 @@ async fn late_copies_change_no_waiver_and_remove_no_writer() {
 }
 
 #[tokio::test]
+async fn a_late_watermark_does_not_bring_back_a_removed_writer() {
+    let cluster = Cluster::start().await;
+    let watermark = parsed(&json!({"ops": [], "writer": "w", "complete_through": "2020-01-01T00:00:00Z"}));
+    let copy = first_copy(&cluster, async |client| {
+        client.deliver(Index::Dense, &watermark, PATIENCE).await?;
+        client.remove_writer(Index::Dense, "w").await
+    });
+    assert_too_late(&cluster, &copy.await).await;
+}
+
+#[tokio::test]
 async fn a_late_copy_withholds_nothing_from_newer_receipts() {
     let cluster = Cluster::start().await;
     let seal = parsed(&json!({"filter": {"docket": "24-1138"}, "through": 1}));
@@ -115,4 +129,40 @@ async fn land_within_needs_a_session() {
     let cluster = Cluster::start().await;
     let refusal = cluster.post("/v1/erasures", json!({"land_within": 100})).await.unwrap_err();
     refusal.assert(400, "invalid_request", "needs `session`");
+}
+
+/// Sends the head of a batch, runs `meanwhile` once the gateway has read it, and then sends the body.
+async fn held_up(gateway: &Gateway, ops: &Value, meanwhile: impl Future) -> String {
+    let body = json!({"ops": ops}).to_string();
+    let head = format!(
+        "POST /v1/indexes/keyword/write HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\
+         expect: 100-continue\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).await.unwrap();
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    meanwhile.await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).await.unwrap();
+    answer
+}
+
+#[tokio::test]
+async fn a_batch_whose_body_was_held_up_replaces_only_what_came_before_it() {
+    let cluster = Cluster::start().await;
+    let put = |id, text| json!([{"op": "put", "id": id, "revision": 1, "text": text}]);
+    let text = async || {
+        let session = cluster.write("keyword", json!([])).await["session"].take();
+        cluster.read("keyword", json!({"ids": ["a"], "session": session})).await["documents"][0]["text"]
+            .take()
+    };
+    let answer = held_up(&cluster, &put("a", "draft"), cluster.write("keyword", put("a", "corrected"))).await;
+    assert_eq!(text().await, "corrected");
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("same revision"), "{answer}");
+
+    let answer = held_up(&cluster, &put("a", "draft"), cluster.write("keyword", put("b", "other"))).await;
+    assert_eq!(text().await, "draft", "{answer}");
 }
