@@ -20,3 +20,7 @@ A rule that was lifted between the follower's last round and a recovery is kept 
 
 ## What failed
 A gap in the log looked like the sign to use, but a follower that was merely away finds one too, and must then drop lifted rules.
+
+An independent test of the fix found that it also kept a rule which had survived the recovery and was lifted later, so a restore revived it. The
+record of the lift now removes it: `backup::replays::a_rule_that_is_lifted_after_a_forced_recovery_leaves_the_backup`. A rule that is lifted
+before its sweep has ended leaves no record, and is still kept.

@@ -20,7 +20,9 @@ None.
 
 ## What failed
 A lift after the restore has ended can't be carried over in time: the two clusters are not linked, and the filing is sealed on arrival,
-before any later import. The runbook says to lift on both. A second run of a restore can't tell a rule that was lifted between the runs from
+before any later import. The new cluster receives the same messages whether or not the rule was lifted, and must hide the filing if it was not.
+Hiding it without a delete would leave the new cluster's rules weaker than the old one's for good, and asking the old cluster at each match would
+make writes depend on a cluster that is about to be stopped. So this stays open, and the runbook says to lift on both. A second run of a restore can't tell a rule that was lifted between the runs from
 one that was made in the new cluster, and keeps it.
 
 An independent test of the fix showed that this loses later filings. A restore now also lifts a rule that is older than a

@@ -20,7 +20,7 @@ JSON is unchanged. The sort key has the whole distance.
 `values_sort_by_what_they_say`.
 
 ## Cost
-A segment that has a double past 64 bits has its fields indexed again in memory when it is opened. Ranges and sorting still round past 38 digits.
+A segment that has a double past 64 bits has its fields indexed again in memory when it is opened. Sorting still rounds past 38 digits.
 A rule that an earlier release made on such a number has only the double, and goes on sealing its neighbours until it is made again.
 
 ## What failed
@@ -30,3 +30,6 @@ Keeping them as 128-bit integers failed on the way back, as a rule's filter is w
 The first fix left old data to an upgrade step, and an independent test of it showed that this was worse than the bug: an old row was no longer found by its
 own number, `n<N` sealed it, and an old rule sealed nothing more. Old rows are now indexed again from their JSON, and old rules judge by the old reading too.
 The tests are in the store's `formats.rs` and the log's `screen.rs`.
+
+A range still rounded numerals of over 38 digits, and long fractions, so a seal by range covered their neighbours. A numeral is now compared with a bound
+digit by digit, unless either was given as a double: `doubts.rs::a_range_tells_numbers_of_over_38_digits_apart`.

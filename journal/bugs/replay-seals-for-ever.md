@@ -1,27 +1,32 @@
-# After a restore, a rule sealed for ever a filing that had left its docket
+# A rule sealed for ever a filing that had left its docket, when writers delivered again
 
 ## Found by
-A review of the fix for late copies.
+A review of the fix for late copies, and then independent tests of the operator's tools, one case at a time.
 
 ## How it showed
-A filing arrives after the backup, moves out of a docket, and its first revision expires. Then the docket is sealed. The old cluster shows
-the filing. On the restored one the writers deliver revision 1 again, and revision 2 was never shown.
+A filing moves out of a docket, and its first revision expires. Then the docket is sealed, and the filing stays public. After a restore,
+a `seals import` or a forced recovery, the writers deliver revision 1 again, and revision 2 was never shown.
+The other way round, a cluster that was restored twice sealed nothing for ever for 2.8 hours.
 
 ## Cause
-No tombstone tells of the expired revision, so the new cluster took it for the newest.
+No tombstone tells of the expired revision, so the cluster took it for the newest. The first fix knew of restores only, and read
+their time from the commit offset, which each further restore puts 10,000 s ahead.
 
 ## Fix
-On a restored cluster, a matching put seals only its own revision while the keyword index's source time is before the rule was made.
+The keyword sequencer notes the time of each restore, recovery and import, and which rules are imported. `sealing::Replay` decides from
+these whether a seal may be for ever. Watermarks end the doubt. Without them, the opening of the cluster does, and for an imported rule
+its being made again. Backups carry the mark.
+
+The runbook no longer repeats a rule that had been lifted, which sealed the filings that came after it. It repeats that rule's deletes by id.
 
 ## Test
-`backup::seals::writers_that_deliver_again_do_not_make_a_rule_seal_a_filing_which_had_left_its_docket`.
+`backup::replays`, and `backup::seals::writers_that_deliver_again_do_not_make_a_rule_seal_a_filing_which_had_left_its_docket`.
 
 ## Cost
-Until then, a filing that matches and later stops matching is shown in its later revision.
+During the doubt, a filing that matches and later stops matching is shown in its later revision. Without watermarks that lasts, for an
+imported rule, until someone makes it again.
 
 ## What failed
-The held and deleted revisions, which decide for late copies, say nothing here. A cluster that is filled from the source after
-`seals import` has no such sign, so it should get only each filing's newest revision.
-
-An independent test of the fix found that a sweep still sealed for ever. The listing that sweeps use now counts each revision as
-possibly replaced until the source time passes the restore.
+The held and deleted revisions, which decide for late copies, say nothing here. A mark for the whole cluster would never end without
+watermarks, and would weaken its own rules too. A replay that sends no watermark beside a writer that sends current ones is still taken
+to be over.

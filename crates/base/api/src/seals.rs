@@ -1,5 +1,7 @@
 //! `/v1/seal-rules` and `/v1/seals`
 
+use std::ops::Not;
+
 use serde::{Deserialize, Serialize};
 use tidemark_core::{DocKey, Index, Revision, Timestamp, limits::MAX_REVISION, record::Delete};
 use utoipa::{IntoParams, ToSchema};
@@ -17,6 +19,9 @@ pub struct SealRuleRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub created: Option<Timestamp>,
+    /// The rule is another cluster's, so old revisions of filings that have stopped matching may yet arrive here.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub imported: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub session: Option<Session>,
     /// The change is saved within this many of the keyword index's commits after the one in `session`, or never.
@@ -46,6 +51,9 @@ pub struct SealRule {
     pub created: Timestamp,
     /// The matching filings that came before the rule have all been sealed.
     pub swept: bool,
+    /// It is another cluster's, and has not been made here since.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub imported: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -118,13 +126,18 @@ pub struct SealQuery {
 pub struct SealPage {
     /// May be empty before the last page.
     pub seals: Vec<Seal>,
+    /// The seals by filter that have left no rule, and that bind receipts. Only `POST /v1/seals` reads them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub past_seals: Vec<String>,
     /// Null after the last page.
     pub cursor: Option<String>,
 }
 
 /// `POST /v1/seals`
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SealImport {
     pub seals: Vec<Seal>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub past_seals: Vec<String>,
 }

@@ -127,7 +127,7 @@ impl Condition {
                 return Err(format!("{text:?} is not a number as filters take it; write it as 1234.5"));
             }
         }
-        let Between { numbers, dates, texts, flags } = Between::new(low, high);
+        let Between { numbers, dates, texts, flags, .. } = Between::new(low, high);
         match numbers.is_some() || dates.is_some() || texts.is_some() || flags.is_some() {
             true => Ok(()),
             false => {
@@ -243,6 +243,8 @@ fn read_ends<T>(
 /// A range, in each way that both of its ends can be read. `2010` is a number and also a year.
 pub struct Between {
     pub numbers: Option<Ends<Scalar>>,
+    /// The same ends with all their digits, except where one was given as a double.
+    numerals: [Option<String>; 2],
     pub dates: Option<Dates>,
     /// Ordered by bytes.
     pub texts: Option<Ends<String>>,
@@ -253,6 +255,8 @@ impl Between {
     pub fn new(low: &Bound<Scalar>, high: &Bound<Scalar>) -> Self {
         Self {
             numbers: read_ends(low, high, Scalar::number),
+            numerals: [low, high]
+                .map(|bound| end(bound).filter(|end| !matches!(end, Scalar::Float(_))).map(Scalar::spelled)),
             dates: read_ends(low, high, Period::of_bound).map(Dates),
             texts: read_ends(
                 low,
@@ -288,8 +292,16 @@ impl Between {
         if let Scalar::Bool(flag) = value {
             return self.flags.is_some_and(|flags| flags.contains(flag));
         } else if let Some(((low, high), number)) = self.numbers.as_ref().zip(value.number()) {
-            let [low, high] = [low, high].map(|end| end.as_ref().map(Scalar::magnitude));
-            return (low, high).contains(&number.magnitude());
+            let passes = |bound: &Bound<Scalar>, numeral: &Option<String>, inward| {
+                let Some(end) = end(bound) else { return true };
+                let side = match value.text().zip(numeral.as_deref()) {
+                    Some((value, end)) => Some(spelling::compare_numerals(value, end)),
+                    None => number.magnitude().partial_cmp(&end.magnitude()),
+                };
+                side == Some(inward) || (side == Some(Ordering::Equal) && matches!(bound, Bound::Included(_)))
+            };
+            return passes(low, &self.numerals[0], Ordering::Greater)
+                && passes(high, &self.numerals[1], Ordering::Less);
         } else if let Some((dates, period)) = self.dates.as_ref().zip(Period::of(value)) {
             return dates.contains(&period);
         }

@@ -20,6 +20,9 @@ pub struct ReadTerms {
     pub closure: Option<Closure>,
     /// The commits that ended a restore. Earlier views have only a part of the backup.
     pub restored_at: Commits,
+    /// The keyword index's commit time at the last restore, forced recovery or import of a rule. Until its writers have
+    /// passed that, it may lack revisions which another cluster, or a lost commit, has had.
+    pub refilled_since: Option<Timestamp>,
 }
 
 /// Why analysts get no content. Where there are several reasons, the greatest is reported.
@@ -42,6 +45,7 @@ impl ReadTerms {
             is_interrupted: each.values().any(|terms| terms.is_interrupted),
             closure: each.values().filter_map(|terms| terms.closure).max(),
             restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
+            refilled_since: each.keyword.refilled_since,
         }
     }
 

@@ -4,7 +4,7 @@
 //! to be the filing's newest. In any doubt the seal ends at the revision that matches, which hides no less today: a
 //! later revision is tested when it arrives.
 
-use crate::{Revision, limits::MAX_REVISION};
+use crate::{ReadTerms, Revision, Timestamp, limits::MAX_REVISION};
 
 /// What is known of a filing, apart from the put that matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,5 +21,35 @@ pub fn last_revision_to_seal(matching: Revision, others: Others) -> Revision {
         // Of two equal revisions, either may be the late one.
         Others::UpTo(highest) if highest < matching => Revision(MAX_REVISION),
         Others::UpTo(_) | Others::MayBeLater => matching,
+    }
+}
+
+/// Whether the keyword index's writers are delivering again what another cluster, or a lost commit, has had. A filing
+/// that matches may then have stopped matching long ago, in a revision that has yet to arrive.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Replay {
+    /// When it last began, if it ever has.
+    began: Option<Timestamp>,
+    /// How far the writers have come, if they send watermarks. Otherwise only an admin knows.
+    source_time: Option<Timestamp>,
+    is_closed: bool,
+}
+
+impl Replay {
+    pub fn of(terms: &ReadTerms, source_time: Option<Timestamp>) -> Self {
+        // Earlier releases noted no time for a restore.
+        let began = terms.refilled_since.or((terms.commit_offset > 0).then_some(Timestamp(0)));
+        Self { began, source_time, is_closed: terms.closure.is_some() }
+    }
+
+    /// Whether a revision that the index holds may not be the newest that was ever delivered.
+    pub fn may_lack_revisions(self) -> bool {
+        self.source_time.map_or(self.is_closed, |reached| self.began.is_some_and(|began| reached < began))
+    }
+
+    /// Whether a put that arrives now may have been replaced before a rule was made.
+    pub fn may_predate_rule(self, created: Timestamp, is_imported: bool) -> bool {
+        let by_watermarks = |reached| self.began.is_some() && reached < created;
+        self.source_time.map_or(self.is_closed || is_imported, by_watermarks)
     }
 }

@@ -1,5 +1,7 @@
 //! How dates and numbers are spelled in text. Filters and the importer share these rules.
 
+use std::cmp::Ordering;
+
 use std::ops::RangeInclusive;
 
 use jiff::{
@@ -34,6 +36,19 @@ pub fn is_digits(text: &str) -> bool {
 /// Whether the text is digits, with at most a sign and a decimal point.
 pub fn is_numeral(text: &str) -> bool {
     text.strip_prefix(['-', '+']).unwrap_or(text).splitn(2, '.').all(is_digits)
+}
+
+/// Orders two [numerals](is_numeral) by their value, however many digits they have.
+pub fn compare_numerals(one: &str, other: &str) -> Ordering {
+    fn sign_and_size(numeral: &str) -> (i8, (usize, &str, &str)) {
+        let digits = numeral.trim_start_matches(['-', '+', '0']);
+        let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+        let size = (whole.len(), whole, fraction.trim_end_matches('0'));
+        let sign = if numeral.starts_with('-') { -1 } else { 1 };
+        (if size == (0, "", "") { 0 } else { sign }, size)
+    }
+    let ((sign, size), (other_sign, other_size)) = (sign_and_size(one), sign_and_size(other));
+    sign.cmp(&other_sign).then(if sign < 0 { other_size.cmp(&size) } else { size.cmp(&other_size) })
 }
 
 pub fn is_quoted(text: &str) -> bool {

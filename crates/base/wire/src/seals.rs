@@ -1,9 +1,15 @@
 //! Seal rules, which the keyword index's sequencer keeps.
 
-use std::{collections::BTreeMap, fmt, num::ParseIntError, str::FromStr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    num::ParseIntError,
+    str::FromStr,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Filter, HashedFilter, Revision, Timestamp};
+use tidemark_core::{Filter, HashedFilter, Revision, Timestamp, ValueHash, limits::MAX_REVISION};
 
 use crate::Call;
 
@@ -73,11 +79,53 @@ pub struct PastSeal {
     pub through: Revision,
     /// It binds the receipts of keyword commits up to this time.
     pub ended: Timestamp,
+    /// Every revision that matches and that the keyword index received before this time is sealed or replaced.
+    pub swept_before: Option<Timestamp>,
+}
+
+impl PastSeal {
+    /// For each keyword revision, with its fields as JSON, whether any of the seals would have covered it.
+    pub fn cover<'a>(
+        seals: impl Iterator<Item = &'a Self>,
+        revisions: impl Iterator<Item = (Revision, &'a str)>,
+    ) -> Vec<bool> {
+        let read = |(revision, json)| {
+            let fields = Filter::read_fields(json);
+            (revision, ValueHash::all_of(&fields), fields)
+        };
+        let revisions = Vec::from_iter(revisions.map(read));
+        let of_any = revisions.iter().flat_map(|(_, hashes, _)| hashes).copied().collect();
+        let relevant = Vec::from_iter(seals.filter(|seal| seal.filter.may_match(&of_any)));
+        let is_covered = |(revision, hashes, fields)| {
+            relevant.iter().any(|seal| revision <= seal.through && seal.filter.matches(&fields, &hashes))
+        };
+        revisions.into_iter().map(is_covered).collect()
+    }
+
+    /// Adds another use of the same filter, through the same revision.
+    pub fn join(&mut self, other: &Self) {
+        self.ended = self.ended.max(other.ended);
+        self.swept_before = self.swept_before.max(other.swept_before);
+    }
+
+    /// Whether it records that this rule, of the same filter, was lifted.
+    pub fn ends(&self, rule: &Rule) -> bool {
+        self.through == Revision(MAX_REVISION) && rule.created <= self.ended
+    }
+}
+
+/// All that the sequencer keeps of seals by filter.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FilterSeals {
+    pub book: RuleBook,
+    pub past: Vec<PastSeal>,
+    /// The rules that came by [`RuleChange::Import`], and have not been made here since.
+    pub imported: BTreeSet<RuleId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RuleChange {
-    /// Leaves a rule that exists as it is. A new one is dated now, unless `created` says otherwise.
+    /// A rule that exists only stops counting as imported. A new one is dated now, unless `created` says otherwise.
     Add {
         filter: Arc<Filter>,
         created: Option<Timestamp>,
@@ -89,6 +137,11 @@ pub enum RuleChange {
     },
     Lift(RuleId),
     AddPastSeal(PastSeal),
+    /// As `Add`, for another cluster's rule. Leaves a rule that exists as it is.
+    Import {
+        filter: Arc<Filter>,
+        created: Option<Timestamp>,
+    },
 }
 
 /// Asks the keyword index's leader for its rules. The reply covers every change that has been acknowledged.
@@ -100,5 +153,5 @@ pub struct GetRules {
 impl Call for GetRules {
     const METHOD: u16 = 340;
     /// `None` if the caller's edition is the newest.
-    type Reply = Option<(RuleBook, Vec<PastSeal>)>;
+    type Reply = Option<FilterSeals>;
 }

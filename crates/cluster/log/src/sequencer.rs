@@ -23,7 +23,7 @@ use tidemark_wire::{
     erasure::Erasures,
     log::{Action, Hold, Kept, Leads, Order, Owner, Records, SequencerStatus},
     recovery::Recoveries,
-    seals::{PastSeal, RuleBook, RuleChange},
+    seals::{FilterSeals, RuleChange},
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
@@ -212,13 +212,10 @@ impl Sequencer {
     }
 
     /// Reflects every order that has been acknowledged. `None` if that is the edition `known`.
-    pub async fn seal_rules(&self, known: u64) -> Result<Option<(RuleBook, Vec<PastSeal>)>, Refusal> {
+    pub async fn seal_rules(&self, known: u64) -> Result<Option<FilterSeals>, Refusal> {
         self.check_leading()?;
         self.group.catch_up(Instant::now() + LEADERSHIP_CHECK).await?;
-        Ok(self.group.read(|state| {
-            let book = state.seal_rules();
-            (book.edition != known).then(|| (book.clone(), state.past_seals()))
-        }))
+        Ok(self.group.read(|state| (state.seal_rules().edition != known).then(|| state.filter_seals())))
     }
 
     /// Reflects every order that has been acknowledged.
@@ -252,7 +249,7 @@ fn weight(order: &Order) -> usize {
         Action::Write(write) => {
             8 + write.deletes.len() + 4 * write.watermarks.len() + (write.text_bytes >> 10) as usize
         }
-        Action::ChangeRules(RuleChange::Add { filter, .. }) => {
+        Action::ChangeRules(RuleChange::Add { filter, .. } | RuleChange::Import { filter, .. }) => {
             64 + filter.0.iter().map(|(_, condition)| condition.values()).sum::<usize>()
         }
         _ => 64,

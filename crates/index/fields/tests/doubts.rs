@@ -113,8 +113,12 @@ fn a_bound_with_a_zones_name_stays_in_a_stored_rule_but_is_refused_in_a_new_filt
 }
 
 #[test]
-#[should_panic(expected = "an open bug")]
 fn a_range_tells_numbers_of_over_38_digits_apart() {
     let [low, high] = ["0", "1"].map(|last| format!("1{}{last}", "0".repeat(40)));
-    assert_eq!(verdicts(range(json!(high), Value::Null), &[&low, &high]), "-+", "an open bug");
+    assert_eq!(verdicts(range(json!(high), Value::Null), &[&low, &high]), "-+");
+    assert_eq!(verdicts(range(Value::Null, json!(low)), &[&low, &high]), "+-");
+    let [above, below] = [&low, &high].map(|digits| format!("-{digits}"));
+    assert_eq!(verdicts(range(json!(above), json!(0)), &[&above, &below, r#""-0.00""#]), "+-+");
+    let tenths = [r#""00.10""#, r#""0.10000000000000000001""#, r#""+0.2""#];
+    assert_eq!(verdicts(range(json!("0.10000000000000000001"), Value::Null), &tenths), "-++");
 }

@@ -78,14 +78,20 @@ impl Cluster {
 }
 
 impl Backup {
+    /// Each index's puts are complete up to this time of the source. A follower adds none.
+    pub fn complete_through(&self) -> PerIndex<Timestamp> {
+        let by_stamp =
+            |stamp: &CommitStamp| stamp.source_time.map_or(stamp.time, |source| source.min(stamp.time));
+        self.seals.complete_through.unwrap_or(self.manifest.at.map(by_stamp))
+    }
+
     /// Makes each index of `cluster` count as no fresher than this backup, until its writers are back.
     pub(crate) async fn mark_restored(&self, cluster: &Cluster) -> Result<()> {
         let at = self.manifest.at;
         let awaited = self.seals.writers.clone().unwrap_or_else(|| {
             at.map(|stamp| stamp.source_time.map_or(Awaited::Writers(BTreeSet::new()), |_| Awaited::Admin))
         });
-        let by_stamps = at.map(|stamp| stamp.source_time.map_or(stamp.time, |source| source.min(stamp.time)));
-        for (index, &through) in self.seals.complete_through.unwrap_or(by_stamps).iter() {
+        for (index, &through) in self.complete_through().iter() {
             let mark = async |deadline| {
                 Ok(cluster.log.mark_restored(index, through, awaited[index].clone(), deadline).await?)
             };

@@ -21,7 +21,10 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::error::{Error, Result};
+use crate::{
+    error::{Error, Result},
+    window::Window,
+};
 
 /// Far longer than any one page takes. After it, a silent node is given up for another.
 const ATTEMPT_TIME: Duration = Duration::from_secs(20);
@@ -35,6 +38,7 @@ pub struct Cluster {
     pub(crate) log: LogClient,
     pub(crate) id: u128,
     pub(crate) settings: Settings,
+    pub(crate) window: Window,
     rpc: Rpc,
     barrier: Barrier,
     map: watch::Receiver<Arc<ClusterMap>>,
@@ -100,7 +104,8 @@ impl Cluster {
         let barrier = Barrier::start(rpc.clone(), seeds);
         env.spawn(keep_map_current(rpc.clone(), barrier.clone(), publisher));
         let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
-        Ok(Self { env, log, id, settings, rpc, barrier, map, patience })
+        let window = Window::new(ATTEMPT_TIME.min(patience));
+        Ok(Self { env, log, id, settings, window, rpc, barrier, map, patience })
     }
 
     /// A name that no other backup or run has.
@@ -166,8 +171,8 @@ impl Cluster {
         call: C,
     ) -> Result<C::Reply> {
         let request = self.addressed(partition, at, call);
-        self.on_replicas("read", partition, async |replica, deadline| {
-            self.call(replica, &request, deadline).await
+        self.on_replicas("read", partition, async |replica, _| {
+            self.window.carry(async |deadline| self.call(replica, &request, deadline).await).await
         })
         .await
     }

@@ -64,6 +64,9 @@ pub struct Seals {
     /// By the command's own clock, a time before it asked for the commits in `through`.
     #[serde(deserialize_with = "or_default")]
     pub(crate) asked: Option<Timestamp>,
+    /// The cluster was closed when it was last read, so it lacked seals from before that.
+    #[serde(deserialize_with = "or_default")]
+    pub is_of_closed_cluster: bool,
 }
 
 #[derive(Deserialize)]
@@ -129,7 +132,7 @@ impl Manifest {
 }
 
 impl Seals {
-    /// Every delete that was acknowledged before this time is in the backup. Commit times never go back, so they stay
+    /// Every delete that the cluster had at this time is in the backup. Commit times never go back, so they stay
     /// ahead for as long as the log nodes' clocks once were.
     pub fn reach(&self) -> Timestamp {
         self.through.values().map(|stamp| stamp.time).chain(self.asked).min().unwrap_or_default()
@@ -215,6 +218,13 @@ impl Backup {
 
     pub(crate) fn puts(&self) -> impl Stream<Item = Result<(Index, Vec<Put>)>> {
         self.read(&self.manifest.puts)
+    }
+
+    pub(crate) fn keyword_puts(&self) -> impl Stream<Item = Result<Vec<Put>>> {
+        let series = self.manifest.puts.iter().filter(|series| series.index == Index::Keyword);
+        stream::iter(series)
+            .flat_map(|series| self.read(std::slice::from_ref(series)))
+            .map_ok(|(_, puts)| puts)
     }
 
     /// Takes a file from each series in turn, so that a restore keeps all indexes and partitions busy.

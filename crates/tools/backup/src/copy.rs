@@ -38,7 +38,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
     archive.begin_backup(&id)?;
     // A writer may be removed between the commits to copy and any later look.
     let earlier_writers = cluster.writers().await?;
-    let asked = cluster.env.now();
+    let (asked, was_closed) = (cluster.env.now(), cluster.is_closed().await?);
     let copier = Copier { cluster, archive: &archive, folder: id.clone(), with_puts: true, progress };
     let (Copied { at, puts, deletes }, mut age) = copier.run(async |at| cluster.age(at, asked).await).await?;
     age.await_also(earlier_writers);
@@ -60,6 +60,7 @@ pub async fn create(cluster: &Cluster, mut archive: Archive, progress: &Progress
         },
     };
     backup.copy_rules(cluster).await?;
+    backup.seals.is_of_closed_cluster = was_closed || cluster.is_closed().await?;
     backup.save_seals().await?;
     // Another run may have finished here meanwhile, and be followed. Not every store has conditional writes.
     check_unused(&backup.archive).await?;

@@ -100,7 +100,7 @@ impl<'a> Follower<'a> {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        let asked = self.cluster.env.now();
+        let (asked, was_closed) = (self.cluster.env.now(), self.cluster.is_closed().await?);
         let newest = self.cluster.newest().await?;
         for (index, stamp) in newest.iter() {
             if !self.read_log(index, stamp.commit).await? {
@@ -110,6 +110,7 @@ impl<'a> Follower<'a> {
         }
         self.backup.copy_rules(self.cluster).await?;
         self.backup.seals.asked = Some(asked);
+        self.backup.seals.is_of_closed_cluster = was_closed || self.cluster.is_closed().await?;
         self.backup.save_seals().await?;
         try_join_all(Index::ALL.map(|index| self.report(index))).await.map(drop)
     }

@@ -14,6 +14,7 @@ mod folder;
 mod follow;
 mod restore;
 mod rules;
+mod window;
 
 pub use archive::Archive;
 pub use cluster::Cluster;

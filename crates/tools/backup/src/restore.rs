@@ -18,11 +18,10 @@ use tidemark_wire::{
 };
 
 use crate::{
-    Backup, Cluster, Follower,
+    Backup, Cluster, Follower, Seals,
     cluster::Failure,
     contents::FILES_AT_ONCE,
     error::{Error, Result},
-    rules,
 };
 
 /// Six years of commits, by which the offset exceeds that of the backup's cluster whatever the clock says.
@@ -60,8 +59,8 @@ impl<'a> Restore<'a> {
         Self { old_cluster, ..self }
     }
 
-    /// Returns, once everything is readable, the time that the restored seals reach.
-    pub async fn run(self, progress: &ProgressBar) -> Result<Timestamp> {
+    /// Returns, once everything is readable, the seals that were restored.
+    pub async fn run(self, progress: &ProgressBar) -> Result<Seals> {
         self.offset_commits().await?;
         let writer = format!("{RESTORE_PREFIX}{}", self.backup.manifest.id);
         let mark = Submission { watermarks: vec![(writer.clone(), Timestamp(0))], ..Submission::default() };
@@ -76,7 +75,7 @@ impl<'a> Restore<'a> {
         self.send_seals(self.backup, progress).await?;
         let puts = self.backup.puts();
         puts.try_for_each_concurrent(FILES_AT_ONCE, |(index, puts)| self.put(index, puts, progress)).await?;
-        let reach = self.send_last_seals().await?;
+        let seals = self.send_last_seals().await?;
         self.inherit_receipt_keys().await?;
         self.cluster.current_progress().await?;
 
@@ -88,11 +87,11 @@ impl<'a> Restore<'a> {
             self.cluster.retry("end the restore", remove).await?;
         }
         self.cluster.current_progress().await?;
-        Ok(reach)
+        Ok(seals)
     }
 
-    /// Adds what the old cluster has sealed during the restore, and returns the time that the seals then reach.
-    async fn send_last_seals(&self) -> Result<Timestamp> {
+    /// Adds what the old cluster has sealed during the restore, and returns all the seals.
+    async fn send_last_seals(&self) -> Result<Seals> {
         let mut backup = self.backup.clone();
         if let Some(old_cluster) = self.old_cluster {
             let follower = Follower::start(old_cluster, backup).await;
@@ -102,7 +101,7 @@ impl<'a> Restore<'a> {
             self.send_seals(&backup, &ProgressBar::hidden()).await?;
         }
         backup.lift_rules_of(self.backup, self.cluster).await?;
-        Ok(backup.seals.reach())
+        Ok(backup.seals)
     }
 
     /// From here on the old cluster's receipts open, so its seals must be in place.
@@ -174,12 +173,16 @@ impl<'a> Restore<'a> {
 
     async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
         let log = &self.cluster.log;
-        let submit = async |deadline| {
+        let submit = async |_| {
             let mut submission = Submission { is_restored: true, ..submission.clone() };
             if index == Index::Keyword && !submission.puts.is_empty() {
-                rules::screen(&*log.seal_rules(deadline).await.map_err(Failure::passing)?, &mut submission);
+                self.cluster.screen(&mut submission).await.map_err(Failure::passing)?;
             }
-            Ok(log.submit(index, submission, deadline).await?)
+            Ok(self
+                .cluster
+                .window
+                .carry(async |deadline| log.submit(index, submission, deadline).await)
+                .await?)
         };
         Ok(self.cluster.retry("write to the log", submit).await?.commit)
     }

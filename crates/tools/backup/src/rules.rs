@@ -6,14 +6,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
     Commits, DocKey, Index, Revision,
-    limits::{MAX_BATCH_OPS, MAX_REVISION},
-    record::Delete,
+    limits::MAX_BATCH_OPS,
+    record::{Delete, Put},
     sealing::{Others, last_revision_to_seal},
 };
 use tidemark_log::{Screen, Submission};
 use tidemark_wire::{
     seals::{PastSeal, Rule, RuleChange, RuleId},
-    shard::List,
+    shard::{GetStandings, List},
 };
 
 use crate::{Backup, Cluster, cluster::Failure, error::Result};
@@ -36,6 +36,8 @@ pub(crate) struct Rules {
     /// Format 2 ends before this field.
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     past: Vec<PastSeal>,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    imported: BTreeSet<RuleId>,
 }
 
 fn id_of(rule: &Rule) -> RuleId {
@@ -50,24 +52,30 @@ impl Backup {
         let book = cluster.seal_rules().await?;
         if book.edition != self.seals.rules.as_ref().map_or(0, |file| file.edition) {
             let is_recovered = cluster.passed().await?.terms.era != self.seals.era;
-            let Rules { standing: mut lost, past: own_past } = self.rules().await?;
+            let Rules { standing: mut lost, past: own_past, mut imported } = self.rules().await?;
+            let mut past = BTreeMap::<_, PastSeal>::new();
+            for seal in own_past.iter().chain(&book.past_seals) {
+                past.entry((seal.id, seal.through)).or_insert_with(|| seal.clone()).join(seal);
+            }
             // A rule that is gone after a forced recovery may never have been lifted. It stays until it is made again.
             lost.retain(|rule| {
                 let id = id_of(rule);
-                !book.rules.contains_key(&id) && (is_recovered || self.seals.lost_rules.contains(&id))
+                let mut of_its_filter = past.range((id, Revision(0))..=(id, Revision(u64::MAX)));
+                let is_lifted = of_its_filter.any(|(_, seal)| seal.ends(rule));
+                !book.rules.contains_key(&id)
+                    && !is_lifted
+                    && (is_recovered || self.seals.lost_rules.contains(&id))
             });
-            let mut past = Vec::from_iter(own_past.iter().chain(&book.past_seals));
-            past.sort_by_key(|seal| seal.ended);
-            let past: BTreeMap<_, _> =
-                past.into_iter().map(|seal| ((seal.id, seal.through), seal.clone())).collect();
+            let lost_ids = BTreeSet::from_iter(lost.iter().map(id_of));
+            imported = &(&imported & &lost_ids) | &book.imported;
             let standing = book.rules.values().chain(&lost).cloned().collect();
-            let rules = Rules { standing, past: past.into_values().collect() };
+            let rules = Rules { standing, past: past.into_values().collect(), imported };
 
             let name = format!("{}/rules/{}", self.manifest.id, cluster.unique_name());
             self.archive.write(&name, &rules).await?;
             self.seals.rules =
                 Some(RulesFile { name, edition: book.edition, rules: rules.standing.len() as u64 });
-            self.seals.lost_rules = lost.iter().map(id_of).collect();
+            self.seals.lost_rules = lost_ids;
         }
         self.seals.era = era;
         Ok(())
@@ -81,8 +89,15 @@ impl Backup {
     /// Adds the rules to a cluster, and sweeps up what it holds already. The old cluster's sweep does not stand in for
     /// that: it may have had other revisions than the backup has.
     pub(crate) async fn restore_rules(&self, cluster: &Cluster) -> Result<()> {
-        let Rules { standing: rules, past } = self.rules().await?;
-        let add = |rule: &Rule| RuleChange::Add { filter: rule.filter.clone(), created: Some(rule.created) };
+        let Rules { standing: rules, past, imported } = self.rules().await?;
+        self.apply_past_seals(&past, cluster).await?;
+        let add = |rule: &Rule| {
+            let (filter, created) = (rule.filter.clone(), Some(rule.created));
+            match imported.contains(&id_of(rule)) {
+                true => RuleChange::Import { filter, created },
+                false => RuleChange::Add { filter, created },
+            }
+        };
         cluster
             .change_rules(rules.iter().map(add).chain(past.into_iter().map(RuleChange::AddPastSeal)))
             .await?;
@@ -105,16 +120,37 @@ impl Backup {
         sweeps.buffer_unordered(CHANGES_AT_ONCE).try_collect::<()>().await
     }
 
+    /// Seals the backup's revisions that a later seal by filter would have covered, had they not expired by then.
+    async fn apply_past_seals(&self, past: &[PastSeal], cluster: &Cluster) -> Result<()> {
+        let made = Some(self.manifest.at.keyword.time);
+        let later = &Vec::from_iter(past.iter().filter(|seal| made < seal.swept_before));
+        if later.is_empty() {
+            return Ok(());
+        }
+        let seal = async |puts: Vec<Put>| {
+            let covered =
+                PastSeal::cover(later.iter().copied(), puts.iter().map(|put| (put.revision, fields(put))));
+            let covered = puts.iter().zip(covered).filter_map(|(put, is_covered)| is_covered.then_some(put));
+            let deletes = cluster.deletes_to_seal(covered).await?;
+            if !deletes.is_empty() {
+                let submission = Submission { deletes, ..Submission::default() };
+                let send = async |deadline| {
+                    Ok(cluster.log.submit(Index::Keyword, submission.clone(), deadline).await?)
+                };
+                cluster.retry("restore a seal by filter", send).await?;
+            }
+            Ok(())
+        };
+        self.keyword_puts().try_for_each(seal).await
+    }
+
     /// Lifts the rules that were restored from an earlier state of this backup, and that it has dropped since.
     pub(crate) async fn lift_rules_of(&self, earlier: &Self, cluster: &Cluster) -> Result<()> {
-        let Rules { standing, past } = self.rules().await?;
+        let Rules { standing, past, .. } = self.rules().await?;
         let (book, restored) = (cluster.seal_rules().await?, earlier.rules().await?.standing);
         let of_this_run = restored.iter().filter(|rule| restored_copy(&book, rule).is_some()).map(id_of);
         // Of a rule that an interrupted run restored, the backup has only the record of its lift.
-        let ends_rule = |seal: &&PastSeal| {
-            let is_older = |rule: &Rule| rule.created <= seal.ended;
-            seal.through == Revision(MAX_REVISION) && book.rules.get(&seal.id).is_some_and(is_older)
-        };
+        let ends_rule = |seal: &&PastSeal| book.rules.get(&seal.id).is_some_and(|rule| seal.ends(rule));
         let of_earlier_runs = past.iter().filter(ends_rule).map(|seal| seal.id);
         let candidates = BTreeSet::from_iter(of_this_run.chain(of_earlier_runs));
         let kept = BTreeSet::from_iter(standing.iter().map(id_of));
@@ -127,7 +163,41 @@ fn restored_copy<'a>(book: &'a Screen, rule: &Rule) -> Option<&'a Rule> {
     book.rules.get(&id_of(rule)).filter(|own| own.created == rule.created)
 }
 
+fn fields(put: &Put) -> &str {
+    tidemark_keyword::fields_of(&put.content).unwrap_or_default()
+}
+
 impl Cluster {
+    /// Turns the keyword puts that match a rule into deletes.
+    pub(crate) async fn screen(&self, submission: &mut Submission) -> Result<()> {
+        let book = self.seal_rules().await?;
+        let deletes =
+            self.deletes_to_seal(submission.puts.iter().filter(|put| book.seals(fields(put)))).await?;
+        let keys = BTreeSet::from_iter(deletes.iter().map(|delete| delete.key));
+        submission.puts.retain(|put| !keys.contains(&put.key));
+        submission.deletes.extend(deletes);
+        submission.screened = Some(book.version);
+        Ok(())
+    }
+
+    /// One that another index has sealed gets none, since it would then leave the statistics and change others' scores.
+    async fn deletes_to_seal(&self, puts: impl Iterator<Item = &Put>) -> Result<Vec<Delete>> {
+        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+        for put in puts {
+            let partition = put.key.partition(self.settings.partitions);
+            by_partition.entry(partition).or_default().push(delete(put.key, put.revision));
+        }
+        let mut needed = Vec::new();
+        for (partition, deletes) in by_partition {
+            let least = self.newest().await?.map(|stamp| stamp.commit);
+            let call = |view| GetStandings { view, keys: deletes.iter().map(|delete| delete.key).collect() };
+            let standings = self.ask_newest(partition, least, call).await?;
+            let unsealed = deletes.iter().zip(standings).filter(|(delete, it)| it.sealed < delete.revision);
+            needed.extend(unsealed.map(|(delete, _)| delete));
+        }
+        Ok(needed)
+    }
+
     async fn change_rules(&self, changes: impl Iterator<Item = RuleChange>) -> Result<()> {
         let sends = stream::iter(changes).map(|change| self.change_rule(change));
         sends.buffer_unordered(CHANGES_AT_ONCE).try_collect().await
@@ -173,13 +243,4 @@ impl Cluster {
 /// The filing may have stopped matching since the backup, so later revisions are left to be tested when they arrive.
 fn delete(key: DocKey, matching: Revision) -> Delete {
     Delete { key, revision: last_revision_to_seal(matching, Others::MayBeLater) }
-}
-
-/// Turns the keyword puts that match a rule into deletes.
-pub(crate) fn screen(book: &Screen, submission: &mut Submission) {
-    submission.screened = Some(book.version);
-    let matching = submission.puts.extract_if(.., |put| {
-        tidemark_keyword::fields_of(&put.content).is_ok_and(|fields| book.seals(fields))
-    });
-    submission.deletes.extend(matching.map(|put| delete(put.key, put.revision)));
 }

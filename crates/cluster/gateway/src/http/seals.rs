@@ -78,7 +78,7 @@ async fn withhold(State(service): Shared, request: Request) -> Answer {
     done(&json!({}))
 }
 
-/// Lists every index's deletes.
+/// Lists every index's deletes, and the past seals by filter.
 #[utoipa::path(
     get, path = "/v1/seals", params(api::SealQuery),
     responses((status = 200, description = "One page", body = api::SealPage))
@@ -93,14 +93,14 @@ async fn export_seals(
     service.answer(service.off_thread(move || to_json(&page)).await?)
 }
 
-/// Saves deletes that another cluster listed.
+/// Saves what another cluster listed.
 #[utoipa::path(
     post, path = "/v1/seals", request_body = api::SealImport, responses((status = 200, description = "Saved"))
 )]
 async fn import_seals(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Admin).await?;
     let import: api::SealImport = service.parse(body).await?;
-    let saved = import.seals.len();
+    let saved = import.seals.len() + import.past_seals.len();
     service.gateway.import_seals(import).instrument(caller(&key)).await?;
     done(&json!({ "saved": saved }))
 }

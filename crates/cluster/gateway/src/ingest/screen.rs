@@ -8,9 +8,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tidemark_api::ApiError;
 use tidemark_core::{
     CommitStamp, DocKey, Index, Revision, Timestamp,
-    limits::OFFSET_PER_SECOND,
     record::{Delete, Put},
-    sealing::{Others, last_revision_to_seal},
+    sealing::{Others, Replay, last_revision_to_seal},
 };
 use tidemark_log::{Screen, Submission};
 use tidemark_wire::{seals::RuleId, shard::GetStandings};
@@ -31,14 +30,13 @@ const INLINE_TESTS: usize = 64;
 /// Longer than the index may lag before its puts are throttled.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Takes out the puts that match a rule, each with the time at which the oldest such rule was made.
-fn split(book: &Screen, puts: Vec<Put>) -> (Vec<(Put, Timestamp)>, Vec<Put>) {
+/// Takes out the puts that match a rule, each with those rules.
+fn split(book: &Screen, puts: Vec<Put>) -> (Vec<(Put, Vec<RuleId>)>, Vec<Put>) {
     let (mut matching, mut rest) = (Vec::new(), Vec::with_capacity(puts.len()));
     for put in puts {
-        match book.sealed_since(tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it")) {
-            Some(since) => matching.push((put, since)),
-            None => rest.push(put),
-        }
+        let rules =
+            book.matching(tidemark_keyword::fields_of(&put.content).expect("this gateway encoded it"));
+        if rules.is_empty() { rest.push(put) } else { matching.push((put, rules)) }
     }
     (matching, rest)
 }
@@ -104,6 +102,7 @@ impl Ingest {
         let (matching, rest) = if puts.len() * book.rules.len() <= INLINE_TESTS {
             split(&book, puts)
         } else {
+            let book = book.clone();
             self.env.run(self.lane_for_puts(Index::Keyword), move || split(&book, puts)).await
         };
         submission.puts = rest;
@@ -115,10 +114,11 @@ impl Ingest {
         for (key, revision) in puts.chain(submission.deletes.iter().map(|it| (it.key, it.revision))) {
             highest.entry(key).and_modify(|highest| *highest = revision.max(*highest));
         }
-        let delivered_again = self.delivered_again_through();
-        for (put, rule_made) in matching {
-            // The filing may have stopped matching before the rule, in a revision that only the old cluster has yet.
-            let is_replay = delivered_again.is_some_and(|through| through < rule_made);
+        let replay = self.replay();
+        for (put, rules) in matching {
+            let is_replay = rules
+                .iter()
+                .all(|id| replay.may_predate_rule(book.rules[id].created, book.imported.contains(id)));
             let others = if is_replay { Others::MayBeLater } else { Others::UpTo(highest[&put.key]) };
             let revision = last_revision_to_seal(put.revision, others);
             listed.push(&put.id, revision);
@@ -127,16 +127,10 @@ impl Ingest {
         Ok(())
     }
 
-    /// The cluster was restored, and its writers have yet to reach the time of that, which the commit offset bounds.
-    pub fn may_lack_old_clusters_revisions(&self) -> bool {
-        let offset = self.views.barriers.seen().map_or(0, |seen| seen.terms.commit_offset);
-        let restored_by = Timestamp((offset / OFFSET_PER_SECOND + 1) as i64 * 1000);
-        self.delivered_again_through().is_some_and(|through| through < restored_by)
-    }
-
-    /// How far the writers have come, if this cluster was restored.
-    fn delivered_again_through(&self) -> Option<Timestamp> {
-        self.views.barriers.seen().filter(|seen| seen.terms.commit_offset > 0)?.newest.keyword.source_time
+    /// What the last barrier said. A look-up or a listing has just passed one.
+    pub fn replay(&self) -> Replay {
+        let seen = self.views.barriers.seen();
+        seen.map_or_else(Replay::default, |seen| Replay::of(&seen.terms, seen.newest.keyword.source_time))
     }
 
     /// Each document's highest revision that the keyword index holds or any index has deleted, or 0.

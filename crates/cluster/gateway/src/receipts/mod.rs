@@ -5,7 +5,6 @@
 
 mod contents;
 mod envelope;
-pub mod past_seals;
 mod ring;
 
 pub use contents::{Contents, Issuer, read};

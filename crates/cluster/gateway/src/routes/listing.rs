@@ -57,7 +57,7 @@ impl Gateway {
         if past_revisions && cursor.is_none() {
             log.place_fence(Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
         }
-        let may_be_replaced = past_revisions && ingest.may_lack_old_clusters_revisions();
+        let may_be_replaced = past_revisions && ingest.replay().may_lack_revisions();
         let documents = found.into_iter().take(PAGE).map(|it| ListedDocument {
             id: it.id,
             revision: it.revision,

@@ -6,14 +6,17 @@ use futures::future::try_join;
 use serde_json::value::{RawValue, to_raw_value};
 use tidemark_api::{ApiError, Hit, OpenedReceipt, ReceiptRequest, Stages};
 use tidemark_core::{DocKey, PerIndex, Timestamp};
-use tidemark_wire::shard::{GetStandings, Standing};
+use tidemark_wire::{
+    seals::PastSeal,
+    shard::{GetStandings, Standing},
+};
 use tokio::time::timeout_at;
 
 use crate::{
     error::overloaded,
     gateway::Gateway,
     heavy::off_thread,
-    receipts::{Contents, past_seals, read},
+    receipts::{Contents, read},
     services::Services,
     view::{READ_TIMEOUT, Wanted},
 };
@@ -43,7 +46,9 @@ impl Gateway {
         let sort_out = move || {
             let request = without_sort_cursor(request);
             let mut opened = OpenedReceipt { request, hits: Vec::new(), withheld: Vec::new(), stages };
-            let was_sealed = past_seals::covered(&rules.past_seals, &hits, stages.keyword.commit_time);
+            let later = rules.past_seals.iter().filter(|seal| stages.keyword.commit_time <= seal.ended);
+            let was_sealed =
+                PastSeal::cover(later, hits.iter().map(|hit| (hit.revisions.keyword, hit.fields.json())));
             for (rank, ((hit, standing), was_sealed)) in
                 (1..).zip(hits.into_iter().zip(standings).zip(was_sealed))
             {

@@ -15,7 +15,7 @@ use tidemark_core::{
     record::Delete,
     sealing::{Others, last_revision_to_seal},
 };
-use tidemark_log::{LogClient, LogError, Submission};
+use tidemark_log::{LogClient, LogError, Screen, Submission};
 use tidemark_wire::{
     log::Rejection,
     seals::{PastSeal, Rule, RuleChange, RuleId},
@@ -31,9 +31,10 @@ use crate::{
     services::Services,
 };
 
-fn described(id: RuleId, rule: &Rule) -> SealRule {
+fn described(book: &Screen, id: RuleId) -> SealRule {
+    let (rule, imported) = (&book.rules[&id], book.imported.contains(&id));
     let filter = SearchFilter((*rule.filter).clone());
-    SealRule { id: id.to_string(), filter, created: rule.created, swept: rule.swept }
+    SealRule { id: id.to_string(), filter, created: rule.created, swept: rule.swept, imported }
 }
 
 fn as_json(filter: &SearchFilter) -> String {
@@ -51,7 +52,7 @@ fn sealing_filter(filter: SearchFilter) -> Result<Filter, ApiError> {
 impl Gateway {
     pub async fn seal_rules(&self) -> Result<SealRuleList, ApiError> {
         let book = self.services()?.ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
-        let mut rules: Vec<_> = book.rules.iter().map(|(id, rule)| described(*id, rule)).collect();
+        let mut rules: Vec<_> = book.rules.keys().map(|&id| described(&book, id)).collect();
         rules.sort_by_key(|rule| rule.created);
         Ok(SealRuleList { rules })
     }
@@ -68,13 +69,14 @@ impl Gateway {
         // The leader may have a rule that the sweep's barrier would not cover yet. An acknowledgement rules that out.
         match request.created {
             Some(created) => ingest.save_under_rule(id, created, Vec::new(), DeleteList::default()).await?,
-            None => make_rule(log, ingest, filter).await?,
+            None => make_rule(log, ingest, filter, request.imported).await?,
         }
         let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
         let is_meant = |rule: &&Rule| request.created.is_none_or(|created| created == rule.created);
-        let rule = book.rules.get(&id).filter(is_meant).ok_or_else(lifted_meanwhile)?;
+        book.rules.get(&id).filter(is_meant).ok_or_else(lifted_meanwhile)?;
+        let rule = described(&book, id);
         if request.sweep == Sweep::None {
-            return Ok(SealRuleResponse { rule: described(id, rule), documents: Vec::new() });
+            return Ok(SealRuleResponse { rule, documents: Vec::new() });
         }
         self.sweep_page(id, rule, request.sweep).await.map_err(|error| match error.code {
             ErrorCode::NotFound => error,
@@ -85,9 +87,14 @@ impl Gateway {
         })
     }
 
-    async fn sweep_page(&self, id: RuleId, rule: &Rule, sweep: Sweep) -> Result<SealRuleResponse, ApiError> {
+    async fn sweep_page(
+        &self,
+        id: RuleId,
+        rule: SealRule,
+        sweep: Sweep,
+    ) -> Result<SealRuleResponse, ApiError> {
         let Services { log, ingest, .. } = self.services()?;
-        let filter = SearchFilter((*rule.filter).clone());
+        let filter = rule.filter.clone();
         let page =
             self.list_any(ListRequest { filter, past_revisions: true, ..ListRequest::default() }).await?;
         let (mut listed, mut deletes) = (DeleteList::default(), Vec::new());
@@ -104,7 +111,7 @@ impl Gateway {
             // A rule that is gone by now was lifted after its sweep, which the caller must hear of.
             mark.or_else(|error| if error.code == ErrorCode::NotFound { Ok(()) } else { Err(error) })?;
         }
-        Ok(SealRuleResponse { rule: SealRule { swept, ..described(id, rule) }, documents: page.documents })
+        Ok(SealRuleResponse { rule: SealRule { swept, ..rule }, documents: page.documents })
     }
 
     pub async fn lift_seal_rule(&self, id: &str) -> Result<SealRule, ApiError> {
@@ -116,10 +123,11 @@ impl Gateway {
             let (&id, rule) = found.ok_or_else(no_such_rule)?;
             // A rule that is lifted before its sweep ends is a mistake, and what it has not reached stays readable.
             if rule.swept {
-                add_past_seal(log, &rule.filter, Revision(MAX_REVISION)).await?;
+                let seal = past_seal(log, &rule.filter, Revision(MAX_REVISION)).await?;
+                add_past_seal(log, PastSeal { swept_before: Some(seal.ended), ..seal }).await?;
             }
             change_rules(log, RuleChange::Lift(id)).await?;
-            Ok(described(id, rule))
+            Ok(described(&book, id))
         };
         audit.around(lift, |rule| format!("lifted {}", as_json(&rule.filter))).await
     }
@@ -132,23 +140,68 @@ impl Gateway {
         // An erasure leaves the audit log alone, so the filter's values stay out of it.
         let audit =
             Audit::begin("withhold from receipts", format!("{} through {through}", RuleId::of(&filter)));
-        audit.around(add_past_seal(&self.log_for_change()?, &filter, through), |()| "done".into()).await
+        let log = &self.log_for_change()?;
+        let withhold = async {
+            let seal = past_seal(log, &filter, through).await?;
+            add_past_seal(log, seal.clone()).await?;
+            let unfinished = |error: ApiError| {
+                unavailable(format!(
+                    "receipts withhold it, but backups may not; send it again: {}",
+                    error.message
+                ))
+            };
+            if !self.shows_a_match(&filter, through).await.map_err(unfinished)? {
+                add_past_seal(log, PastSeal { swept_before: Some(seal.ended), ..seal })
+                    .await
+                    .map_err(unfinished)?;
+            }
+            Ok(())
+        };
+        audit.around(withhold, |()| "done".into()).await
+    }
+
+    /// Whether a filing's current revision matches, is unsealed, and is no higher than `through`.
+    async fn shows_a_match(&self, filter: &Filter, through: Revision) -> Result<bool, ApiError> {
+        let mut cursor = None;
+        loop {
+            let filter = SearchFilter(filter.clone());
+            let page = self.list_any(ListRequest { filter, cursor, ..ListRequest::default() }).await?;
+            let is_shown = page.documents.iter().any(|document| document.revision <= through);
+            cursor = page.cursor;
+            if is_shown || cursor.is_none() {
+                return Ok(is_shown);
+            }
+        }
     }
 }
 
-/// Makes every receipt so far withhold the hits that match.
-async fn add_past_seal(log: &LogClient, filter: &Filter, through: Revision) -> Result<(), ApiError> {
+/// One that binds every receipt so far.
+async fn past_seal(log: &LogClient, filter: &Filter, through: Revision) -> Result<PastSeal, ApiError> {
     let now = log.submit(Index::Keyword, Submission::default(), Instant::now() + SUBMIT_TIMEOUT).await;
     let (id, ended) = (RuleId::of(filter), now.map_err(from_log)?.time);
-    let seal = PastSeal { id, filter: Arc::new(HashedFilter::of(filter)), through, ended };
+    Ok(PastSeal { id, filter: Arc::new(HashedFilter::of(filter)), through, ended, swept_before: None })
+}
+
+pub(super) async fn add_past_seal(log: &LogClient, seal: PastSeal) -> Result<(), ApiError> {
     change_rules(log, RuleChange::AddPastSeal(seal)).await
 }
 
-async fn make_rule(log: &LogClient, ingest: &Ingest, filter: Filter) -> Result<(), ApiError> {
+async fn make_rule(
+    log: &LogClient,
+    ingest: &Ingest,
+    filter: Filter,
+    is_imported: bool,
+) -> Result<(), ApiError> {
     let id = RuleId::of(&filter);
     let book = ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?;
     let subject = format!("{id} {}", as_json(&SearchFilter(filter.clone())));
-    let add = change_rules(log, RuleChange::Add { filter: Arc::new(filter), created: None });
+    let (filter, created) = (Arc::new(filter), None);
+    let add = if is_imported {
+        RuleChange::Import { filter, created }
+    } else {
+        RuleChange::Add { filter, created }
+    };
+    let add = change_rules(log, add);
     if book.rules.contains_key(&id) {
         return add.await;
     }

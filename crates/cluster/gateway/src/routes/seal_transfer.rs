@@ -1,16 +1,23 @@
 //! Carrying seals from one cluster to another. They are named by key, so any number of partitions can take them.
 
-use futures::future::join_all;
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use serde::{Deserialize, Serialize};
 use tidemark_api::{ApiError, Seal, SealImport, SealPage, SealQuery};
 use tidemark_core::{Commits, DocKey, Index, PerIndex, limits::MAX_BATCH_OPS};
 use tidemark_log::Submission;
-use tidemark_wire::shard::{Inventory, Stocked};
+use tidemark_wire::{
+    seals::PastSeal,
+    shard::{Inventory, Stocked},
+};
+use tokio::time::Instant;
 
+use super::seal_rules::add_past_seal;
 use crate::{
-    audit::DeleteList,
+    audit::{Audit, DeleteList},
     error::{check_at_most, unavailable},
     gateway::Gateway,
+    ingest::SUBMIT_TIMEOUT,
     ranking::Cursors,
     services::Services,
     view::{READ_TIMEOUT, Wanted},
@@ -18,27 +25,54 @@ use crate::{
 
 /// The documents that one page looks at. Each page is a pass over a partition's table, and at most 9 MB of JSON.
 const PAGE: u32 = 100_000;
+/// A page of past seals ends once it has this much.
+const PAST_PAGE_BYTES: usize = 1 << 20;
+/// Those that are saved together share a commit.
+const PAST_SEALS_AT_ONCE: usize = 256;
 
-/// Where a listing goes on. It takes the partitions in turn, and in each the indexes.
+/// Where a listing goes on. It takes the partitions in turn, and in each the indexes. The past seals come last.
 #[derive(Serialize, Deserialize)]
 struct Place {
     /// The newest commits when the listing began. No page is read before them.
     least: Commits,
     part: usize,
     after: Option<DocKey>,
+    /// None is ever removed, so one that is added meanwhile can only cause a repeat.
+    past_seals_listed: usize,
+}
+
+/// Part of the format of exported files. What the old cluster had swept says nothing of the new one, and is left out.
+fn exported(seal: &PastSeal) -> String {
+    let parts = (seal.id, &seal.filter, seal.through, seal.ended);
+    BASE64.encode(postcard::to_stdvec(&parts).expect("a past seal is plain data"))
+}
+
+fn imported(text: &str) -> Option<PastSeal> {
+    let (id, filter, through, ended) = postcard::from_bytes(&BASE64.decode(text).ok()?).ok()?;
+    Some(PastSeal { id, filter, through, ended, swept_before: None })
 }
 
 impl Gateway {
     pub async fn export_seals(&self, query: SealQuery) -> Result<SealPage, ApiError> {
-        let Services { cluster, settings, views, .. } = self.services()?;
+        let Services { cluster, settings, views, ingest, .. } = self.services()?;
         let cursors = Cursors::new(*cluster, &"seals");
-        let Place { least, part, after } = match query.cursor {
+        let Place { least, part, after, past_seals_listed } = match query.cursor {
             Some(cursor) => cursors.read(&cursor)?,
-            None => Place { least: views.acknowledged().await?, part: 0, after: None },
+            None => Place { least: views.acknowledged().await?, part: 0, after: None, past_seals_listed: 0 },
         };
         let parts = usize::from(settings.partitions) * Index::ALL.len();
         if part >= parts {
-            return Err(ApiError::invalid("`cursor` is past the last page"));
+            let (book, mut bytes) = (ingest.seal_rules(Instant::now() + SUBMIT_TIMEOUT).await?, 0);
+            let has_room = |seal: &String| {
+                bytes += seal.len();
+                bytes - seal.len() < PAST_PAGE_BYTES
+            };
+            let past_seals = Vec::from_iter(
+                book.past_seals.iter().skip(past_seals_listed).map(exported).take_while(has_room),
+            );
+            let next = Place { least, part, after, past_seals_listed: past_seals_listed + past_seals.len() };
+            let cursor = (next.past_seals_listed < book.past_seals.len()).then(|| cursors.write(&next));
+            return Ok(SealPage { seals: Vec::new(), past_seals, cursor });
         }
         let (partition, index) = ((part / Index::ALL.len()) as u16, Index::ALL[part % Index::ALL.len()]);
         let mut wanted = Wanted::within(READ_TIMEOUT);
@@ -48,16 +82,20 @@ impl Gateway {
         });
         let page = page.await?;
         let next = match page.get(PAGE as usize - 1) {
-            Some(last) => Place { least, part, after: Some(last.key) },
-            None => Place { least, part: part + 1, after: None },
+            Some(last) => Place { least, part, after: Some(last.key), past_seals_listed },
+            None => Place { least, part: part + 1, after: None, past_seals_listed },
         };
         let seals = page.iter().filter_map(Stocked::delete).map(|delete| Seal::new(index, delete));
-        Ok(SealPage { seals: seals.collect(), cursor: (next.part < parts).then(|| cursors.write(&next)) })
+        Ok(SealPage { seals: seals.collect(), past_seals: Vec::new(), cursor: Some(cursors.write(&next)) })
     }
 
     pub async fn import_seals(&self, request: SealImport) -> Result<(), ApiError> {
-        let ingest = &self.services()?.ingest;
+        let Services { ingest, log, .. } = self.services()?;
         check_at_most("`seals`", request.seals.len(), MAX_BATCH_OPS, "entries")?;
+        let past_seals: Option<Vec<_>> = request.past_seals.iter().map(|text| imported(text)).collect();
+        let past_seals = past_seals.ok_or_else(|| {
+            ApiError::invalid("`past_seals` are not as GET /v1/seals gives them; nothing was saved")
+        })?;
         let mut parts = PerIndex::<(Vec<_>, DeleteList)>::default();
         for (place, seal) in request.seals.iter().enumerate() {
             let delete = seal
@@ -72,9 +110,18 @@ impl Gateway {
                 ingest.save(index, Submission { deletes, ..Submission::default() }, listed)
             },
         );
+        let save_all = async {
+            join_all(saves).await.into_iter().try_for_each(|saved| saved.map(drop))?;
+            if past_seals.is_empty() {
+                return Ok(());
+            }
+            let audit =
+                Audit::begin("withhold from receipts", format!("{} imported seals", past_seals.len()));
+            let adds = stream::iter(past_seals).map(|seal| add_past_seal(log, seal));
+            audit.around(adds.buffer_unordered(PAST_SEALS_AT_ONCE).try_collect(), |()| "done".into()).await
+        };
         // One index may refuse what the others have saved, so no failure may look like a refusal.
-        join_all(saves).await.into_iter().try_for_each(|saved| saved.map(drop)).map_err(|unsaved| {
-            let cause = ApiError::from(unsaved).message;
+        save_all.await.map_err(|ApiError { message: cause, .. }| {
             unavailable(format!(
                 "some of the seals may be saved; send them all again. One index said: {cause}"
             ))

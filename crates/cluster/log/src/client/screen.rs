@@ -1,9 +1,12 @@
 //! Tests fields against all the seal rules, in time that does not grow with the number of sealed dockets.
 
-use std::{collections::BTreeMap, ops::Deref};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Deref,
+};
 
-use tidemark_core::{Condition, Filter, Scalar, Timestamp};
-use tidemark_wire::seals::{PastSeal, RuleBook, RuleId};
+use tidemark_core::{Condition, Filter, Scalar};
+use tidemark_wire::seals::{FilterSeals, PastSeal, RuleBook, RuleId};
 
 /// A filter's day also finds the times on that day, which begin with it.
 const DAY_BYTES: usize = "2010-01-31".len();
@@ -14,6 +17,7 @@ pub struct Screen {
     book: RuleBook,
     /// Of the same edition.
     pub past_seals: Vec<PastSeal>,
+    pub imported: BTreeSet<RuleId>,
     /// By field and spelled value. A rule is listed under all the values of one of its conditions.
     by_value: BTreeMap<String, BTreeMap<String, Vec<RuleId>>>,
     /// Those that have only ranges.
@@ -23,7 +27,7 @@ pub struct Screen {
 }
 
 impl Screen {
-    pub fn new(book: RuleBook, past_seals: Vec<PastSeal>) -> Self {
+    pub fn new(FilterSeals { book, past, imported }: FilterSeals) -> Self {
         let mut screen = Self::default();
         for (&id, rule) in &book.rules {
             if rule.filter.0.iter().flat_map(|(_, condition)| condition.scalars()).any(Scalar::may_be_rounded)
@@ -45,7 +49,7 @@ impl Screen {
             let by_value = screen.by_value.entry(field.clone()).or_default();
             values.into_iter().for_each(|value| by_value.entry(value).or_default().push(id));
         }
-        Self { book, past_seals, ..screen }
+        Self { book, past_seals: past, imported, ..screen }
     }
 
     fn listed(&self, field: &str, value: &str) -> &[RuleId] {
@@ -54,17 +58,18 @@ impl Screen {
 
     /// Whether any rule matches a document's fields, which are a JSON object.
     pub fn seals(&self, fields: &str) -> bool {
-        self.sealed_since(fields).is_some()
+        !self.matching(fields).is_empty()
     }
 
-    /// When the oldest of the rules that match was made.
-    pub fn sealed_since(&self, fields: &str) -> Option<Timestamp> {
+    /// The rules that match. One may be listed twice.
+    pub fn matching(&self, fields: &str) -> Vec<RuleId> {
         if self.book.rules.is_empty() {
-            return None;
+            return Vec::new();
         }
-        let rounded = self.rounded.iter().map(|id| &self.book.rules[id]);
+        let filter = |id: &RuleId| &self.book.rules[id].filter;
+        let rounded = self.rounded.iter();
         let rounded =
-            rounded.filter(|rule| rule.filter.matches(&serde_json::from_str(fields).unwrap_or_default()));
+            rounded.filter(|id| filter(id).matches(&serde_json::from_str(fields).unwrap_or_default()));
         let fields = Filter::read_fields(fields);
         let mut candidates = self.others.clone();
         for (field, value) in fields.iter().filter(|(field, _)| self.by_value.contains_key(*field)) {
@@ -75,8 +80,9 @@ impl Screen {
         }
         candidates.sort_unstable();
         candidates.dedup();
-        let rules = candidates.iter().map(|id| &self.book.rules[id]);
-        rules.filter(|rule| rule.filter.matches(&fields)).chain(rounded).map(|rule| rule.created).min()
+        candidates.retain(|id| filter(id).matches(&fields));
+        candidates.extend(rounded);
+        candidates
     }
 }
 
@@ -93,9 +99,14 @@ mod tests {
     use std::{ops::Bound, sync::Arc};
 
     use serde_json::json;
+    use tidemark_core::Timestamp;
     use tidemark_wire::seals::Rule;
 
     use super::*;
+
+    fn screen_of(rules: BTreeMap<RuleId, Rule>) -> Screen {
+        Screen::new(FilterSeals { book: RuleBook { rules, ..RuleBook::default() }, ..FilterSeals::default() })
+    }
 
     #[test]
     fn the_index_finds_what_trying_every_rule_finds() {
@@ -133,7 +144,7 @@ mod tests {
                 swept: true,
             };
             let rules = filters.iter().map(|filter| (RuleId::of(filter), rule(filter))).collect();
-            let screen = Screen::new(RuleBook { rules, ..RuleBook::default() }, Vec::new());
+            let screen = screen_of(rules);
             for (docket, court) in values.iter().flat_map(|docket| [(docket, "ca1"), (docket, "ca2")]) {
                 let fields = json!({"docket": docket, "court": court}).to_string();
                 let expected = filters.iter().any(|filter| filter.matches_json(&fields));
@@ -149,8 +160,7 @@ mod tests {
         let seals = |wanted: Scalar, case: &str| {
             let filter = Arc::new(Filter(vec![("case".into(), Condition::AnyOf(vec![wanted]))]));
             let rules = [(RuleId::of(&filter), Rule { filter, created: Timestamp(0), swept: true })].into();
-            Screen::new(RuleBook { rules, ..RuleBook::default() }, Vec::new())
-                .seals(&format!(r#"{{"case": {case}}}"#))
+            screen_of(rules).seals(&format!(r#"{{"case": {case}}}"#))
         };
         let (case, neighbour) = ("9400111899223197428490", "9400111899223197428491");
         assert!(seals(Scalar::Float(case.parse().unwrap()), case));

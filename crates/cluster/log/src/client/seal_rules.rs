@@ -17,11 +17,10 @@ impl LogClient {
     pub async fn seal_rules(&self, deadline: Instant) -> Result<Arc<Screen>, Refusal> {
         let known = self.last_seal_rules();
         let request = GetRules { known_edition: known.edition };
-        let Some((book, past_seals)) = self.ask_leader(Index::Keyword, &request, deadline).await.reply?
-        else {
+        let Some(seals) = self.ask_leader(Index::Keyword, &request, deadline).await.reply? else {
             return Ok(known);
         };
-        let newer = Arc::new(Screen::new(book, past_seals));
+        let newer = Arc::new(Screen::new(seals));
         *self.rule_book.lock() = newer.clone();
         Ok(newer)
     }

@@ -30,7 +30,7 @@ use tidemark_wire::{
         is_restores_mark,
     },
     recovery::Recoveries,
-    seals::{PastSeal, RuleBook},
+    seals::{FilterSeals, RuleBook, RuleId},
 };
 
 use self::{
@@ -117,6 +117,8 @@ pub struct State {
     door: Door,
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     past_seals: PastSeals,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    imported_rules: BTreeSet<RuleId>,
 }
 
 impl State {
@@ -222,6 +224,7 @@ impl State {
             Action::MarkRestored { through, awaited } => {
                 self.writers.insert(RESTORED_BACKUP.into(), record.stamp.time.min(*through));
                 self.restored.begin(awaited.clone());
+                self.door.refilled_since = Some(record.stamp.time);
                 Ok(())
             }
             Action::PlaceHold { id, label, at, ttl_ms, owner } => {
@@ -244,7 +247,13 @@ impl State {
             Action::ReleaseHold { id, owner } => self.holds.release(id, owner.as_ref()),
             Action::Follow { name, copied } => self.history.follow(index, name, *copied),
             Action::ChangeRules(change) => {
-                self.seal_rules.change(change, &mut self.past_seals, &record.stamp, record.previous_hash)
+                let (past, imported) = (&mut self.past_seals, &mut self.imported_rules);
+                let imported_before = imported.len();
+                self.seal_rules.change(change, past, imported, &record.stamp, record.previous_hash)?;
+                if imported.len() > imported_before {
+                    self.door.refilled_since = Some(record.stamp.time);
+                }
+                Ok(())
             }
             Action::PlaceFence => {
                 self.fence = Fence { commit: record.stamp.commit, floor: self.retention.floor() };
@@ -354,8 +363,9 @@ impl State {
         self.seal_rules.book()
     }
 
-    pub fn past_seals(&self) -> Vec<PastSeal> {
-        self.past_seals.list()
+    pub fn filter_seals(&self) -> FilterSeals {
+        let (book, imported) = (self.seal_rules().clone(), self.imported_rules.clone());
+        FilterSeals { book, past: self.past_seals.list(), imported }
     }
 
     pub fn erasures(&self) -> &Erasures {
@@ -370,6 +380,7 @@ impl State {
             is_interrupted: self.survivors().is_some(),
             closure: self.door.closure(&self.writers),
             restored_at: self.door.restored_at,
+            refilled_since: self.door.refilled_since,
             era: 0,
         }
     }

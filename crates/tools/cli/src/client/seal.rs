@@ -132,7 +132,7 @@ pub async fn run(args: Args) -> Result<()> {
         if report.leaves_rule {
             let mut swept = Vec::new();
             let rule = async {
-                let rule = make_rule(&client, args.filter.filter()).await?;
+                let rule = make_rule(&client, args.filter.filter(), false).await?;
                 sweep(&client, rule, Sweep::Forever, |page| swept.extend(page)).await
             };
             let rule = rule.await;
@@ -144,6 +144,10 @@ pub async fn run(args: Args) -> Result<()> {
             withhold(&client, &args.filter, through).await?;
         }
         report.seal(&client).await?;
+        // Now that none is left, this also binds the revisions that only a backup has.
+        if by_filter && !report.leaves_rule {
+            withhold(&client, &args.filter, through).await?;
+        }
     }
     if !by_filter && report.look_up(&client).await.is_none() {
         let doubt =
@@ -197,9 +201,15 @@ pub async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> Result<T,
 }
 
 /// Leaves the sweep to calls that name the rule, since those may be repeated for long, and must end if it is lifted.
-pub async fn make_rule(client: &Client, filter: SearchFilter) -> Result<SealRule, Error> {
-    let request =
-        SealRuleRequest { filter, sweep: Sweep::None, created: None, session: None, land_within: None };
+pub async fn make_rule(client: &Client, filter: SearchFilter, imported: bool) -> Result<SealRule, Error> {
+    let request = SealRuleRequest {
+        filter,
+        sweep: Sweep::None,
+        created: None,
+        imported,
+        session: None,
+        land_within: None,
+    };
     Ok(patiently(async || client.add_seal_rule(&request).await).await?.rule)
 }
 
@@ -214,6 +224,7 @@ pub async fn sweep(
         filter: rule.filter,
         sweep,
         created: Some(rule.created),
+        imported: rule.imported,
         session: None,
         land_within: None,
     };

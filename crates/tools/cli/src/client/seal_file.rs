@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use tidemark_client::api::{Seal, SearchFilter, json_problem};
 
-const VERSION: u32 = 1;
+/// Version 1 has no past seals.
+const VERSION: u32 = 2;
 
 /// One line.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +24,7 @@ pub enum Entry {
     TidemarkSeals(u32),
     Rule(SearchFilter),
     Seal(Seal),
+    PastSeal(String),
     End(Totals),
 }
 
@@ -30,6 +32,8 @@ pub enum Entry {
 pub struct Totals {
     pub seals: u64,
     pub rules: u64,
+    #[serde(default)]
+    pub past_seals: u64,
     /// A CRC-32 of those entries as they are written, without their line ends.
     checksum: u32,
 }
@@ -41,6 +45,7 @@ impl Totals {
         match entry {
             Entry::Rule(_) => self.rules += 1,
             Entry::Seal(_) => self.seals += 1,
+            Entry::PastSeal(_) => self.past_seals += 1,
             Entry::TidemarkSeals(_) | Entry::End(_) => return json,
         }
         let mut checksum = crc32fast::Hasher::new_with_initial(self.checksum);
@@ -114,7 +119,7 @@ fn no_copy() -> String {
 fn check(file: File, path: &Path, copy: &mut impl Write) -> Result<Totals> {
     let (mut entries, mut found, name) = (entries(file, path), Totals::default(), path.display());
     match entries.next().transpose()? {
-        Some(Entry::TidemarkSeals(VERSION)) => {}
+        Some(Entry::TidemarkSeals(1..=VERSION)) => {}
         Some(Entry::TidemarkSeals(other)) => bail!("{name} has format {other}; run a newer Tidemark"),
         _ => bail!("{name} does not begin as the file of `tidemark seals export` does"),
     }

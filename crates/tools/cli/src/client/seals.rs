@@ -19,6 +19,8 @@ use super::{
 
 /// The rules that an import makes at once. They share commits.
 const RULES_AT_ONCE: usize = 8;
+/// For one request: about 2,000 past seals, which take a few commits.
+const PAST_SEAL_BYTES: usize = 100_000;
 
 pub type Args = super::Subcommands<Command>;
 
@@ -69,6 +71,7 @@ async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> 
     loop {
         let page = patiently(async || client.export_seals(cursor.as_deref()).await).await?;
         page.seals.into_iter().try_for_each(|seal| file.add(Entry::Seal(seal)))?;
+        page.past_seals.into_iter().try_for_each(|seal| file.add(Entry::PastSeal(seal)))?;
         cursor = page.cursor;
         if cursor.is_none() {
             return file.finish();
@@ -81,21 +84,25 @@ async fn export(client: &Client, mut file: seal_file::Writer) -> Result<Totals> 
 ///
 /// Returns this cluster's other rules.
 async fn import(client: &Client, entries: impl Iterator<Item = Result<Entry>>) -> Result<Vec<SealRule>> {
-    let (mut filters, mut batch) = (Vec::new(), SealImport { seals: Vec::new() });
+    let (mut filters, mut batch, mut past_bytes) = (Vec::new(), SealImport::default(), 0);
     for entry in entries {
         match entry? {
             Entry::Rule(filter) => filters.push(filter),
             Entry::Seal(seal) => batch.seals.push(seal),
+            Entry::PastSeal(seal) => {
+                past_bytes += seal.len();
+                batch.past_seals.push(seal);
+            }
             Entry::TidemarkSeals(_) | Entry::End(_) => {}
         }
-        if batch.seals.len() == MAX_BATCH_OPS {
+        if batch.seals.len() == MAX_BATCH_OPS || past_bytes >= PAST_SEAL_BYTES {
             patiently(async || client.import_seals(&batch).await).await?;
-            batch.seals.clear();
+            (batch, past_bytes) = Default::default();
         }
     }
     patiently(async || client.import_seals(&batch).await).await?;
     // A sweep starts over whenever the rules change, so all are made first.
-    let rules = stream::iter(filters).map(|filter| make_rule(client, filter));
+    let rules = stream::iter(filters).map(|filter| make_rule(client, filter, true));
     let rules: Vec<_> = rules.buffer_unordered(RULES_AT_ONCE).try_collect().await?;
     let imported = BTreeSet::from_iter(rules.iter().map(|rule| rule.id.clone()));
     let sweeps = stream::iter(rules).map(|rule| sweep(client, rule, Sweep::Matching, drop));

@@ -136,16 +136,23 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         None => true,
     };
     let restore = restore.with_seals_missing(seals_missing).with_seals_from(old_cluster.as_ref());
-    let reach = restore.run(&progress).await?;
+    let seals = restore.run(&progress).await?;
     drop(progress);
     let opening = match cluster.is_closed().await? {
         true => " The cluster is closed to searches until you have done that and run `tidemark open`.",
         false => "",
     };
+    let sealing = match seals.is_of_closed_cluster {
+        true => "The old cluster was closed, so the seals that it had lost are missing here too. Seal again from the \
+                 time of that loss."
+            .into(),
+        false => format!("Any filing that was sealed after {} must be sealed again.", seals.reach()),
+    };
+    let puts_reach = backup.complete_through().values().copied().min().unwrap_or_default();
     print(format_args!(
-        "Restored. Any filing that was sealed after {reach} must be sealed again.{opening}\nSearches count as no fresher than \
-         the backup until the writers have delivered again and sent watermarks, or you run `tidemark staleness \
-         accept-backup`."
+        "Restored. {sealing}{opening}\nHave the writers deliver again from {puts_reach}, or from earlier if they send no \
+         watermarks and were behind then. Searches count as no fresher than that until they have done so and sent \
+         watermarks, or you run `tidemark staleness accept-backup`."
     ))
 }
 
@@ -217,8 +224,12 @@ fn reach(backup: &Backup) -> String {
             ids.join(", ")
         ),
     };
+    let closed = match backup.seals.is_of_closed_cluster {
+        true => " But the cluster was closed then, so the backup lacks the earlier seals that it had lost.",
+        false => "",
+    };
     format!(
-        "Its seals reach commits {}, at {} ({} ago).{warning}",
+        "Its seals reach commits {}, at {} ({} ago).{closed}{warning}",
         backup.seals.as_clients_saw(&backup.seals.through),
         backup.seals.reach(),
         humantime::format_duration(Duration::from_secs(age(backup).as_secs()))

@@ -12,11 +12,14 @@ pub struct Door {
     closed_at: Option<Timestamp>,
     /// Only this index's commit is set.
     pub restored_at: Commits,
+    /// See [`tidemark_core::ReadTerms::refilled_since`].
+    pub refilled_since: Option<Timestamp>,
 }
 
 impl Door {
     pub fn close(&mut self, now: Timestamp) {
         self.closed_at = Some(now);
+        self.refilled_since = Some(now);
     }
 
     /// An opening that was meant for an earlier loss does nothing.

@@ -164,6 +164,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         retention,
         seal_rules: Default::default(),
         past_seals: Default::default(),
+        imported_rules: Default::default(),
         commit_offset: 0,
         fence: Default::default(),
         erasures: Default::default(),

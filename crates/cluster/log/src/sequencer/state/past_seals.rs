@@ -24,7 +24,7 @@ impl PastSeals {
     pub fn add(&mut self, seal: PastSeal) -> Result<(), Rejection> {
         let (key, bytes) = ((seal.id, seal.through), self.bytes + encoded_size(&seal));
         if let Some(earlier) = self.seals.get_mut(&key) {
-            earlier.ended = earlier.ended.max(seal.ended);
+            earlier.join(&seal);
         } else if bytes > MAX_BYTES {
             return Err(Rejection::TooManyPastSeals { bytes: MAX_BYTES as u32 });
         } else {

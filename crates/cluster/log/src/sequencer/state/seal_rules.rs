@@ -4,7 +4,7 @@
 //! that names others is rejected. So every put lands either before a rule, where the sweep finds it, or after having
 //! been tested against it.
 
-use std::collections::btree_map::Entry;
+use std::collections::{BTreeSet, btree_map::Entry};
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::CommitStamp;
@@ -50,15 +50,23 @@ impl SealRules {
         &mut self,
         change: &RuleChange,
         past: &mut PastSeals,
+        imported: &mut BTreeSet<RuleId>,
         stamp: &CommitStamp,
         previous_hash: u64,
     ) -> Result<(), Rejection> {
-        let book = &mut self.book;
+        // Not a count, which two histories could share after a forced recovery.
+        let (book, edition) = (&mut self.book, previous_hash.max(1));
         match change {
-            RuleChange::Add { filter, created } => {
+            RuleChange::Add { filter, created } | RuleChange::Import { filter, created } => {
                 let (id, bytes) = (RuleId::of(filter), self.bytes + encoded_size(filter));
                 let has_room = book.rules.len() < MAX_RULES && bytes <= MAX_RULE_BYTES;
-                let Entry::Vacant(place) = book.rules.entry(id) else { return Ok(()) };
+                let is_import = matches!(change, RuleChange::Import { .. });
+                let Entry::Vacant(place) = book.rules.entry(id) else {
+                    if !is_import && imported.remove(&id) {
+                        book.edition = edition;
+                    }
+                    return Ok(());
+                };
                 if !has_room {
                     return Err(Rejection::TooManyRules {
                         limit: MAX_RULES as u32,
@@ -71,6 +79,7 @@ impl SealRules {
                     swept: false,
                 });
                 book.version.toggle(id);
+                imported.extend(is_import.then_some(id));
                 self.bytes = bytes;
             }
             RuleChange::MarkSwept { rule, created } => {
@@ -80,12 +89,12 @@ impl SealRules {
             RuleChange::Lift(id) => {
                 let rule = book.rules.remove(id).ok_or(Rejection::NotFound)?;
                 book.version.toggle(*id);
+                imported.remove(id);
                 self.bytes -= encoded_size(&rule.filter);
             }
             RuleChange::AddPastSeal(seal) => past.add(seal.clone())?,
         }
-        // Not a count, which two histories could share after a forced recovery.
-        book.edition = previous_hash.max(1);
+        book.edition = edition;
         Ok(())
     }
 }
@@ -110,6 +119,7 @@ mod tests {
         rules.change(
             &RuleChange::Add { filter: docket(number), created: None },
             &mut PastSeals::default(),
+            &mut BTreeSet::new(),
             &CommitStamp::default(),
             1,
         )
@@ -135,6 +145,7 @@ mod tests {
             .change(
                 &RuleChange::Lift(RuleId::of(&docket(1))),
                 &mut PastSeals::default(),
+                &mut BTreeSet::new(),
                 &CommitStamp::default(),
                 2,
             )

@@ -15,7 +15,7 @@ use tidemark_rpc::Rpc;
 use super::{Place, bucket::Bucket, settled};
 use crate::{analyst::Desk, harness::*, staleness::staleness_command};
 
-async fn send_watermark(gateway: &Gateway, index: &str, writer: &str) {
+pub async fn send_watermark(gateway: &Gateway, index: &str, writer: &str) {
     let now = gateway.write(index, json!([])).await["commit_time"].take();
     gateway.try_write(index, json!({"ops": [], "writer": writer, "complete_through": now})).await.unwrap();
 }
@@ -151,4 +151,17 @@ async fn a_backup_is_not_dated_in_the_future() {
 
     let target = restore(&Place::folder(folder.path()), &source).await;
     assert!(staleness_ms(&target, "keyword").await >= 3_600_000);
+}
+
+#[tokio::test]
+async fn a_restore_tells_the_writers_to_go_back_to_the_slowest_watermark_and_not_to_the_last_seals() {
+    let ((source, target), folder) =
+        (tokio::join!(Cluster::start(), Cluster::start()), tempfile::tempdir().unwrap());
+    let behind = json!({"ops": [], "writer": "backfill", "complete_through": "2020-06-15T12:00:00Z"});
+    source.try_write("dense", behind).await.unwrap();
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+    place.run("backup follow --once", Some(&source)).await.unwrap();
+    let said = place.run("restore --accept-missing-seals", Some(&target)).await.unwrap();
+    assert!(said.contains("deliver again from 2020-06-15"), "{said}");
 }

@@ -45,22 +45,3 @@ async fn a_rule_that_is_lifted_after_a_restore_seals_nothing_in_the_new_cluster(
     target.load(&[in_docket(0, 1, "reopened")]).await;
     assert_eq!(shown(&target).await, names([0]), "the lifted rule has sealed a filing in the new cluster");
 }
-
-#[tokio::test]
-#[should_panic(expected = "the imported rule has sealed the later revision")]
-async fn a_history_that_is_replayed_under_an_imported_rule_ends_as_it_did_in_the_old_cluster() {
-    let (source, desk) =
-        (Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await, Desk::new());
-    let history = [in_docket(0, 1, "sealed"), in_docket(0, 2, "open")];
-    source.load(&history[..1]).await;
-    let session = source.load(&history[1..]).await;
-    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
-    desk.run(&source, "seal --where docket=sealed --forever").await.unwrap();
-    desk.run(&source, "seals export seals.jsonl").await.unwrap();
-
-    let target = Cluster::start_with(SMALL, |_| {}).await;
-    desk.run(&target, "seals import seals.jsonl").await.unwrap();
-    target.load(&history[..1]).await;
-    target.load(&history[1..]).await;
-    assert_eq!(shown(&target).await, names([0]), "the imported rule has sealed the later revision");
-}

@@ -6,8 +6,10 @@ mod closed_output;
 mod known_issues;
 mod meanwhile;
 mod outages;
+mod past_seals;
 mod receipts;
 mod refusals;
+mod replays;
 mod s3;
 mod seals;
 

@@ -228,3 +228,37 @@ async fn a_seal_that_only_the_shards_kept_through_a_forced_recovery_reaches_the_
     place.run("backup follow --once", Some(&cluster)).await.unwrap();
     assert_says(&place.run("backup verify", None).await.unwrap(), &["1 delete"]);
 }
+
+#[tokio::test]
+async fn a_filing_that_matches_a_rule_and_is_sealed_already_stays_in_the_restored_statistics() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let (source, target) = tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start());
+    source
+        .load(&[0, 1, 2, 3].map(|rank| in_docket(rank, 1, if rank == 0 { "open" } else { "sealed" })))
+        .await;
+    source.write("token", deletes(1..4, 1)).await;
+    desk.run(&source, "seal --where docket=sealed --forever").await.unwrap();
+    let place = Place::folder(folder.path());
+    place.run("backup create", Some(&source)).await.unwrap();
+    place.run(RESTORE, Some(&target)).await.unwrap();
+    let hits = async |cluster: &Cluster| {
+        let search = json!({"text": "immunity", "session": settled(cluster).await});
+        cluster.post("/v1/search", search).await.unwrap()["hits"].take()
+    };
+    assert_eq!((hits(&target).await, shown(&target).await), (hits(&source).await, names([0])));
+}
+
+#[tokio::test]
+async fn a_backup_of_a_closed_cluster_does_not_claim_that_its_seals_are_whole() {
+    let (folder, start) = (tempfile::tempdir().unwrap(), || Cluster::start_with(SMALL, |_| {}));
+    let (first, closed, last) = tokio::join!(start(), start(), start());
+    let [earlier, later] = ["earlier", "later"].map(|name| Place::folder(&folder.path().join(name)));
+    earlier.run("backup create", Some(&first)).await.unwrap();
+    outcome(&mut earlier.command(RESTORE, Some(&closed))).await.unwrap();
+    assert_says(&later.run("backup create", Some(&closed)).await.unwrap(), &["was closed"]);
+    let said = later.run(RESTORE, Some(&last)).await.unwrap();
+    assert!(said.contains("from the time of that loss") && !said.contains("sealed after"), "{said}");
+
+    crate::closure::open(&closed).await;
+    assert!(!later.run("backup follow --once", Some(&closed)).await.unwrap().contains("was closed"));
+}

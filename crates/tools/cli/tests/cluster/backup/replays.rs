@@ -1,0 +1,132 @@
+//! While writers deliver again, a rule seals only what matches. Afterwards it seals for ever, as before.
+
+use serde_json::json;
+use tidemark_wire::map::Settings;
+
+use super::{Place, age::send_watermark, refusals::RESTORE};
+use crate::{
+    analyst::{Desk, assert_says},
+    harness::*,
+    seals::{in_docket, shown},
+};
+
+const SMALL: Settings = Settings { partitions: 1, replicas: 1, ..SETTINGS };
+const SEAL: &str = "seal --where docket=sealed --forever";
+
+/// Delivers a filing in the sealed docket, and then its next revision in another.
+async fn deliver_history(cluster: &Cluster, rank: usize) {
+    cluster.load(&[in_docket(rank, 1, "sealed")]).await;
+    cluster.load(&[in_docket(rank, 2, "open")]).await;
+}
+
+async fn cluster_with_imported_rule(desk: &Desk) -> Cluster {
+    let (source, target) =
+        tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    desk.run(&source, SEAL).await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    target
+}
+
+/// Nothing is lost.
+async fn force_recovery(cluster: &mut Cluster) {
+    for name in ["log-1", "log-2"] {
+        cluster.node(name).kill().await;
+    }
+    let survivor = cluster.node("log-3").plan.address.to_string();
+    let recover = ["admin", "force-recovery", "--accept-data-loss", "--join", &survivor];
+    eventually("the recovery is accepted", async || crate::commands::tidemark(&recover).await.ok()).await;
+    for index in INDEXES {
+        eventually("it resumes", async || cluster.try_write(index, json!({"ops": []})).await.ok()).await;
+    }
+}
+
+#[tokio::test]
+async fn an_imported_rule_seals_for_ever_only_once_it_is_made_here() {
+    let (desk, folder) = (Desk::new(), tempfile::tempdir().unwrap());
+    let (first, place) = (cluster_with_imported_rule(&desk).await, Place::folder(folder.path()));
+    deliver_history(&first, 0).await;
+    assert_eq!(shown(&first).await, names([0]));
+
+    place.run("backup create", Some(&first)).await.unwrap();
+    drop(first);
+    let restored = Cluster::start_with(SMALL, |_| {}).await;
+    place.run(RESTORE, Some(&restored)).await.unwrap();
+    desk.run(&restored, "staleness accept-backup").await.unwrap();
+    deliver_history(&restored, 1).await;
+    desk.run(&restored, SEAL).await.unwrap();
+    deliver_history(&restored, 2).await;
+    assert_eq!(shown(&restored).await, names([0, 1]));
+}
+
+#[tokio::test]
+async fn an_imported_rule_seals_for_ever_once_the_watermarks_have_passed_it() {
+    let cluster = cluster_with_imported_rule(&Desk::new()).await;
+    let behind = json!({"ops": [], "writer": "fleet", "complete_through": "2020-01-01T00:00:00Z"});
+    cluster.try_write("keyword", behind).await.unwrap();
+    deliver_history(&cluster, 0).await;
+    send_watermark(&cluster, "keyword", "fleet").await;
+    deliver_history(&cluster, 1).await;
+    assert_eq!(shown(&cluster).await, names([0]));
+}
+
+#[tokio::test]
+async fn a_rule_that_is_made_again_after_a_forced_recovery_leaves_the_revisions_that_have_yet_to_arrive() {
+    let (mut cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    force_recovery(&mut cluster).await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    desk.run(&cluster, SEAL).await.unwrap();
+    cluster.load(&[in_docket(0, 2, "open")]).await;
+    deliver_history(&cluster, 1).await;
+    crate::closure::open(&cluster).await;
+    deliver_history(&cluster, 2).await;
+    assert_eq!(shown(&cluster).await, names([0, 1]));
+}
+
+#[tokio::test]
+async fn a_rule_that_is_lifted_after_a_forced_recovery_leaves_the_backup() {
+    let (mut cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::folder(folder.path());
+    let rule = desk.json(&cluster, SEAL).await["rule"]["id"].take();
+    place.run("backup create", Some(&cluster)).await.unwrap();
+    force_recovery(&mut cluster).await;
+    desk.run(&cluster, &format!("seals lift {}", rule.as_str().unwrap())).await.unwrap();
+    place.run("backup follow --once", Some(&cluster)).await.unwrap();
+    assert_says(&place.run("backup verify", None).await.unwrap(), &["0 seal rules"]);
+}
+
+#[tokio::test]
+async fn after_two_restores_a_seal_is_for_ever_once_the_writers_have_caught_up() {
+    let mut cluster = Cluster::start_with(SMALL, |_| {}).await;
+    cluster.load(&[in_docket(0, 1, "sealed")]).await;
+    for _ in 0..2 {
+        let folder = tempfile::tempdir().unwrap();
+        let place = Place::folder(folder.path());
+        place.run("backup create", Some(&cluster)).await.unwrap();
+        cluster = Cluster::start_with(SMALL, |_| {}).await;
+        place.run(RESTORE, Some(&cluster)).await.unwrap();
+        send_watermark(&cluster, "keyword", "fleet").await;
+    }
+    Desk::new().run(&cluster, SEAL).await.unwrap();
+    cluster.load(&[in_docket(0, 2, "open")]).await;
+    assert_eq!(shown(&cluster).await, names([]));
+}
+
+#[tokio::test]
+async fn a_history_that_is_replayed_under_an_imported_rule_ends_as_it_did_in_the_old_cluster() {
+    let (source, desk) =
+        (Cluster::start_with(Settings { retention_ms: 1000, ..SMALL }, |_| {}).await, Desk::new());
+    let history = [in_docket(0, 1, "sealed"), in_docket(0, 2, "open")];
+    source.load(&history[..1]).await;
+    let session = source.load(&history[1..]).await;
+    source.outlive(&commits(&source.search(json!({"session": session})).await)).await;
+    desk.run(&source, "seal --where docket=sealed --forever").await.unwrap();
+    desk.run(&source, "seals export seals.jsonl").await.unwrap();
+
+    let target = Cluster::start_with(SMALL, |_| {}).await;
+    desk.run(&target, "seals import seals.jsonl").await.unwrap();
+    target.load(&history[..1]).await;
+    target.load(&history[1..]).await;
+    assert_eq!(shown(&target).await, names([0]), "the imported rule has sealed the later revision");
+}
