@@ -9,9 +9,6 @@ use crate::{BadInput, Filing, Input, Place, error::excerpt, value};
 
 /// Bounds the memory for input whose every row has new keys.
 const MAX_COLUMNS: usize = 10_000;
-/// What people and programs write where they have no value.
-const PLACEHOLDERS: [&str; 14] =
-    ["n/a", "na", "n.a.", "#n/a", "nan", "nat", "null", "none", "\\n", "-", "--", "?", "unknown", "tbd"];
 
 /// The values of one field.
 #[derive(Default)]
@@ -98,7 +95,7 @@ impl Column {
         let sample = match text {
             _ if spelling::is_numeral(text) => return self.numbers += 1,
             _ if spelling::days(text).is_some() => return self.dates += 1,
-            _ if PLACEHOLDERS.iter().any(|it| it.eq_ignore_ascii_case(text)) => &mut self.placeholders,
+            _ if value::is_placeholder(text) => &mut self.placeholders,
             _ if is_code => &mut self.codes,
             _ => &mut self.words,
         };

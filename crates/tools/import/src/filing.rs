@@ -9,7 +9,7 @@ use tidemark_core::{
 };
 use zerocopy::IntoBytes;
 
-use crate::{BadInput, Input, Place, error::excerpt, options::column_name, value};
+use crate::{BadInput, Input, Place, error::excerpt, options::column_name, source, value};
 
 /// Names, as they were written, with their values.
 pub type Row = Vec<(String, Value)>;
@@ -58,8 +58,11 @@ impl Filing {
             return Err(format!("`op` is {op}, but import only puts; use `tidemark seal`"));
         }
         let id_name = columns.keys().rfind(|name| input.is_id(name)).cloned();
-        let id = match id_name.and_then(|name| columns.remove(&name)) {
-            Some(Value::String(id)) if !id.trim().is_empty() => id,
+        let id = match id_name.as_ref().and_then(|name| columns.remove(name)) {
+            Some(Value::String(id)) if !id.trim().is_empty() => {
+                value::check_id(&id_name.unwrap_or_default(), &id, input)?;
+                id
+            }
             Some(Value::Number(id)) if !id.is_f64() => id.to_string(),
             Some(other) => {
                 return Err(format!("the id is {}; it must be text or a whole number", shown(&other)));
@@ -209,7 +212,13 @@ fn vectors<T: for<'de> Deserialize<'de>>(
 
 /// The members of `fields`, and every column that is nothing else.
 fn fields(mut columns: Map<String, Value>, input: &Input, has_named: &mut [bool]) -> Result<Fields, String> {
-    match columns.remove("fields").map(|value| unwrapped(value, "fields")).transpose()? {
+    let object = |value| match value {
+        Value::String(json) if json.trim_start().starts_with('{') => {
+            source::parse_fields(&json, input).map_err(|cause| format!("`fields`: {cause}"))
+        }
+        other => unwrapped(other, "fields"),
+    };
+    match columns.remove("fields").map(object).transpose()? {
         None => {}
         Some(Value::Object(members)) => {
             for (name, value) in members {

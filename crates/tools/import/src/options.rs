@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, str::FromStr};
 
-use tidemark_core::limits::MAX_REVISION;
+use tidemark_core::{limits::MAX_REVISION, spelling::is_digits};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Input {
@@ -30,7 +30,7 @@ pub struct Input {
     /// How a CSV file writes quotes [default: double, and a file that could be read otherwise is refused]
     #[arg(long)]
     pub quotes: Option<Quotes>,
-    /// Put this before each id that is made from a file's name
+    /// Put this before the id of each text file
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     pub id_prefix: String,
     /// Let a text file replace a different filing that has its name as id
@@ -134,6 +134,12 @@ impl Input {
         (texts.map(|name| ("--text-column", name.as_str())))
             .chain(self.types.iter().map(|given| ("--type", given.column.as_str())))
             .chain(self.ignore.iter().map(|name| ("--ignore", name.as_str())))
+    }
+
+    /// Whether `--null` names the value. A data frame writes -999 as -999.0.
+    pub fn is_null(&self, written: &str) -> bool {
+        let whole = written.strip_suffix(".0").filter(|whole| is_digits(whole.trim_start_matches('-')));
+        self.null.iter().any(|it| it == written || Some(it.as_str()) == whole)
     }
 
     pub fn is_ignored(&self, column: &str) -> bool {

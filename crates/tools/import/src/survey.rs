@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use tidemark_client::api::{ApiError, MadeBy, Status};
 use tidemark_core::{DocKey, Index, PerIndex, limits::MAX_DOCUMENT_TOKENS};
 
-use crate::{BadInput, Error, Filing, Input, columns::Columns, error::excerpt, source};
+use crate::{BadInput, Error, Filing, Input, Place, columns::Columns, error::excerpt, source};
 
 /// Enough to show a pattern, and few enough to read.
 pub(crate) const MAX_FAULTS: usize = 10;
@@ -37,6 +37,7 @@ pub struct Survey {
 impl Input {
     /// With a cluster, also checks that it takes the input's vectors, which `MadeBy` says the origin of.
     pub fn survey(&self, cluster: Option<(&Status, &MadeBy)>, progress: impl Fn()) -> Result<Survey, Error> {
+        self.check_options().map_err(|bad| Error::Rejected(vec![bad]))?;
         let (mut filings, mut bytes, mut encodable, mut repeats, mut empty) = (0, 0, 0, 0, 0);
         let (mut content, mut hasher) = (PerIndex::<u64>::default(), blake3::Hasher::new());
         let (mut seen, mut faults) = (HashSet::new(), Vec::new());
@@ -69,15 +70,20 @@ impl Input {
             }
             progress();
         }
+        let other_files = source::other_files(self);
         if faults.is_empty() && filings > 0 {
             faults.extend(columns.faults().take(MAX_FAULTS));
+        } else if faults.is_empty() && other_files > 0 {
+            let folder = self.files.iter().find(|path| path.is_dir()).unwrap_or(&self.files[0]);
+            faults.push(Place::file(folder).bad(
+                "a folder is read only for text files, and this has none; name its other files, as in FOLDER/*.parquet",
+            ));
         }
         if !faults.is_empty() {
             return Err(Error::Rejected(faults));
         } else if filings == 0 {
             return Err(Error::Empty);
         }
-        let other_files = source::other_files(self);
         Ok(Survey {
             filings,
             bytes,

@@ -3,7 +3,7 @@
 //! A date or a number in a local spelling would be stored without complaint, and then fall outside every range.
 //! Those are refused, until an option says how to read them.
 
-use jiff::fmt::strtime::BrokenDownTime;
+use jiff::{fmt::strtime::BrokenDownTime, tz::TimeZone};
 use serde_json::{Number, Value};
 use tidemark_core::spelling::{self, is_digits, is_numeral};
 
@@ -14,6 +14,7 @@ const DATE_WORDS: [&str; 6] = ["date", "filed", "decided", "argued", "datefiled"
 /// Words that name a column of quantities, in which 12.50 means 12.5.
 const QUANTITY_WORDS: [&str; 12] =
     ["amount", "award", "cost", "costs", "damages", "fee", "fees", "fine", "price", "rate", "score", "total"];
+const ROUNDED: &str = "which a spreadsheet may have rounded; write it in full";
 
 fn is_named(column: &str, words: &[&str]) -> bool {
     column
@@ -47,6 +48,21 @@ pub fn is_for_dockets(column: &str) -> bool {
     is_named(column, &["docket", "docketnumber", "dockets"])
 }
 
+/// Whether a numeral with decimals is a docket's name. A data frame writes 12345 as 12345.0 once its column has a gap.
+fn is_decimal_docket(column: &str, numeral: &str) -> bool {
+    is_for_dockets(column) && numeral.split_once('.').is_some_and(|(_, decimals)| decimals != "0")
+}
+
+/// Whether what a file writes as a number names something, and so must keep its spelling as text.
+pub fn is_name(column: &str, written: &str, input: &Input) -> bool {
+    match input.kind(column) {
+        _ if !written.contains(['.', 'e', 'E']) => false,
+        _ if input.is_null(written) => true,
+        Some(CellKind::Text | CellKind::List) => true,
+        _ => is_numeral(written) && is_decimal_docket(column, written),
+    }
+}
+
 fn unclear(column: &str, text: &str, what: &str) -> String {
     format!("`{column}` is {}, {what}, or keep it with --type {column}=text", excerpt(text))
 }
@@ -61,6 +77,7 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
     } else if let Some(what) = foreign_syntax(column, text, input) {
         return Err(unclear(column, text, &what));
     } else if input.is_id(column)
+        || input.is_null(text)
         || ["revision", "vector", "tokens", "fields"].contains(&column)
         || input.kind(column).is_some()
     {
@@ -69,8 +86,7 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
         return Ok(flag.into());
     } else if let Some(has_all_digits) = scientific(text) {
         let number = text.parse::<Number>().ok().filter(|_| has_all_digits && !is_for_dockets(column));
-        let advice = "which a spreadsheet may have rounded; write it in full";
-        return number.map(Value::Number).ok_or_else(|| unclear(column, text, advice));
+        return number.map(Value::Number).ok_or_else(|| unclear(column, text, ROUNDED));
     }
     let Some(number) = exact_number(text) else { return Ok(text.into()) };
     let Some((_, decimals)) = text.split_once('.') else { return Ok(number.into()) };
@@ -79,16 +95,15 @@ pub fn of_cell(column: &str, cell: &str, delimiter: u8, input: &Input) -> Result
         let advice = format!("whose point may part thousands; if not, give --type {column}=number");
         return Err(unclear(column, text, &advice));
     }
-    // As a number, section 1.10 would become section 1.1. Data frames write 3 as 3.0 once its column has a gap.
+    // As a number, section 1.10 would become section 1.1.
     let loses_zero = decimals.ends_with('0') && !decimals.trim_matches('0').is_empty();
-    let is_name = is_for_dockets(column) || (loses_zero && !is_named(column, &QUANTITY_WORDS));
+    let is_name = is_decimal_docket(column, text) || (loses_zero && !is_named(column, &QUANTITY_WORDS));
     Ok(if is_name { text.into() } else { number.into() })
 }
 
 /// What a cell is, if another program has written its own syntax into it, which would be stored as part of the value.
 fn foreign_syntax(column: &str, text: &str, input: &Input) -> Option<String> {
-    let is_open =
-        input.kind(column).is_none() && !input.is_prose(column) && !input.null.iter().any(|it| it == text);
+    let is_open = input.kind(column).is_none() && !input.is_prose(column) && !input.is_null(text);
     let is_within = |start, end| text.strip_prefix(start).is_some_and(|rest: &str| rest.ends_with(end));
     if !is_open || ["vector", "tokens"].contains(&column) {
         None
@@ -116,6 +131,12 @@ fn parse_date(format: &str, text: &str) -> Option<(String, i16)> {
     let parsed = BrokenDownTime::parse(format, text).ok()?;
     let date = parsed.to_date().ok()?;
     let iso = match (parsed.hour(), parsed.offset()) {
+        (Some(_), None) if parsed.iana_time_zone().is_some() => {
+            // Where clocks change, a time may be missing or come twice.
+            let zone = TimeZone::get(parsed.iana_time_zone()?).ok()?;
+            let time = zone.to_ambiguous_zoned(parsed.to_datetime().ok()?).unambiguous().ok()?;
+            format!("{}{}", time.datetime(), time.strftime("%:z"))
+        }
         (None, _) => date.to_string(),
         (Some(_), None) => parsed.to_datetime().ok()?.to_string(),
         (Some(_), Some(_)) => format!("{}{}", parsed.to_datetime().ok()?, parsed.to_string("%:z").ok()?),
@@ -132,6 +153,27 @@ fn scientific(text: &str) -> Option<bool> {
     Some(digits.split_once('.').map_or(0, |(_, decimals)| decimals.len() as i64) >= exponent)
 }
 
+/// Refuses an id that other rows may have been given too, so that one filing would replace another.
+pub fn check_id(column: &str, id: &str, input: &Input) -> Result<(), String> {
+    let id = id.trim();
+    if matches!(input.kind(column), Some(CellKind::Text)) {
+        Ok(())
+    } else if is_placeholder(id) {
+        Err(unclear(column, id, "which stands for no value; give the row an id"))
+    } else if scientific(id) == Some(false) {
+        Err(unclear(column, id, ROUNDED))
+    } else {
+        Ok(())
+    }
+}
+
+/// Whether it is what people and programs write where they have no value.
+pub fn is_placeholder(text: &str) -> bool {
+    ["n/a", "na", "n.a.", "#n/a", "nan", "nat", "null", "none", "\\n", "-", "--", "?", "unknown", "tbd"]
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(text))
+}
+
 /// The number of a numeral, unless it has leading zeros or more digits than a number can keep.
 pub fn exact_number(text: &str) -> Option<Number> {
     let number: Number = is_numeral(text).then(|| text.parse().ok())??;
@@ -144,13 +186,25 @@ pub fn exact_number(text: &str) -> Option<Number> {
 /// A field as it is stored. Null is no value.
 pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String> {
     let kind = input.kind(column);
+    let local_date = |text: &str| {
+        let advice = match spelling::has_other_time(text) {
+            true => format!(
+                "whose time is not HH:MM:SS; give its form, as in --type '{column}=%Y-%m-%d %I:%M %p'"
+            ),
+            false => format!("a date that is not YYYY-MM-DD; give its form, as in --type {column}=%m/%d/%Y"),
+        };
+        Err(unclear(column, text, &advice))
+    };
+    let item = |item: &str| match item.trim() {
+        item if input.is_null(item) => Ok(Value::Null),
+        item if spelling::is_other_date(item) => local_date(item),
+        item => Ok(item.into()),
+    };
     let written = match &value {
         Value::String(text) => text.trim().to_owned(),
         Value::Array(elements) => {
             let element = |element: &Value| match kind {
-                Some(CellKind::List) => {
-                    Ok(element.as_str().map_or(element.clone(), |text| text.trim().into()))
-                }
+                Some(CellKind::List) => element.as_str().map_or_else(|| Ok(element.clone()), item),
                 _ => field(column, element.clone(), input),
             };
             let elements: Vec<_> = elements.iter().map(element).collect::<Result<_, _>>()?;
@@ -160,18 +214,9 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
         other => other.to_string(),
     };
     let unclear = |what: &str| Err(unclear(column, &written, what));
-    let local_date = |text: &str| {
-        let advice = match spelling::has_other_time(text) {
-            true => format!(
-                "whose time is not HH:MM:SS; give its form, as in --type '{column}=%Y-%m-%d %I:%M %p'"
-            ),
-            false => format!("a date that is not YYYY-MM-DD; give its form, as in --type {column}=%m/%d/%Y"),
-        };
-        Err(self::unclear(column, text, &advice))
-    };
     let has_digit = value.is_string() && written.contains(|c: char| c.is_ascii_digit());
     match kind {
-        _ if input.null.contains(&written) => Ok(Value::Null),
+        _ if input.is_null(&written) => Ok(Value::Null),
         Some(CellKind::Text) => Ok(written.into()),
         Some(_) if written.is_empty() => Ok(Value::Null),
         Some(CellKind::Number) if value.is_number() => Ok(value),
@@ -183,9 +228,8 @@ pub fn field(column: &str, value: Value, input: &Input) -> Result<Value, String>
             let Some(items) = list_items(&written) else {
                 return unclear("a list in another form; part its items by semicolons, write it as JSON");
             };
-            (items.iter().map(|item| item.trim()).filter(|item| !item.is_empty()))
-                .map(|item| if spelling::is_other_date(item) { local_date(item) } else { Ok(item.into()) })
-                .collect()
+            let items = items.iter().filter(|it| !it.trim().is_empty());
+            items.map(|it| item(it)).filter(|it| it != &Ok(Value::Null)).collect()
         }
         Some(CellKind::Date(format)) => match parse_date(format, &written) {
             Some((iso, 1000..)) => Ok(iso.into()),

@@ -447,3 +447,136 @@ fn ordinary_files_that_are_refused_get_their_own_cause() {
     assert_refused("f.csv", gzip(CSV), "", "gzip");
     assert_refused("f.csv", "id,text\n,x\n", "", "the id is empty");
 }
+
+/// One `fields` object in each way that a file can hold it.
+fn holding(fields: &str) -> [(&'static str, String); 3] {
+    [
+        ("f.jsonl", format!(r#"{{"id": 1, "text": "x", "fields": {fields}}}"#)),
+        ("f.jsonl", json!({"id": 1, "text": "x", "fields": fields}).to_string()),
+        ("f.csv", table("fields", &[&format!("\"{}\"", fields.replace('"', "\"\""))])),
+    ]
+}
+
+#[test]
+fn fields_keep_their_digits_however_a_file_holds_them() {
+    let written = r#"{"case": 9400111899223197428490, "docket": 1.10, "rule": [1.10, 1e3], "part": 2.50,
+        "tokens": 9400111899223197428491, "owed": 12345678901234567.89, "share": 0.10000000000000001}"#;
+    let kept = json!({"case": "9400111899223197428490", "docket": "1.10", "rule": ["1.10", "1e3"], "part": ["2.50"],
+        "tokens": "9400111899223197428491", "owed": "12345678901234567.89", "share": 0.1});
+    for (name, content) in holding(&written.replace('\n', "")) {
+        assert_eq!(
+            each("/fields", name, &content, "--type rule=text --type part=list")[0],
+            kept,
+            "{content}"
+        );
+    }
+    for (name, content) in holding(r#"{"court": "ca1", "court": "ca2"}"#) {
+        assert_refused(name, content, "", "\"court\" appears twice");
+    }
+}
+
+#[test]
+fn a_data_frames_docket_is_the_whole_number() {
+    let dockets = ["12345.0", "1.10", "2.00"];
+    for (name, content) in [("f.csv", table("docket", &dockets)), ("f.jsonl", json_lines("docket", &dockets))]
+    {
+        assert_eq!(each("/fields/docket", name, &content, ""), json!([12345.0, "1.10", "2.00"]));
+        assert_eq!(each("/fields/docket", name, &content, "--type docket=text"), json!(dockets));
+    }
+}
+
+/// Pyarrow wrote it, with the decimal 1.10 in `rule`, in the list `parts`, and under `docket` in the map `fields`.
+#[cfg(feature = "parquet")]
+#[test]
+fn a_parquet_decimal_that_names_something_keeps_its_zero() {
+    let fields = each(
+        "/fields",
+        "f.parquet",
+        include_bytes!("decimals.parquet"),
+        "--type rule=text --type parts=text",
+    );
+    assert_eq!(fields[0], json!({"rule": "1.10", "parts": ["1.10"], "docket": "1.10", "fee": 1.1}));
+}
+
+/// Pyarrow wrote it, with pages of version 2 that were to hold one value each. The list's first page has none.
+#[cfg(feature = "parquet")]
+#[test]
+fn an_empty_parquet_page_is_no_damage() {
+    assert_eq!(
+        each("/fields/judges", "f.parquet", include_bytes!("pages.parquet"), ""),
+        json!([["Arden", "Bell"]])
+    );
+}
+
+#[test]
+fn an_option_for_another_format_is_refused() {
+    for (name, content) in [("f.csv", CSV), ("f.jsonl", JSONL)] {
+        assert_refused(name, content, "--id-prefix B/", "--id-prefix is only for text files");
+        assert_refused(name, content, "--replace", "--replace is for text files");
+    }
+    assert_refused("f.jsonl", JSONL, "--quotes none", "--quotes is for CSV");
+    assert_refused("f.txt", "x", "--id-column key", "--id-column is for files with rows");
+
+    let folder = tempfile::tempdir().unwrap();
+    let [rows, text] = [("f.csv", CSV), ("f.txt", "x")].map(|(name, content)| {
+        fs::write(folder.path().join(name), content).unwrap();
+        folder.path().join(name)
+    });
+    let mixed = |options: &[&str]| read_path(&text, &[&[rows.to_str().unwrap()], options].concat());
+    assert!(mixed(&["--id-prefix", "B/"]).unwrap_err().contains("f.csv: --id-prefix"));
+    assert!(mixed(&["--replace", "--quotes", "double", "--id-column", "id"]).is_ok());
+}
+
+#[test]
+fn an_id_that_other_rows_may_share_is_refused() {
+    for (id, cause) in [("1.23457E+15", "rounded"), ("NULL", "no value"), ("#N/A", "no value")] {
+        let line = json!({"id": id, "text": "x"}).to_string();
+        for (name, content) in [("f.csv", format!("id,text\n{id},x\n")), ("f.jsonl", line)] {
+            assert_refused(name, &content, "", cause);
+            assert_eq!(each("/id", name, &content, "--type id=text"), json!([id]));
+        }
+    }
+    assert_eq!(each("/id", "f.csv", "id,text\n24E113,x\n1.10,y\n", ""), json!(["24E113", "1.10"]));
+}
+
+#[test]
+fn null_names_numbers_and_the_items_of_lists_too() {
+    let fees = ["0.00", "-999", "-999.0", "0"];
+    for (name, content) in [("f.csv", table("fee", &fees)), ("f.jsonl", json_lines("fee", &fees))] {
+        assert_eq!(each("/fields/fee", name, content, "--null 0.00,-999"), json!([null, null, null, 0]));
+    }
+    let lines = json_lines("judges", &[r#"["Arden", "n/a"]"#]);
+    for (name, content) in [("f.csv", table("judges", &["Arden; n/a"])), ("f.jsonl", lines)] {
+        assert_eq!(
+            each("/fields/judges", name, content, "--type judges=list --null n/a"),
+            json!([["Arden"]])
+        );
+    }
+}
+
+#[test]
+fn the_dates_of_a_list_are_checked_in_json_too() {
+    assert_refused(
+        "f.jsonl",
+        json_lines("heard", &[r#"["4/2/2019"]"#]),
+        "--type heard=list",
+        "not YYYY-MM-DD",
+    );
+}
+
+#[test]
+fn a_zones_name_becomes_its_offset() {
+    let filed = |time| read("f.csv", table("filed", &[time]), &["--type", "filed=%m/%d/%Y %H:%M %Q"]);
+    assert_eq!(
+        filed("4/2/2019 21:30 America/New_York").unwrap()[0]["fields"]["filed"],
+        "2019-04-02T21:30:00-04:00"
+    );
+    assert!(filed("4/2/2019 21:30 Nowhere/Else").is_err());
+}
+
+#[test]
+fn a_folder_of_tables_gets_its_own_cause() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("part-0.csv"), CSV).unwrap();
+    assert!(read_path(folder.path(), &[]).unwrap_err().contains("name its other files"));
+}

@@ -54,8 +54,13 @@ impl FilterArgs {
     /// For when nothing matched: `fee=12.50` is compared as it is spelled, and so misses the number 12.5.
     pub fn advice(&self) -> String {
         let advice = self.conditions.iter().find_map(|(field, condition)| {
-            let Condition::AnyOf(values) = condition else { return None };
-            let written = values.first()?.spelled();
+            let written = condition.scalars().first()?.spelled();
+            let is_compact = written.len() == "20100131".len() && spelling::is_digits(&written);
+            if let Some(day) = spelling::instant(&written).filter(|_| is_compact).map(|time| time.date()) {
+                return Some(format!(" {written} was compared as a number; for the date, write {day}."));
+            } else if matches!(condition, Condition::Range(..)) {
+                return None;
+            }
             if spelling::is_other_date(&written) {
                 return Some(format!(" {field}={written} was compared as text; write a date as 2010-01-31."));
             }
@@ -117,6 +122,13 @@ mod tests {
         assert!(!finds(&["h>=2005-01-01", "h<=2010-12-31"], hearings));
         assert!(!finds(&["h<=2010-12-31", "h>=2000", "h<2030", "h>2004"], hearings));
         assert!(finds(&["h>=2005", "h<=2020-01-01"], hearings));
+    }
+
+    #[test]
+    fn a_day_without_hyphens_gets_advice() {
+        let advice = |text| FilterArgs { conditions: vec![condition(text).unwrap()], filter: None }.advice();
+        assert!(advice("filed>=20100131").contains("write 2010-01-31"));
+        assert_eq!(advice("fee>=12345678") + &advice("fee>=12.50"), "");
     }
 
     #[test]

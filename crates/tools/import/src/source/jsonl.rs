@@ -8,15 +8,10 @@ use std::{
 
 use serde::{Deserializer, de};
 use serde_json::{Value, value::RawValue};
-use tidemark_core::spelling::{is_digits, is_numeral};
+use tidemark_core::spelling::is_numeral;
 
 use super::{MAX_ROW_BYTES, Reader, Rows, decode};
-use crate::{
-    Input, Place,
-    filing::Row,
-    options::{CellKind, column_name},
-    value,
-};
+use crate::{Input, Place, filing::Row, options::column_name, value};
 
 pub fn rows(reader: Reader, file: Place, input: &Input) -> Rows<'_> {
     let (mut reader, mut bytes, mut number) = (Some(reader), Vec::new(), 0);
@@ -42,7 +37,9 @@ pub fn rows(reader: Reader, file: Place, input: &Input) -> Rows<'_> {
                 Ok("") => {}
                 Ok(line) => {
                     return Some(
-                        parse(line, input).map(|row| (place.clone(), row)).map_err(|cause| place.bad(cause)),
+                        parse(line, Entries { input, is_row: true })
+                            .map(|row| (place.clone(), row))
+                            .map_err(|cause| place.bad(cause)),
                     );
                 }
                 Err(bad) => {
@@ -54,9 +51,9 @@ pub fn rows(reader: Reader, file: Place, input: &Input) -> Rows<'_> {
     }))
 }
 
-fn parse(line: &str, input: &Input) -> Result<Row, String> {
+fn parse(line: &str, entries: Entries<'_>) -> Result<Row, String> {
     let mut json = serde_json::Deserializer::from_str(line);
-    let row = json.deserialize_map(Entries(input)).and_then(|row| json.end().map(|()| row));
+    let row = json.deserialize_map(entries).and_then(|row| json.end().map(|()| row));
     row.map_err(|error| {
         let problem = tidemark_client::api::json_problem(&error).replace(" at line 1 column", " at column");
         let (before, rest) = line.split_at_checked(error.column().saturating_sub(1)).unwrap_or_default();
@@ -70,8 +67,23 @@ fn parse(line: &str, input: &Input) -> Result<Row, String> {
     })
 }
 
+/// The object under `fields`, which a table's cell may hold too.
+pub fn parse_fields(json: &str, input: &Input) -> Result<Value, String> {
+    let mut members = serde_json::Map::new();
+    for (name, value) in parse(json, Entries { input, is_row: false })? {
+        if members.insert(name.clone(), value).is_some() {
+            return Err(format!("{name:?} appears twice in `fields`"));
+        }
+    }
+    Ok(members.into())
+}
+
 /// Unlike a map, keeps a key that is written twice, so that it is refused.
-struct Entries<'a>(&'a Input);
+struct Entries<'a> {
+    input: &'a Input,
+    /// If not, they are the members of `fields`.
+    is_row: bool,
+}
 
 impl<'de> de::Visitor<'de> for Entries<'_> {
     type Value = Row;
@@ -84,7 +96,8 @@ impl<'de> de::Visitor<'de> for Entries<'_> {
         let mut row = Row::new();
         while let Some(name) = entries.next_key::<String>()? {
             let column = column_name(&name);
-            let value = match self.0.is_text(&column) || ["vector", "tokens"].contains(&&*column) {
+            let is_content = self.input.is_text(&column) || ["vector", "tokens"].contains(&&*column);
+            let value = match self.is_row && is_content {
                 true => entries.next_value()?,
                 false => self
                     .value(&column, entries.next_value::<&RawValue>()?.get())
@@ -97,22 +110,32 @@ impl<'de> de::Visitor<'de> for Entries<'_> {
 }
 
 impl Entries<'_> {
-    /// A number whose digits matter and would not survive becomes text: a docket 1.10, or an id of 25 digits.
     fn value(&self, column: &str, json: &str) -> Result<Value, String> {
-        if column == "fields" && json.starts_with('{') {
-            let mut members = serde_json::Map::new();
-            for (name, value) in parse(json, self.0)? {
-                if members.insert(name.clone(), value).is_some() {
-                    return Err(format!("{name:?} appears twice in `fields`"));
-                }
-            }
-            return Ok(members.into());
-        }
-        let is_name = value::is_for_dockets(column) || matches!(self.0.kind(column), Some(CellKind::Text));
-        let is_long = is_digits(json.trim_start_matches('-')) && value::exact_number(json).is_none();
-        if is_long || (is_name && json.contains('.') && is_numeral(json)) {
-            return Ok(json.into());
-        }
-        json.parse().map_err(|error| tidemark_client::api::json_problem(&error))
+        let value = if self.is_row && column == "fields" && json.starts_with('{') {
+            return parse_fields(json, self.input);
+        } else if json.starts_with('[') {
+            serde_json::from_str(json).and_then(|elements: Vec<&RawValue>| {
+                elements.iter().map(|element| self.scalar(column, element.get())).collect()
+            })
+        } else {
+            self.scalar(column, json)
+        };
+        value.map_err(|error| tidemark_client::api::json_problem(&error))
     }
+
+    /// A number whose digits matter and would not survive becomes text: a docket 1.10, or an id of 25 digits.
+    fn scalar(&self, column: &str, json: &str) -> serde_json::Result<Value> {
+        let is_number = json.starts_with(|c: char| c.is_ascii_digit() || c == '-');
+        let is_text = is_number && (is_too_long(json) || value::is_name(column, json, self.input));
+        if is_text { Ok(json.into()) } else { json.parse() }
+    }
+}
+
+fn is_too_long(number: &str) -> bool {
+    /// Some programs write every double with this many, and 0.1 as 0.10000000000000001.
+    const DOUBLE_DIGITS: usize = 17;
+    let digits = || number.trim_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count();
+    is_numeral(number)
+        && value::exact_number(number).is_none()
+        && (!number.contains('.') || digits() > DOUBLE_DIGITS)
 }

@@ -19,7 +19,7 @@ use flate2::read::MultiGzDecoder;
 use tidemark_core::limits::MAX_BATCH_BYTES;
 use tokio::sync::mpsc;
 
-pub use self::{decoding::file_being_decoded, text::other_files};
+pub use self::{decoding::file_being_decoded, jsonl::parse_fields, text::other_files};
 use crate::{BadInput, Filing, Format, Input, Place, filing::Row};
 
 /// No larger row could be sent. It bounds the memory that a file with no line ends takes.
@@ -69,6 +69,33 @@ impl Input {
             }
         });
         groups
+    }
+
+    /// Refuses an option that would have no effect on these files.
+    pub(crate) fn check_options(&self) -> Result<(), BadInput> {
+        // A file of no known format has its own fault.
+        let formats: Option<Vec<_>> = self.files.iter().map(|path| self.format_of(path)).collect();
+        let Some(formats) = formats else { return Ok(()) };
+        let with_rows = formats.iter().position(|&format| format != Format::Text);
+        let (file, cause) = match with_rows {
+            Some(file) if !self.id_prefix.is_empty() => (
+                file,
+                "--id-prefix is only for text files, and this file's rows would keep their ids; write the prefix \
+                 into those, and import the file without the option",
+            ),
+            None if self.id_column.is_some() => {
+                (0, "--id-column is for files with rows, and a text file's id is its name; leave it out")
+            }
+            _ if self.replace && !formats.contains(&Format::Text) => (
+                0,
+                "--replace is for text files, and a row always replaces the filing with its id and revision; leave it out",
+            ),
+            _ if self.quotes.is_some() && !formats.contains(&Format::Csv) => {
+                (0, "--quotes is for CSV, and no file is read as that; leave it out, or give --format csv")
+            }
+            _ => return Ok(()),
+        };
+        Err(Place::file(&self.files[file]).bad(cause))
     }
 
     fn format_of(&self, path: &Path) -> Option<Format> {

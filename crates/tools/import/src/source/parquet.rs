@@ -1,6 +1,7 @@
 //! Parquet.
 
 mod counts;
+mod pages;
 mod times;
 
 use std::{fs::File, iter, sync::Arc};
@@ -14,7 +15,7 @@ use parquet::{
 };
 use serde_json::{Map, Number, Value};
 
-use self::times::Zones;
+use self::{pages::WithoutEmptyPages, times::Zones};
 use super::{Rows, decode, decoding::decoding};
 use crate::{BadInput, Input, Place, options::column_name, value};
 
@@ -43,8 +44,9 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
     let zones =
         Zones::of_file(reader.metadata().file_metadata(), is_wanted).map_err(|cause| file.bad(cause))?;
     let projection = Type::group_type_builder(schema.name()).with_fields(columns.clone()).build();
-    let rows =
-        projection.and_then(|columns| RowIter::from_file_into(Box::new(reader)).project(Some(columns)));
+    let rows = projection.and_then(|columns| {
+        RowIter::from_file_into(Box::new(WithoutEmptyPages(reader))).project(Some(columns))
+    });
     let rows = rows.map_err(|error| file.bad(error))?.with_batch_size(ROWS_AHEAD).zip(1..);
     Ok(Box::new(rows.scan(false, move |is_damaged, (row, number)| {
         if *is_damaged {
@@ -57,7 +59,8 @@ fn open<'a>(file: Place, input: &'a Input) -> Result<Rows<'a>, BadInput> {
                 let values = row.get_column_iter().zip(&columns).map(|((name, field), column)| {
                     Ok((
                         name.clone(),
-                        value(field, column, zones.member(name)).ok_or_else(|| place.bad(unfit(name)))?,
+                        value(field, name, column, zones.member(name), input)
+                            .ok_or_else(|| place.bad(unfit(name)))?,
                     ))
                 });
                 values.chain(ignored.iter().map(|column| Ok((column.name().into(), Value::Null)))).collect()
@@ -98,7 +101,7 @@ fn innermost(column: &Type) -> &Type {
     last.map_or(column, |member| innermost(member))
 }
 
-fn value(field: &Field, column: &Type, zones: &Zones) -> Option<Value> {
+fn value(field: &Field, name: &str, column: &Type, zones: &Zones, input: &Input) -> Option<Value> {
     // Data frames write NaN where they have no value.
     let float = |value: f64| {
         if value.is_nan() { Some(Value::Null) } else { Number::from_f64(value).map(Value::Number) }
@@ -135,7 +138,7 @@ fn value(field: &Field, column: &Type, zones: &Zones) -> Option<Value> {
         Field::Decimal(_) => {
             let digits = field.to_string();
             let digits = digits.trim_end_matches('.');
-            let is_name = value::is_for_dockets(column.name()) && digits.contains('.');
+            let is_name = value::is_name(name, digits, input);
             Some(
                 value::exact_number(digits).filter(|_| !is_name).map_or_else(|| digits.into(), Value::Number),
             )
@@ -157,18 +160,19 @@ fn value(field: &Field, column: &Type, zones: &Zones) -> Option<Value> {
             let members: &[Arc<Type>] = column.is_group().then(|| column.get_fields())?;
             let member = |(name, field): (&String, _)| {
                 let member = members.iter().find(|member| member.name() == name)?;
-                Some((name.clone(), value(field, member, zones.member(name))?))
+                Some((name.clone(), value(field, name, member, zones.member(name), input)?))
             };
             row.get_column_iter().map(member).collect::<Option<Map<_, _>>>().map(Value::Object)
         }
         Field::ListInternal(list) => {
-            list.elements().iter().map(|element| value(element, column, zones)).collect()
+            list.elements().iter().map(|element| value(element, name, column, zones, input)).collect()
         }
         Field::MapInternal(map) => (map.entries().iter())
-            .map(|(name, field)| {
+            .map(|(key, field)| {
+                let key = value(key, name, column, zones, input)?.as_str()?.to_owned();
                 // A map's values are fields, and so are no vector's numbers.
-                let field = value(field, innermost(column), zones)?;
-                Some((value(name, column, zones)?.as_str()?.to_owned(), field))
+                let field = value(field, &key, innermost(column), zones, input)?;
+                Some((key, field))
             })
             .collect(),
     }
