@@ -86,12 +86,24 @@ impl Condition {
     pub fn check_new(&self) -> Result<(), &'static str> {
         let Self::Range(low, high) = self else { return Ok(()) };
         let ends = || [low, high].into_iter().filter_map(end);
-        let is_date = |end: &Scalar| end.number().is_none() && Period::of(end).is_some();
+        let range = Between::new(low, high);
+        // A year is also a number, and the start of codes such as 2019-1001.
+        let is_word = |text: &str| !text.starts_with(|c: char| c.is_ascii_digit());
+        let has_word = range.is_plain_text() && ends().filter_map(Scalar::text).any(is_word);
+        let is_date = |end: &Scalar| (has_word || end.number().is_none()) && Period::of(end).is_some();
+        // Bytes are compared with the space around a bound. After a numeral, it sorts before any code's next byte.
+        let is_moved_by_space = |text: &String| match range.numbers {
+            Some(_) => text.trim_start() != text,
+            None => range.is_plain_text() && text.trim() != text,
+        };
+        let texts = range.texts.iter().flat_map(|(low, high)| [low, high]);
         if ends().filter_map(Scalar::text).any(spelling::has_other_time) {
             Err("a time's zone is given by name alone; give its offset, as in 2010-01-31T09:30:00-05:00")
-        } else if ends().any(is_date) && Between::new(low, high).dates.is_none() {
+        } else if ends().any(is_date) && range.dates.is_none() {
             // Such as from a date to `now`, which has no date in it.
             Err("one end of the range is a date and the other is not; for an open end, leave that bound out")
+        } else if texts.filter_map(end).any(is_moved_by_space) {
+            Err("a bound would be compared with the space around it; leave that out")
         } else {
             Ok(())
         }

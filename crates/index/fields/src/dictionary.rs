@@ -3,7 +3,10 @@
 //! Numbers, ISO days and plain text sort as they compare, so binary searches find them. The other terms, such as
 //! `"2019"` or `"1850-01"`, are usually few or none, and each is put to the definition in [`tidemark_core`].
 
-use std::ops::{Bound, Range};
+use std::{
+    collections::BTreeSet,
+    ops::{Bound, Range},
+};
 
 use tidemark_core::{
     Between, Condition, Filter, Scalar,
@@ -192,6 +195,18 @@ impl Search<'_> {
             if let Some(term) = Scalar::of_numeral(spelled).as_ref().map(term::of_scalar) {
                 self.found.push(self.below(&term)..self.through(&term, usize::MAX));
             }
+        }
+        // A data frame writes 12345 as 12345.0, which may then have been stored as text.
+        let wholes: BTreeSet<_> = (values.iter().map(|value| term::text(&value.text)))
+            .filter(|spelled| spelling::is_numeral(spelled))
+            .collect();
+        if !wholes.is_empty() {
+            let adds_zeros = |(whole, zeros): (&str, &str)| {
+                !zeros.is_empty() && zeros.bytes().all(|byte| byte == b'0') && wholes.contains(whole)
+            };
+            self.test(Self::other_texts(self.shapes), |own| {
+                own.spelled().split_once('.').is_some_and(adds_zeros)
+            });
         }
         if values.iter().any(|value| value.is_day) {
             self.test(self.numbers().chain(Self::other_texts(self.shapes)), Scalar::may_be_any_date);

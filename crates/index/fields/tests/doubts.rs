@@ -73,6 +73,29 @@ fn a_date_or_number_in_another_spelling_is_in_doubt() {
 }
 
 #[test]
+fn a_whole_number_with_zeros_after_a_point_is_in_doubt() {
+    let dockets =
+        ["12345.0", r#""12345""#, r#""12345.0""#, r#"" 12345.00""#, r#""12345.10""#, r#""123450.0""#];
+    assert_eq!(verdicts(is(json!("12345")), &dockets), "++??--");
+    assert_eq!(verdicts(is(json!([7, 12345])), &dockets), "++??--");
+}
+
+#[test]
+fn a_range_that_would_be_misread_stays_in_a_stored_rule_but_is_refused_in_a_new_filter() {
+    let of = |[low, high]: [&str; 2]| range(json!(low), json!(high));
+    for ends in [["2010", "now"], ["2010", "now-1y"], ["*", "2010"], [" M", "Z"], ["M ", "Z"], [" 24", "25"]]
+    {
+        assert!(of(ends).check().is_ok() && of(ends).check_new().is_err(), "{ends:?}");
+    }
+    assert_eq!(verdicts(of([" M", "Z"]), &[r#""Adams""#]), "+");
+    for ends in
+        [["2019", "2019-9999"], ["0", "z"], ["2010 ", "2019"], [" 2010-01-01", " 2019"], ["De La", "Z"]]
+    {
+        assert_eq!(of(ends).check_new(), Ok(()), "{ends:?}");
+    }
+}
+
+#[test]
 fn a_row_is_in_doubt_only_if_every_other_condition_may_hold() {
     let rows = ["ca1", "ca2"].map(|court| json!({"court": court, "filed": "4/2/1950"}).to_string());
     let filed = ("filed".to_owned(), range(json!("1950-01"), Value::Null));
