@@ -1,5 +1,6 @@
 import base64
 import json
+from datetime import datetime
 from typing import Any
 
 import numpy as np
@@ -27,6 +28,8 @@ def test_a_put_sends_its_tokens_as_bytes_unless_that_is_too_coarse() -> None:
         (np.datetime64("2019-04-02", "ns"), "2019-04-02T00:00:00"),
         (np.datetime64("2019-04-02T10:11:12.000000005"), "2019-04-02T10:11:12.000000005"),
         (np.datetime64("2019-04-02"), "2019-04-02"),
+        (np.datetime64("2019-04"), "2019-04"),
+        (np.array(["1850", "NaT"], "datetime64[Y]"), ["1850", None]),
         (np.array(["2019-04-02", "NaT"], "datetime64[ns]"), ["2019-04-02T00:00:00", None]),
         (np.array(np.datetime64("2019-04-02", "ns")), "2019-04-02T00:00:00"),
         (np.array([0.1, 12.5], np.float32), [0.1, 12.5]),
@@ -35,6 +38,14 @@ def test_a_put_sends_its_tokens_as_bytes_unless_that_is_too_coarse() -> None:
 )
 def test_a_numpy_value_is_sent_as_it_prints(value, expected):
     assert json.loads(encode_op(Put("a", 1, fields={"filed": value})))["fields"]["filed"] == expected
+
+
+def test_pandas_missing_time_is_no_value():
+    class NaT(datetime):
+        def __eq__(self, other):
+            return False
+
+    assert json.loads(encode_op(Put("a", 1, fields={"filed": NaT(1, 1, 1)})))["fields"] == {"filed": None}
 
 
 def test_a_numpy_duration_is_refused():

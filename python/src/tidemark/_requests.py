@@ -150,7 +150,8 @@ def _plain(value: object) -> object:
     if isinstance(value, np.generic) and not isinstance(value, np.timedelta64):
         return value.item()
     if isinstance(value, date | datetime):
-        return value.isoformat()
+        # Pandas' NaT is a datetime that equals nothing.
+        return value.isoformat() if value == value else None
     if isinstance(value, Mapping):
         return dict(value)
     raise TypeError(f"a {type(value).__name__} cannot be sent")
@@ -158,6 +159,9 @@ def _plain(value: object) -> object:
 
 def _moment(value: np.datetime64) -> object:
     """NumPy gives a bare count for a time that Python's types can't hold, as for any in nanoseconds."""
+    if np.datetime_data(value.dtype)[0] in ("Y", "M") and not np.isnat(value):
+        # Python's types would make it its first day.
+        return str(value)
     for candidate in value, value.astype("datetime64[us]"):
         if (candidate == value or np.isnat(value)) and not isinstance(candidate.item(), int):
             return candidate.item()
