@@ -64,6 +64,52 @@ def test_more_results_and_citations_outlast_the_searchs_commits(browser, tmp_pat
         expect(page.locator("article mark")).to_have_text("replevin")
 
 
+def test_a_correction_under_the_same_revision_never_passes_for_the_cited_text(browser, tmp_path):
+    def filings(outcome):
+        return [
+            {
+                "id": "snippet",
+                "text": f"Immunity is {outcome}. {FILLER}The officer is {outcome}.",
+                "fields": {},
+            },
+            {
+                "id": "beyond",
+                "text": f"Immunity. {FILLER}Costs are {outcome}. {FILLER}The officer.",
+                "fields": {},
+            },
+        ]
+
+    options = ["--retention", "3s", "--partitions", "1", "--replicas", "1"]
+    with running_cluster(tmp_path, *options) as url, browsing(browser, url) as page, Client(url) as client:
+        load(url, filings("DENIED"))
+        search(page, "immunity AND officer")
+        link = cite(page, 0)
+        pinned = client.search("immunity").at
+        load(url, filings("GRANTED"))
+        while client.status()["indexes"]["keyword"]["oldest_commit"] <= pinned.keyword + 4:
+            page.wait_for_timeout(100)
+        close_dialog(page)
+
+        page.goto(link)
+        expect(page.locator("#hits .cited")).to_be_visible()
+        for id, warning in ("snippet", "has been changed"), ("beyond", "can't be ruled out"):
+            page.get_by_role("button", name=id, exact=True).click()
+            expect(page.locator("article")).to_contain_text("GRANTED")
+            assert warning in "".join(page.locator("dialog .warning").all_inner_texts())
+            close_dialog(page)
+        assert "GRANTED" not in page.locator("#hits").inner_text()
+
+
+def test_a_long_number_is_shown_whole(url, page):
+    fields = {"case": 20190402000012345, "tracking": 9400111899223197428490, "fee": 12.5}
+    load(url, [{"id": "numbered", "text": "mandamus", "fields": fields}])
+    search(page, "mandamus")
+    titles(page).click()
+    for place in "#hits", "dialog":
+        facts = page.locator(f"{place} .facts").inner_text()
+        assert all(f"{name}: {value}" in facts for name, value in fields.items()), facts
+
+
 def test_back_and_forward_return_to_the_same_list_and_place(page):
     search(page, "laches")
     expect(titles(page)).to_have_count(10)

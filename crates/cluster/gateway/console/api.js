@@ -8,6 +8,9 @@ export const SEARCH_MS = 20_000;
 
 export const session = () => sessionStorage.getItem("session") ?? "0.0.0";
 
+/** A number that a double can't hold exactly, such as a long case number, stays as it was written. */
+const withAllDigits = (_, value, { source } = {}) => (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER ? (source ?? value) : value);
+
 /** Throws an error with a `message`, and with the API's `code` if the gateway gave one. */
 export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   const key = sessionStorage.getItem("key");
@@ -20,7 +23,7 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   }).catch(() => {
     throw new Error("The search service did not answer. Check your connection, and try again.");
   });
-  const answer = await response.json().catch(() => null);
+  const answer = await response.text().then((json) => JSON.parse(json, withAllDigits)).catch(() => null);
   if (!answer || !(response.ok || answer.error?.message)) {
     throw new Error(`The search service could not be reached (HTTP ${response.status}). Try again.`);
   }

@@ -4,21 +4,37 @@ import { call } from "./api.js";
 import { element, notice } from "./dom.js";
 import { highlighted, marked, placesOf } from "./marks.js";
 
+const UNCHECKED = "This is the current text. The one that the search ranked is no longer kept, so a correction since then can't be ruled out.";
+
 export const titleOf = (hit) => String(hit.fields.title ?? "").trim() || hit.id;
 
-/** Each hit's filing as the search ranked it, or if that commit is not kept, as it is. A sealed one has no `text`. */
+/**
+ * Each hit's filing as the search ranked it, or if that commit is not kept, as it is. A sealed one has no `text`.
+ * Only one that `isRanked` surely has the ranked text, since a correction may keep the revision.
+ */
 export function readFilings(hits, commit) {
-  const read = async (at) => (await call("v1/indexes/keyword/read", { ids: hits.map((hit) => hit.id), at })).documents;
+  const read = async (at) => {
+    const { documents } = await call("v1/indexes/keyword/read", { ids: hits.map((hit) => hit.id), at });
+    return documents.map((filing, place) => ({ ...filing, isRanked: at === commit && filing.revision === hits[place].revisions.keyword }));
+  };
   // A restored cluster has none of the old one's commits, and refuses them as invalid.
   const isGone = (error) => ["view_expired", "invalid_request"].includes(error.code);
   return read(commit).catch((error) => (isGone(error) ? read() : Promise.reject(error)));
+}
+
+/** Says how a filing is known to differ from its hit, if it is. */
+function changeOf({ revision, text, fields }, hit) {
+  if (revision !== hit.revisions.keyword) return `This is revision ${revision}. The search ranked revision ${hit.revisions.keyword}.`;
+  const spelled = (object) => JSON.stringify(Object.entries(object).sort(([a], [b]) => (a < b ? -1 : 1)));
+  const hasChanged = !text.includes(hit.snippet?.text ?? "") || spelled(fields) !== spelled(hit.fields);
+  return hasChanged && `This filing has been changed since the search ranked it, although it is still revision ${revision}.`;
 }
 
 /** The `parts` of a dialog that shows the filing, and `jump`, which then scrolls it to the hit's snippet. */
 export function filingView(filing, hit, terms) {
   const { title, ...fields } = filing.fields;
   const facts = [["id", filing.id], ["revision", filing.revision], ...Object.entries(fields)];
-  const isRanked = filing.revision === hit.revisions.keyword;
+  const change = !filing.isRanked && changeOf(filing, hit);
   const start = hit.snippet ? filing.text.indexOf(hit.snippet.text) : -1;
   const nodes = marked(filing.text, [...(start < 0 ? [] : highlighted(hit.snippet, start)), ...placesOf(terms, filing.text)]);
   const article = element("article", {}, ...nodes);
@@ -36,7 +52,7 @@ export function filingView(filing, hit, terms) {
   const step = (label, by) => element("button", { onclick: () => goTo(current + by) }, label);
 
   // The jump scrolls the heading away.
-  const name = element("strong", { ariaHidden: true }, titleOf(filing));
+  const name = element("strong", { ariaHidden: true }, `${filing.isRanked ? "" : "Current text: "}${titleOf(filing)}`);
 
   let passed = 0;
   const inSnippet = nodes.find((node) => (passed += (node.textContent ?? node).length) > start && node.tagName);
@@ -44,11 +60,11 @@ export function filingView(filing, hit, terms) {
     parts: [
       marks.length > 0 && element("div", { className: "stepper" }, step("Previous", -1), step("Next match", 1), position, name),
       element("h2", {}, titleOf(filing)),
-      !isRanked && notice("warning", `This is revision ${filing.revision}. The search ranked revision ${hit.revisions.keyword}.`),
+      !filing.isRanked && notice("warning", change || UNCHECKED),
       element("p", { className: "facts" }, facts.map(([name, value]) => `${name}: ${value}`).join(" · ")),
       article,
     ],
-    // The warning about another revision must not be scrolled away.
-    jump: () => isRanked && marks.length && goTo(Math.max(0, marks.indexOf(inSnippet))),
+    // The warning about a change must not be scrolled away.
+    jump: () => !change && marks.length && goTo(Math.max(0, marks.indexOf(inSnippet))),
   };
 }

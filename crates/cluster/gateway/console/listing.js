@@ -106,7 +106,7 @@ export class Listing {
     if (!wanting.length) return;
     const filings = await readFilings(wanting, page.stages.keyword.commit);
     for (const [place, hit] of wanting.entries()) {
-      if (filings[place].revision !== hit.revisions.keyword) continue;
+      if (!filings[place].isRanked) continue;
       const shown = [hit.snippet.text];
       for (const term of terms) {
         const isWanted = shown.length <= FURTHER_PASSAGES && !shown.some((text) => placesOf([term], text).length);

@@ -8,12 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use serde_json::{Map, Value};
+use serde_json::Value;
 use tidemark_client::{
     Client, ClientOptions,
     api::{Direction, Hit, SearchRequest, SearchResponse, Session, Stages, Syntax},
 };
-use tidemark_core::{Commits, Index, limits::MAX_CANDIDATES};
+use tidemark_core::{Commits, Filter, Index, limits::MAX_CANDIDATES};
 
 use super::{
     filter::FilterArgs,
@@ -177,7 +177,7 @@ fn cut(response: &SearchResponse) -> String {
 }
 
 pub fn hit_rows(hit: &Hit) -> [[String; 4]; 2] {
-    let mut fields: Map<String, Value> = serde_json::from_str(hit.fields.json()).unwrap_or_default();
+    let mut fields = Filter::read_fields(hit.fields.json());
     let shown = |value: &Value| {
         let text = value.as_str().map_or_else(|| value.to_string(), String::from);
         text.char_indices()
@@ -227,6 +227,14 @@ fn left_out(response: &SearchResponse) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_number_is_shown_whole() {
+        let hit = r#"{"id": "a", "score": 1, "scores": {"keyword": 1, "dense": null, "token": null},
+            "revisions": {"keyword": 1, "dense": 1, "token": 1},
+            "fields": {"case": 9400111899223197428490}}"#;
+        assert_eq!(hit_rows(&serde_json::from_str(hit).unwrap())[0][3], "case: 9400111899223197428490");
+    }
 
     #[test]
     fn a_direction_is_read_or_refused() {
