@@ -174,7 +174,7 @@ impl<'a> Restore<'a> {
     async fn submit(&self, index: Index, submission: Submission) -> Result<Commit> {
         let log = &self.cluster.log;
         let submit = async |_| {
-            let mut submission = Submission { is_restored: true, ..submission.clone() };
+            let mut submission = Submission { is_yielding: true, ..submission.clone() };
             if index == Index::Keyword && !submission.puts.is_empty() {
                 self.cluster.screen(&mut submission).await.map_err(Failure::passing)?;
             }

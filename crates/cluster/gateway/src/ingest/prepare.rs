@@ -141,7 +141,7 @@ impl Target {
         let puts = puts.into_iter().zip(contents);
         Ok(Submission {
             text_bytes,
-            is_restored: request.only_if_newer,
+            is_yielding: request.only_if_newer,
             puts: puts
                 .map(|(op, content)| Put {
                     key: DocKey::of(&op.id),

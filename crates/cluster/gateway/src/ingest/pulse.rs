@@ -21,7 +21,7 @@ const BACKLOG_TIME: Duration = Duration::from_secs(1);
 
 /// Whether a late copy could replace newer content. Deletes and yielding puts can't, and the log refuses what is past its last commit.
 pub fn can_undo(submission: &Submission) -> bool {
-    !submission.puts.is_empty() && !submission.is_restored && submission.last_commit.is_none()
+    !submission.puts.is_empty() && !submission.is_yielding && submission.last_commit.is_none()
 }
 
 pub struct Pulse(Mutex<Beats>);

@@ -159,7 +159,7 @@ async fn coalesce(
             if bytes > FULL_BYTES
                 || text_bytes > FULL_TEXT_BYTES
                 || next.screened != first.screened
-                || next.is_restored != first.is_restored
+                || next.is_yielding != first.is_yielding
                 || next.last_commit.or(first.last_commit).is_some()
             {
                 left_over = Some(entry);
@@ -189,7 +189,7 @@ fn join<'a>(
         all.watermarks.extend(part.watermarks);
         all.leads.extend(part.leads);
         all.screened = part.screened;
-        all.is_restored = part.is_restored;
+        all.is_yielding = part.is_yielding;
         all.last_commit = all.last_commit.or(part.last_commit);
         all
     })

@@ -41,7 +41,7 @@ const MAX_ASKED: usize = placement::COPIES + 2;
 pub struct Submission {
     pub puts: Vec<Put>,
     /// They replace no put of the same revision. So it is with those from a backup, which a writer may have corrected.
-    pub is_restored: bool,
+    pub is_yielding: bool,
     /// The unpacked size of their texts.
     pub text_bytes: usize,
     /// Instructions that every partition gets.
@@ -77,7 +77,7 @@ impl LogClient {
     ) -> Result<CommitStamp, LogError> {
         let Submission {
             puts,
-            is_restored,
+            is_yielding,
             text_bytes,
             directives,
             deletes,
@@ -93,7 +93,7 @@ impl LogClient {
         if !puts.is_empty() || !directives.is_empty() {
             let (id, size) = (BatchId(id.to_le_bytes()), batch::size_bound(&puts, &directives));
             let _place = self.indexes[index].storing.enter(size, deadline).await?;
-            let encode = if is_restored { batch::encode_yielding } else { batch::encode };
+            let encode = if is_yielding { batch::encode_yielding } else { batch::encode };
             let encoded = self.compute(index, size, move || encode(id, expires, &puts, &directives));
             let batch = encoded.await.map_err(|error| match error {
                 BatchError::TooLarge(bytes) => LogError::TooLarge { bytes },
