@@ -37,7 +37,7 @@ impl RealDisk {
     /// Makes the folder if need be, and locks it against other nodes.
     pub fn open(root: &Path) -> io::Result<Self> {
         let root = std::path::absolute(root)?;
-        make_folder(&root).map_err(naming(&root))?;
+        make_folder(&root, sync_folder).map_err(naming(&root))?;
         let lock = fs::File::create(root.join(LOCK_FILE)).map_err(naming(&root))?;
         match lock.try_lock() {
             Ok(()) => Ok(Self {
@@ -65,7 +65,7 @@ impl RealDisk {
 
     fn make_folder_for(&self, path: &str) -> io::Result<()> {
         let _making = self.making_folders.lock();
-        self.at(folder_of(path), make_folder)
+        self.at(folder_of(path), |folder| make_folder(folder, sync_folder))
     }
 
     fn open_file(&self, path: &str, new: bool) -> io::Result<Arc<dyn File>> {
@@ -289,12 +289,13 @@ fn read_directly(_: &fs::File, _: u64, _: usize) -> io::Result<Bytes> {
     Err(ErrorKind::InvalidInput.into())
 }
 
-/// Makes a folder and those above it, syncing each new name.
-fn make_folder(folder: &Path) -> io::Result<()> {
+/// Makes a folder and those above it, syncing each new name. A folder that exists is trusted, so one whose name could not
+/// be synced is removed again.
+fn make_folder(folder: &Path, sync: fn(&Path) -> io::Result<()>) -> io::Result<()> {
     let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
-    make_folder(parent)?;
+    make_folder(parent, sync)?;
     fs::create_dir_all(folder)?;
-    sync_folder(parent)
+    sync(parent).inspect_err(|_| _ = fs::remove_dir(folder))
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
@@ -317,5 +318,21 @@ fn reading(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| match super::unreadable::is_sign(&error) {
         true => super::unreadable::error(naming(path)(error).to_string()),
         false => naming(path)(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_folder_is_not_trusted_until_a_sync_of_its_name_succeeds() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = root.path().join("raft");
+        for _ in 0..2 {
+            assert!(make_folder(&folder, |_| Err(ErrorKind::Other.into())).is_err());
+        }
+        make_folder(&folder, sync_folder).unwrap();
+        assert!(folder.is_dir());
     }
 }
