@@ -18,19 +18,27 @@ A roll call asks the members of the replica's roster and whoever has called. For
 - Other voters don't take such a node's log for the most advanced, however long it is. Nor does a barrier count its answer.
 - If it goes on alone because it knows of none of the others and is cut off, [mandates](init-on-a-spare.md) keep clients from it.
 
-One case is left: the disk is from before the other log nodes joined, or from while they were down, and it starts while they are all silent.
-A client that starts then has nothing to tell it by. A power cut is enough for that.
+- A disk from before the other log nodes joined names nobody to wait for. So shards and gateways store the latest rosters that their barriers
+  have settled on, and remind those voters while the map has no leader. A sole voter that lacks such a roster stops and waits.
+  A restarted gateway settles on no earlier roster either, so it acknowledges nothing even before the reminder arrives.
+
+One case is left, and no fix exists for it: every node that has seen the later voters is silent, and the gateway is new or has an empty folder.
+The running nodes are then exactly those of a cluster that never grew, which must be able to restart.
 
 ## Test
 `one_log::a_voter_whose_disk_is_from_when_it_was_alone_does_not_go_on_alone`, which fails with the fix taken out, and
 `one_log::one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejoins`, which covers mandates.
 `one_log::an_old_disk_that_starts_before_the_other_voters_waits_for_them` fails without the wait.
+`one_log::an_old_disk_from_before_any_other_log_node_joined_waits_too` and `one_log::an_old_disk_that_has_gone_on_alone_stops_when_a_gateway_remembers_more_voters`
+cover the reminders, and `one_log::a_gateway_that_missed_the_return_to_one_voter_does_not_stop_that_voter` their limit.
 
 ## Cost
 A cluster with one voter restarts 0.6 s later, or 1 s if a seed is silent. If a spare stopped along with the voter, the voter
-waits for it. An empty node at that address ends the wait, as does a forced recovery.
+waits for it. An empty node at that address ends the wait, as does a forced recovery. Each shard and gateway has one more small file, and passes
+four barriers a second while the map has no leader or the voters change.
 
 ## What failed
+- The voters in each node's `membership` looked like enough for a reminder. They have no order, so a gateway that had missed `voters 1` would have stopped a sound cluster.
 - The first fix went on after 1 s of silence, and this file claimed that harm then took two network cuts. An independent test of the fix
   needed none: after a power cut it started the old disk and the gateway before the other voters. A seal was acknowledged and lost.
 - The first version asked the known nodes with an ordinary roll call, which carries the caller's era. A node that a mistaken

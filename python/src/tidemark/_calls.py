@@ -70,6 +70,12 @@ class Calls:
         with self._lock:
             self.session = self.session.merge(Commits.parse(session) if isinstance(session, str) else session)
 
+    def _give_up(self, session: Commits) -> None:
+        """Starts a new session, unless another call has."""
+        with self._lock:
+            if self.session == session:
+                self.session = Commits()
+
     def send(
         self,
         method: str,
@@ -139,11 +145,15 @@ class Calls:
 
     def _ask(self, url: str, method: str, path: str, body: bytes, seconds: float) -> Call[Json]:
         timeout = httpx.Timeout(seconds, connect=CONNECT_SECONDS).as_dict()
+        session = self.session
         outcome = yield httpx.Request(
             method, url + path, content=body, headers=self._headers, extensions={"timeout": timeout}
         )
         if not (isinstance(outcome, httpx.Response) and outcome.is_success):
-            raise _error(url, outcome) from (outcome if isinstance(outcome, Exception) else None)
+            error = _error(url, outcome)
+            if isinstance(error, ApiError) and error.unknown_session:
+                self._give_up(session)
+            raise error from (outcome if isinstance(outcome, Exception) else None)
         try:
             answer: Json = outcome.json() if outcome.content else {}
         except ValueError:
@@ -214,6 +224,8 @@ class Calls:
                 return (yield from send(terms))
             # This also covers a call that is cancelled or interrupted.
             except BaseException as error:
+                if isinstance(error, ApiError) and error.unknown_session:
+                    landing.forget()
                 if not _may_have_acted(error):
                     raise
                 landing.note_unanswered(newest + land_within)

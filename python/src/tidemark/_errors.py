@@ -25,6 +25,8 @@ class ApiError(TidemarkError):
         self.status = status
         self.code: str = error["code"]
         self.message: str = error["message"]
+        self.unknown_session: bool = error.get("unknown_session", False)
+        """The cluster has lost or never had what the session had seen. The client has started a new one."""
         self.retry_after = retry_after
         self.transient = status == 429 or status >= 500
 

@@ -37,6 +37,11 @@ class Landing:
         with self._lock:
             self._in_doubt_through = max(self._in_doubt_through, last_commit)
 
+    def forget(self) -> None:
+        """The commits were those of another history."""
+        with self._lock:
+            self.newest, self._heard, self._in_doubt_through = 0, -math.inf, 0
+
     def is_recent(self) -> bool:
         return time.monotonic() - self._heard < RECENT_SECONDS
 

@@ -61,11 +61,14 @@ pub struct ApiError {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<ByIndex<Stage>>)]
     pub stages: Option<Box<Stages>>,
+    /// The session names a commit that this cluster has lost or never had, so the client must start a new one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unknown_session: bool,
 }
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), stages: None }
+        Self { code, message: message.into(), stages: None, unknown_session: false }
     }
 
     pub fn invalid(message: impl Into<String>) -> Self {

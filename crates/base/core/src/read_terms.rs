@@ -15,6 +15,10 @@ pub struct ReadTerms {
     pub era: u64,
     /// The numbers that forced recoveries have lost or skipped.
     pub lost: Vec<(Index, Range<Commit>)>,
+    /// The numbers that were lately left unused, in case old disks had lost commits that had them.
+    pub skipped: Vec<(Index, Range<Commit>)>,
+    /// One index's next commit comes after this number.
+    pub skipping_through: Commit,
     /// A forced recovery has yet to skip the lost commits' numbers, so the newest commit says nothing.
     pub is_interrupted: bool,
     pub closure: Option<Closure>,
@@ -42,6 +46,8 @@ impl ReadTerms {
             fence: each.keyword.fence,
             era,
             lost: each.values().flat_map(|terms| terms.lost.clone()).collect(),
+            skipped: each.values().flat_map(|terms| terms.skipped.clone()).collect(),
+            skipping_through: Commit::ZERO,
             is_interrupted: each.values().any(|terms| terms.is_interrupted),
             closure: each.values().filter_map(|terms| terms.closure).max(),
             restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
@@ -50,8 +56,16 @@ impl ReadTerms {
     }
 
     pub fn is_lost(&self, index: Index, commit: Commit) -> bool {
-        self.lost.iter().any(|(own, commits)| *own == index && commits.contains(&commit))
+        is_among(&self.lost, index, commit) || self.is_skipped(index, commit)
     }
+
+    pub fn is_skipped(&self, index: Index, commit: Commit) -> bool {
+        is_among(&self.skipped, index, commit)
+    }
+}
+
+fn is_among(ranges: &[(Index, Range<Commit>)], index: Index, commit: Commit) -> bool {
+    ranges.iter().any(|(own, commits)| *own == index && commits.contains(&commit))
 }
 
 /// Follows each listing of past revisions, which is how a seal by filter finds what to delete.

@@ -129,6 +129,8 @@ pub enum Action {
     Close,
     /// Lets them in again, unless the index has been closed after this commit time.
     Open(Timestamp),
+    /// Leaves the numbers up to this one unused. It has a tick of its own, which makes no commit.
+    Skip(Commit),
 }
 
 /// The writer that stands for the backup which an index was restored from. Only an admin may remove it.

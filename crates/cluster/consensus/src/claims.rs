@@ -10,6 +10,8 @@
 //!   shut out, just as if it had crashed and the clone were its restart from an old disk, which recovery covers.
 //! - Messages also carry the claims that their sender knows. So the quorum that a recovery rests on has shut out
 //!   the earlier process by then, and a barrier that reaches that process also reaches one who knows better.
+//! - A candidate that does not know a higher claim may have counted the earlier process's vote, so it gets none from
+//!   those who do. It can't win without one of that quorum, and so knew better before it asked anyone.
 //! - A process that hears of a higher claim to its own address raises its own and recovers, as after a start.
 //!
 //! Nothing here is stored. A voter that restarts learns the claims again as it recovers.
@@ -67,6 +69,11 @@ impl Claims {
     pub fn about<'a>(&self, addresses: impl IntoIterator<Item = &'a Address>) -> Known {
         let highest = self.highest.lock();
         addresses.into_iter().filter_map(|address| Some((address.clone(), *highest.get(address)?))).collect()
+    }
+
+    /// Whether a sender still heeds a process that this one knows to be outranked.
+    pub fn are_outdated(&self, known: &Known) -> bool {
+        known.iter().any(|(address, claim)| self.highest(address) > Some(*claim))
     }
 
     pub fn learn(&self, known: Known) {

@@ -29,7 +29,8 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned + Send + Sync + 'st
         Err(FormatError::Unknown(format))
     }
 
-    /// Must be quick, depend on nothing but its arguments, and make at most one commit.
+    /// Must be quick, depend on nothing but its arguments, and make at most one commit. That may skip only the numbers
+    /// that a confirmed command has announced in [`Self::terms`].
     fn apply(&mut self, command: Self::Command) -> Self::Output;
 
     /// The command that a forced recovery appends to the surviving log, before any leader can add to it.
@@ -150,6 +151,12 @@ impl<M: StateMachine> Group<M> {
     /// answer that caller.
     pub fn fulfils(&self, mandate: &Mandate) -> bool {
         self.replica.fulfils(mandate)
+    }
+
+    /// Whether a roll call has been held since a leader's last command. If most voters then had old disks, the log lacks
+    /// commands that were acknowledged, and no voter can tell.
+    pub fn may_have_gone_back(&self) -> bool {
+        self.replica.may_have_gone_back()
     }
 
     /// The local state. It holds only committed commands, but may be behind, and a restart can set it back.

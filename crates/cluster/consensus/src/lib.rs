@@ -25,7 +25,7 @@ mod storage;
 mod voter;
 
 pub use admin::{ForcedRecovery, create};
-pub use barrier::{Barrier, Mandate, Passed};
+pub use barrier::{Barrier, Mandate, Passed, SeenRosters};
 pub use clock::VoterClocks;
 pub use error::{AddressTaken, AdminError, BarrierError, OpenError, ProposeError};
 pub use format::FormatError;

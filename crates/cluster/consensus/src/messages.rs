@@ -205,6 +205,15 @@ pub(crate) struct Force {
     pub survivors: BTreeSet<Address>,
 }
 
+/// The rosters that a shard or a gateway has seen.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Remind(pub crate::SeenRosters);
+
+impl Call for Remind {
+    const METHOD: u16 = 139;
+    type Reply = ();
+}
+
 /// One voter's part of a barrier, for all three indexes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask;

@@ -15,10 +15,11 @@ use tidemark_wire::Address;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    AddressTaken, AdminError, Barrier, Group, GroupId, OpenError, Retention, StateMachine, admin,
+    AddressTaken, AdminError, Barrier, Group, GroupId, OpenError, Retention, SeenRosters, StateMachine,
+    admin,
     claims::Claims,
     clock::{self, Clocks},
-    messages::{Answer, Ask, Greet, Greeting, Hail},
+    messages::{Answer, Ask, Greet, Greeting, Hail, Remind},
     replica::{self, Host, Replica},
     storage::{Storage, reserve},
 };
@@ -53,6 +54,7 @@ impl Voter {
             retention,
             acquaintances: Arc::default(),
             possible_voters: Arc::default(),
+            forgotten: Arc::default(),
             is_routed: watch::Sender::new(false),
         };
         let voter = Self(Arc::new(Parts { host, replicas: RwLock::default(), clocks: Clocks::default() }));
@@ -86,6 +88,11 @@ impl Voter {
             if last_was_answered {
                 contact.note(me, Duration::ZERO);
             }
+            std::future::ready(Ok(()))
+        });
+        let voter = self.clone();
+        router.route(move |Remind(rosters), _| {
+            voter.reminded(&rosters);
             std::future::ready(Ok(()))
         });
         let voter = self.clone();
@@ -228,6 +235,18 @@ impl Voter {
                     claims.note_rival();
                 }
                 return;
+            }
+        }
+    }
+
+    /// If one group's log is from when this node voted alone, so is the whole disk.
+    fn reminded(&self, rosters: &SeenRosters) {
+        for (index, seen) in rosters.0.iter().filter_map(|(index, seen)| Some((index, seen.as_ref()?))) {
+            let is_news =
+                || self.0.host.forgotten.lock().as_ref().is_none_or(|known| seen.is_later_than(known));
+            if is_news() && self.replica(GroupId::Sequencer(index)).is_some_and(|it| it.has_forgotten(seen)) {
+                *self.0.host.forgotten.lock() = Some(seen.clone());
+                self.replicas().iter().for_each(|replica| replica.stop_voting_alone());
             }
         }
     }

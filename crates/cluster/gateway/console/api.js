@@ -30,6 +30,7 @@ export async function call(path, body, patienceMs = SEARCH_MS + 10_000) {
   if (response.status === 401) {
     throw askForKey(key ? "That API key is mistyped or has been revoked. Paste it again." : "Paste your API key above to go on.");
   }
+  if (answer.error?.unknown_session) sessionStorage.removeItem("session");
   if (!response.ok) throw Object.assign(new Error(), answer.error);
   if (answer.session) {
     const seen = answer.session.split(".");

@@ -29,17 +29,21 @@ pub fn no_such_commit(index: Index, wanted: Commit, newest: Commit) -> ApiError 
 
 pub fn lost_view(index: Index, commit: Commit) -> ApiError {
     let message = format!(
-        "{index} commit {commit} was lost in a forced recovery. Ask again without `at` or `cursor`, or open the \
+        "{index} commit {commit} was lost in a forced recovery or with old disks. Ask again without `at` or `cursor`, or open the \
          answer's receipt"
     );
     ApiError::new(ErrorCode::ViewExpired, message)
 }
 
 pub fn lost_session(index: Index, commit: Commit) -> ApiError {
-    ApiError::invalid(format!(
-        "the session names {index} commit {commit} which was lost in a forced recovery, so its last writes may be \
+    unknown_session(ApiError::invalid(format!(
+        "the session names {index} commit {commit} which was lost in a forced recovery or with old disks, so its last writes may be \
          gone. Send those again, and start a new session"
-    ))
+    )))
+}
+
+pub fn unknown_session(error: ApiError) -> ApiError {
+    ApiError { unknown_session: true, ..error }
 }
 
 fn expired(cause: impl Display) -> ApiError {

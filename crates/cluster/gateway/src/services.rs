@@ -47,6 +47,7 @@ impl Services {
         let (cluster, settings) = (first.cluster, first.settings.clone());
         let log = LogClient::new(env.clone(), rpc.clone(), map.clone());
         let barrier = log.barrier();
+        barrier.recall(keeper.seen_rosters());
         let shards = Shards::start(env.clone(), rpc.clone(), settings.partitions, metrics.clone());
         shards.follow(&first, &keeper.identity().address);
         let views = Views::start(env.clone(), shards.clone(), barrier.clone(), metrics.clone());
@@ -54,10 +55,17 @@ impl Services {
         let ring = Ring::new(env.clone(), rpc.clone(), keeper.clone());
         keeper.set_report(Report { ready: true, ..Report::default() });
         env.spawn(barrier.clone().hail_voters());
+        env.spawn(report_loss(views.clone(), log.clone()));
         env.spawn(follow_map(map.clone(), keeper.clone(), shards.clone(), barrier));
         let hold_listings = Semaphore::new(MAX_HOLD_LISTINGS);
         Ok(Self { cluster, settings, rpc, keeper, map, log, shards, views, ingest, ring, hold_listings })
     }
+}
+
+/// Other gateways may have seen less, and would go on without the lost seals.
+async fn report_loss(views: Arc<Views>, log: LogClient) {
+    views.barriers.until_loss().await;
+    log.report_loss().await;
 }
 
 async fn follow_map(

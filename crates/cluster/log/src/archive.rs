@@ -212,8 +212,14 @@ impl Archive {
 
     /// The records after `after`, to the end of their page.
     pub fn records(&self, index: Index, after: Commit) -> Vec<Arc<Record>> {
-        let page = self.pages(index, &(after.next()..=after.next())).pop();
-        page.map(|page| page.records_after(after).to_vec()).unwrap_or_default()
+        let label = self.shelves.lock()[index].labels(&(after.next()..=Commit::NEVER)).next().cloned();
+        let page = label.and_then(|label| self.page(index, &label));
+        let records = page.as_ref().map_or(&[][..], |page| page.records_after(after));
+        if records.first().is_some_and(|first| first.may_follow(after)) {
+            records.to_vec()
+        } else {
+            Vec::new()
+        }
     }
 
     /// Some slots of a batch, if it is sound.

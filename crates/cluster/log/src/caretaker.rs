@@ -141,11 +141,15 @@ impl Caretaker {
         let noted = {
             let ledger = self.ledger.lock();
             let mut records = ledger.records_after(after).peekable();
-            records.peek().is_some_and(|first| first.stamp.commit == after.next()).then(|| one_reply(records))
+            records.peek().is_some_and(|first| first.may_follow(after)).then(|| one_reply(records))
         };
         match noted {
-            Some(records) => records,
-            None => self.store.archived_records(after).await,
+            Some(records) if records[0].stamp.commit == after.next() => records,
+            // The numbers in between were either skipped or archived.
+            _ => {
+                let archived = self.store.archived_records(after).await;
+                if archived.is_empty() { noted.unwrap_or_default() } else { archived }
+            }
         }
     }
 

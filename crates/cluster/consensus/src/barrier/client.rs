@@ -13,11 +13,11 @@ use tidemark_rpc::Rpc;
 use tidemark_wire::Address;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::{Knowledge, Mandate, Passed, rule};
+use super::{Knowledge, Mandate, Passed, SeenRosters, rule};
 use crate::{
     BarrierError,
     contact::HAIL_INTERVAL,
-    messages::{Answer, Ask, Hail},
+    messages::{Answer, Ask, Hail, Remind},
     roster::is_majority,
 };
 
@@ -43,13 +43,20 @@ pub struct Barrier {
     /// As of the last pass.
     voters: Arc<Mutex<BTreeSet<Address>>>,
     furthest: Arc<Mutex<PerIndex<Furthest>>>,
+    seen: Arc<Mutex<SeenRosters>>,
 }
 
 impl Barrier {
     /// `seeds` are log nodes. One that is a voter is enough to find the rest.
     pub fn start(rpc: Rpc, seeds: Vec<Address>) -> Self {
         let voters = Arc::new(Mutex::new(seeds.iter().cloned().collect()));
-        Self { rpc, voters, seeds: Arc::new(Mutex::new(seeds)), furthest: Arc::default() }
+        Self {
+            rpc,
+            voters,
+            seeds: Arc::new(Mutex::new(seeds)),
+            furthest: Arc::default(),
+            seen: Arc::default(),
+        }
     }
 
     /// Replaces the nodes that are asked when the known voters don't answer.
@@ -69,6 +76,26 @@ impl Barrier {
             answered = join_all(voters.into_iter().map(hail)).await.into_iter().flatten().collect();
             sleep_until(deadline).await;
         }
+    }
+
+    pub fn seen_rosters(&self) -> SeenRosters {
+        self.seen.lock().clone()
+    }
+
+    /// Goes on as if this client had seen these rosters too.
+    pub fn recall(&self, rosters: &SeenRosters) {
+        let own = &mut self.seen.lock().0;
+        for (index, seen) in rosters.0.iter() {
+            seen.clone().into_iter().for_each(|seen| seen.note_in(&mut own[index]));
+        }
+    }
+
+    /// Tells the voters of the latest rosters, in case one of them has a disk from when it voted alone.
+    pub async fn remind(&self, deadline: Instant) {
+        let request = &Remind(self.seen_rosters());
+        let voters =
+            BTreeSet::from_iter(request.0.0.values().flatten().flat_map(|seen| seen.roster.voters()));
+        join_all(voters.iter().map(|voter| self.rpc.call(voter, request, deadline))).await;
     }
 
     /// What a leader of `index` must have, by the barriers so far, and when the latest of them ended.
@@ -150,9 +177,10 @@ impl Barrier {
         };
         let known = answers.iter().filter_map(|(node, answer)| Some((node, answer.indexes[index].as_ref()?)));
         let furthest = &mut self.furthest.lock()[index];
-        let (source, settled) =
-            rule::settle(&Vec::from_iter(known.filter(counts)), furthest.as_ref().map(|(known, _)| known))
-                .ok_or(BarrierError { index })?;
+        let latest = &mut self.seen.lock().0[index];
+        let (source, settled) = rule::settle(&Vec::from_iter(known.filter(counts)), latest.as_ref())
+            .ok_or(BarrierError { index })?;
+        settled.seen_roster().note_in(latest);
         let further = furthest.take().map(|(known, _)| known).filter(|it| it.mandate() > settled.mandate());
         *furthest = Some((further.unwrap_or_else(|| settled.clone()), Instant::now()));
         Ok((source.clone(), settled))

@@ -17,12 +17,15 @@
 
 mod client;
 mod rule;
+mod seen;
 
 use std::sync::Arc;
 
 pub use client::Barrier;
 pub(crate) use rule::Knowledge;
 pub use rule::Mandate;
+pub(crate) use seen::SeenRoster;
+pub use seen::SeenRosters;
 use tidemark_core::{Allowances, CommitStamp, Commits, PerIndex, ReadTerms, Timestamp};
 use tidemark_wire::Address;
 use tokio::time::Instant;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidemark_core::{Commit, CommitStamp, ReadTerms};
 use tidemark_wire::Address;
 
+use super::SeenRoster;
 use crate::{claims::Claim, messages::Lineage, raft::LogId, roster::Roster};
 
 /// What one ready replica knows of one index.
@@ -20,6 +21,8 @@ pub(crate) struct Knowledge {
     pub roster_entry: Option<LogId>,
     pub stamp: CommitStamp,
     pub terms: ReadTerms,
+    /// The length of its log.
+    pub entries: u64,
     /// The commit that it would reach if each entry that it has not applied made one.
     pub ceiling: Commit,
     pub leader: Option<Address>,
@@ -38,6 +41,10 @@ impl Knowledge {
         Mandate { lineage: self.lineage, roster_entry: self.roster_entry.clone(), applied: self.applied }
     }
 
+    pub fn seen_roster(&self) -> SeenRoster {
+        SeenRoster { lineage: self.lineage, entry: self.roster_entry.clone(), roster: self.roster.clone() }
+    }
+
     fn has_earlier_roster_than(&self, other: &Self) -> bool {
         (self.lineage, &self.roster_entry) < (other.lineage, &other.roster_entry)
     }
@@ -45,10 +52,10 @@ impl Knowledge {
 
 /// The answer that is furthest along, with the highest ceiling and any known leader, once a quorum of that
 /// answer's roster has answered. Nothing settles while two answers give one commit different hashes: the log has split,
-/// and either part may lack a seal. `furthest` is the furthest along that any earlier barrier settled on.
+/// and either part may lack a seal. `latest` is the latest roster that any earlier barrier settled on.
 pub(super) fn settle<'a>(
     answers: &[(&'a Address, &Knowledge)],
-    furthest: Option<&Knowledge>,
+    latest: Option<&SeenRoster>,
 ) -> Option<(&'a Address, Knowledge)> {
     let &(source, best) = answers.iter().max_by_key(|(_, known)| known.mandate())?;
     // A node that votes alone by an earlier roster may have an old disk, and has caught up with nobody.
@@ -58,7 +65,7 @@ pub(super) fn settle<'a>(
     };
     let related = || answers.iter().filter(is_related);
     let has_answered = |roster: &Roster| roster.is_quorum(|voter| related().any(|(node, _)| *node == voter));
-    let later = furthest.filter(|furthest| best.has_earlier_roster_than(furthest));
+    let later = latest.filter(|latest| latest.is_later_than(&best.seen_roster()));
     if !has_answered(&best.roster) || later.is_some_and(|later| !has_answered(&later.roster)) {
         return None;
     }
@@ -68,7 +75,9 @@ pub(super) fn settle<'a>(
     if related().any(|(_, one)| related().any(|(_, other)| forks(one, other))) {
         return None;
     }
-    let ceiling = related().map(|(_, known)| known.ceiling).max()?;
+    // The longest log may be that of a voter which has yet to learn that numbers are skipped.
+    let beyond_best = |known: &Knowledge| Commit(best.ceiling.0 + known.entries.saturating_sub(best.entries));
+    let ceiling = related().map(|(_, known)| known.ceiling.max(beyond_best(known))).max()?;
     let leader = best.leader.clone().or_else(|| related().find_map(|(_, known)| known.leader.clone()));
     Some((source, Knowledge { ceiling, leader, ..best.clone() }))
 }
@@ -89,6 +98,7 @@ mod tests {
             roster: Arc::new(Roster::of(nodes(voters))),
             roster_entry: Some(LogId::new(Ballot { term: 1, node_id: Name("a".into()) }, roster_index)),
             stamp: CommitStamp { commit: Commit(applied), hash, ..CommitStamp::default() },
+            entries: applied,
             ceiling: Commit(applied),
             leader: None,
             terms: ReadTerms::default(),
@@ -104,10 +114,18 @@ mod tests {
     }
 
     #[test]
+    fn the_ceiling_covers_entries_after_a_skip_that_their_holder_has_not_applied() {
+        let skipped = Knowledge { ceiling: Commit(500), ..known("abc", 0, 9, 1) };
+        let slow = Knowledge { entries: 11, ceiling: Commit(11), ..known("abc", 0, 7, 2) };
+        let (_, settled) = settle(&[(&"a".into(), &skipped), (&"b".into(), &slow)], None).unwrap();
+        assert_eq!(settled.ceiling, Commit(502));
+    }
+
+    #[test]
     fn a_voter_that_went_on_alone_from_an_earlier_roster_counts_for_nothing() {
         let (alone, grown) = (&known("a", 0, 50, 1), &known("abc", 5, 9, 2));
         let (a, b, c) = (&"a".into(), &"b".into(), &"c".into());
-        assert!(settle(&[(a, alone)], Some(grown)).is_none());
+        assert!(settle(&[(a, alone)], Some(&grown.seen_roster())).is_none());
         assert!(settle(&[(a, alone), (b, grown)], None).is_none());
         assert_eq!(settle(&[(a, alone), (b, grown), (c, grown)], None).unwrap().1.applied, 9);
     }

@@ -20,8 +20,8 @@
 //!
 //! **A sole voter** has no member to ask, and its disk may be from before the group grew. So it listens for callers
 //! first, and asks every log node that it knows of. It waits for those that were up when it last knew, since they
-//! may have been made voters. Nodes that joined later it can't know of, so it keeps asking those who call, and sets
-//! its files aside once one of them has a later roster.
+//! may have been made voters. Nodes that joined later it can't know of, but shards and gateways remind it, and it then
+//! waits for those too. It keeps asking those who call, and sets its files aside once one of them has a later roster.
 
 mod rule;
 

@@ -101,7 +101,7 @@ pub(crate) enum Wait {
     Absent(BTreeSet<Address>),
     #[error(
         "this node's disk has it as the only voter, but may be an old one; waiting for {} to start \
-         (if a disk is lost, an empty data folder will do); if they are gone for good, run \
+         (for a spare, an empty data folder will do); if they are gone for good, run \
          `tidemark admin force-recovery`",
         listed(.0)
     )]

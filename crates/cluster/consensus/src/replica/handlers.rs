@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use openraft::raft::{
-    AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteResponse,
+use openraft::{
+    EntryPayload,
+    raft::{
+        AppendEntriesRequest, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteResponse,
+    },
 };
 use tidemark_rpc::Router;
 use tidemark_wire::{Address, Refusal};
@@ -45,6 +48,7 @@ where
         raft::seeded(0, async move {
             let replica = replica?;
             let (claim, deadline) = (replica.claim(), context.deadline);
+            let has_outdated_claims = replica.host.claims.are_outdated(&claims);
             replica.host.claims.learn(claims);
             let heard = match &from {
                 Some((sender, claim)) => replica.check_claim(sender, *claim, deadline).await,
@@ -55,8 +59,17 @@ where
                 heard?;
                 from.iter().for_each(|from| replica.note_contact(from));
                 lineage.into_iter().for_each(|lineage| replica.note_lineage(lineage));
-                handle(Request { replica: replica.clone(), from: from.clone(), lineage, deadline }, message)
-                    .await
+                handle(
+                    Request {
+                        replica: replica.clone(),
+                        from: from.clone(),
+                        lineage,
+                        has_outdated_claims,
+                        deadline,
+                    },
+                    message,
+                )
+                .await
             };
             let reply = reply.await;
             Ok(Response { claim, claims: replica.claims_for(from.as_ref()), found_rival, reply })
@@ -78,6 +91,7 @@ struct Request {
     replica: Arc<Replica>,
     from: Option<Address>,
     lineage: Option<Lineage>,
+    has_outdated_claims: bool,
     deadline: Instant,
 }
 
@@ -103,7 +117,15 @@ impl Request {
         self,
         request: AppendEntriesRequest<Types>,
     ) -> Result<Result<Option<LogId>, Rejection>, Refusal> {
+        let own_command = request.entries.last().filter(|entry| {
+            matches!(entry.payload, EntryPayload::Normal(_))
+                && entry.log_id.leader_id == request.vote.leader_id
+        });
+        let own_command = own_command.map(|entry| entry.log_id.clone());
         let outcome = self.running_for_leader()?.raft.append_entries(request).await.map_err(not_ready)?;
+        if outcome.is_ok() && own_command.is_some() {
+            self.replica.state.lock().since_roll_call = own_command;
+        }
         Ok(outcome.map_err(Rejection::from))
     }
 
@@ -111,6 +133,9 @@ impl Request {
         let Running { raft, floor } = self.running()?;
         if request.last_log_id < Some(floor) {
             return Err(not_ready("the candidate may lack entries that this voter has forgotten"));
+        }
+        if self.has_outdated_claims {
+            return Err(not_ready("the candidate may count the vote of a process that has been replaced"));
         }
         if trial { raft.pre_vote(request).await } else { raft.vote(request).await }.map_err(not_ready)
     }
@@ -151,6 +176,9 @@ impl Request {
     }
 
     async fn roll_call(self, _: RollCall) -> Result<Holding, Refusal> {
+        if self.from.is_some() {
+            self.replica.state.lock().since_roll_call = None;
+        }
         Ok(self.replica.holding())
     }
 
@@ -194,5 +222,53 @@ impl Request {
             .map_err(|error| Refusal::Invalid(error.to_string()))?;
         let done = self.replica.order(Order::Force(force)).await;
         done.then_some(()).ok_or_else(|| not_ready("the node is stopping"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use openraft::raft::VoteRequest;
+    use tidemark_env::Testbed;
+    use tidemark_rpc::Rpc;
+
+    use super::*;
+    use crate::{
+        GroupId,
+        claims::Claim,
+        raft::{Ballot, Name, Vote},
+        storage::tests::Nothing,
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn a_candidate_that_heeds_a_replaced_process_gets_no_vote() {
+        let (testbed, me, moved) = (Testbed::new(1), Address::from("a:1"), Address::from("b:1"));
+        let (rpc, router) = (Rpc::new(testbed.env(&me)), Router::default());
+        let voter = Voter::new(testbed.env(&me), rpc.clone(), me.clone());
+        voter.routes(&router);
+        rpc.listen(&me, router).await.unwrap();
+        for group in GroupId::ALL {
+            voter.host(group, Nothing).await.unwrap();
+        }
+        let deadline = Instant::now() + Duration::from_secs(10);
+        crate::create(&rpc, &[me.clone()].into(), 7, deadline).await.unwrap();
+        let replica = voter.replica(GroupId::Map).unwrap();
+        replica.status.subscribe().wait_for(|status| status.ready).await.unwrap();
+        let newer = replica.claim();
+        replica.host.claims.note(&moved, newer);
+
+        for (heeded, is_heard) in [(Claim::default(), false), (newer, true)] {
+            let candidate = Name("c:1".into());
+            let last = LogId::new(Ballot { term: 8, node_id: candidate.clone() }, 99);
+            let canvass =
+                Canvass { request: VoteRequest::new(Vote::new(9, candidate), Some(last)), trial: false };
+            let envelope = Envelope {
+                claims: vec![(moved.clone(), heeded)],
+                lineage: replica.lineage(),
+                ..Envelope::from_operator(GroupId::Map, canvass)
+            };
+            assert_eq!(rpc.call(&me, &envelope, deadline).await.unwrap().reply.is_ok(), is_heard);
+        }
     }
 }

@@ -73,7 +73,9 @@ impl Replica {
         command: Encoded,
         deadline: Instant,
     ) -> Result<(LogId, Encoded), ProposeError> {
-        self.written(self.raft()?.client_write(command), deadline).await
+        let (log_id, output) = self.written(self.raft()?.client_write(command), deadline).await?;
+        self.state.lock().since_roll_call = Some(log_id.clone());
+        Ok((log_id, output))
     }
 
     pub(super) async fn commit_blank(&self, deadline: Instant) -> Result<LogId, ProposeError> {

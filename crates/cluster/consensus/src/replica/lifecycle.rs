@@ -80,6 +80,7 @@ impl Replica {
             if let Some(running) = self.close() {
                 let _ = running.raft.shutdown().await;
             }
+            self.storage.machine.until_returned().await;
             let Some((order, done)) = order else {
                 sleep(RESTART_PAUSE).await;
                 continue;
@@ -123,7 +124,9 @@ impl Replica {
     fn close(&self) -> Option<Running> {
         let waiting = Some("this node's Raft is not running".into());
         self.update_status(|status| *status = Status { waiting, ..Status::default() });
-        self.state.lock().running.take()
+        let mut state = self.state.lock();
+        state.since_roll_call = None;
+        state.running.take()
     }
 
     async fn take_part(self: &Arc<Self>) -> Result<Infallible, Failure> {
@@ -135,7 +138,7 @@ impl Replica {
             Arc::new(raft::config(self.group, self.host.retention)),
             Network(Arc::downgrade(self)),
             self.storage.log.clone(),
-            self.storage.machine.clone(),
+            self.storage.machine.lend().await,
         )
         .await?;
         self.state.lock().running = Some(Running { raft: raft.clone(), floor: floor.clone() });

@@ -27,7 +27,7 @@ use tokio::{
 use self::{handlers::ArrivingSnapshot, lifecycle::Order};
 use crate::{
     GroupId, Mandate, Retention, Status,
-    barrier::Knowledge,
+    barrier::{Knowledge, SeenRoster},
     claims::{Claim, Claims},
     contact::Contact,
     messages::Lineage,
@@ -54,6 +54,8 @@ pub(crate) struct Host {
     pub acquaintances: Arc<Mutex<BTreeSet<Address>>>,
     /// See [`crate::Voter::set_possible_voters`].
     pub possible_voters: Arc<Mutex<BTreeSet<Address>>>,
+    /// A roster that a shard or a gateway has seen, and that is later than this node's disk.
+    pub forgotten: Arc<Mutex<Option<SeenRoster>>>,
     /// Whether the node serves other voters' calls yet.
     pub is_routed: watch::Sender<bool>,
 }
@@ -86,6 +88,8 @@ struct State {
     contacts: BTreeMap<Address, Instant>,
     /// This process founded the group or forced its recovery, so its log is not an old one.
     began_lineage: bool,
+    /// A command that a living leader made after the last roll call, which shows that its log did not go back then.
+    since_roll_call: Option<LogId>,
 }
 
 #[derive(Clone)]
@@ -106,6 +110,7 @@ impl Replica {
             committed: None,
             contacts: BTreeMap::new(),
             began_lineage: false,
+            since_roll_call: None,
         };
         let replica = Arc::new(Self {
             group,
@@ -198,7 +203,8 @@ impl Replica {
             roster_entry: applied.membership.log_id().clone(),
             stamp: applied.stamp,
             terms: applied.terms.clone(),
-            ceiling: Commit(applied.stamp.commit.0 + unapplied),
+            entries: applied.log_id.next_index() + unapplied,
+            ceiling: Commit(applied.stamp.commit.max(applied.terms.skipping_through).0 + unapplied),
             leader: status.leader.clone(),
         };
         Some((known, applied.allowances.clone()))
@@ -215,6 +221,13 @@ impl Replica {
         });
         let length = log.last().next_index().max(applied.log_id.next_index());
         log.head.lineage == Some(mandate.lineage) && has_roster && length >= mandate.applied
+    }
+
+    /// See [`crate::Group::may_have_gone_back`].
+    pub fn may_have_gone_back(&self) -> bool {
+        let Some(command) = self.state.lock().since_roll_call.clone() else { return true };
+        let log = self.storage.log.contents();
+        log.entries.get(&command.index).is_none_or(|entry| entry.log_id != command)
     }
 
     pub fn note_contact(&self, address: &Address) {

@@ -1,6 +1,6 @@
 //! How a replica tells that its log is not the cluster's, and gives it up.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tidemark_rpc::CallError;
 use tidemark_wire::{Address, Refusal};
@@ -9,8 +9,10 @@ use tokio::{sync::oneshot, time::Instant};
 use super::{CONTACT_MEMORY, Replica, lifecycle::Order};
 use crate::{
     admin,
+    barrier::SeenRoster,
     messages::{Lineage, RollCall},
     recovery::Holding,
+    roster::Roster,
 };
 
 impl Replica {
@@ -28,17 +30,41 @@ impl Replica {
     /// Takes the acquaintances that have this history, or a later one, for contacts. It asks as an operator would,
     /// since a node that hears of a later era gives up its log, and this one's may not be the cluster's.
     ///
-    /// Returns the possible voters that gave no answer.
+    /// Returns the possible voters that gave no answer, and those of a forgotten roster that showed no log.
     pub async fn look_up_acquaintances(&self, patience: Duration) -> BTreeSet<Address> {
         let mut silent = self.host.possible_voters.lock().clone();
         let (own, deadline) = (self.holding(), Instant::now() + patience);
-        let answers =
-            admin::ask_all(&self.host.rpc, self.group, &own.acquaintances, deadline, |_| false).await;
+        let forgotten = self.host.forgotten.lock().clone().filter(|seen| Some(seen.lineage) == own.lineage);
+        let mut later_voters = forgotten.map(|seen| seen.roster.voters()).unwrap_or_default();
+        let known = &own.acquaintances | &later_voters;
+        let answers = admin::ask_all(&self.host.rpc, self.group, &known, deadline, |_| false).await;
         for (node, _) in answers.iter().filter(|(_, answer)| answer.lineage >= own.lineage) {
             self.note_contact(node);
+            later_voters.remove(node);
         }
-        silent.retain(|node| *node != self.me && !answers.contains_key(node));
+        silent.retain(|node| !answers.contains_key(node));
+        silent.extend(later_voters);
+        silent.remove(&self.me);
         silent
+    }
+
+    /// Whether the roster shows this replica's disk to be from a time when it voted alone.
+    pub fn has_forgotten(&self, seen: &SeenRoster) -> bool {
+        let witness = Holding {
+            lineage: Some(seen.lineage),
+            rosters: vec![Roster::clone(&seen.roster)],
+            committed_roster: seen.entry.clone(),
+            ..Holding::default()
+        };
+        self.may_wrongly_vote_alone() && self.holding().is_outdated_by(&self.me, &witness)
+    }
+
+    /// Has a sole voter recover as after a start.
+    pub fn stop_voting_alone(self: &Arc<Self>) {
+        if self.may_wrongly_vote_alone() {
+            let replica = self.clone();
+            self.host.env.spawn(async move { _ = replica.order(Order::Recover).await });
+        }
     }
 
     /// The nodes that have lately taken this one for a fellow voter.

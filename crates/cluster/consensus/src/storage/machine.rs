@@ -100,7 +100,9 @@ impl Applied {
 pub(super) type SavedSnapshot = (SnapshotMeta, Bytes);
 
 #[derive(Clone)]
-pub(crate) struct Machine(Arc<Parts>);
+pub(crate) struct Machine(Arc<Parts>, #[expect(dead_code, reason = "it is only held")] Option<Arc<Loan>>);
+
+type Loan = tokio::sync::OwnedRwLockReadGuard<()>;
 
 struct Parts {
     env: Env,
@@ -115,21 +117,36 @@ struct Parts {
     saving: tokio::sync::Mutex<()>,
     /// A reset outdates any snapshot being made. It grows only under `saving`.
     resets: AtomicU64,
+    loans: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl Machine {
     pub(super) fn new(env: Env, snapshot_path: String, application: Arc<dyn Application>) -> Self {
-        Self(Arc::new(Parts {
-            env,
-            snapshot_path,
-            initial: application.freeze()(),
-            application,
-            applied: watch::Sender::default(),
-            applied_count: watch::Sender::default(),
-            snapshot: Mutex::default(),
-            saving: tokio::sync::Mutex::default(),
-            resets: AtomicU64::default(),
-        }))
+        Self(
+            Arc::new(Parts {
+                env,
+                snapshot_path,
+                initial: application.freeze()(),
+                application,
+                applied: watch::Sender::default(),
+                applied_count: watch::Sender::default(),
+                snapshot: Mutex::default(),
+                saving: tokio::sync::Mutex::default(),
+                resets: AtomicU64::default(),
+                loans: Arc::default(),
+            }),
+            None,
+        )
+    }
+
+    /// A handle for one run of Raft.
+    pub async fn lend(&self) -> Self {
+        Self(self.0.clone(), Some(Arc::new(self.0.loans.clone().read_owned().await)))
+    }
+
+    /// Raft's shutdown does not wait for its worker, which may still be applying entries or installing a snapshot.
+    pub async fn until_returned(&self) {
+        drop(self.0.loans.write().await);
     }
 
     pub fn applied(&self) -> watch::Ref<'_, Applied> {
@@ -240,7 +257,7 @@ impl RaftStateMachine<Types> for Machine {
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
         let Applied { log_id, membership, .. } = self.applied().clone();
         SnapshotBuilder {
-            machine: self.clone(),
+            machine: Self(self.0.clone(), None),
             meta: SnapshotMeta { last_log_id: log_id, last_membership: membership },
             state: Some(self.0.application.freeze()),
             resets_seen: self.0.resets.load(SeqCst),

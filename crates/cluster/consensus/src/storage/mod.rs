@@ -5,7 +5,7 @@ mod machine;
 pub(crate) mod reserve;
 mod segments;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod writer;
 
 use std::{io, sync::Arc};

@@ -20,7 +20,7 @@ const NODE: &str = "a:1";
 const SEGMENT_BYTES: u64 = 200;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Nothing;
+pub(crate) struct Nothing;
 
 impl StateMachine for Nothing {
     type Command = ();
@@ -210,4 +210,17 @@ async fn a_write_to_a_full_disk_waits_for_room() {
         testbed.crash(NODE);
         assert_eq!(ids(&open(&testbed).await.unwrap()).len(), 10);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_machine_is_returned_only_once_a_slow_snapshot_has_been_installed() {
+    let testbed = Testbed::new(1);
+    let storage = open(&testbed).await.unwrap();
+    let mut lent = storage.machine.lend().await;
+    let mut snapshot = lent.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    snapshot.meta.last_log_id = Some(entry(1, 5).log_id);
+    testbed.speed(NODE).set_disk_time(std::time::Duration::from_secs(5));
+    tokio::spawn(async move { lent.install_snapshot(&snapshot.meta, snapshot.snapshot).await });
+    storage.machine.until_returned().await;
+    assert_eq!(storage.machine.applied().log_id, Some(entry(1, 5).log_id));
 }

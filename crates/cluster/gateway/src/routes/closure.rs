@@ -20,7 +20,7 @@ fn described(closure: Closure) -> Closed {
         Closure::SealsMayBeLost(since) => Closed {
             since: Some(since),
             message: format!(
-                "the cluster is closed, because a forced recovery or a restore at {since} may have lost seals. Once \
+                "the cluster is closed, because a forced recovery, a restore or old disks at {since} may have lost seals. Once \
                  they have been made again, an admin runs `tidemark open`"
             ),
         },

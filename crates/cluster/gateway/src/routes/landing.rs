@@ -19,8 +19,12 @@ pub async fn resolve(
 ) -> Result<(Commits, Option<Commit>), ApiError> {
     let session = views.known_numbering().await?.inner_session(landing.session.unwrap_or_default()).0;
     if !views.barriers.saved().reaches(&session) {
-        views.pass_within(SESSION_PATIENCE).await.map_or(Ok(()), |seen| seen.check_exists(session))?;
+        views
+            .pass_within(SESSION_PATIENCE)
+            .await
+            .map_or(Ok(()), |seen| seen.check_exists(session, session))?;
     }
+    views.barriers.seen().map_or(Ok(()), |seen| seen.check_session_kept(session))?;
     Ok((session, landing.land_within.map(|commits| Commit(session[index].0.saturating_add(commits)))))
 }
 

@@ -13,13 +13,13 @@ use tidemark_core::{CommitStamp, Commits, Index, PerIndex, ReadTerms, Timestamp,
 use tidemark_env::Env;
 use tidemark_wire::Address;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     time::{Instant, timeout_at},
 };
 
 use super::wanted::Wanted;
 use crate::{
-    error::{lost_session, lost_view, no_such_commit, unavailable},
+    error::{lost_session, lost_view, no_such_commit, unavailable, unknown_session},
     staleness::{Diverged, History, Now, Sighting},
 };
 
@@ -31,6 +31,7 @@ pub struct Barriers {
     barrier: Barrier,
     passed: watch::Sender<Option<Arc<Seen>>>,
     memory: Mutex<Memory>,
+    saw_loss: Notify,
 }
 
 /// What the barriers up to one wave have shown.
@@ -58,22 +59,28 @@ impl Seen {
         self.newest.map(|stamp| stamp.commit)
     }
 
-    /// Refuses a request that names a commit which a forced recovery has lost.
+    /// Refuses a request that names a commit which the log has lost.
     pub fn check_kept(&self, wanted: &Wanted) -> Result<(), ApiError> {
         for index in Index::ALL {
             if let Some(at) = wanted.at[index].filter(|&at| self.terms.is_lost(index, at)) {
                 return Err(lost_view(index, at));
-            } else if self.terms.is_lost(index, wanted.session[index]) {
-                return Err(lost_session(index, wanted.session[index]));
             }
         }
-        Ok(())
+        self.check_session_kept(wanted.session)
+    }
+
+    pub fn check_session_kept(&self, session: Commits) -> Result<(), ApiError> {
+        let lost = session.iter().find(|&(index, &commit)| self.terms.is_lost(index, commit));
+        lost.map_or(Ok(()), |(index, &commit)| Err(lost_session(index, commit)))
     }
 
     /// Refuses commits that certainly did not exist when the barrier began.
-    pub fn check_exists(&self, wanted: Commits) -> Result<(), ApiError> {
+    pub fn check_exists(&self, wanted: Commits, session: Commits) -> Result<(), ApiError> {
         match wanted.iter().find(|&(index, &commit)| commit > self.ceiling[index]) {
-            Some((index, &commit)) => Err(no_such_commit(index, commit, self.newest[index].commit)),
+            Some((index, &commit)) => {
+                let error = no_such_commit(index, commit, self.newest[index].commit);
+                Err(if commit == session[index] { unknown_session(error) } else { error })
+            }
             None => Ok(()),
         }
     }
@@ -81,7 +88,13 @@ impl Seen {
 
 impl Barriers {
     pub fn new(env: Env, barrier: Barrier) -> Arc<Self> {
-        Arc::new(Self { env, barrier, passed: watch::Sender::new(None), memory: Mutex::default() })
+        Arc::new(Self {
+            env,
+            barrier,
+            passed: watch::Sender::new(None),
+            memory: Mutex::default(),
+            saw_loss: Notify::new(),
+        })
     }
 
     /// Begins the barrier of one wave.
@@ -103,9 +116,16 @@ impl Barriers {
         if memory.diverged.is_some() {
             return;
         }
-        if let Err(diverged @ Diverged { index, commit }) = memory.history.observe(&sighting, self.now()) {
+        let known = memory.history.newest();
+        let skipped = known.iter().find(|(index, stamp)| passed.terms.is_skipped(*index, stamp.commit));
+        let observed = match skipped {
+            Some((index, stamp)) => Err(Diverged { index, commit: stamp.commit }),
+            None => memory.history.observe(&sighting, self.now()),
+        };
+        if let Err(diverged @ Diverged { index, commit }) = observed {
             tracing::error!(%index, %commit, "the log has lost or changed a commit; refusing all reads");
             memory.diverged = Some(diverged);
+            self.saw_loss.notify_one();
             return;
         }
         if memory.failure.take().is_some() {
@@ -158,6 +178,11 @@ impl Barriers {
             "seals could not be checked with a majority of the log's voters ({cause}); try again, and if \
              it lasts, start the voters that /v1/status shows as down"
         ))
+    }
+
+    /// Returns once the log turns out to lack a commit that this gateway has seen.
+    pub async fn until_loss(&self) {
+        self.saw_loss.notified().await;
     }
 
     pub fn check_history(&self) -> Result<(), ApiError> {

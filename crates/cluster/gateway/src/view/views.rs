@@ -135,7 +135,7 @@ impl Views {
                 return Ok(Pin::new(&self.barriers, &self.content, wanted, at, seat));
             };
             drop(seat);
-            self.barriers.pass(wave, wanted.deadline).await?.check_exists(at)?;
+            self.barriers.pass(wave, wanted.deadline).await?.check_exists(at, wanted.session)?;
             if !watch_pause(wanted.arrived, wanted.deadline).await {
                 return Err(unavailable(format!(
                     "{index} commit {commit} is saved, but the shards have only applied commit {}; try again, \

@@ -24,6 +24,9 @@ impl LogClient {
             Err(expired @ Refusal::Expired { .. }) => {
                 self.archived(index, last.commit, last.hash, deadline).await?.ok_or(expired)
             }
+            Ok(reply) if reply.records[0].previous_hash != last.hash => {
+                self.vouched_records(index, last.commit, deadline).await
+            }
             reply => Ok(reply?.records),
         }
     }

@@ -11,6 +11,7 @@ use tidemark_wire::{
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{LogClient, peers::RETRY_PAUSE};
+use crate::placement;
 
 /// Nearly two commits' time under load. Searches wait for records, so after this another voter is polled
 /// too. The wait doubles each time, so that an idle index is polled on two voters, not all.
@@ -46,6 +47,19 @@ impl LogClient {
                 Err(_) => sleep_until(Instant::now() + RETRY_PAUSE).await,
             }
         }
+    }
+
+    /// From a voter that a barrier has settled on. Any other may have an old disk, and a log of its own.
+    pub(super) async fn vouched_records(
+        &self,
+        index: Index,
+        after: Commit,
+        deadline: Instant,
+    ) -> Result<Vec<Arc<Record>>, Refusal> {
+        self.barrier.set_seeds(placement::voters(&self.map()));
+        let passed =
+            self.barrier.pass_now(deadline).await.map_err(|error| Refusal::NotReady(error.to_string()))?;
+        Ok(self.poll(&passed.sources[index], &GetRecords { index, after }, deadline).await?.records)
     }
 
     async fn poll_voters(&self, request: &GetRecords, deadline: Instant) -> Result<Records, Refusal> {

@@ -46,6 +46,20 @@ impl LogClient {
         self.order(Index::Keyword, Action::Close, deadline).await.map(drop)
     }
 
+    /// A client that has forgotten how long the log was. A log that is now shorter refuses this one.
+    pub fn afresh(&self) -> Self {
+        let fresh = Self::new(self.env.clone(), self.rpc.clone(), self.map.clone());
+        fresh.barrier.recall(&self.barrier.seen_rosters());
+        fresh
+    }
+
+    /// Closes the cluster, on the word of a node that has seen a commit which the log lacks. It tries until it succeeds.
+    pub async fn report_loss(self) {
+        while self.afresh().close(Instant::now() + PATIENCE).await.is_err() {
+            sleep(super::peers::RETRY_PAUSE).await;
+        }
+    }
+
     /// Ends the closures that began at this commit time or earlier.
     pub async fn open(&self, through: Timestamp, deadline: Instant) -> Result<(), LogError> {
         try_join_all(Index::ALL.map(|index| self.order(index, Action::Open(through), deadline)))

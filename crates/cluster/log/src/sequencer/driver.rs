@@ -36,7 +36,7 @@ use super::{
 use crate::LogClient;
 
 /// Each commit costs every shard a call and some indexing, so commits are never closer than this.
-const SHORTEST_GAP: Duration = Duration::from_millis(20);
+pub(super) const SHORTEST_GAP: Duration = Duration::from_millis(20);
 
 /// The gap while several writers send batches. A commit costs a dozen calls and three syncs whatever it holds, and
 /// shards apply a stream several commits at a time anyway. A lone writer, who waits for each commit, is not slowed.
@@ -97,12 +97,22 @@ impl Driver {
         let (mut commit_clock, mut watched) = (None, Watched::default());
         let started = Instant::now();
         let (mut proposed, mut gap) = (started, SHORTEST_GAP);
+        let (mut has_announced_skip, mut held_over) = (false, None);
         loop {
             sleep_until(proposed + gap).await;
-            let first = timeout_at(proposed + IDLE_GAP, self.queue.recv()).await.ok().flatten();
-            let mut waiting = self.fill_tick(first);
+            // The commit after a skip takes no orders, so that the number before a write's always names a commit.
+            let is_announced = std::mem::take(&mut has_announced_skip);
+            let mut waiting = if is_announced {
+                Vec::new()
+            } else if let Some(waiting) = held_over.take() {
+                waiting
+            } else {
+                let first = timeout_at(proposed + IDLE_GAP, self.queue.recv()).await.ok().flatten();
+                self.fill_tick(first)
+            };
             let resumption = self.resumption().await;
             let Some(clocks) = self.voter_clocks().await else {
+                waiting.extend(held_over.take().into_iter().flatten());
                 self.refuse_until_leading(waiting, &mut watched).await;
                 continue;
             };
@@ -126,6 +136,17 @@ impl Driver {
                 CommitClock::start(expected.unwrap_or(clocks.median), proposed)
             };
             let time = commit_clock.get_or_insert_with(start_clock).read(&clocks, proposed);
+            let may_lack_commits =
+                !continues && newest.commit > Commit::ZERO && self.group.may_have_gone_back();
+            if resumption.is_none()
+                && !is_announced
+                && (may_lack_commits || self.group.read(State::is_skipping))
+            {
+                has_announced_skip =
+                    self.announce_skip(resumption::reachable(newest, time.max(clocks.median))).await;
+                held_over = Some(waiting);
+                continue;
+            }
             let since = counted.map(|(commit, at)| (commit, (proposed - at).as_millis() as u64));
             let checkpointed = self.trim_point.borrow().checkpointed[self.index];
             let free_bytes = *self.room.borrow() + self.group.read(State::backlog_bytes);
@@ -173,6 +194,13 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Whoever has seen a lost commit must not take a new one for it, so its number is never used again. Barriers bound
+    /// the commits that exist, so a majority must know of the skip before the commit that follows it is proposed.
+    async fn announce_skip(&self, through: Commit) -> bool {
+        let tick = Tick::without_commit(self.index, Action::Skip(through));
+        self.group.propose(&tick, Instant::now() + PROPOSAL_TIME).await.is_ok()
     }
 
     /// Answers once a majority has applied the tick, so that every later barrier covers it. The next tick need

@@ -65,7 +65,7 @@ pub enum Rules {
     Format3,
 }
 
-/// What the leader proposes. Each tick but an interruption makes exactly one commit.
+/// What the leader proposes. Each tick but an interruption or a skip makes exactly one commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tick {
     pub rules: Rules,
@@ -129,6 +129,10 @@ impl State {
                 self.recoveries.interrupted = Some(survivors.clone());
                 return Ticked { stamp: previous, outcomes: Vec::new() };
             }
+            Some(Action::Skip(through)) => {
+                self.recoveries.skipping_through = self.recoveries.skipping_through.max(*through);
+                return Ticked { stamp: previous, outcomes: Vec::new() };
+            }
             Some(Action::Resume { commit, lost_batches }) => self.resume(tick.index, *commit, lost_batches),
             _ => None,
         };
@@ -136,7 +140,7 @@ impl State {
         let passed_ms = since.map_or(0, |(_, ms)| ms);
         let mut record = Record {
             stamp: CommitStamp {
-                commit: resumed.unwrap_or(previous.commit.next()),
+                commit: resumed.unwrap_or_else(|| self.recoveries.number_next(tick.index, previous.commit)),
                 time: tick.time.max(previous.time),
                 elapsed_ms: previous.elapsed_ms + passed_ms,
                 ..CommitStamp::default()
@@ -167,10 +171,12 @@ impl State {
 
         record.stamp.source_time = self.writers.values().min().copied();
         self.clocks.note_commit(&record.stamp, &self.writers);
-        record.floor = self.retention.advance(&record.stamp, tick.retention_ms);
+        record.floor = self.retention.advance(previous.commit, &record.stamp, tick.retention_ms);
         record.held = self.holds.advance(tick.rules, tick.index, record.stamp.elapsed_ms);
         if resumed.is_some() {
             self.door.close(record.stamp.time);
+        }
+        if resumed.is_some() || commit > previous.commit.next() {
             // Replicas that come from the lost commits know of other holds.
             record.held = HeldChange::All(self.holds.announced.iter().copied().collect());
         }
@@ -282,7 +288,7 @@ impl State {
                 Ok(())
             }
             // These act before the commit is numbered.
-            Action::Interrupt(_) | Action::Resume { .. } => Ok(()),
+            Action::Interrupt(_) | Action::Resume { .. } | Action::Skip(_) => Ok(()),
         }
     }
 
@@ -377,12 +383,19 @@ impl State {
             commit_offset: self.commit_offset,
             fence: self.fence,
             lost: self.recoveries.past.iter().map(|it| (it.index, it.lost.clone())).collect(),
+            skipped: self.recoveries.skipped.clone(),
+            skipping_through: self.recoveries.skipping_through,
             is_interrupted: self.survivors().is_some(),
             closure: self.door.closure(&self.writers),
             restored_at: self.door.restored_at,
             refilled_since: self.door.refilled_since,
             era: 0,
         }
+    }
+
+    /// Whether a skip has been announced, and the commit after it has yet to be made.
+    pub fn is_skipping(&self) -> bool {
+        self.recoveries.skipping_through > self.newest.commit
     }
 
     /// The log nodes that a forced recovery named, until the index has resumed.

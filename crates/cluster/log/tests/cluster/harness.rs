@@ -134,8 +134,9 @@ impl Cluster {
     pub async fn history(&self) -> Vec<Arc<Record>> {
         let newest = self.client.status(INDEX, soon()).await.unwrap().saved.commit;
         let mut history: Vec<Arc<Record>> = Vec::new();
-        while (history.len() as u64) < newest.0 {
-            let reply = self.client.records(INDEX, Commit(history.len() as u64), soon()).await.unwrap();
+        let end = |history: &[Arc<Record>]| history.last().map_or(Commit::ZERO, |last| last.stamp.commit);
+        while end(&history) < newest {
+            let reply = self.client.records(INDEX, end(&history), soon()).await.unwrap();
             assert_eq!(reply.records[0].previous_hash, history.last().map_or(0, |last| last.stamp.hash));
             history.extend(reply.records);
         }
@@ -146,7 +147,7 @@ impl Cluster {
     pub async fn saved_puts(&self) -> Vec<(Commit, Put)> {
         let history = self.history().await;
         let changes = self.client.changes(INDEX, &history, SlotRange::ALL, soon()).await.unwrap();
-        let commits = (1..).map(Commit).zip(changes);
+        let commits = history.iter().map(|record| record.stamp.commit).zip(changes);
         commits.flat_map(|(commit, changes)| changes.puts.into_iter().map(move |put| (commit, put))).collect()
     }
 

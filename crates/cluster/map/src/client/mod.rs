@@ -3,6 +3,7 @@
 mod follow;
 mod heartbeat;
 mod membership;
+mod witness;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,6 +11,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tidemark_consensus::SeenRosters;
 use tidemark_env::{Env, state_file::StateFileError};
 use tidemark_rpc::{LinkError, Router, Rpc};
 use tidemark_wire::{
@@ -61,6 +63,8 @@ struct Shared {
     /// As last saved.
     membership: Mutex<Option<Membership>>,
     remnants: membership::Remnants,
+    /// As saved before this start.
+    seen_rosters: SeenRosters,
     /// Set once, by the first map that lists this node or by the reason that there will be none.
     joined: watch::Sender<Option<Joined>>,
     report: Mutex<Report>,
@@ -92,6 +96,7 @@ impl MapClient {
             start: env.random(),
             membership: Mutex::new(membership),
             remnants,
+            seen_rosters: witness::load(&env).await,
             joined: watch::Sender::new(None),
             report: Mutex::new(Report { claim, ..Report::default() }),
             report_now: Notify::new(),
@@ -105,6 +110,10 @@ impl MapClient {
             seeds,
         });
         let client = Self(shared.clone());
+        if shared.me.role != Role::Log {
+            let shared = shared.clone();
+            env.spawn(async move { witness::run(&shared).await });
+        }
         env.spawn(async move {
             let error = tokio::select! {
                 biased;
@@ -172,6 +181,11 @@ impl MapClient {
     /// What an operator should do if this node finds no leader.
     pub fn remedy(&self) -> &'static str {
         self.0.remedy()
+    }
+
+    /// What this node's barriers had settled on before it started.
+    pub fn seen_rosters(&self) -> &SeenRosters {
+        &self.0.seen_rosters
     }
 
     pub fn identity(&self) -> &Identity {

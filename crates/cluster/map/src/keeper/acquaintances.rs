@@ -33,8 +33,9 @@ async fn follow(env: Env, voter: Voter, client: MapClient, mut saved: BTreeSet<A
     loop {
         let logs = Vec::from_iter(map.borrow_and_update().with_role(Role::Log).cloned());
         voter.set_acquaintances(logs.iter().map(|node| node.address.clone()).collect());
-        // A spare that is down must not hold up a sole voter's next start.
-        let possible_voters = logs.into_iter().filter(|node| node.voter || node.state != NodeState::Down);
+        // A spare that is down or drained must not hold up a sole voter's next start.
+        let possible_voters =
+            logs.into_iter().filter(|node| node.voter || (node.state != NodeState::Down && !node.draining));
         let nodes = BTreeSet::from_iter(possible_voters.map(|node| node.address));
         voter.set_possible_voters(nodes.clone());
         if nodes != saved {

@@ -78,9 +78,8 @@ impl Follower<'_> {
             }
             heard = Instant::now();
             for record in records {
-                if !record.continues(last) {
-                    let is_recovered = self.source.recoveries().await.resumed() > last.commit;
-                    return if is_recovered { Ended::Recovered } else { Ended::Diverged(index, last.commit) };
+                if let Err(ended) = self.source.check_link(last, &record).await {
+                    return ended;
                 }
                 self.backlog.acquire_many(weight(&record)).await.expect("it is never closed").forget();
                 replica.store.seal(index, &record);

@@ -233,7 +233,8 @@ impl Feed<'_> {
     async fn follow_while_whole(&self, recoveries: &Recoveries) -> Result<(), Ended> {
         self.follow(recoveries, |last, record| {
             let is_whole = !record.batches.iter().any(|batch| recoveries.has_lost(batch.id));
-            (record.continues(last) && is_whole).then(|| record.clone())
+            let resumes = recoveries.all.iter().any(|recovery| recovery.lost.end == record.stamp.commit);
+            (record.previous_hash == last.hash && !resumes && is_whole).then(|| record.clone())
         })
         .await
     }

@@ -10,6 +10,7 @@ use tidemark_core::{
     Commit, CommitStamp, Index,
     record::{Changes, Record},
 };
+use tidemark_log::LogClient;
 use tidemark_rpc::CallError;
 use tidemark_wire::{
     Call, Refusal,
@@ -68,13 +69,32 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// Whether the replica may go on from `last` to `record`. If the log has lost `last`, the cluster is closed, since
+    /// other replicas may be behind the loss and know of no seal that went with it.
+    pub async fn check_link(&self, last: CommitStamp, record: &Record) -> Result<(), Ended> {
+        if record.continues(last) {
+            return Ok(());
+        }
+        let is_linked = record.previous_hash == last.hash && record.may_follow(last.commit);
+        let log = if is_linked { self.shard.log.clone() } else { self.shard.log.afresh() };
+        if self.recoveries_by(&log).await.resumed() > last.commit {
+            return Err(Ended::Recovered);
+        } else if !is_linked {
+            self.shard.env.spawn(log.report_loss());
+            return Err(Ended::Diverged(self.index, last.commit));
+        }
+        Ok(())
+    }
+
     /// Waits for the index's leader.
     pub async fn recoveries(&self) -> Recoveries {
+        self.recoveries_by(&self.shard.log).await
+    }
+
+    async fn recoveries_by(&self, log: &LogClient) -> Recoveries {
         loop {
             let deadline = Instant::now() + LOG_PATIENCE;
-            if let Ok(recoveries) =
-                self.shard.log.recoveries(self.index, self.replica.partition, deadline).await
-            {
+            if let Ok(recoveries) = log.recoveries(self.index, self.replica.partition, deadline).await {
                 return recoveries;
             }
             sleep(RETRY_PAUSE).await;
@@ -95,7 +115,7 @@ impl<'a> Source<'a> {
                 None => self.changes_in_log(records).await?,
             }
         };
-        self.replica.relays[index].add_changes(&changes);
+        self.replica.relays[index].add_changes(records, &changes);
         Ok(changes)
     }
 

@@ -58,7 +58,11 @@ impl Steps {
                 self.waiting.try_recv().ok()
             };
             self.first = next;
-            let Some((record, _)) = self.first.take_if(|(_, due)| *due <= Instant::now()) else { break };
+            // Within a step, the store needs consecutive numbers.
+            let joins = |(next, due): &mut Waiting| {
+                *due <= Instant::now() && next.stamp.commit == last.stamp.commit.next()
+            };
+            let Some((record, _)) = self.first.take_if(joins) else { break };
             bytes += record.batch_bytes();
             last = record;
             records.push(last.clone());
@@ -71,7 +75,7 @@ impl Steps {
 #[cfg(test)]
 mod tests {
     use tidemark_core::{
-        CommitStamp,
+        Commit, CommitStamp,
         record::{BatchId, BatchRef},
     };
     use tokio::{sync::mpsc::unbounded_channel, time::sleep};
@@ -85,7 +89,8 @@ mod tests {
         tokio::spawn(async move {
             for elapsed_ms in (first_ms..=300).step_by(20) {
                 let batches = vec![BatchRef { id: BatchId([0; 16]), holders: Vec::new(), bytes }];
-                let stamp = CommitStamp { elapsed_ms, ..CommitStamp::default() };
+                let stamp =
+                    CommitStamp { commit: Commit(elapsed_ms / 20), elapsed_ms, ..CommitStamp::default() };
                 feed.send((Arc::new(Record { stamp, batches, ..Record::default() }), Instant::now()))
                     .unwrap();
                 sleep(Duration::from_millis(20)).await;

@@ -46,12 +46,14 @@ impl Relay {
     }
 
     pub fn add_record(&self, record: &Arc<Record>) {
-        self.records
-            .push(self.wanted.load(Relaxed).then(|| (record.clone(), size_of_val(&record.deletes[..]))));
+        self.records.push(
+            record.stamp.commit,
+            self.wanted.load(Relaxed).then(|| (record.clone(), size_of_val(&record.deletes[..]))),
+        );
     }
 
-    pub fn add_changes(&self, commits: &[Changes]) {
-        for changes in commits {
+    pub fn add_changes(&self, records: &[Arc<Record>], changes: &[Changes]) {
+        for (record, changes) in records.iter().zip(changes) {
             let bytes = || {
                 changes
                     .puts
@@ -59,7 +61,10 @@ impl Relay {
                     .map(|put| size_of_val(put) + put.id.len() + put.content.len())
                     .chain(changes.directives.iter().map(|bytes| bytes.len()))
             };
-            self.changes.push(self.wanted.load(Relaxed).then(|| (Arc::new(changes.clone()), bytes().sum())));
+            self.changes.push(
+                record.stamp.commit,
+                self.wanted.load(Relaxed).then(|| (Arc::new(changes.clone()), bytes().sum())),
+            );
         }
     }
 
@@ -90,10 +95,12 @@ impl<T> Recent<T> {
         Self { index, window: watch::Sender::new(Window { items: VecDeque::new(), bytes: 0, last }) }
     }
 
-    /// Moves on by one commit. Without an item, the run starts afresh.
-    fn push(&self, item: Option<(Arc<T>, usize)>) {
+    /// Moves on by one commit. Without an item, or past skipped numbers, the run starts afresh.
+    fn push(&self, commit: Commit, item: Option<(Arc<T>, usize)>) {
         self.window.send_modify(|window| {
-            window.last = window.last.next();
+            if std::mem::replace(&mut window.last, commit).next() != commit {
+                (window.items, window.bytes) = Default::default();
+            }
             let most = if item.is_some() { MAX_COMMITS } else { 0 };
             window.bytes += item.as_ref().map_or(0, |(_, bytes)| *bytes);
             window.items.extend(item);
@@ -127,13 +134,13 @@ mod tests {
     async fn a_child_gets_an_unbroken_run_or_is_sent_to_the_log() {
         let recent = Recent::new(Index::Dense, Commit(10));
         for commit in 11..=15 {
-            recent.push((commit != 12).then(|| (Arc::new(commit), 1)));
+            recent.push(Commit(commit), (commit != 12).then(|| (Arc::new(commit), 1)));
         }
         assert_eq!(recent.after(Commit(12), Commit(13), 9).await.unwrap(), [13, 14, 15].map(Arc::new));
         assert!(matches!(recent.after(Commit(11), Commit(12), 9).await, Err(Refusal::Expired { .. })));
         assert!(matches!(recent.after(Commit(15), Commit(16), 9).await, Err(Refusal::Behind { .. })));
 
-        recent.push(Some((Arc::new(16), MAX_BYTES)));
+        recent.push(Commit(16), Some((Arc::new(16), MAX_BYTES)));
         assert_eq!(recent.after(Commit(15), Commit(16), 9).await.unwrap(), [Arc::new(16)]);
         assert!(recent.after(Commit(14), Commit(15), 9).await.is_err());
     }

@@ -24,7 +24,10 @@ fn swap_disks(cluster: &Arc<Cluster>, nodes: &[Address], images: &[DiskImage]) {
 pub async fn force_recovery(cluster: &Arc<Cluster>, survivors: &[Address]) {
     let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
     tidemark_map::force_recovery(&env, &cluster.operator, survivors, deadline).await.unwrap();
-    let client = cluster.clients().remove(0);
+    open(&cluster.clients().remove(0)).await;
+}
+
+async fn open(client: &Client) {
     let open = async || {
         let status = client.call(|gateway| async move { gateway.status().await }).await.map_err(drop)?;
         let since = status.closed.and_then(|closed| closed.since).ok_or(())?;
@@ -186,6 +189,8 @@ async fn with_every_log_disk_rolled_back_a_sealed_filing_does_not_return() {
     cluster.kill(&client.address);
     cluster.boot(&client.address);
     sleep(seconds(5)).await;
+    assert_unavailable(client.search(filings::query(0)).await, "the cluster is closed");
+    open(&client).await;
     assert_unavailable(client.search(filings::query(0)).await, "partition");
 }
 

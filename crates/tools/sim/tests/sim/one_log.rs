@@ -182,9 +182,13 @@ async fn one_that_goes_on_alone_while_cut_off_acknowledges_nothing_and_then_rejo
                 cluster.bed.network.cut(&logs[0], other);
                 cluster.bed.network.cut(other, &logs[0]);
             }
+            // These would remind it of the other voters.
+            let witnesses = [cluster.with_role(Role::Shard), vec![client.address.clone()]].concat();
+            witnesses.iter().for_each(|node| cluster.bed.network.cut(node, &logs[0]));
             return_with(&cluster, &logs[0], &image);
             sleep(seconds(3)).await;
             assert!(leads(&cluster, &logs[0]).await);
+            witnesses.iter().for_each(|node| cluster.bed.network.mend(node, &logs[0]));
             // For a while it is the only leader that the gateway reaches.
             logs[1..].iter().for_each(|other| cluster.bed.network.cut(&client.address, other));
             sleep(seconds(2)).await;
@@ -210,7 +214,6 @@ async fn an_old_disk_that_starts_before_the_other_voters_waits_for_them() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the old disk leads")]
 async fn an_old_disk_from_before_any_other_log_node_joined_waits_too() {
     start_old_disk_first(0).await;
 }
@@ -250,6 +253,16 @@ async fn a_sole_voter_does_not_wait_for_a_spare_that_it_saw_go_down() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sole_voter_does_not_wait_for_a_drained_spare() {
+    let (cluster, _) = loaded(shape(1, 1)).await;
+    let logs = cluster.with_role(Role::Log);
+    cluster.administer(&logs[1], NodeAction::Drain).await.unwrap();
+    sleep(seconds(5)).await;
+    cluster.kill(&logs[1]);
+    restart_and_lead(&cluster, &logs[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_forced_recovery_ends_the_wait_for_a_spare_that_was_lost_with_the_power() {
     let (cluster, _) = loaded(shape(1, 1)).await;
     let logs = cluster.with_role(Role::Log);
@@ -261,4 +274,42 @@ async fn a_forced_recovery_ends_the_wait_for_a_spare_that_was_lost_with_the_powe
     assert!(leads(&cluster, &logs[0]).await);
     sleep(seconds(10)).await;
     restart_and_lead(&cluster, &logs[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_that_has_gone_on_alone_stops_when_a_gateway_remembers_more_voters() {
+    let (cluster, client, image) = grown_from_one(0).await;
+    let logs = cluster.with_role(Role::Log);
+    delete(&client, 1).await.unwrap();
+    cluster.all().iter().for_each(|node| cluster.cut_power(node));
+    return_with(&cluster, &logs[0], &image);
+    sleep(seconds(5)).await;
+    assert!(leads(&cluster, &logs[0]).await, "nobody has told it otherwise");
+    cluster.boot(&client.address);
+    for _ in 0..10 {
+        assert!(delete(&client, 2).await.is_err(), "the old disk has acknowledged a seal");
+        sleep(seconds(1)).await;
+        assert!(!leads(&cluster, &logs[0]).await);
+    }
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    let session = delete(&client, 0).await.unwrap();
+    assert_eq!(count_held(&client, 0..3, session).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_missed_the_return_to_one_voter_does_not_stop_that_voter() {
+    let (cluster, client, _) = grown_from_one(0).await;
+    let logs = cluster.with_role(Role::Log);
+    cluster.kill(&client.address);
+    tidemark_map::set_voter_count(&cluster.operator, &logs, 1, Instant::now() + seconds(5)).await.unwrap();
+    until_voters(&cluster, |voters| voters.len() == 1).await;
+    let map = cluster.map().await.unwrap();
+    let sole = &map.members.iter().find(|member| member.voter).unwrap().address;
+    sleep(seconds(5)).await;
+    logs.iter().filter(|log| *log != sole).for_each(|log| cluster.kill(log));
+    sleep(seconds(10)).await;
+    restart_and_lead(&cluster, sole).await;
+    cluster.boot(&client.address);
+    within(seconds(20), async || delete(&client, 0).await).await.unwrap();
 }

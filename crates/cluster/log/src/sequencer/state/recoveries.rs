@@ -2,6 +2,8 @@
 //!
 //! Shards, gateways and clients may have seen commits that the survivors lack, so their numbers are never used again.
 //! A recovery *interrupts* the index, which makes no commit until its leader *resumes* it at a higher number.
+//!
+//! Old disks can lose commits with no recovery and no trace, so numbers are *skipped* after every roll call too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +24,9 @@ use tidemark_wire::{
 
 use super::{Readings, Rules, Tick, Trim};
 
+/// Every barrier's answer lists them.
+const MAX_SKIPS: usize = 32;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryBook {
     /// The survivors, while the index is interrupted.
@@ -30,9 +35,23 @@ pub struct RecoveryBook {
     pub past: Vec<Recovery>,
     /// By partition.
     bases: BTreeMap<u16, Basis>,
+    /// The next commit comes after this number.
+    pub skipping_through: Commit,
+    /// The numbers that were left unused after roll calls, oldest first.
+    pub skipped: Vec<(Index, Range<Commit>)>,
 }
 
 impl RecoveryBook {
+    /// Numbers the commit after `last`.
+    pub fn number_next(&mut self, index: Index, last: Commit) -> Commit {
+        let next = last.max(self.skipping_through).next();
+        if next > last.next() {
+            self.skipped.drain(..self.skipped.len().saturating_sub(MAX_SKIPS - 1));
+            self.skipped.push((index, last.next()..next));
+        }
+        next
+    }
+
     /// `last` is the last surviving commit. Returns the first lost one.
     pub fn resume<'a>(
         &mut self,
@@ -45,12 +64,16 @@ impl RecoveryBook {
         let incomplete = untrimmed.find(|it| it.batches.iter().any(|batch| lost_batches.contains(&batch.id)));
         let first_lost = incomplete.map_or(last.next(), |record| record.stamp.commit);
         self.past.push(Recovery { index, lost: first_lost..resumed, lost_batches });
-        self.interrupted = None;
+        (self.interrupted, self.skipping_through) = (None, Commit::ZERO);
         first_lost
     }
 
     pub fn lost_around(&self, commit: Commit) -> Option<&Range<Commit>> {
-        self.past.iter().map(|recovery| &recovery.lost).find(|lost| lost.contains(&commit))
+        self.past
+            .iter()
+            .map(|recovery| &recovery.lost)
+            .chain(self.skipped.iter().map(|(_, skipped)| skipped))
+            .find(|lost| lost.contains(&commit))
     }
 
     pub fn offer_basis(&mut self, partition: u16, basis: Basis) {
@@ -72,6 +95,10 @@ pub fn sole_order(action: Action) -> Vec<Arc<Order>> {
 
 impl Tick {
     pub fn interruption(index: Index, survivors: BTreeSet<Address>) -> Self {
+        Self::without_commit(index, Action::Interrupt(survivors))
+    }
+
+    pub fn without_commit(index: Index, action: Action) -> Self {
         Self {
             rules: Rules::Format2,
             index,
@@ -79,7 +106,7 @@ impl Tick {
             since: None,
             retention_ms: 0,
             trim: Trim::default(),
-            orders: sole_order(Action::Interrupt(survivors)),
+            orders: sole_order(action),
             leads: Vec::new(),
             readings: Readings::default(),
         }

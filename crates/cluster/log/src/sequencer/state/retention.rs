@@ -25,11 +25,11 @@ impl Retention {
         self.floor
     }
 
-    /// Notes a new commit, and returns its floor.
-    pub fn advance(&mut self, stamp: &CommitStamp, retention_ms: u64) -> Commit {
+    /// Notes the commit after `previous`, and returns its floor.
+    pub fn advance(&mut self, previous: Commit, stamp: &CommitStamp, retention_ms: u64) -> Commit {
         let now_ms = stamp.elapsed_ms;
         if self.steps.back().is_none_or(|&(_, last_ms)| now_ms - last_ms > retention_ms / STEPS) {
-            self.steps.push_back((Commit(stamp.commit.0 - 1), now_ms));
+            self.steps.push_back((previous, now_ms));
         }
         while let Some((floor, _)) =
             self.steps.pop_front_if(|(_, since_ms)| now_ms - *since_ms > retention_ms)

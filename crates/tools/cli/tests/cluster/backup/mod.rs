@@ -12,6 +12,7 @@ mod refusals;
 mod replays;
 mod s3;
 mod seals;
+mod two_restores;
 
 use std::{
     cell::{Cell, RefCell},

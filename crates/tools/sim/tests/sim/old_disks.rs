@@ -1,0 +1,121 @@
+//! When most voters return with old disks, whoever has seen a lost commit finds out.
+
+use std::sync::Arc;
+
+use tidemark_api::{ErrorCode, SearchRequest, Session, WriteRequest};
+use tidemark_check::{Failure, Gateway};
+use tidemark_core::{Commits, Index};
+use tidemark_sim::{Client, Cluster, Shape, filings, within};
+use tidemark_wire::{Address, map::Role};
+use tokio::time::sleep;
+
+use crate::{beyond_the_copies::force_recovery, support::*};
+
+fn shape() -> Shape {
+    Shape { voters: 3, spare_logs: 0, partitions: 1, gateways: 1, ..Shape::default() }
+}
+
+/// Two voters take a seal while the third and the `absent` are down. The two then return with disks from before it,
+/// and the third with its own. Returns the seal's session.
+async fn lose_a_seal(cluster: &Arc<Cluster>, client: &Client, absent: &[Address]) -> Session {
+    let logs = cluster.with_role(Role::Log);
+    absent.iter().chain(&logs[2..]).for_each(|node| cluster.kill(node));
+    let images = Vec::from_iter(logs[..2].iter().map(|log| cluster.bed.disk(log).snapshot()));
+    sleep(seconds(5)).await;
+    let session = delete(client, 0).await.unwrap();
+    sleep(seconds(1)).await;
+    for (log, image) in logs.iter().zip(&images) {
+        cluster.cut_power(log);
+        cluster.bed.disk(log).restore(image);
+    }
+    logs.iter().for_each(|log| cluster.boot(log));
+    session
+}
+
+async fn until_closed(client: &Client) {
+    let closed = async || match client.call(|gateway| async move { gateway.status().await }).await {
+        Ok(status) if status.closed.is_some() => Ok(()),
+        _ => Err("the cluster is open"),
+    };
+    within(seconds(10), closed).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_session_is_refused_once_most_voters_old_disks_have_lost_its_commit() {
+    let (cluster, client) = loaded(shape()).await;
+    let shards = cluster.with_role(Role::Shard);
+    let before = delete(&client, 1).await.unwrap();
+    let lost = lose_a_seal(&cluster, &client, &shards).await;
+    cluster.kill(&client.address);
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    sleep(seconds(30)).await;
+    let search = async |session, at| client.search(SearchRequest { session, at, ..filings::query(0) }).await;
+
+    let kept = search(Some(before), None).await.unwrap();
+    let refusal = search(Some(lost), None).await.map(drop);
+    assert!(matches!(&refusal, Err(Failure::Refused(error)) if error.unknown_session), "{refusal:?}");
+    let at = Commits { keyword: lost.0.keyword, ..kept.at() };
+    assert_eq!(search(None, Some(at)).await.unwrap_err().code(), Some(ErrorCode::ViewExpired));
+    let write = WriteRequest { session: Some(lost), ..Vec::new().into() };
+    assert_eq!(
+        client.write(Index::Keyword, write).await.unwrap_err().code(),
+        Some(ErrorCode::InvalidRequest)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_has_seen_a_lost_commit_closes_the_cluster() {
+    let (cluster, client) = loaded(shape()).await;
+    let behind = cluster.with_role(Role::Shard).split_off(1);
+    lose_a_seal(&cluster, &client, &behind).await;
+    cluster.kill(&client.address);
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    until_closed(&client).await;
+
+    // The way out that the docs give.
+    let logs = cluster.with_role(Role::Log);
+    logs[1..].iter().for_each(|log| cluster.kill(log));
+    sleep(seconds(3)).await;
+    force_recovery(&cluster, &logs[..1]).await;
+    cluster.with_role(Role::Shard).iter().for_each(|shard| cluster.kill(shard));
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    cluster.until_healthy(seconds(90)).await.unwrap();
+    client.search(filings::query(0)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_has_seen_a_lost_commit_closes_the_cluster() {
+    let (cluster, client) = loaded(shape()).await;
+    lose_a_seal(&cluster, &client, &cluster.with_role(Role::Shard)).await;
+    sleep(seconds(10)).await;
+    cluster.kill(&client.address);
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    until_closed(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_skips_numbers_but_keeps_sessions_and_views_and_the_cluster_open() {
+    let (cluster, client) = loaded(shape()).await;
+    let session = delete(&client, 0).await.unwrap();
+    let query = SearchRequest { session: Some(session), ..filings::query(0) };
+    let answer = client.search(query.clone()).await.unwrap();
+    cluster.all().iter().for_each(|node| cluster.cut_power(node));
+    sleep(seconds(3600)).await;
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    cluster.until_healthy(seconds(30)).await.unwrap();
+    assert_repeats(&client, &query, &answer).await;
+    assert!(delete(&client, 1).await.unwrap().0.keyword.0 > session.0.keyword.0 + 3600 * 50);
+    assert!(client.call(|gateway| async move { gateway.status().await }).await.unwrap().closed.is_none());
+}
+
+/// No fix exists: journal/bugs/old-disks-of-most-voters.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the sealed filing is back")]
+async fn a_seal_that_no_node_remembers_holds_for_a_client_without_its_session() {
+    let (cluster, client) = loaded(shape()).await;
+    lose_a_seal(&cluster, &client, &cluster.with_role(Role::Shard)).await;
+    cluster.kill(&client.address);
+    cluster.all().iter().for_each(|node| cluster.boot(node));
+    sleep(seconds(30)).await;
+    assert_eq!(count_held(&client, 0..1, Session::default()).await, 0, "the sealed filing is back");
+}

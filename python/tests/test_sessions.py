@@ -1,0 +1,23 @@
+"""A client outlives the cluster that gave it its session."""
+
+import pytest
+
+from tidemark import ApiError, Client, Commits, Put
+
+
+def test_a_session_from_another_cluster_is_reported_once_and_then_given_up(url):
+    with Client(url) as client:
+        client.advance(Commits(10**9, 10**9, 10**9))
+        with pytest.raises(ApiError, match="does not exist yet"):
+            client.search("filing")
+        saved = client.write("keyword", [Put("a", 1, text="filing")])
+        assert client.session.keyword == saved.commit
+        assert client.read("keyword", ["a"])[0].revision == 1
+
+
+def test_a_mistaken_at_does_not_cost_the_session(url):
+    with Client(url) as client:
+        saved = client.write("keyword", [Put("b", 1, text="filing")])
+        with pytest.raises(ApiError, match="does not exist yet"):
+            client.read("keyword", ["b"], at=10**9)
+        assert client.session.keyword == saved.commit
