@@ -10,6 +10,7 @@ mod faults;
 pub mod filings;
 pub mod growth;
 mod holdings;
+mod ledger;
 mod rules;
 mod run;
 mod secrets;

@@ -10,8 +10,10 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     Cluster, DIMENSIONS, Shape, erasures,
-    faults::Faults,
-    holdings, rules,
+    faults::{Faults, Mishap},
+    holdings,
+    ledger::{self, Losses},
+    rules,
     trace::{self, Counts},
     within,
 };
@@ -46,11 +48,17 @@ pub enum Load {
     Rules,
     /// Filings that are sealed, and an erasure of them
     Erasure,
+    /// A stray command, a disk from an earlier roster, a forced recovery, a bad sector or a trade, before the faults
+    Mishaps,
 }
 
 pub async fn simulate(seed: u64, load: Load) -> Outcome {
     let (began, mut random) = (Instant::now(), StdRng::seed_from_u64(seed));
-    let shape = Shape::draw(&mut random);
+    let (mishap, losses) = (matches!(load, Load::Mishaps).then(|| Mishap::of(seed)), Losses::default());
+    let mut shape = Shape::draw(&mut random);
+    if let Some(mishap) = mishap {
+        shape = mishap.fit(shape, &mut random);
+    }
     tracing::info!(?shape, "starting a cluster");
     let cluster = match Cluster::start(seed, shape).await {
         Ok(cluster) => cluster,
@@ -70,6 +78,9 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
         sleep(WARM_UP).await;
         let faults = Faults::new(cluster.clone(), random);
         let recovered = async {
+            if let Some(mishap) = mishap {
+                Box::pin(faults.bring_about(mishap, &losses)).await?;
+            }
             faults.inflict().await?;
             tracing::info!("the faults are over");
             cluster.until_healthy(RECOVERY_PATIENCE).await?;
@@ -78,7 +89,8 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
         let mut recovered = pin!(recovered);
         let outcome = tokio::select! {
             biased;
-            breach = holdings::watch(&cluster) => {
+            // A lost batch is on no node.
+            breach = holdings::watch(&cluster), if mishap != Some(Mishap::ForcedRecovery) => {
                 failures.borrow_mut().push(breach);
                 recovered.await
             }
@@ -94,6 +106,10 @@ pub async fn simulate(seed: u64, load: Load) -> Outcome {
         Load::Check => check(&cluster, &options, faults).await,
         Load::Rules => rules::run(&cluster, seed, faults).await,
         Load::Erasure => erasures::run(&cluster, seed, faults).await,
+        Load::Mishaps => match Mishap::of(seed) {
+            Mishap::StrayCommands | Mishap::EarlierRoster => check(&cluster, &options, faults).await,
+            _ => ledger::run(&cluster, seed, &losses, faults).await,
+        },
     };
     cluster.all().iter().for_each(|address| cluster.kill(address));
     let failures = [failures.into_inner(), broken].concat();

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::{Faults, Kind, announce};
 
 /// The map shows a node's state from before its restart for up to 4 s, and a shard checkpoints every 5 s.
-const SETTLING: Duration = Duration::from_secs(6);
+pub(super) const SETTLING: Duration = Duration::from_secs(6);
 const NO_LIMIT: u64 = 1 << 40;
 
 #[derive(Default)]

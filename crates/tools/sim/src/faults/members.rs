@@ -71,7 +71,7 @@ impl Faults {
         Ok(())
     }
 
-    async fn retire_if_drained(&self, address: &Address) -> Result<()> {
+    pub(super) async fn retire_if_drained(&self, address: &Address) -> Result<()> {
         self.check_drained(address).await?;
         tracing::info!(address = &**address, "switching off a drained node");
         self.cluster.stop(address).await;

@@ -5,6 +5,7 @@
 
 mod disks;
 mod members;
+mod mishaps;
 mod network;
 mod placement;
 mod processes;
@@ -25,6 +26,7 @@ use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 use tidemark_wire::{Address, map::Role};
 use tokio::time::{Instant, sleep};
 
+pub(crate) use self::mishaps::Mishap;
 use crate::Cluster;
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]

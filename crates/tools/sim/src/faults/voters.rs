@@ -135,6 +135,11 @@ impl Faults {
     }
 
     async fn sequencer(&self, index: Index) -> Option<SequencerStatus> {
+        self.sequencers(index).await.into_iter().next()
+    }
+
+    /// What each log node says that takes itself for the leader of this index, in any log.
+    pub(super) async fn sequencers(&self, index: Index) -> Vec<SequencerStatus> {
         let (request, deadline) = (
             &ForLeader::of_any_log(index, GetSequencer { index }),
             Instant::now() + Duration::from_millis(300),
@@ -142,6 +147,6 @@ impl Faults {
         let logs = self.cluster.with_role(Role::Log);
         let replies =
             join_all(logs.iter().map(|log| self.cluster.operator.call(log, request, deadline))).await;
-        replies.into_iter().find_map(Result::ok)
+        replies.into_iter().filter_map(Result::ok).collect()
     }
 }

@@ -33,6 +33,13 @@ fn seal_rules_hold_under_the_faults() {
 }
 
 #[test]
+fn the_cluster_comes_through_each_mishap() {
+    let summary = simulator(&["seeds", "0..6", "--load", "mishaps"]);
+    assert_eq!(summary.matches(" mishap ").count(), 6 * 2, "each should begin and end:\n{summary}");
+    assert!(summary.contains("reads repeated") && summary.contains("read with their sessions"), "{summary}");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let runs =
         ["100", "100", "101", "101"].map(|seed| simulator(&["replay", seed, "--log", "debug,history=trace"]));
