@@ -14,8 +14,8 @@ their time from the commit offset, which each further restore puts 10,000 s ahea
 
 ## Fix
 The keyword sequencer notes the time of each restore, recovery and import, and which rules are imported. `sealing::Replay` decides from
-these whether a seal may be for ever. Watermarks end the doubt. Without them, the opening of the cluster does, and for an imported rule
-its being made again. Backups carry the mark.
+these whether a seal may be for ever. Watermarks end the doubt. Without them only arriving puts are in doubt, until the cluster is opened, and for an imported rule
+until it is made again. Backups carry the mark.
 
 The runbook no longer repeats a rule that had been lifted, which sealed the filings that came after it. It repeats that rule's deletes by id.
 
@@ -30,3 +30,8 @@ imported rule, until someone makes it again.
 The held and deleted revisions, which decide for late copies, say nothing here. A mark for the whole cluster would never end without
 watermarks, and would weaken its own rules too. A replay that sends no watermark beside a writer that sends current ones is still taken
 to be over.
+
+A further test found that the caution itself showed sealed filings. `--through 2` stopped at the backup's revision 1, since a listing called
+every entry replaced. The listing now tells the two apart. And the runbook made rules before the writers had caught up, so their sweeps stopped
+at the present revision, and no later sweep could list what was sealed already. It now makes them last, and the command warns when it is cut short.
+Counting a closed cluster's sweeps as in doubt was tried, and left no moment at which a lost rule could seal for ever.

@@ -135,11 +135,14 @@ pub struct ListedDocument {
     /// The index holds a later put, which does not match.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub replaced: bool,
+    /// The writers are delivering again, and may yet bring a later put.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub may_be_replaced: bool,
 }
 
 impl ListedDocument {
-    /// A revision that is listed is above every delete, and is the newest unless it was replaced.
+    /// A revision that is listed is above every delete, and is the newest unless it was replaced or may be.
     pub fn others(&self) -> Others {
-        if self.replaced { Others::MayBeLater } else { Others::UpTo(Revision(0)) }
+        if self.replaced || self.may_be_replaced { Others::MayBeLater } else { Others::UpTo(Revision(0)) }
     }
 }

@@ -42,9 +42,10 @@ impl Replay {
         Self { began, source_time, is_closed: terms.closure.is_some() }
     }
 
-    /// Whether a revision that the index holds may not be the newest that was ever delivered.
+    /// Whether a revision that the index holds may not be the newest that was ever delivered. A closure does not count,
+    /// since lost rules must be made, and sweep for ever, before it ends.
     pub fn may_lack_revisions(self) -> bool {
-        self.source_time.map_or(self.is_closed, |reached| self.began.is_some_and(|began| reached < began))
+        self.source_time.zip(self.began).is_some_and(|(reached, began)| reached < began)
     }
 
     /// Whether a put that arrives now may have been replaced before a rule was made.

@@ -61,7 +61,8 @@ impl Gateway {
         let documents = found.into_iter().take(PAGE).map(|it| ListedDocument {
             id: it.id,
             revision: it.revision,
-            replaced: it.replaced || may_be_replaced,
+            replaced: it.replaced,
+            may_be_replaced: may_be_replaced && !it.replaced,
         });
         Ok(ListResponse { documents: documents.collect(), cursor })
     }

@@ -89,13 +89,25 @@ struct Document {
     through: Revision,
     /// A revision above `through`, which this seal leaves.
     still_shown: Option<Revision>,
+    /// It matches now, but a later revision may yet be delivered, so it is not sealed for ever.
+    #[serde(skip)]
+    is_cut_short: bool,
 }
 
 impl Document {
     fn listed(listed: ListedDocument, through: Revision) -> Self {
+        // Only "for ever" rests on the revision being the newest. Any other limit is the operator's word.
+        let is_cut_short = listed.may_be_replaced && through == FOREVER;
+        let listed = ListedDocument { may_be_replaced: is_cut_short, ..listed };
         let through = through.min(last_revision_to_seal(listed.revision, listed.others()));
         let revision = Some(listed.revision);
-        Self { id: listed.id, revision, through, still_shown: revision.filter(|&it| it > through) }
+        Self {
+            id: listed.id,
+            revision,
+            through,
+            still_shown: revision.filter(|&it| it > through),
+            is_cut_short,
+        }
     }
 }
 
@@ -121,7 +133,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         report.add(found);
     } else {
-        let named = |id| Document { id, revision: None, through, still_shown: None };
+        let named = |id| Document { id, revision: None, through, still_shown: None, is_cut_short: false };
         report.documents = args.ids.into_iter().map(named).collect();
     }
     if !args.dry_run {
@@ -334,6 +346,14 @@ impl Report {
                 inert(id)
             )
         }));
+        let cut_short = self.documents.iter().filter(|document| document.is_cut_short).count();
+        if cut_short > 0 {
+            self.warnings.push(format!(
+                "the writers are delivering again, so this seals {} only through the present revision. Once they have \
+                 caught up, seal by id with --forever those that had not stopped matching.",
+                count(cut_short as u64, "filing")
+            ));
+        }
         if shown.len() > SHOWN_FILINGS {
             let (all, through) = (count(shown.len() as u64, "filing"), self.through);
             self.warnings.push(format!("in all, {all} are still shown, at a revision above {through}."));

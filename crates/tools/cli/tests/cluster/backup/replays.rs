@@ -74,13 +74,11 @@ async fn an_imported_rule_seals_for_ever_once_the_watermarks_have_passed_it() {
 async fn a_rule_that_is_made_again_after_a_forced_recovery_leaves_the_revisions_that_have_yet_to_arrive() {
     let (mut cluster, desk) = (Cluster::start_with(SMALL, |_| {}).await, Desk::new());
     force_recovery(&mut cluster).await;
-    cluster.load(&[in_docket(0, 1, "sealed")]).await;
     desk.run(&cluster, SEAL).await.unwrap();
-    cluster.load(&[in_docket(0, 2, "open")]).await;
     deliver_history(&cluster, 1).await;
     crate::closure::open(&cluster).await;
     deliver_history(&cluster, 2).await;
-    assert_eq!(shown(&cluster).await, names([0, 1]));
+    assert_eq!(shown(&cluster).await, names([1]));
 }
 
 #[tokio::test]
@@ -129,4 +127,24 @@ async fn a_history_that_is_replayed_under_an_imported_rule_ends_as_it_did_in_the
     target.load(&history[..1]).await;
     target.load(&history[1..]).await;
     assert_eq!(shown(&target).await, names([0]), "the imported rule has sealed the later revision");
+}
+
+#[tokio::test]
+async fn while_writers_catch_up_a_seal_goes_through_the_named_revision_or_says_that_it_is_not_for_ever() {
+    let (folder, desk) = (tempfile::tempdir().unwrap(), Desk::new());
+    let place = Place::folder(folder.path());
+    let (source, target) =
+        tokio::join!(Cluster::start_with(SMALL, |_| {}), Cluster::start_with(SMALL, |_| {}));
+    source.load(&[in_docket(0, 1, "through"), in_docket(1, 1, "early"), in_docket(2, 1, "sealed")]).await;
+    place.run("backup create", Some(&source)).await.unwrap();
+    outcome(&mut place.command(RESTORE, Some(&target))).await.unwrap();
+
+    desk.run(&target, "seal --where docket=through --through 2").await.unwrap();
+    let said = desk.run(&target, "seal --where docket=early --forever").await.unwrap();
+    assert_says(&said, &["1 filing only through the present revision"]);
+    desk.run(&target, "staleness accept-backup").await.unwrap();
+    desk.run(&target, SEAL).await.unwrap();
+    crate::closure::open(&target).await;
+    target.load(&[in_docket(0, 2, "through"), in_docket(1, 2, "open"), in_docket(2, 2, "open")]).await;
+    assert_eq!(shown(&target).await, names([1]));
 }
