@@ -25,7 +25,7 @@ pub use filter::{Between, Condition, Dates, Filter, Scalar};
 pub use hashed_filter::{HashedFilter, ValueHash};
 pub use index::{Index, PerIndex, UnknownIndex};
 pub use models::{Model, Models};
-pub use read_terms::{Closure, Fence, ReadTerms};
+pub use read_terms::{Closure, Fence, ReadTerms, WholeThrough};
 pub use rounding::round_to_bytes;
 pub use time::{InvalidTime, Timestamp};
 pub use view::View;

@@ -22,11 +22,30 @@ pub struct ReadTerms {
     /// A forced recovery has yet to skip the lost commits' numbers, so the newest commit says nothing.
     pub is_interrupted: bool,
     pub closure: Option<Closure>,
+    /// From a forced recovery until the opening.
+    pub whole_through: Option<WholeThrough>,
+    /// The seal rules from before this commit time may have been lifted in a lost commit, and await an admin's word.
+    pub rules_in_doubt: Option<Timestamp>,
     /// The commits that ended a restore. Earlier views have only a part of the backup.
     pub restored_at: Commits,
     /// The keyword index's commit time at the last restore, forced recovery or import of a rule. Until its writers have
     /// passed that, it may lack revisions which another cluster, or a lost commit, has had.
     pub refilled_since: Option<Timestamp>,
+}
+
+/// What came after these times may have been lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WholeThrough {
+    /// Deletes and changes of rules, by commit time.
+    pub seals: Timestamp,
+    /// Puts, by commit time or by the writers' watermarks, whichever is earlier.
+    pub writes: Timestamp,
+}
+
+impl WholeThrough {
+    pub fn earliest(self, other: Self) -> Self {
+        Self { seals: self.seals.min(other.seals), writes: self.writes.min(other.writes) }
+    }
 }
 
 /// Why analysts get no content. Where there are several reasons, the greatest is reported.
@@ -50,6 +69,11 @@ impl ReadTerms {
             skipping_through: Commit::ZERO,
             is_interrupted: each.values().any(|terms| terms.is_interrupted),
             closure: each.values().filter_map(|terms| terms.closure).max(),
+            whole_through: each
+                .values()
+                .filter_map(|terms| terms.whole_through)
+                .reduce(WholeThrough::earliest),
+            rules_in_doubt: each.keyword.rules_in_doubt,
             restored_at: Commits::from_fn(|index| each[index].restored_at[index]),
             refilled_since: each.keyword.refilled_since,
         }

@@ -119,6 +119,8 @@ pub enum Action {
     Resume {
         commit: Commit,
         lost_batches: BTreeSet<BatchId>,
+        /// The time from which writers must deliver again.
+        writes_through: Timestamp,
     },
     /// Makes this the partition's basis, unless it has one for the same recovery.
     OfferBasis {
@@ -129,12 +131,19 @@ pub enum Action {
     Close,
     /// Lets them in again, unless the index has been closed after this commit time.
     Open(Timestamp),
+    /// Lets the seal rules act again, unless a recovery has been forced after this commit time.
+    ConfirmRules(Timestamp),
+    /// Interrupts a working index, so that a replica at this commit may become its partition's basis.
+    RecoverAgain(Commit),
     /// Leaves the numbers up to this one unused. It has a tick of its own, which makes no commit.
     Skip(Commit),
 }
 
 /// The writer that stands for the backup which an index was restored from. Only an admin may remove it.
 pub const RESTORED_BACKUP: &str = "restored-backup";
+
+/// The writer that stands for what a forced recovery may have lost. Only an admin may remove it.
+pub const LOST_WRITES: &str = "forced-recovery";
 
 /// While a restore runs, it is a writer of each index, with this before its name and a watermark of 0.
 pub const RESTORE_PREFIX: &str = "restore-";

@@ -100,7 +100,7 @@ impl Caretaker {
                     }
                     self.ledger.lock().note(record, Instant::now());
                 }
-                self.archive_through(reply.trimmed).await;
+                self.archive_through(self.soon_trimmed(reply.trimmed)).await;
                 let mut ledger = self.ledger.lock();
                 self.store.release(ledger.trim(reply.trimmed));
                 let expired = self.store.take_expired(ledger.followed());
@@ -126,6 +126,15 @@ impl Caretaker {
         let recoveries = self.client.recoveries(self.index, 0, Instant::now() + CALL_TIME).await?;
         self.ledger.lock().give_up(|id| recoveries.has_lost(id));
         Ok(())
+    }
+
+    /// While the archive is in use, it keeps ahead of trimming. The ledger is only in memory, so a record that was
+    /// trimmed first would be lost if all log nodes restarted before archiving it.
+    fn soon_trimmed(&self, trimmed: Commit) -> Commit {
+        let TrimPoint { checkpointed, unwanted, .. } = *self.trim_point.borrow();
+        let is_in_use = unwanted[self.index] < trimmed;
+        let held = self.ledger.lock().held_through();
+        if is_in_use { trimmed.max(checkpointed[self.index].min(held)) } else { trimmed }
     }
 
     /// Archives those of the records about to be trimmed that some replica has yet to checkpoint.

@@ -9,6 +9,7 @@ mod caretaker;
 mod client;
 mod erasure;
 mod for_leader;
+mod force;
 mod node;
 mod placement;
 mod readiness;
@@ -17,5 +18,6 @@ mod store;
 
 pub use client::{LogClient, LogError, Screen, Submission};
 pub use for_leader::ForLeader;
+pub use force::force_recovery;
 pub use node::{LogNode, StartError};
 pub use store::OpenError;

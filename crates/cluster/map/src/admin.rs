@@ -9,7 +9,7 @@ use tidemark_env::Env;
 use tidemark_rpc::{CallError, Rpc};
 use tidemark_wire::{
     Address, Call, Refusal,
-    map::{Administer, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings, WatchMap},
+    map::{Administer, ClusterMap, InitCluster, InitOutcome, NodeAction, SetVoterCount, Settings, WatchMap},
     receipts::Loss,
 };
 use tokio::time::Instant;
@@ -155,6 +155,16 @@ pub async fn force_recovery(
         Ok(_) => Ok(()),
         Err(error) => Err(AdminError::NotResumed(error.index)),
     }
+}
+
+/// The map of a voter that `log_nodes` lead to.
+pub async fn current_map(
+    rpc: &Rpc,
+    log_nodes: &[Address],
+    deadline: Instant,
+) -> Result<ClusterMap, AdminError> {
+    let update = ask_leader(rpc, log_nodes, &WatchMap { known: 0, wait_ms: 0 }, deadline).await?;
+    Ok(update.expect("every map is newer than version 0").map)
 }
 
 pub(crate) async fn ask_leader<C: Call + Clone>(

@@ -13,7 +13,7 @@ mod shortfall;
 
 use std::time::Duration;
 
-pub use admin::{AdminError, administer, force_recovery, init, set_voter_count};
+pub use admin::{AdminError, administer, current_map, force_recovery, init, set_voter_count};
 pub use client::{JoinError, MapClient};
 pub use keeper::Keeper;
 pub use ring::receipt_keys;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use tidemark_core::{CommitStamp, Index, PerIndex, Timestamp};
 use tidemark_wire::{
-    log::{Awaited, RESTORED_BACKUP},
+    log::{Awaited, LOST_WRITES, RESTORED_BACKUP},
     shard::{GapsWanted, Prepare},
 };
 
@@ -40,7 +40,9 @@ impl Cluster {
             let awaits_nobody = names.is_empty();
             names.extend(status.writers.into_iter().map(|(name, _)| name));
             // This cluster may itself be a restored one that still waits for an admin.
-            if !(names.remove(RESTORED_BACKUP) && awaits_nobody) {
+            let awaits_admin = names.remove(RESTORED_BACKUP) && awaits_nobody;
+            // After a recovery, its writers' watermarks may be past what it lost.
+            if !awaits_admin && !names.contains(LOST_WRITES) {
                 all[index] = Awaited::Writers(names);
             }
         }

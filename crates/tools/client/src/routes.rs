@@ -149,6 +149,11 @@ impl Client {
         self.send(&Request::post("/v1/open", request)).await.map(drop)
     }
 
+    /// After a forced recovery, says that the seal rules which stand are all meant to.
+    pub async fn confirm_rules(&self, request: &tidemark_api::OpenRequest) -> Result<(), Error> {
+        self.send(&Request::post("/v1/seal-rules/confirm", request)).await.map(drop)
+    }
+
     pub async fn status(&self) -> Result<Status, Error> {
         self.get("/v1/status").await
     }

@@ -15,7 +15,7 @@ use serde_json::json;
 use tidemark_api::{self as api, ApiError, ErrorBody};
 use tidemark_core::{Index, UnknownIndex};
 use tidemark_wire::{
-    log::{RESTORE_PREFIX, RESTORED_BACKUP},
+    log::{LOST_WRITES, RESTORE_PREFIX, RESTORED_BACKUP},
     map::NodeAction,
 };
 use tracing::Instrument;
@@ -63,6 +63,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
         .route("/v1/holds", get(holds).post(place_hold))
         .route("/v1/holds/{id}", delete(release_hold))
         .route("/v1/open", post(open))
+        .route("/v1/seal-rules/confirm", post(confirm_rules))
         .route("/v1/status", get(status))
         .route("/v1/usage", get(usage))
         .route("/v1/nodes/{address}", delete(forget))
@@ -78,7 +79,7 @@ pub fn router(gateway: Gateway, access: Access) -> Router {
     paths(
         open_receipt,
         search, document, write, read, list, missing, remove_writer, holds, place_hold, release_hold, status, usage,
-        open, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
+        open, confirm_rules, waive, lift_waiver, forget, drain, undrain, readyz, metrics,
         erasure::erase, erasure::erasure, erasure::holds_to_erase,
         seals::add_seal_rule, seals::seal_rules, seals::lift_seal_rule, seals::withhold,
         seals::export_seals, seals::import_seals
@@ -280,7 +281,7 @@ async fn lift_waiver(
     done(&json!({ "waived_through": null }))
 }
 
-/// Stops a writer's watermark from counting. Removing `restored-backup`, or a restore's own mark, takes an admin.
+/// Stops a writer's watermark from counting. Removing `restored-backup`, `forced-recovery` or a restore's own mark takes an admin.
 #[utoipa::path(
     delete, path = "/v1/indexes/{index}/writers/{name}",
     params(("index" = String, Path), ("name" = String, Path), api::Landing),
@@ -293,7 +294,7 @@ async fn remove_writer(
     request: Request,
 ) -> Answer {
     let index = index_named(&index)?;
-    let role = if name == RESTORED_BACKUP || name.starts_with(RESTORE_PREFIX) {
+    let role = if name == RESTORED_BACKUP || name == LOST_WRITES || name.starts_with(RESTORE_PREFIX) {
         Role::Admin
     } else {
         Role::Write(index)
@@ -339,6 +340,17 @@ async fn open(State(service): Shared, request: Request) -> Answer {
     let (key, body) = service.body(request, Role::Admin).await?;
     service.gateway.open(service.parse(body).await?).instrument(caller(&key)).await?;
     done(&json!({ "closed": null }))
+}
+
+/// After a forced recovery, says that the seal rules which stand are all meant to.
+#[utoipa::path(
+    post, path = "/v1/seal-rules/confirm", request_body = api::OpenRequest,
+    responses((status = 200, description = "The rules act again"))
+)]
+async fn confirm_rules(State(service): Shared, request: Request) -> Answer {
+    let (key, body) = service.body(request, Role::Admin).await?;
+    service.gateway.confirm_rules(service.parse(body).await?).instrument(caller(&key)).await?;
+    done(&json!({ "confirmed": true }))
 }
 
 /// The state of each index and node.

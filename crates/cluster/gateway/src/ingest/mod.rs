@@ -14,5 +14,5 @@ pub use prepare::Target;
 pub use pulse::can_undo;
 pub use queue::SUBMIT_TIMEOUT;
 pub use save::Ingest;
-pub use screen::lifted_meanwhile;
+pub use screen::{RULES_IN_DOUBT, lifted_meanwhile};
 pub use upload::{HeldUp, Upload};

@@ -44,8 +44,12 @@ impl Target {
             (Some(writer), _) => check_at_most("`writer`", writer.len(), MAX_WRITER_BYTES, "bytes")?,
             (None, None) => {}
         }
-        if request.writer.as_deref() == Some(tidemark_wire::log::RESTORED_BACKUP) {
-            return Err(ApiError::invalid("that `writer` name stands for a restored backup; choose another"));
+        if let Some(tidemark_wire::log::RESTORED_BACKUP | tidemark_wire::log::LOST_WRITES) =
+            request.writer.as_deref()
+        {
+            return Err(ApiError::invalid(
+                "that `writer` name stands for a restored backup or a forced recovery; choose another",
+            ));
         }
         if request
             .writer

@@ -30,6 +30,9 @@ const INLINE_TESTS: usize = 64;
 /// Longer than the index may lag before its puts are throttled.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
+pub const RULES_IN_DOUBT: &str = "a forced recovery may have lost the lifting of a seal rule. An admin must check \
+    `tidemark seals rules`, lift those that should not stand, and run `tidemark seals confirm`";
+
 /// Takes out the puts that match a rule, each with those rules.
 fn split(book: &Screen, puts: Vec<Put>) -> (Vec<(Put, Vec<RuleId>)>, Vec<Put>) {
     let (mut matching, mut rest) = (Vec::new(), Vec::with_capacity(puts.len()));
@@ -52,6 +55,10 @@ impl Ingest {
         listed: DeleteList,
     ) -> Result<CommitStamp, ApiError> {
         let (mut book, deadline) = (self.log.last_seal_rules(), Instant::now() + SUBMIT_TIMEOUT);
+        // A put that is refused reaches no sequencer, which would tell of newer rules.
+        if self.rules_in_doubt().is_some() {
+            book = self.seal_rules(deadline).await?;
+        }
         loop {
             let mut submission = Submission { screened: Some(book.version), ..original.clone() };
             let mut listed = listed.clone();
@@ -115,7 +122,15 @@ impl Ingest {
             highest.entry(key).and_modify(|highest| *highest = revision.max(*highest));
         }
         let replay = self.replay();
+        let doubted_at = self.rules_in_doubt();
         for (put, rules) in matching {
+            if doubted_at.is_some_and(|at| rules.iter().all(|id| book.rules[id].created < at)) {
+                return Err(unavailable(format!(
+                    "a put matches rule {}, but {RULES_IN_DOUBT}. Nothing was saved; send the batch again, and its \
+                     deletes alone at once",
+                    rules[0]
+                )));
+            }
             let is_replay = rules
                 .iter()
                 .all(|id| replay.may_predate_rule(book.rules[id].created, book.imported.contains(id)));
@@ -131,6 +146,11 @@ impl Ingest {
     pub fn replay(&self) -> Replay {
         let seen = self.views.barriers.seen();
         seen.map_or_else(Replay::default, |seen| Replay::of(&seen.terms, seen.newest.keyword.source_time))
+    }
+
+    /// As of the last barrier.
+    fn rules_in_doubt(&self) -> Option<Timestamp> {
+        self.views.barriers.seen()?.terms.rules_in_doubt
     }
 
     /// Each document's highest revision that the keyword index holds or any index has deleted, or 0.

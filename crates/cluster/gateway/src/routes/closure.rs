@@ -3,25 +3,28 @@
 //! Only the routes that show content refuse. Writes, rules and seals by filter are how the seals come back.
 
 use tidemark_api::{ApiError, Closed, OpenRequest};
-use tidemark_core::Closure;
+use tidemark_core::{Closure, ReadTerms};
 use tokio::time::Instant;
 
 use crate::{
     audit::Audit,
     error::{from_log, unavailable},
     gateway::Gateway,
-    ingest::SUBMIT_TIMEOUT,
+    ingest::{RULES_IN_DOUBT, SUBMIT_TIMEOUT},
     services::Services,
     view::{READ_TIMEOUT, Views},
 };
 
-fn described(closure: Closure) -> Closed {
+fn described(closure: Closure, terms: &ReadTerms) -> Closed {
+    let lost = terms.whole_through.map_or_else(String::new, |whole| {
+        format!(". It may lack the seals after {}, and the writes after {}", whole.seals, whole.writes)
+    });
     match closure {
         Closure::SealsMayBeLost(since) => Closed {
             since: Some(since),
             message: format!(
                 "the cluster is closed, because a forced recovery, a restore or old disks at {since} may have lost seals. Once \
-                 they have been made again, an admin runs `tidemark open`"
+                 they have been made again, an admin runs `tidemark open`{lost}"
             ),
         },
         Closure::Restoring => Closed {
@@ -35,7 +38,8 @@ fn described(closure: Closure) -> Closed {
 impl Views {
     /// As of the latest barrier.
     pub(super) fn closed(&self) -> Option<Closed> {
-        self.barriers.seen()?.terms.closure.map(described)
+        let terms = &self.barriers.seen()?.terms;
+        terms.closure.map(|closure| described(closure, terms))
     }
 
     pub(super) fn check_open(&self) -> Result<(), ApiError> {
@@ -65,12 +69,30 @@ impl Gateway {
         answer
     }
 
+    /// Says that the seal rules which stand are all meant to.
+    pub async fn confirm_rules(&self, OpenRequest { since }: OpenRequest) -> Result<(), ApiError> {
+        let audit = Audit::begin("confirm the seal rules", format!("closed since {since}"));
+        let Services { log, views, .. } = self.services()?;
+        let confirm = async {
+            log.confirm_rules(since, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
+            match views.pass_within(READ_TIMEOUT).await?.terms.rules_in_doubt {
+                Some(later) => Err(ApiError::invalid(format!(
+                    "a recovery was forced later, at {later}; check the rules again"
+                ))),
+                None => Ok(()),
+            }
+        };
+        audit.around(confirm, |()| "done".into()).await
+    }
+
     pub async fn open(&self, OpenRequest { since }: OpenRequest) -> Result<(), ApiError> {
         let audit = Audit::begin("open the cluster", format!("closed since {since}"));
         let Services { log, views, .. } = self.services()?;
         let open = async {
-            match views.pass_within(READ_TIMEOUT).await?.terms.closure {
+            let terms = &views.pass_within(READ_TIMEOUT).await?.terms;
+            match terms.closure {
                 None => Ok("it was open"),
+                Some(_) if terms.rules_in_doubt.is_some() => Err(ApiError::invalid(RULES_IN_DOUBT)),
                 // It is earlier if a first try has reached only some of the indexes.
                 Some(Closure::SealsMayBeLost(closed)) if closed <= since => {
                     log.open(closed, Instant::now() + SUBMIT_TIMEOUT).await.map_err(from_log)?;
@@ -78,7 +100,7 @@ impl Gateway {
                     views.pass_within(READ_TIMEOUT).await?;
                     Ok("opened")
                 }
-                Some(closure) => Err(ApiError::invalid(described(closure).message)),
+                Some(closure) => Err(ApiError::invalid(described(closure, terms).message)),
             }
         };
         audit.around(open, |outcome| (*outcome).into()).await.map(drop)

@@ -2,7 +2,7 @@
 
 use tidemark_api::{ApiError, ErrorCode, Stage, Stages};
 use tidemark_core::{Index, PerIndex, limits::MAX_TOLERATED_MISSING};
-use tidemark_wire::log::RESTORED_BACKUP;
+use tidemark_wire::log::{LOST_WRITES, RESTORED_BACKUP};
 
 use super::{
     evidence::Evidence,
@@ -107,7 +107,7 @@ impl Judge<'_> {
             format!(
                 "its writers have delivered only through {through}. Let them catch up, or remove one that has \
                  stopped with DELETE /v1/indexes/{index}/writers/NAME. After a restore, the backup counts as the \
-                 writer {RESTORED_BACKUP}"
+                 writer {RESTORED_BACKUP}, and what a forced recovery may have lost counts as {LOST_WRITES}"
             )
         } else if let Some(gap) = gap.filter(|gap| trails(gap.since)) {
             format!(

@@ -67,6 +67,20 @@ impl LogClient {
             .map(drop)
     }
 
+    /// Lets the seal rules act again after the recoveries up to this commit time.
+    pub async fn confirm_rules(&self, through: Timestamp, deadline: Instant) -> Result<(), LogError> {
+        self.order(Index::Keyword, Action::ConfirmRules(through), deadline).await.map(drop)
+    }
+
+    pub(crate) async fn recover_again(
+        &self,
+        index: Index,
+        stranded_at: Commit,
+        deadline: Instant,
+    ) -> Result<(), LogError> {
+        self.order(index, Action::RecoverAgain(stranded_at), deadline).await.map(drop)
+    }
+
     /// The batches of which no log node has a sound copy. It waits for the survivors, and not for the others.
     pub(crate) async fn lost_batches(
         &self,

@@ -6,6 +6,7 @@ mod erasures;
 pub mod format1;
 mod history;
 mod holds;
+mod loss;
 mod past_seals;
 mod recoveries;
 mod restored;
@@ -19,7 +20,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidemark_core::{
-    Allowances, Commit, CommitStamp, Fence, Index, ReadTerms, Timestamp,
+    Allowances, Commit, CommitStamp, Fence, Index, ReadTerms, Timestamp, WholeThrough,
     record::{BatchId, BatchRef, Delete, HeldChange, Record},
 };
 use tidemark_wire::{
@@ -34,7 +35,7 @@ use tidemark_wire::{
 };
 
 use self::{
-    clocks::Clocks, door::Door, history::History, holds::Holds, past_seals::PastSeals,
+    clocks::Clocks, door::Door, history::History, holds::Holds, loss::Loss, past_seals::PastSeals,
     recoveries::RecoveryBook, restored::Restored, retention::Retention, seal_rules::SealRules,
 };
 pub use self::{
@@ -119,6 +120,8 @@ pub struct State {
     past_seals: PastSeals,
     #[serde(deserialize_with = "tidemark_core::stored::or_default")]
     imported_rules: BTreeSet<RuleId>,
+    #[serde(deserialize_with = "tidemark_core::stored::or_default")]
+    loss: Loss,
 }
 
 impl State {
@@ -133,7 +136,10 @@ impl State {
                 self.recoveries.skipping_through = self.recoveries.skipping_through.max(*through);
                 return Ticked { stamp: previous, outcomes: Vec::new() };
             }
-            Some(Action::Resume { commit, lost_batches }) => self.resume(tick.index, *commit, lost_batches),
+            Some(Action::Resume { commit, lost_batches, writes_through }) => {
+                let whole = WholeThrough { seals: previous.time, writes: *writes_through };
+                self.resume(tick.index, (*commit, tick.time.max(previous.time)), lost_batches, whole)
+            }
             _ => None,
         };
         let since = tick.since.filter(|(last, _)| *last == previous.commit);
@@ -183,7 +189,7 @@ impl State {
         record.stamp.hash = record.digest();
         let stamp = record.stamp;
         self.newest = stamp;
-        self.history.append(record, tick.trim);
+        self.loss.last_trimmed = self.history.append(record, tick.trim).or(self.loss.last_trimmed);
 
         self.decided.extend(results.into_iter().map(|(key, result)| (key, result.map(|()| stamp))));
         let outcome = |order: &Arc<Order>| {
@@ -193,11 +199,18 @@ impl State {
     }
 
     /// Returns the commit to make, unless the index has resumed already.
-    fn resume(&mut self, index: Index, commit: Commit, lost_batches: &BTreeSet<BatchId>) -> Option<Commit> {
+    fn resume(
+        &mut self,
+        index: Index,
+        (commit, time): (Commit, Timestamp),
+        lost_batches: &BTreeSet<BatchId>,
+        whole: WholeThrough,
+    ) -> Option<Commit> {
         self.recoveries.interrupted.as_ref()?;
         let (last, untrimmed) = (self.newest.commit, self.history.untrimmed());
         let resumed = commit.max(last.next());
-        let first_lost = self.recoveries.resume(index, (last, resumed), lost_batches.clone(), untrimmed);
+        self.recoveries.resume(index, (last, resumed), lost_batches.clone(), untrimmed);
+        let first_lost = self.loss.note_recovery(&mut self.recoveries.past, whole, time, &mut self.writers);
         self.holds.release_from(index, first_lost);
         Some(resumed)
     }
@@ -285,6 +298,16 @@ impl State {
             }
             Action::Open(through) => {
                 self.door.open(*through);
+                self.loss.open(*through);
+                Ok(())
+            }
+            Action::ConfirmRules(through) => {
+                self.loss.confirm_rules(*through);
+                Ok(())
+            }
+            Action::RecoverAgain(stranded_at) => {
+                (self.recoveries.interrupted, self.loss.stranded_at) =
+                    (Some(BTreeSet::new()), Some(*stranded_at));
                 Ok(())
             }
             // These act before the commit is numbered.
@@ -310,6 +333,7 @@ impl State {
             self.clocks.note_watermark(rules, name, *time, lead_ms, record.stamp.time);
             let watermark = self.writers.entry(name.clone()).or_insert(*time);
             *watermark = if rules == Rules::Format1 { (*watermark).max(*time) } else { *time };
+            self.loss.note_watermark(name, *time, &mut self.writers);
             // The restore's own mark, in 1970, is no sign of the writers' return.
             if *time > Timestamp(0) && self.restored.note_watermark(name) {
                 self.writers.remove(RESTORED_BACKUP);
@@ -387,6 +411,8 @@ impl State {
             skipping_through: self.recoveries.skipping_through,
             is_interrupted: self.survivors().is_some(),
             closure: self.door.closure(&self.writers),
+            whole_through: self.loss.whole_through(),
+            rules_in_doubt: self.loss.rules_in_doubt(self.seal_rules.book()),
             restored_at: self.door.restored_at,
             refilled_since: self.door.refilled_since,
             era: 0,
@@ -398,13 +424,18 @@ impl State {
         self.recoveries.skipping_through > self.newest.commit
     }
 
-    /// The log nodes that a forced recovery named, until the index has resumed.
+    /// The log nodes that a forced recovery named, until the index has resumed. There are none if no voter was lost.
     pub fn survivors(&self) -> Option<&BTreeSet<Address>> {
         self.recoveries.interrupted.as_ref()
     }
 
     pub fn recoveries(&self, partition: u16) -> Recoveries {
         self.recoveries.of_partition(partition)
+    }
+
+    /// The time from which writers must deliver again, if these batches are lost.
+    pub fn writes_whole_through(&self, lost_batches: &BTreeSet<BatchId>) -> Timestamp {
+        self.loss.writes_whole_through(self.history.untrimmed(), lost_batches).unwrap_or(self.newest.time)
     }
 
     pub fn untrimmed_batches(&self) -> Vec<BatchRef> {

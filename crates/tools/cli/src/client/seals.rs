@@ -33,6 +33,8 @@ pub enum Command {
         #[arg(value_name = "RULE")]
         id: String,
     },
+    /// After a forced recovery, let the rules that stand act again. Lift the others first
+    Confirm,
     /// Write every seal and rule to a file
     Export { file: PathBuf },
     /// Add the seals and rules of such a file to this cluster. It is safe to run again
@@ -51,6 +53,13 @@ pub async fn run(Args { command, format, client }: Args) -> Result<()> {
         Command::Lift { id } => format.print(&client.lift_seal_rule(&id).await?, |rule| {
             format!("Lifted rule {}, {}. What it has sealed stays sealed.", rule.id, json(&rule.filter))
         }),
+        Command::Confirm => {
+            let request = super::open::closure(&client).await?;
+            patiently(async || client.confirm_rules(&request).await).await?;
+            format.print(&SealRuleList { rules: client.seal_rules().await? }, |list| {
+                format!("Confirmed {}.", count(list.rules.len() as u64, "rule"))
+            })
+        }
         Command::Export { file } => {
             let totals = export(&client, seal_file::Writer::create(&file)?).await;
             format.print(&totals.context("nothing was exported")?, did("Exported"))

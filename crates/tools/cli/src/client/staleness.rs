@@ -6,7 +6,7 @@ use tidemark_client::{
     api::{ErrorCode, MissingDocument, MissingResponse, WaiverRequest},
 };
 use tidemark_core::{Index, Timestamp};
-use tidemark_wire::log::RESTORED_BACKUP;
+use tidemark_wire::log::{LOST_WRITES, RESTORED_BACKUP};
 
 use super::{
     output::{or_dash, print, table},
@@ -38,6 +38,8 @@ pub enum Command {
     Unwaive { index: Index },
     /// Stop counting the age of the backup that the cluster was restored from
     AcceptBackup,
+    /// Stop counting what a forced recovery may have lost, once the writers have delivered it again
+    AcceptLoss,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -58,16 +60,25 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Command::Unwaive { index } => Ok(client.lift_waiver(index).await?),
         Command::AcceptBackup => {
-            // The status leaves out the writers of an index that has no leader, so every index is told.
-            for index in Index::ALL {
-                match patiently(async || client.remove_writer(index, RESTORED_BACKUP).await).await {
-                    Err(error) if error.code() == Some(ErrorCode::NotFound) => {}
-                    removed => removed?,
-                }
-            }
+            remove_everywhere(&client, RESTORED_BACKUP).await?;
             print("No backup's age counts as staleness.")
         }
+        Command::AcceptLoss => {
+            remove_everywhere(&client, LOST_WRITES).await?;
+            print("No forced recovery counts as staleness.")
+        }
     }
+}
+
+/// The status leaves out the writers of an index that has no leader, so every index is told.
+async fn remove_everywhere(client: &Client, writer: &str) -> Result<()> {
+    for index in Index::ALL {
+        match patiently(async || client.remove_writer(index, writer).await).await {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => {}
+            removed => removed?,
+        }
+    }
+    Ok(())
 }
 
 fn describe(page: &MissingResponse) -> String {

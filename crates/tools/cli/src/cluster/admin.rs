@@ -1,6 +1,7 @@
 //! `tidemark admin`: the steps that a cluster does not take by itself.
 
 use anyhow::{Result, ensure};
+use tidemark_core::WholeThrough;
 use tidemark_wire::{Address, map::NodeAction};
 
 use super::link::{self, CallerArgs};
@@ -56,14 +57,18 @@ pub async fn run(command: Command) -> Result<()> {
                 "this can lose saved writes and bring back sealed filings; add --accept-data-loss to go on"
             );
             let (env, rpc, deadline) = caller.connect()?;
-            tidemark_map::force_recovery(&env, &rpc, &caller.link.join, deadline).await?;
-            print(
+            let whole = tidemark_log::force_recovery(&env, &rpc, &caller.link.join, deadline).await?;
+            let Some(WholeThrough { seals, writes }) = whole else {
+                return print("The recovery has ended, and the cluster is open.");
+            };
+            print(format!(
                 "The surviving log nodes now make up the cluster. It may have lost seals, so it is closed to searches.\n\
-                 With the writers stopped, repeat the recent seals, rules and lifts. Then have the writers deliver their \
-                 recent changes, repeat the seals by filter once more, and run `tidemark open`. The runbook says how far \
-                 to go back.\n\
-                 Until then /readyz fails, so name a gateway directly, not a load balancer.",
-            )
+                 1. With the writers stopped, repeat the deletes and lifts since {seals}.\n\
+                 2. Check `tidemark seals rules`, and run `tidemark seals confirm`.\n\
+                 3. Have the writers deliver again from before {writes}. Then make any missing rules.\n\
+                 4. Run `tidemark open`. Until then /readyz fails, so name a gateway directly, not a load balancer.\n\
+                 The runbook \"Opening a closed cluster\" has the details."
+            ))
         }
     }
 }

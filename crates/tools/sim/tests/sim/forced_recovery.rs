@@ -2,12 +2,18 @@
 
 use std::{ops::Range, sync::Arc};
 
-use tidemark_api::{ErrorCode, HoldRequest, SearchRequest, SearchResponse, Session};
-use tidemark_check::Gateway;
-use tidemark_core::Index;
+use serde_json::json;
+use tidemark_api::{
+    ErrorCode, HoldRequest, Op, OpenRequest, SealRuleRequest, SearchRequest, SearchResponse, Session,
+    WriteRequest,
+};
+use tidemark_check::{Failure, Gateway};
+use tidemark_core::{Index, WholeThrough};
+use tidemark_env::Clock;
+use tidemark_map::AdminError;
 use tidemark_sim::{Client, Cluster, Shape, filings, within};
 use tidemark_wire::{Address, map::Role};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{beyond_the_copies::force_recovery, support::*};
 
@@ -157,4 +163,136 @@ async fn power_cuts_and_a_second_recovery_on_the_way_past_the_first_leave_the_re
         shards.iter().for_each(|shard| cluster.boot(shard));
         assert!(agreed_hits(&cluster, &client).await >= 100);
     }
+}
+
+async fn closure(client: &Client) -> OpenRequest {
+    let since = async || {
+        let status = client.call(|gateway| async move { gateway.status().await }).await.map_err(drop)?;
+        status.closed.and_then(|closed| closed.since).ok_or(())
+    };
+    OpenRequest { since: within(seconds(20), since).await.unwrap() }
+}
+
+/// As the command does it, so the cluster stays closed.
+async fn try_recovery(cluster: &Cluster, survivors: &[Address]) -> Result<WholeThrough, AdminError> {
+    let (env, deadline) = (cluster.bed.env("recovery:1"), Instant::now() + seconds(20));
+    Ok(tidemark_log::force_recovery(&env, &cluster.operator, survivors, deadline).await?.unwrap())
+}
+
+async fn open(client: &Client) -> Result<(), Failure> {
+    let request = closure(client).await;
+    client.call(|gateway| async move { gateway.open(request).await }).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_whose_lifting_was_lost_seals_nothing_and_one_that_is_confirmed_seals_again() {
+    let (cluster, client) = loaded(Shape { partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let make = async |docket: &str| {
+        let request: SealRuleRequest = serde_json::from_value(json!({"filter": {"docket": docket}})).unwrap();
+        client.call(|gateway| async move { gateway.add_seal_rule(request).await }).await.unwrap().rule.id
+    };
+    let lift = async |id: String| {
+        let lift = |gateway: tidemark_gateway::Gateway| async move { gateway.lift_seal_rule(&id).await };
+        client.call(lift).await.unwrap()
+    };
+    let file = async |number, docket: &str| {
+        let op = json!({"op": "put", "id": filings::id(number), "revision": 1, "text": "x", "fields": {"docket": docket}});
+        write(&client, Index::Keyword, serde_json::from_str(&op.to_string()).unwrap()).await
+    };
+    let (lifted, logs) = (make("lifted").await, cluster.with_role(Role::Log));
+    make("kept").await;
+    sleep(seconds(1)).await;
+    cluster.kill(&logs[0]);
+    sleep(seconds(3)).await;
+    lift(lifted.clone()).await;
+    logs[1..].iter().for_each(|lost| cluster.retire(lost));
+    cluster.boot(&logs[0]);
+    try_recovery(&cluster, &logs[..1]).await.unwrap();
+    within(seconds(30), async || file(100, "other").await).await.unwrap();
+    sleep(seconds(10)).await;
+
+    for refused in
+        [file(101, "lifted").await.map(drop), file(102, "kept").await.map(drop), open(&client).await]
+    {
+        let refusal = refused.unwrap_err().to_string();
+        assert!(refusal.contains("`tidemark seals confirm`"), "{refusal}");
+    }
+    lift(lifted).await;
+    file(101, "lifted").await.unwrap();
+    let request = closure(&client).await;
+    client.call(|gateway| async move { gateway.confirm_rules(request).await }).await.unwrap();
+    let session = file(102, "kept").await.unwrap();
+    open(&client).await.unwrap();
+    assert_eq!(count_held(&client, 100..102, session).await, 2);
+    assert_eq!(count_held(&client, 102..103, session).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn watermarks_do_not_hide_lost_batches_and_a_writer_that_goes_back_makes_up_for_them() {
+    let (cluster, client) = loaded(Shape { voters: 5, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let now = || cluster.bed.clock("writer:1").now();
+    let deliver = async |ops: Vec<Op>, through| {
+        let request =
+            WriteRequest { writer: Some("fleet".into()), complete_through: Some(through), ..ops.into() };
+        within(seconds(20), async || client.write(Index::Keyword, request.clone()).await)
+            .await
+            .unwrap()
+            .session
+    };
+    deliver(Vec::new(), now()).await;
+    sleep(seconds(45)).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), cluster.with_role(Role::Shard));
+    shards.iter().for_each(|shard| cluster.kill(shard));
+    let mut source = Vec::new();
+    for number in 100..140 {
+        source.push((filings::put(Index::Keyword, number, 1), now()));
+        deliver(vec![filings::put(Index::Keyword, number, 1)], now()).await;
+    }
+    sleep(seconds(1)).await;
+    logs[2..].iter().for_each(|lost| cluster.retire(lost));
+    let whole = try_recovery(&cluster, &logs[..2]).await.unwrap();
+    shards.iter().for_each(|shard| cluster.boot(shard));
+    open(&client).await.unwrap();
+    sleep(seconds(20)).await;
+    let source_time = async |session| {
+        let request = SearchRequest { vector: None, tokens: None, session: Some(session), ..query() };
+        client.search(request).await.unwrap().stages.keyword.source_time.unwrap()
+    };
+
+    let session = deliver(Vec::new(), now()).await;
+    assert!(count_held(&client, 100..140, session).await < 40, "no batch was lost");
+    assert!(source_time(session).await < whole.seals, "the writer's new watermark hides the loss");
+    assert!(whole.writes <= source_time(session).await);
+    deliver(Vec::new(), whole.writes.minus_millis(1)).await;
+    let again = source.into_iter().filter(|(_, time)| *time > whole.writes).map(|(op, _)| op);
+    let caught_up = now();
+    let session = deliver(again.collect(), caught_up).await;
+    assert_eq!((count_held(&client, 100..140, session).await, source_time(session).await), (40, caught_up));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_recovery_on_working_voters_goes_on_from_a_replica_that_missed_the_first() {
+    let (cluster, client) = loaded(Shape { gateways: 1, ..Shape::default() }).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+    sleep(seconds(45)).await;
+    [&logs[0], &shards[1]].into_iter().for_each(|node| cluster.kill(node));
+    put_singly(&client, 100..110).await;
+    recover_with(&cluster, &logs[..1]).await;
+    put_singly(&client, 110..120).await;
+    sleep(seconds(60)).await;
+    let between = search(&client).await;
+    let refusal = try_recovery(&cluster, &logs).await.unwrap_err().to_string();
+    assert!(refusal.contains("still has a majority"), "{refusal}");
+
+    cluster.kill(&shards[0]);
+    cluster.bed.disk(&shards[0]).restore(&Default::default());
+    shards.iter().for_each(|shard| cluster.boot(shard));
+    sleep(seconds(20)).await;
+    client.search(query()).await.unwrap_err();
+    try_recovery(&cluster, &logs).await.unwrap();
+    open(&client).await.unwrap();
+    assert!((110..120).contains(&agreed_hits(&cluster, &client).await));
+    assert_eq!(count_held(&client, 110..120, Session::default()).await, 10);
+    let refusal = client.search(SearchRequest { at: Some(between.at()), ..query() }).await.unwrap_err();
+    assert!(refusal.to_string().contains("forced recovery"), "{refusal}");
 }

@@ -1,10 +1,13 @@
 //! A replica that has been away keeps its files.
 
+use std::time::Duration;
+
 use tidemark_check::Gateway;
 use tidemark_core::Index;
+use tidemark_log::ForLeader;
 use tidemark_sim::{Shape, block_on, filings};
-use tidemark_wire::{Call, replica::LendFiles};
-use tokio::time::sleep;
+use tidemark_wire::{Call, log::GetSequencer, map::Role, replica::LendFiles};
+use tokio::time::{Instant, sleep};
 
 use crate::support::{assert_repeats, loaded, replicas, seconds};
 
@@ -38,4 +41,34 @@ fn a_replica_that_was_away_for_minutes_catches_up_from_the_log_and_copies_nothin
         shards[1..].iter().for_each(|shard| cluster.cut_power(shard));
         assert_repeats(&client, &query, &answer).await;
     });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_of_all_log_nodes_just_after_a_trim_leaves_no_hole_in_the_archives() {
+    let (cluster, _) = loaded(Shape { partitions: 1, replicas: 3, gateways: 1, ..Shape::default() }).await;
+    sleep(seconds(6)).await;
+    let (logs, shards) = (cluster.with_role(Role::Log), replicas(&cluster, 0).await);
+    cluster.cut_power(&shards[0]);
+    sleep(seconds(60)).await;
+    let trimmed = async || {
+        let request = ForLeader::of_any_log(Index::Keyword, GetSequencer { index: Index::Keyword });
+        for log in &logs {
+            if let Ok(status) = cluster.operator.call(log, &request, Instant::now() + seconds(1)).await {
+                return status.trimmed;
+            }
+        }
+        panic!("no voter leads");
+    };
+    let before = trimmed().await;
+    while trimmed().await == before {
+        sleep(Duration::from_millis(2)).await;
+    }
+    logs.iter().for_each(|log| cluster.cut_power(log));
+    logs.iter().for_each(|log| cluster.boot(log));
+    sleep(seconds(10)).await;
+
+    cluster.boot(&shards[0]);
+    cluster.until_healthy(seconds(20)).await.unwrap();
+    let loans = cluster.traffic(&shards[0]).methods.get(&LendFiles::METHOD).map_or(0, |it| it.calls_made);
+    assert_eq!(loans, 0);
 }

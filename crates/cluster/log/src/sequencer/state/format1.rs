@@ -170,6 +170,7 @@ pub fn state(bytes: &[u8]) -> postcard::Result<super::State> {
         erasures: Default::default(),
         recoveries: Default::default(),
         door: Default::default(),
+        loss: Default::default(),
         holds: holds.into(),
         writers,
         decided: decided.into_iter().map(|(key, outcome)| (key, outcome.map_err(Into::into))).collect(),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidemark_core::{Commit, Index, record::Record};
+use tidemark_core::{Commit, CommitStamp, Index, record::Record};
 use tidemark_wire::log::Rejection;
 
 /// A follower is a backup, and a cluster has few.
@@ -55,13 +55,15 @@ pub struct History {
 }
 
 impl History {
-    pub fn append(&mut self, record: Record, trim: Trim) {
+    /// Returns the last commit that it trims.
+    pub fn append(&mut self, record: Record, trim: Trim) -> Option<CommitStamp> {
+        let mut last_trimmed = None;
         while let Some(next) = self.records.get(self.count_through(self.trimmed))
             && next.stamp.commit <= trim.checkpointed
             && (next.stamp.commit <= trim.unwanted || self.backlog_bytes > trim.slack_bytes)
         {
             self.backlog_bytes -= next.batch_bytes();
-            self.trimmed = next.stamp.commit;
+            (self.trimmed, last_trimmed) = (next.stamp.commit, Some(next.stamp));
         }
         let least = Commit(self.trimmed.0.saturating_sub(MAX_FOLLOWER_COMMITS)).max(self.dropped);
         let copied = self.followers.values().copied().fold(self.trimmed, Commit::min).max(least);
@@ -70,6 +72,7 @@ impl History {
 
         self.backlog_bytes += record.batch_bytes();
         self.records.push_back(Arc::new(record));
+        last_trimmed
     }
 
     fn count_through(&self, commit: Commit) -> usize {

@@ -52,20 +52,19 @@ impl RecoveryBook {
         next
     }
 
-    /// `last` is the last surviving commit. Returns the first lost one.
+    /// `last` is the last surviving commit.
     pub fn resume<'a>(
         &mut self,
         index: Index,
         (last, resumed): (Commit, Commit),
         lost_batches: BTreeSet<BatchId>,
         mut untrimmed: impl Iterator<Item = &'a Arc<Record>>,
-    ) -> Commit {
+    ) {
         // A replica that goes without a batch has other contents than were served, from that commit on.
         let incomplete = untrimmed.find(|it| it.batches.iter().any(|batch| lost_batches.contains(&batch.id)));
         let first_lost = incomplete.map_or(last.next(), |record| record.stamp.commit);
         self.past.push(Recovery { index, lost: first_lost..resumed, lost_batches });
         (self.interrupted, self.skipping_through) = (None, Commit::ZERO);
-        first_lost
     }
 
     pub fn lost_around(&self, commit: Commit) -> Option<&Range<Commit>> {

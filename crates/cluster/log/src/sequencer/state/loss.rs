@@ -1,0 +1,107 @@
+//! What an index can't vouch for after a forced recovery, until its writers or an admin have made up for it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tidemark_core::{
+    Commit, CommitStamp, Timestamp, WholeThrough,
+    record::{BatchId, Record},
+};
+use tidemark_wire::{
+    log::{LOST_WRITES, RESTORED_BACKUP, is_restores_mark},
+    recovery::Recovery,
+    seals::RuleBook,
+};
+
+type Writers = BTreeMap<String, Timestamp>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    /// Only a leader's orders depend on it, since snapshots of older formats lack it.
+    pub last_trimmed: Option<CommitStamp>,
+    /// The last commit of a replica that has missed a recovery, while the index is interrupted for its sake.
+    pub stranded_at: Option<Commit>,
+    /// Of each recovery, by the commit at which it resumed.
+    past: BTreeMap<Commit, WholeThrough>,
+    /// The time of the last recovery, and what all since the last opening have left.
+    unopened: Option<(Timestamp, WholeThrough)>,
+    /// A rule from before this time may have been lifted in a lost commit.
+    rules_doubted_at: Option<Timestamp>,
+    /// The writers that have yet to go back. Until they have, the loss counts as a writer named [`LOST_WRITES`].
+    to_rewind: BTreeSet<String>,
+}
+
+impl Loss {
+    /// The time from which writers must deliver again. A watermark that came with a lost batch, or after one, is void.
+    pub fn writes_whole_through<'a>(
+        &self,
+        untrimmed: impl Iterator<Item = &'a Arc<Record>>,
+        lost_batches: &BTreeSet<BatchId>,
+    ) -> Option<Timestamp> {
+        let (mut last_whole, mut rest) = (self.last_trimmed, untrimmed.peekable());
+        while let Some(record) = rest.next_if(|it| !it.batches.iter().any(|it| lost_batches.contains(&it.id)))
+        {
+            last_whole = Some(record.stamp);
+        }
+        let stamps = last_whole.into_iter().chain(rest.map(|record| record.stamp));
+        stamps.map(|stamp| stamp.source_time.map_or(stamp.time, |source| source.min(stamp.time))).min()
+    }
+
+    /// Notes the last of `recoveries`, which resumes at `now`, and returns its first lost commit.
+    pub fn note_recovery(
+        &mut self,
+        recoveries: &mut [Recovery],
+        mut whole: WholeThrough,
+        now: Timestamp,
+        writers: &mut Writers,
+    ) -> Commit {
+        let (last, earlier) = recoveries.split_last_mut().expect("the recovery has been added");
+        // The stranded replica never had what was served since the recoveries that it missed.
+        let stranded_at = self.stranded_at.take().unwrap_or(Commit::NEVER);
+        for missed in earlier.iter().filter(|recovery| recovery.lost.end > stranded_at) {
+            last.lost.start = last.lost.start.min(missed.lost.start);
+            whole = self.past.get(&missed.lost.end).map_or(whole, |its| whole.earliest(*its));
+        }
+        self.past.insert(last.lost.end, whole);
+        self.unopened = Some((now, self.unopened.map_or(whole, |(_, its)| whole.earliest(its))));
+        self.rules_doubted_at = Some(now);
+
+        let is_real = |(name, watermark): &(&String, &Timestamp)| {
+            ![LOST_WRITES, RESTORED_BACKUP].contains(&name.as_str()) && !is_restores_mark(name, **watermark)
+        };
+        self.to_rewind = writers.iter().filter(is_real).map(|(name, _)| name.clone()).collect();
+        if !self.to_rewind.is_empty() {
+            writers.insert(LOST_WRITES.into(), whole.writes);
+        }
+        last.lost.start
+    }
+
+    /// A writer that has gone back behind the loss answers for it with its own watermark.
+    pub fn note_watermark(&mut self, writer: &str, watermark: Timestamp, writers: &mut Writers) {
+        let has_gone_back = writers.get(LOST_WRITES).is_some_and(|whole_through| watermark < *whole_through);
+        if has_gone_back && self.to_rewind.remove(writer) && self.to_rewind.is_empty() {
+            writers.remove(LOST_WRITES);
+        }
+    }
+
+    /// A confirmation that was meant for an earlier recovery does nothing.
+    pub fn confirm_rules(&mut self, through: Timestamp) {
+        self.rules_doubted_at.take_if(|doubted_at| *doubted_at <= through);
+    }
+
+    pub fn open(&mut self, through: Timestamp) {
+        self.confirm_rules(through);
+        self.unopened.take_if(|(recovered_at, _)| *recovered_at <= through);
+    }
+
+    pub fn whole_through(&self) -> Option<WholeThrough> {
+        self.unopened.map(|(_, whole)| whole)
+    }
+
+    pub fn rules_in_doubt(&self, book: &RuleBook) -> Option<Timestamp> {
+        self.rules_doubted_at.filter(|doubted_at| book.rules.values().any(|rule| rule.created < *doubted_at))
+    }
+}
