@@ -60,6 +60,8 @@ struct Shared {
     me: Identity,
     start: u64,
     seeds: Vec<Address>,
+    /// On a log node, the others that it knew of before this start.
+    acquaintances: Mutex<BTreeSet<Address>>,
     /// As last saved.
     membership: Mutex<Option<Membership>>,
     remnants: membership::Remnants,
@@ -94,6 +96,7 @@ impl MapClient {
         let claim = if me.role == Role::Shard { Claim::Undecided } else { Claim::Nothing };
         let shared = Arc::new(Shared {
             start: env.random(),
+            acquaintances: Mutex::default(),
             membership: Mutex::new(membership),
             remnants,
             seen_rosters: witness::load(&env).await,
@@ -205,6 +208,11 @@ impl MapClient {
         self.0.log_nodes()
     }
 
+    /// Names more log nodes to ask if the voters don't answer. An old disk's voters and seeds may be just this node.
+    pub(crate) fn set_acquaintances(&self, nodes: BTreeSet<Address>) {
+        *self.0.acquaintances.lock() = nodes;
+    }
+
     /// Any one of the voters, if this node has joined and is not among them.
     pub(crate) fn another_voter(&self) -> Option<Address> {
         let mut voters = self.log_nodes();
@@ -252,8 +260,9 @@ impl Shared {
     fn all_log_nodes(&self) -> Vec<Address> {
         let mut nodes = BTreeSet::from_iter(self.log_nodes().into_iter().chain(self.seeds.iter().cloned()));
         nodes.extend((self.me.role == Role::Log).then(|| self.me.address.clone()));
-        if let Some(Ok(map)) = &*self.joined.borrow() {
-            nodes.extend(map.borrow().with_role(Role::Log).map(|node| node.address.clone()));
+        match &*self.joined.borrow() {
+            Some(Ok(map)) => nodes.extend(map.borrow().with_role(Role::Log).map(|node| node.address.clone())),
+            _ => nodes.extend(self.acquaintances.lock().iter().cloned()),
         }
         nodes.into_iter().collect()
     }

@@ -25,6 +25,7 @@ pub(super) async fn start(env: &Env, voter: Voter, client: MapClient) {
         .unwrap_or_default();
     voter.set_acquaintances(saved.iter().cloned().chain(client.log_nodes()).collect());
     voter.set_possible_voters(saved.clone());
+    client.set_acquaintances(saved.clone());
     env.spawn(follow(env.clone(), voter, client, saved));
 }
 

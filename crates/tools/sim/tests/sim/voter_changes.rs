@@ -180,3 +180,20 @@ async fn commits_go_on_over_links_with_long_round_trips() {
     sleep(seconds(40)).await;
     delete(&client, 0).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_whose_disk_is_from_when_it_voted_alone_finds_the_cluster_though_it_is_its_own_only_seed() {
+    let (cluster, client) =
+        loaded(Shape { voters: 1, spare_logs: 3, partitions: 1, gateways: 1, ..Shape::default() }).await;
+    let logs = cluster.with_role(Role::Log);
+    let (first, disk) = (&logs[0], cluster.bed.disk(&logs[0]));
+    let image = disk.snapshot();
+    tidemark_map::set_voter_count(&cluster.operator, &logs, 3, Instant::now() + seconds(5)).await.unwrap();
+    cluster.administer(first, NodeAction::Drain).await.unwrap();
+    assert!(!until_ready_voters(&client, 3, seconds(30)).await.contains(first));
+    cluster.cut_power(first);
+    disk.restore(&image);
+    cluster.boot(first);
+    sleep(seconds(5)).await;
+    cluster.until_healthy(seconds(15)).await.unwrap();
+}
